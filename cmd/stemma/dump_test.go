@@ -38,7 +38,8 @@ func TestDumpReadsEveryFileOfARunningStore(t *testing.T) {
 	require.NoError(t, commit.Err())
 	require.NoError(t, s.Flush(t.Context(), extent.All))
 	labels := labelindex.NewBuilder(labelindex.BuilderConfig{
-		Archive: labelindex.NewArchive(labelindex.ArchiveConfig{Runtime: sched.Real, Dir: data}), Store: s, MinBytes: 1,
+		Closed: func(extent.Day) bool { return true },
+		Index:  labelindex.New(labelindex.Config{Runtime: sched.Real, Dir: data}), Store: s, MinBytes: 1,
 		Owned: func(extent.Day) extent.Ranges { return extent.Ranges{extent.All} }, Healing: func() bool { return false },
 	})
 	labels.Step(t.Context())

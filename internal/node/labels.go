@@ -2,34 +2,139 @@ package node
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"log/slog"
+	"maps"
+	"slices"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
-// fileCacheShare of Tuning.IndexBytes, by its denominator, is for pieces of label files.
-const fileCacheShare = 4
+// defaultIndexBytes is the default of Tuning.IndexBytes.
+const defaultIndexBytes = 256 << 20
 
-// openLabels sets up the node's label files, and returns the memory that is left for the indexes of other rows.
-func (n *Node) openLabels(cfg Config, log *slog.Logger) (indexBytes int64) {
-	indexBytes = cmp.Or(cfg.IndexBytes, scan.DefaultIndexBytes)
-	n.archive = labelindex.NewArchive(labelindex.ArchiveConfig{
-		Runtime: n.rt, Dir: cfg.Dir, Log: log, Metrics: cfg.Metrics, CacheBytes: indexBytes / fileCacheShare,
+const (
+	// labelPatience is how long a peer may be silent before its label files are done without.
+	labelPatience = 5 * time.Second
+	// labelReadBytes is the most of a label file that one call returns.
+	labelReadBytes = 1 << 20
+)
+
+// A peer of release 0.6.0 has neither method, and so offers nothing.
+var (
+	offerLabels = rpc.NewMethod[labelWant, []labelindex.Offered]("labels.offer").UntilSilentFor(labelPatience)
+	readLabels  = rpc.NewMethod[labelRead, labelBytes]("labels.read").On(rpc.Bulk).UntilSilentFor(labelPatience)
+)
+
+type (
+	labelWant struct {
+		Day    extent.Day    `cbor:"1,keyasint"`
+		Extent extent.Extent `cbor:"2,keyasint"`
+	}
+	labelRead struct {
+		Day    extent.Day   `cbor:"1,keyasint"`
+		File   labelfile.ID `cbor:"2,keyasint"`
+		Offset int64        `cbor:"3,keyasint"`
+		Size   int          `cbor:"4,keyasint"`
+	}
+	labelBytes struct {
+		rpc.Payload `cbor:"-"`
+	}
+)
+
+var errLabelRead = errors.New("malformed read of a label file")
+
+// openLabels sets up the node's label index, and returns the memory that is left for what scans take from it.
+func (n *Node) openLabels(cfg Config, log *slog.Logger) (keyBytes int64) {
+	eighth := cmp.Or(cfg.IndexBytes, defaultIndexBytes) / 8
+	n.labels = labelindex.New(labelindex.Config{
+		Runtime: n.rt, Dir: cfg.Dir, Log: log, Metrics: cfg.Metrics, CacheBytes: 3 * eighth, HeadBytes: 3 * eighth, Memory: n.Memory,
 	})
 	n.labeller = labelindex.NewBuilder(labelindex.BuilderConfig{
-		Archive: n.archive, Store: n.Store, Budget: n.Budget, Interval: cfg.CompactInterval, MinBytes: cfg.BlockBytes,
-		Tenants: n.View.ToldTenants,
-		Owned: func(day extent.Day) extent.Ranges {
-			if !n.View.History().Closed(day) {
-				return nil
-			}
-			return extent.RangesOf(n.ownedKeys(day)...)
-		},
+		Index: n.labels, Store: n.Store, Budget: n.Budget, Interval: cfg.CompactInterval, MinBytes: cfg.BlockBytes,
+		Tenants: n.View.ToldTenants, Peers: n.labelPeers,
+		Closed: func(day extent.Day) bool { return n.View.History().Closed(day) },
+		Owned:  func(day extent.Day) extent.Ranges { return extent.RangesOf(n.ownedKeys(day)...) },
 		Healing: func() bool {
 			return n.Fetcher.Pending(extent.All, extent.MaxDay) || n.Store.Backfilling(n.View.History().Open)
 		},
 	})
-	return indexBytes - indexBytes/fileCacheShare
+	offerLabels.Handle(n.Endpoint, func(ctx context.Context, req *labelWant) (*[]labelindex.Offered, error) {
+		return new(n.labels.Offer(ctx, req.Day, req.Extent)), nil
+	})
+	readLabels.Handle(n.Endpoint, func(ctx context.Context, req *labelRead) (*labelBytes, error) {
+		if req.Offset < 0 || req.Size < 0 || req.Size > labelReadBytes {
+			return nil, errLabelRead
+		}
+		reply := &labelBytes{rpc.Payload{Bytes: rpc.NewBuffer(req.Size), Recycle: true}}
+		return reply, n.labels.Read(n.Budget.For(ctx, pace.Balance), req.Day, req.File, reply.Bytes, req.Offset)
+	})
+	return max(2*eighth, 1)
+}
+
+// labelPeers returns the other owners of the node's keys on a day. Each node begins with those after itself, which spreads their work.
+func (n *Node) labelPeers(day extent.Day) (peers []labelindex.Peer) {
+	shared, self := map[quorum.NodeID][]extent.Range{}, n.View.Self()
+	add := func(keys extent.Range, owners []quorum.NodeID) {
+		for _, owner := range owners {
+			if owner != self && !n.View.Suspect(owner) {
+				shared[owner] = append(shared[owner], keys)
+			}
+		}
+	}
+	if n.View.History().Closed(day) {
+		for _, shelf := range n.View.MyShelves() {
+			add(shelf.Keys, shelf.Owners())
+		}
+	} else {
+		for _, rec := range n.View.Mine() {
+			add(rec.Keys, rec.Voters())
+		}
+	}
+	ids := slices.Sorted(maps.Keys(shared))
+	next, _ := slices.BinarySearch(ids, self)
+	for _, id := range slices.Concat(ids[next:], ids[:next]) {
+		peers = append(peers, &labelPeer{n.Endpoint, n.View.Addr(id), day, extent.RangesOf(shared[id]...)})
+	}
+	return peers
+}
+
+// labelPeer implements labelindex.Peer.
+type labelPeer struct {
+	endpoint *rpc.Endpoint
+	addr     string
+	day      extent.Day
+	keys     extent.Ranges
+}
+
+func (p *labelPeer) Keys() extent.Ranges { return p.keys }
+
+func (p *labelPeer) Offer(ctx context.Context, want extent.Extent) ([]labelindex.Offered, error) {
+	offered, err := offerLabels.Call(ctx, p.endpoint, p.addr, &labelWant{p.day, want})
+	if err != nil {
+		return nil, err
+	}
+	return *offered, nil
+}
+
+func (p *labelPeer) Read(ctx context.Context, id labelfile.ID, into []byte, offset int64) error {
+	for piece := range slices.Chunk(into, labelReadBytes) {
+		reply, err := readLabels.Call(ctx, p.endpoint, p.addr, &labelRead{p.day, id, offset, len(piece)})
+		if err != nil {
+			return err
+		}
+		n := copy(piece, reply.Bytes)
+		if rpc.FreeBuffer(reply.Bytes); n < len(piece) {
+			return errLabelRead
+		}
+		offset += int64(n)
+	}
+	return nil
 }

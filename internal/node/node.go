@@ -149,7 +149,7 @@ type Node struct {
 	failed     chan struct{}
 	failure    error
 	gauge      *shardload.Gauge
-	archive    *labelindex.Archive
+	labels     *labelindex.Index
 	labeller   *labelindex.Builder
 	eraser     *eraser
 	watchdog   *watchdog
@@ -193,7 +193,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		MaxHeadBytes: cfg.MaxHeadBytes, MaxPartBytes: cfg.MaxPartBytes, BlockBytes: cfg.BlockBytes,
 		CacheBytes: cfg.CacheBytes, CatalogClaims: cfg.CatalogClaims, Workers: cfg.Workers, Changed: changed.Notify,
 		Budget: n.Budget, ClusterVersion: n.View.ClusterVersion,
-		Flushed: func(day extent.Day, h store.HeadView) { n.Reader.Scanner.Flushed(day, h) },
+		Flushed: func(ctx context.Context, f store.Flush) { n.labeller.Flushed(ctx, f) },
 	})
 	if err != nil {
 		return nil, err
@@ -241,12 +241,12 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		Shards: n.ownedKeys, Lacking: n.Repairer.Lacking, Budget: n.Budget, Calendar: n.View.Clock,
 	})
 	n.eraser = &eraser{rt: rt, log: log, view: n.View, store: n.Store, parts: n.Compactor.NewEraser(), cleared: map[tenant.Purge]bool{}}
-	indexBytes := n.openLabels(cfg, log)
+	keyBytes := n.openLabels(cfg, log)
 	n.Reader = query.New(query.Config{
-		Runtime: rt, Endpoint: n.Endpoint, View: n.Session.Routes, Store: n.Store, Archive: n.archive, Metrics: cfg.Metrics,
+		Runtime: rt, Endpoint: n.Endpoint, View: n.Session.Routes, Store: n.Store, Index: n.labels, Metrics: cfg.Metrics,
 		AskControl: n.Session.PresentTenants,
 		Limits: scan.Limits{
-			Workers: cfg.Workers, PageRows: cfg.PageRows, IndexBytes: indexBytes, ScanBytes: cfg.ScanBytes, Memory: n.Memory, Shares: n.Budget.Shares,
+			Workers: cfg.Workers, PageRows: cfg.PageRows, KeyBytes: keyBytes, ScanBytes: cfg.ScanBytes, Memory: n.Memory, Shares: n.Budget.Shares,
 		},
 	})
 	n.Quota = quota.New(n.life, quota.Config{
@@ -280,6 +280,7 @@ func (n *Node) Start(ctx context.Context) error {
 	n.tasks.Go(func() { n.Compactor.Run(n.life) })
 	n.tasks.Go(func() { n.eraser.run(n.life) })
 	n.tasks.Go(func() { n.labeller.Run(n.life) })
+	n.tasks.Go(func() { n.labeller.RunHeads(n.life) })
 	n.tasks.Go(func() { n.dropUnread(n.life, n.eraser.log) })
 	n.tasks.Go(func() { n.gauge.Run(n.life) })
 	n.tasks.Go(func() { n.Memory.Run(n.life) })

@@ -23,7 +23,7 @@ import (
 // loadedAPI serves a workload from a member that holds it all. It flushes after
 // every flushSteps, so the rows after the last of those stay in the log.
 func loadedAPI(b *testing.B, w *loadgen.Workload, keep func(series int) bool, steps, flushSteps int) *API {
-	cluster := querytest.New(b, sched.Real, querytest.Options{Workers: runtime.GOMAXPROCS(0), Dir: b.TempDir()})
+	cluster := querytest.New(b, sched.Real, querytest.Options{Workers: runtime.GOMAXPROCS(0), Dir: b.TempDir(), IndexBytes: 96 << 20})
 	b.Cleanup(cluster.Close)
 	node, kept := cluster.Nodes[0], map[int]*rows.Series{}
 	for i := range w.Config().Series {
@@ -43,6 +43,7 @@ func loadedAPI(b *testing.B, w *loadgen.Workload, keep func(series int) bool, st
 			node.Flush()
 		}
 	}
+	node.Follow()
 	cluster.Nodes[1].Inherit(node)
 	return newAPI(engine.Config{Reader: node.Reader})
 }
@@ -52,8 +53,8 @@ type discard struct{ *httptest.ResponseRecorder }
 
 func (discard) Write(p []byte) (int, error) { return len(p), nil }
 
-// warmUp lets the label index fill.
-const warmUp = 6 * time.Second
+// warmUp lets the caches fill.
+const warmUp = time.Second
 
 func benchmarkRequest(b *testing.B, api *API, name, request string) {
 	path, form := splitRequest(request)

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -21,7 +22,7 @@ import (
 const indexWait = 35 * time.Second
 
 // playIndexed tells a story of three nodes, each with a label file for the closed day on which they have rows.
-func playIndexed(t *testing.T, tell func(*story), changes ...setting) {
+func playIndexed(t *testing.T, tell func(*story)) {
 	t.Helper()
 	play(t, func(s *story) {
 		s.saveClosed(s.Series[:len(s.Series)/2])
@@ -30,7 +31,7 @@ func playIndexed(t *testing.T, tell func(*story), changes ...setting) {
 			s.Len(h.LabelFiles(), 1)
 		}
 		tell(s)
-	}, append([]setting{partsOnly}, changes...)...)
+	}, partsOnly)
 }
 
 // saveClosed has every node flush a row of some series on a day that is closed.
@@ -156,5 +157,87 @@ func TestLabelFilesFollowTheirRows(t *testing.T) {
 		for _, h := range s.Hosts {
 			s.Len(h.LabelFiles(), len(closedRows(h)), h)
 		}
+	})
+}
+
+// churn has the hosts flush the open day's series in three overlapping waves, and leaves a fourth in their heads.
+func (s *story) churn(hosts ...*sim.Host) {
+	for wave, fifth := 0, len(s.Series)/5; wave < 4; wave++ {
+		for _, h := range hosts {
+			s.NoError(h.Flush())
+		}
+		s.NoError(s.Write(hosts[0], s.NewRows(s.World.Now(), s.Series[wave*fifth/4:3*fifth+wave*fifth/2]...)))
+		s.Sleep(time.Second)
+	}
+}
+
+func TestTheOpenDayIsLookedUpExactlyWhateverBecomesOfItsLabelFiles(t *testing.T) {
+	play(t, func(s *story) {
+		s.churn(s.Hosts...)
+		s.Len(s.a.LabelFiles(), 3)
+		s.NoError(s.Write(s.a, s.NewRows(s.World.Now(), s.Series[len(s.Series)-1]))) // too few to be indexed
+		s.Sleep(indexWait)
+		s.lookUpEach(s.a)
+
+		s.a.Kill()
+		s.a.Disk.Delete(sim.DataDir, s.a.LabelFiles()[0].Name) // which the others need
+		for range 4 {
+			s.a.Start()
+			s.unaided()
+			s.Sleep(3 * time.Second)
+			s.lookUpEach(s.a)
+			s.Sleep(indexWait)
+			s.compact(s.a)
+			s.lookUpEach(s.a)
+			s.a.Kill()
+			s.a.HarmLabelFile(s.a.LabelFiles()[0])
+		}
+		s.a.Start()
+	}, partsOnly)
+}
+
+// labelBytes returns the contents of a host's label files.
+func labelBytes(h *sim.Host) (files []string) {
+	for _, f := range h.LabelFiles() {
+		files = append(files, string(h.Disk.Bytes(sim.DataDir, f.Name)))
+	}
+	return files
+}
+
+func TestARefilledNodeCopiesItsLabelFiles(t *testing.T) {
+	playIndexed(t, func(s *story) {
+		s.churn(s.Hosts...)
+		s.NoError(errors.Join(s.b.Flush(), s.c.Flush()))
+		s.a.Kill()
+		s.a.Wipe()
+		s.a.Start()
+		s.unaided()
+		var reads int
+		s.a.Disk.SetHook(func(op simdisk.Op) error {
+			drafting := slices.ContainsFunc(s.a.LabelFiles(), func(e disk.Entry) bool { return !strings.HasSuffix(e.Name, labelfile.Suffix) })
+			if op.Kind == simdisk.Read && op.Dir == sim.BucketDir && drafting {
+				reads++
+			}
+			return nil
+		})
+		s.Sleep(indexWait)
+		s.Zero(reads)
+		s.ElementsMatch(labelBytes(s.b), labelBytes(s.a))
+		s.lookUpEach(s.a)
+	})
+}
+
+func TestANodeMakesTheLabelFilesThatItsPeersHaveDamaged(t *testing.T) {
+	playIndexed(t, func(s *story) {
+		want := labelBytes(s.a)
+		for _, h := range []*sim.Host{s.b, s.c} {
+			h.Disk.Flip(sim.DataDir, h.LabelFiles()[0].Name, 20)
+		}
+		s.a.Kill()
+		s.a.Wipe()
+		s.a.Start()
+		s.unaided()
+		s.Sleep(indexWait)
+		s.Equal(want, labelBytes(s.a))
 	})
 }

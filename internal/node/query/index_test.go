@@ -3,16 +3,19 @@ package query_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
+	"github.com/corvane-telemetry/stemma/internal/storage/compact"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -32,45 +35,85 @@ func onRead(n *querytest.Node, f func()) {
 	})
 }
 
-func TestAFlushLeavesTheIndexCovering(t *testing.T) {
-	play(t, func(s *story) {
-		s.save(scrape("up", 500, noon))
-		s.whole(s.a, onePod("1"))
-		s.whole(s.a, onePod("1"))
-		s.save(scrape("up", 600, noon+1))
-		s.a.Flush()
-		reads := 0
-		onRead(s.a, func() { reads++ })
-		require.Len(t, s.whole(s.a, onePod("599")), 1)
-		require.Equal(t, 2, reads, "the footer and one block")
-	})
-}
-
-func TestAReplicaThatIsFillingItsIndexPassesTheReadOn(t *testing.T) {
-	play(t, func(s *story) {
-		s.save(scrape("up", 500, noon))
-		s.whole(s.a, onePod("1"))
-		s.a.Flush()
-		onRead(s.a, func() { sched.Sleep(context.Background(), s.rt, time.Millisecond) })
-		elsewhere := func() int { return s.count(s.b, "pages") + s.count(s.c, "pages") }
-		require.Len(t, s.whole(s.a, onePod("1")), 1)
-		require.Equal(t, 1, elsewhere())
-
-		sched.Sleep(context.Background(), s.rt, time.Second)
-		require.Len(t, s.whole(s.a, onePod("1")), 1)
-		require.Equal(t, 1, elsewhere())
-	})
-}
-
-func TestAReplicaWithMuchToIndexPassesTheReadOnAtOnce(t *testing.T) {
+func TestAFlushListsOnlyNewSeriesAndTheFirstQueryReadsOneBlock(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(scrape("up", 5000, noon))
-		s.whole(s.a, onePod("1"))
 		s.a.Flush()
+		s.save(scrape("up", 5100, noon+1))
+		s.a.Flush()
+		files := labelFiles(s.a)
+		require.Len(t, files, 2)
+		require.Less(t, 20*len(s.a.Disk.Bytes("data", files[1])), len(s.a.Disk.Bytes("data", files[0])))
+		reads := 0
+		onRead(s.a, func() { reads++ })
+		require.Len(t, s.whole(s.a, onePod("5099")), 1)
+		require.LessOrEqual(t, reads, 3, "the footer, in two reads, and one block")
+	})
+}
+
+// withoutIndex gives a a large part, and takes its label file away.
+func (s *story) withoutIndex() {
+	s.save(scrape("up", 20_000, noon))
+	s.a.Flush()
+	s.a.Disk.Delete("data", labelFiles(s.a)[0])
+}
+
+func TestAReplicaThatLacksItsIndexPassesTheReadOnAtOnce(t *testing.T) {
+	tell(t, querytest.Options{BlockBytes: 8192}, func(s *story) {
+		s.withoutIndex()
 		onRead(s.a, func() { sched.Sleep(context.Background(), s.rt, 100*time.Microsecond) })
-		began := s.rt.Uptime()
+		elsewhere, began := func() int { return s.count(s.b, "pages") + s.count(s.c, "pages") }, s.rt.Uptime()
 		require.Len(t, s.whole(s.a, onePod("1")), 1)
 		require.Less(t, s.rt.Uptime()-began, time.Millisecond)
+		require.Equal(t, 1, elsewhere())
+
+		s.a.Index()
+		require.Len(t, s.whole(s.a, onePod("1")), 1)
+		require.Equal(t, 1, elsewhere())
+	})
+}
+
+// Pods come and go, and some share their keys. Flushes build on each other's files, parts are merged, and files are lost.
+func TestAnswersAreExactUnderChurn(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		clashing := rapid.Bool().Draw(t, "keys clash")
+		tell(t, querytest.Options{BlockBytes: 128}, func(s *story) {
+			var saved []*rows.Batch
+			now, merger := int64(noon), compact.New(compact.Config{Runtime: s.rt, Store: s.a.Store})
+			for range rapid.IntRange(10, 60).Draw(t, "steps") {
+				switch rapid.SampledFrom([]string{"query", "write", "flush", "follow", "query", "write", "merge", "lose", "index"}).Draw(t, "step") {
+				case "write":
+					batch, first := &rows.Batch{}, rapid.IntRange(0, 12).Draw(t, "first pod")
+					for pod := range rapid.IntRange(1, 12).Draw(t, "pods") {
+						series := seriesOf("up", first+pod)
+						if clashing {
+							series.Key = seriesOf("up", (first+pod)%8).Key
+						}
+						batch.Add(series, now, uint64(first+pod), "")
+					}
+					s.Write(batch)
+					saved, now = append(saved, batch), now+rapid.SampledFrom([]int64{1, 100_000}).Draw(t, "pause")
+				case "flush":
+					s.a.Flush()
+				case "follow":
+					s.a.Follow()
+				case "merge":
+					require.NoError(t, merger.All(context.Background()))
+				case "index":
+					s.a.Index()
+				case "lose":
+					if files := labelFiles(s.a); len(files) > 0 {
+						s.a.Disk.Delete("data", rapid.SampledFrom(files).Draw(t, "file"))
+					}
+				case "query":
+					req := onePod(fmt.Sprint(rapid.IntRange(0, 16).Draw(t, "pod")))
+					req.Matchers[1].Type = rapid.SampledFrom([]labels.MatchType{labels.MatchEqual, labels.MatchNotEqual}).Draw(t, "type")
+					req.MinTime = rapid.Int64Range(noon, now).Draw(t, "from")
+					req.MaxTime = now - rapid.Int64Range(0, now-req.MinTime).Draw(t, "before")
+					s.checkRequest(s.a, req, saved)
+				}
+			}
+		})
 	})
 }
 
@@ -91,11 +134,9 @@ func TestAMemberWaitsBrieflyForAWriteInFlight(t *testing.T) {
 	}
 }
 
-func TestAReplicaThatIsFillingItsIndexIsReadIfNoOtherCanBe(t *testing.T) {
-	play(t, func(s *story) {
-		s.save(scrape("up", 500, noon))
-		s.whole(s.a, onePod("1"))
-		s.a.Flush()
+func TestAReplicaThatLacksItsIndexIsReadIfNoOtherCanBe(t *testing.T) {
+	tell(t, querytest.Options{BlockBytes: 8192}, func(s *story) {
+		s.withoutIndex()
 		onRead(s.a, func() { sched.Sleep(context.Background(), s.rt, 50*time.Millisecond) })
 		s.Intercept = func(_ *querytest.Node, method string) error {
 			if method == "query.read" {

@@ -57,7 +57,7 @@ type Config struct {
 	Endpoint *rpc.Endpoint
 	View     View
 	Store    *store.Store
-	Archive  *labelindex.Archive
+	Index    *labelindex.Index
 	Metrics  prometheus.Registerer
 	// AskControl returns what a table lacks of the tenants' rules as they are at present.
 	AskControl func(ctx context.Context, own tenant.Rules) (*tenant.News, error)
@@ -96,7 +96,7 @@ func New(cfg Config) *Reader {
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: "stemma_query_" + name + "_total", Help: help})
 	}
-	r := &Reader{cfg: cfg, rt: cfg.Runtime, Scanner: scan.New(cfg.Runtime, cfg.Store, cfg.Archive, cfg.Metrics, cfg.Limits), metrics: metrics{
+	r := &Reader{cfg: cfg, rt: cfg.Runtime, Scanner: scan.New(cfg.Runtime, cfg.Store, cfg.Index, cfg.Metrics, cfg.Limits), metrics: metrics{
 		rolled:     counter("rolled_pages", "Pages that were evaluated on a replica."),
 		borrowed:   counter("borrowed_pages", "Pages for whose evaluation this node read rows from others."),
 		remainders: counter("remainders", "Reads of what the first replica did not cover."),

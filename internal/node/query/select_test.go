@@ -89,7 +89,7 @@ func (s *story) checkRequest(through *querytest.Node, req query.Request, saved [
 }
 
 // Each write misses one replica or none, one replica rots, and the shard splits.
-// Pages are tiny, and the label indexes fill as the history goes on.
+// Pages are tiny, and heads and days are indexed now and then.
 func TestAnswersAreExactOverRandomHistories(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		options := querytest.Options{BlockBytes: 128, PageRows: rapid.SampledFrom([]int64{1, 100, 0}).Draw(t, "page")}
@@ -97,12 +97,16 @@ func TestAnswersAreExactOverRandomHistories(t *testing.T) {
 			var saved []*rows.Batch
 			member := func() int { return rapid.IntRange(0, quorum.Replicas-1).Draw(t, "member") }
 			for range rapid.IntRange(1, 30).Draw(t, "steps") {
-				switch rapid.SampledFrom([]string{"write", "write", "flush", "damage", "split", "query", "query", "query"}).Draw(t, "step") {
+				switch rapid.SampledFrom([]string{"write", "write", "flush", "follow", "index", "damage", "split", "query", "query", "query"}).Draw(t, "step") {
 				case "write":
 					saved = append(saved, drawBatch(t))
 					s.Write(saved[len(saved)-1], s.Nodes[member()], s.Nodes[member()], s.a, s.Nodes[1+member()%2])
 				case "flush":
 					s.Nodes[member()].Flush()
+				case "follow":
+					s.Nodes[member()].Follow()
+				case "index":
+					s.Nodes[member()].Index()
 				case "damage":
 					s.damage(s.a, drawBatch(t).Series[0].Key)
 				case "split":

@@ -5,24 +5,28 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 )
 
 // Dump prints a file's footer and sections, and with terms set each term and how many series it has.
 // It reads and checks every piece, and goes on to the next section after damage.
 func Dump(to io.Writer, f *File, from io.ReaderAt, terms bool) error {
 	w := bufio.NewWriter(to)
-	fmt.Fprintf(w, "label file, version %d\nday     %s\nextent  %s\nseries  %d\nbytes   %d\n", version, f.Day, f.Extent, f.Series(), f.Size)
+	fmt.Fprintf(w, "label file %016x\nday     %s\nextent  %s\nseries  %d\nbytes   %d\n", f.ID, f.Day, f.Extent, f.Series(), f.Size)
+	if d := f.Delta; d != nil {
+		fmt.Fprintf(w, "delta   times %d to %d, needs %016x, distinct keys %t\n", d.MinTime, d.MaxTime, d.Needs, d.Distinct)
+	}
 	var errs []error
 	for i, described := range f.Sections {
 		fmt.Fprintf(w, "section %d: keys %s, times %d to %d, %d series\n", i, described.Keys, described.MinTime, described.MaxTime, described.Series)
 		s := f.open(from, described)
-		for page := range s.keyPages {
-			s.pageOfKeys(page)
+		for n := range s.Series {
+			s.entry(n)
 		}
 		for term, at := range s.wordsAfter(nil) {
-			var series uint
-			s.eachRun(at, func(first, end uint) bool {
-				series += end - first
+			var series int
+			s.eachWord(at, func(_ uint, word uint64) bool {
+				series += bits.OnesCount64(word)
 				return true
 			})
 			if terms {

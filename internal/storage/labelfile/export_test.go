@@ -14,13 +14,13 @@ func (w *Writer) SetSectionSeries(n int) { w.sectionSeries = n }
 
 // Forge returns a file of one section that is made of any bytes, under checksums that hold.
 func Forge(series uint16, keys, terms, postings, moreHead []byte) []byte {
-	w := NewWriter(0, extent.Extent{})
+	w := NewWriter(Footer{})
 	var head []byte
 	for range (int(series) + keysPerPage - 1) / keysPerPage {
-		head = w.put(keys).append(appendKey(head, extent.Key{}))
+		head = w.put(keys, true).append(appendKey(head, extent.Key{}))
 	}
-	head = w.put(postings).append(w.put(terms).append(append(head, 0)))
-	w.footer.Sections = []Section{{Keys: extent.All, Series: int(series), headAt: w.put(append(head, moreHead...))}}
+	head = w.put(postings, true).append(w.put(terms, true).append(append(head, 0)))
+	w.Footer.Sections = []Section{{Keys: extent.All, Series: int(series), headAt: w.put(append(head, moreHead...), true), valid: extent.All}}
 	w.Finish()
 	return w.Take()
 }

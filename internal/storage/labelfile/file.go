@@ -18,9 +18,12 @@ const tailGuessBytes = 4 << 10
 // the bytes again. It is safe for concurrent use.
 type File struct {
 	Footer
+	ID   ID
 	Size int64
 
 	cache *Cache
+	// memory has the bytes of a file that is not stored.
+	memory []byte
 }
 
 // Open reads the footer of a file of size bytes. The cache may be nil.
@@ -46,7 +49,7 @@ func Open(from io.ReaderAt, size int64, cache *Cache) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &File{Footer: footer, Size: size, cache: cache}, nil
+	return &File{Footer: footer, ID: ID(binary.LittleEndian.Uint64(tail[len(tail)-checksumBytes:])), Size: size, cache: cache}, nil
 }
 
 func read(from io.ReaderAt, offset, size int64) ([]byte, error) {
@@ -61,25 +64,43 @@ func read(from io.ReaderAt, offset, size int64) ([]byte, error) {
 	}
 }
 
-// load returns a piece, checked and expanded. The caller must not change it.
-func (f *File) load(from io.ReaderAt, p piece) ([]byte, error) {
+// load returns a piece of a section that has this shift, checked and expanded. The caller must not change it.
+func (f *File) load(from io.ReaderAt, p piece, shift int64) ([]byte, error) {
+	if f.memory != nil {
+		plain, _ := part.ExpandText(f.memory[p.offset:][:p.size])
+		return plain, nil
+	}
 	if entry, ok := f.cache.Get(p); ok {
 		return entry.plain, nil
 	}
-	if p.offset < 0 || p.size <= 0 || p.size > f.Size-p.offset {
-		return nil, damaged("a piece lies outside it")
+	if err := f.bound(p, shift); err != nil {
+		return nil, err
 	}
-	stored, err := read(from, p.offset, p.size)
+	stored, err := read(from, shift+p.offset, p.size)
 	if err != nil {
 		return nil, err
 	}
-	if xxh3.Hash(stored) != p.checksum {
-		return nil, damaged(fmt.Sprintf("checksum mismatch at byte %d", p.offset))
+	if err := p.check(stored); err != nil {
+		return nil, err
 	}
 	plain, ok := part.ExpandText(stored)
 	if !ok {
-		return nil, damaged(fmt.Sprintf("malformed piece at byte %d", p.offset))
+		return nil, damaged(fmt.Sprintf("malformed piece at byte %d", shift+p.offset))
 	}
 	f.keep(p, cached{plain: plain})
 	return plain, nil
+}
+
+func (f *File) bound(p piece, shift int64) error {
+	if at := shift + p.offset; at < 0 || p.size <= 0 || p.size > f.Size-at {
+		return damaged("a piece lies outside it")
+	}
+	return nil
+}
+
+func (p piece) check(stored []byte) error {
+	if xxh3.Hash(stored) != p.checksum {
+		return damaged(fmt.Sprintf("checksum mismatch in the piece at %d", p.offset))
+	}
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -37,7 +38,7 @@ func partOf(t require.TestingT, all []parttest.Series, blockBytes int64) *part.R
 
 // write indexes parts, in sections of the given number of series or, for 0, the usual one.
 func write(t require.TestingT, sectionSeries int, parts ...*part.Reader) (file []byte) {
-	w := labelfile.NewWriter(parttest.Day, extent.OfWrite(extent.All, extent.WriteID{Stream: 1, Seq: 1}))
+	w := labelfile.NewWriter(labelfile.Footer{Day: parttest.Day, Extent: extent.OfWrite(extent.All, extent.WriteID{Stream: 1, Seq: 1})})
 	if sectionSeries > 0 {
 		w.SetSectionSeries(sectionSeries)
 	}
@@ -54,7 +55,7 @@ func write(t require.TestingT, sectionSeries int, parts ...*part.Reader) (file [
 
 // answer is what each kind of search returns.
 type answer struct {
-	keys, witnesses, first []extent.Key
+	keys, witnesses, first []labelfile.Entry
 	words                  map[string]bool
 }
 
@@ -66,13 +67,13 @@ func search(file []byte, w labelfile.Wording) (a answer, err error) {
 	if err != nil {
 		return a, err
 	}
-	if a.keys, err = f.Keys(from, w.Selector, anyNumber); err != nil {
+	if a.keys, err = f.Search(from, w.Selector, anyNumber); err != nil {
 		return a, err
 	}
 	a.words, w.Found = map[string]bool{}, func(word string) bool { return word == "b" }
 	for _, s := range f.Sections {
-		all, allErr := f.Witnesses(from, s, w, true, anyNumber)
-		first, firstErr := f.Witnesses(from, s, w, false, anyNumber)
+		all, allErr := f.Witnesses(from, s, w, math.MaxInt, func([]byte) {}, anyNumber)
+		first, firstErr := f.Witnesses(from, s, w, 1, func([]byte) {}, anyNumber)
 		a.witnesses, a.first = append(a.witnesses, all...), append(a.first, first...)
 		err := f.Words(from, s, w, func(word string) bool {
 			a.words[word] = true
@@ -112,10 +113,10 @@ func check(t require.TestingT, file []byte, all []parttest.Series, w labelfile.W
 	require.Equal(t, witnesses, setOf(got.witnesses))
 }
 
-func setOf(keys []extent.Key) map[extent.Key]bool {
+func setOf(entries []labelfile.Entry) map[extent.Key]bool {
 	set := map[extent.Key]bool{}
-	for _, key := range keys {
-		set[key] = true
+	for _, e := range entries {
+		set[e.Key] = true
 	}
 	return set
 }
@@ -187,17 +188,17 @@ func TestALargeFileIsSmallAndASearchReadsLittleOfIt(t *testing.T) {
 	from := &countingReader{ReaderAt: bytes.NewReader(file)}
 	f, err := labelfile.Open(from, int64(len(file)), labelfile.NewCache(1<<20))
 	require.NoError(t, err)
-	keys, err := f.Keys(from, sel, anyNumber)
+	keys, err := f.Search(from, sel, anyNumber)
 	require.NoError(t, err)
-	require.Contains(t, keys, chosen.Key)
+	require.Contains(t, setOf(keys), chosen.Key)
 	require.Less(t, len(keys), 100)
 	require.Less(t, from.bytes, len(file)/8)
 
 	from.bytes = 0
-	_, err = f.Keys(from, sel, anyNumber)
+	_, err = f.Search(from, sel, anyNumber)
 	require.NoError(t, err)
 	require.Zero(t, from.bytes, "the second search is served from the cache")
-	_, err = f.Keys(from, sel, func(int) bool { return false })
+	_, err = f.Search(from, sel, func(int) bool { return false })
 	require.ErrorIs(t, err, labelfile.ErrTooMany)
 }
 
@@ -238,7 +239,7 @@ func TestEveryFlippedByteAndEveryCutIsFound(t *testing.T) {
 func TestALaterVersionIsNotRead(t *testing.T) {
 	file, _ := smallFile(t)
 	file[len(file)-20]++
-	require.ErrorContains(t, dump(labelfile.Reseal(file)), "version 2")
+	require.ErrorContains(t, dump(labelfile.Reseal(file)), "version 3")
 }
 
 func TestOnlyTheNamesOfLabelFilesParse(t *testing.T) {

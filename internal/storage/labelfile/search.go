@@ -1,8 +1,10 @@
 package labelfile
 
 import (
+	"cmp"
 	"errors"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/bits-and-blooms/bitset"
@@ -24,59 +26,94 @@ type Selector struct {
 	Err func() error
 }
 
-// Keys returns the keys of the series that match, in no order and perhaps with repeats, and a few of
-// their neighbours outside sel.Within. It tells take how many it is about to add, and fails if that refuses.
-func (f *File) Keys(from io.ReaderAt, sel Selector, take func(keys int) bool) (keys []extent.Key, err error) {
-	for _, described := range f.Sections {
-		if !sel.Within.Overlaps(described.Keys) {
+// Search returns the entries of the series that match, sorted within each section, and perhaps a few others:
+// neighbours outside sel.Within, and series that are cheaper to read than to rule out. It tells take how many it is about to add, and fails if that refuses.
+func (f *File) Search(from io.ReaderAt, sel Selector, take func(keys int) bool) (entries []Entry, err error) {
+	for i := range f.Sections {
+		if !sel.Within.Overlaps(f.Sections[i].Keys) {
 			continue
 		}
-		s := f.open(from, described)
-		set := s.at(sel.Within, false)
-		if s.match(set, sel); s.err == nil && !take(int(set.Count())) {
-			return nil, ErrTooMany
+		s := f.open(from, f.Sections[i])
+		if steps, possible := s.plan(sel); possible {
+			set := s.at(sel.Within, false)
+			if s.match(set, sel, steps, fewMatches); s.err == nil && !take(int(set.Count())) {
+				s.fail(ErrTooMany)
+			} else {
+				entries = s.appendEntries(entries, set)
+			}
 		}
-		if keys = s.appendKeys(keys, set); s.err != nil {
+		if s.close(); s.err != nil {
 			return nil, s.err
 		}
 	}
-	return keys, nil
+	return entries, nil
+}
+
+// fewMatches are quicker to read than to narrow by a look at every value of a label.
+const fewMatches = 2
+
+// step is the applying of one matcher. Series without the label match alike, so only those that differ from them are looked up.
+type step struct {
+	*labels.Matcher
+	absent bool
+	// lists are the postings of those series, which take bytes, if the matcher names their values.
+	named bool
+	lists []postings
+	bytes int
+}
+
+// plan looks up the values that the matchers name, and puts the cheapest first. It reports false if no series can match.
+func (s *section) plan(sel Selector) (steps []step, possible bool) {
+	var term [128]byte
+	steps = make([]step, len(sel.Matchers))
+	for i, m := range sel.Matchers {
+		values := valuesNamed(m)
+		next := step{Matcher: m, absent: m.Matches(""), named: values != nil}
+		for _, value := range values {
+			next.lists = s.appendTerm(next.lists, append(appendValuePrefix(term[:0], sel.Tenant, m.Name), value...))
+		}
+		for _, at := range next.lists {
+			next.bytes += at.to - at.from
+		}
+		if !next.named {
+			next.bytes = math.MaxInt
+		} else if !next.absent && next.bytes == 0 {
+			return nil, false
+		}
+		steps[i] = next
+	}
+	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.bytes, b.bytes) })
+	return steps, true
 }
 
 // match takes out of a set the tenant's series that fail a matcher. Other tenants' may stay.
-func (s *section) match(set *bitset.BitSet, sel Selector) {
-	// Matchers that name their values go first, since they read least and may leave nothing.
-	for _, listed := range []bool{true, false} {
-		for _, m := range sel.Matchers {
-			if values := valuesNamed(m); (values != nil) == listed && set.Any() {
-				s.apply(set, sel, m, values)
-			}
+// With no more than few left, it stops at the first matcher that names no values.
+func (s *section) match(set *bitset.BitSet, sel Selector, steps []step, few uint) {
+	differing := s.newSet()
+	for _, step := range steps {
+		if set.None() || (!step.named && set.Count() <= few) {
+			return
+		}
+		if s.add(differing.ClearAll(), step.lists...); !step.named {
+			s.addDiffering(differing, sel, step)
+		}
+		if step.absent {
+			set.InPlaceDifference(differing)
+		} else {
+			set.InPlaceIntersection(differing)
 		}
 	}
 }
 
-// apply is match for one matcher. Series without the label match alike, so only those that differ from them are looked up.
-func (s *section) apply(set *bitset.BitSet, sel Selector, m *labels.Matcher, values []string) {
-	absent, differing := m.Matches(""), s.newSet()
-	prefix := slices.Clip(appendValuePrefix(nil, sel.Tenant, m.Name))
-	for _, value := range values {
-		s.addTerm(differing, append(prefix, value...))
-	}
-	if values == nil {
-		for value, at := range s.wordsAfter(prefix) {
-			if sel.Err != nil && sel.Err() != nil {
-				s.fail(sel.Err())
-				break
-			}
-			if m.Matches(fields.View(value)) != absent {
-				s.add(differing, at)
-			}
+func (s *section) addDiffering(set *bitset.BitSet, sel Selector, step step) {
+	for value, at := range s.wordsAfter(appendValuePrefix(nil, sel.Tenant, step.Name)) {
+		if sel.Err != nil && sel.Err() != nil {
+			s.fail(sel.Err())
+			return
 		}
-	}
-	if absent {
-		set.InPlaceDifference(differing)
-	} else {
-		set.InPlaceIntersection(differing)
+		if step.Matches(fields.View(value)) != step.absent {
+			s.add(set, at)
+		}
 	}
 }
 
@@ -105,6 +142,7 @@ type Wording struct {
 // Words calls found with each new word of a section's series that match, and fails if that refuses one.
 func (f *File) Words(from io.ReaderAt, described Section, w Wording, found func(word string) bool) error {
 	s := f.open(from, described)
+	defer s.close()
 	set, all := s.matching(w.Selector)
 	if set.None() {
 		return s.err
@@ -113,10 +151,7 @@ func (f *File) Words(from io.ReaderAt, described Section, w Wording, found func(
 		if w.Found(fields.View(word)) {
 			continue
 		}
-		matches := all // and then no postings are read
-		if !all {
-			_, matches = s.firstIn(set, at)
-		}
+		matches := all || s.choose(nil, set, at, 1) // with all, no postings are read
 		if matches && !found(string(word)) {
 			return ErrTooMany
 		}
@@ -124,31 +159,26 @@ func (f *File) Words(from io.ReaderAt, described Section, w Wording, found func(
 	return s.err
 }
 
-// Witnesses returns the keys of a section's matching series that have a new word: all of
-// them, or else the first for each word, so that few blocks have them. As for Keys, take may refuse them.
-func (f *File) Witnesses(from io.ReaderAt, described Section, w Wording, all bool, take func(keys int) bool) ([]extent.Key, error) {
+// Witnesses returns the entries of a section's matching series that have a new word: the first most
+// for each word, so that few blocks have them. It tells seen each word that has any. As for Search, take may refuse them.
+func (f *File) Witnesses(from io.ReaderAt, described Section, w Wording, most int, seen func(word []byte), take func(keys int) bool) ([]Entry, error) {
 	s := f.open(from, described)
+	defer s.close()
 	set, _ := s.matching(w.Selector)
 	if set.None() {
 		return nil, s.err
 	}
 	chosen := s.newSet()
 	for word, at := range s.wordsAfter(w.prefix()) {
-		switch {
-		case w.Found(fields.View(word)):
-		case all:
-			s.add(chosen, at)
-		default:
-			if first, has := s.firstIn(set, at); has {
-				chosen.Set(first)
-			}
+		if !w.Found(fields.View(word)) && s.choose(chosen, set, at, most) {
+			seen(word)
 		}
 	}
-	if chosen.InPlaceIntersection(set); s.err == nil && !take(int(chosen.Count())) {
+	if s.err == nil && !take(int(chosen.Count())) {
 		return nil, ErrTooMany
 	}
-	keys := s.appendKeys(nil, chosen)
-	return keys, s.err
+	entries := s.appendEntries(nil, chosen)
+	return entries, s.err
 }
 
 func (w Wording) prefix() []byte {
@@ -160,25 +190,28 @@ func (w Wording) prefix() []byte {
 
 // matching returns exactly the series that match, and whether they are all that the tenant has here.
 func (s *section) matching(sel Selector) (set *bitset.BitSet, all bool) {
-	set = s.newSet()
-	s.addTerm(set, appendAllTerm(nil, sel.Tenant))
+	set = s.tenantSet(sel.Tenant)
+	steps, possible := s.plan(sel)
+	if !possible {
+		return set.ClearAll(), false
+	}
 	before := set.Count()
-	if s.match(set, sel); set.Any() {
-		set.InPlaceIntersection(s.at(sel.Within, true))
+	if s.match(set, sel, steps, 0); set.Any() {
+		set.InPlaceIntersection(s.at(sel.Within.Intersect(extent.Ranges{s.valid}), true))
 	}
 	return set, set.Count() == before
 }
 
-// firstIn returns the first series of a term that is in a set.
-func (s *section) firstIn(set *bitset.BitSet, at postings) (n uint, found bool) {
-	s.eachRun(at, func(first, end uint) bool {
-		if end == first+1 {
-			n, found = first, set.Test(first)
-			return !found
+// choose reports whether a term has series that are in a set. It adds the first most of them to chosen, unless that is nil.
+func (s *section) choose(chosen, set *bitset.BitSet, at postings, most int) bool {
+	words, left := set.Words(), most
+	s.eachWord(at, func(i uint, bits uint64) bool {
+		for bits &= words[i]; bits != 0 && left > 0; bits, left = bits&(bits-1), left-1 {
+			if chosen != nil {
+				chosen.Words()[i] |= bits & -bits
+			}
 		}
-		next, some := set.NextSet(first)
-		n, found = next, some && next < end
-		return some && !found
+		return left > 0
 	})
-	return n, found
+	return left < most
 }

@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"io"
 	"iter"
+	"slices"
 	"sort"
+	"sync"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -21,9 +23,9 @@ type section struct {
 	from io.ReaderAt
 	err  error
 
-	// keys are those of the page that was decoded last, whose number is keysOf.
-	keys   []extent.Key
-	keysOf int
+	run keyRun
+	// sets are the words of the sets that close gives back.
+	sets []*setWords
 }
 
 // head lists the pages of a section. It is immutable.
@@ -44,7 +46,10 @@ type termPage struct {
 
 // open reads a section's head.
 func (f *File) open(from io.ReaderAt, described Section) *section {
-	s := &section{Section: described, file: f, from: from, keysOf: -1}
+	s := &section{Section: described, head: described.decoded, file: f, from: from}
+	if s.head != nil {
+		return s
+	}
 	keyPages := (s.Series + keysPerPage - 1) / keysPerPage
 	if entry, _ := f.cache.Get(s.headAt); entry.head != nil && len(entry.head.keyPages) == keyPages {
 		s.head = entry.head
@@ -76,40 +81,18 @@ func (s *section) load(p piece) []byte {
 	if s.err != nil {
 		return nil
 	}
-	plain, err := s.file.load(s.from, p)
+	plain, err := s.file.load(s.from, p, s.shift)
 	s.fail(err)
 	return plain
 }
 
-// pageOfKeys returns the keys of one page, until the next call. It has the right length even after an error.
-func (s *section) pageOfKeys(page int) []extent.Key {
-	if s.keysOf == page {
-		return s.keys
-	}
-	if s.keys == nil {
-		s.keys = make([]extent.Key, min(keysPerPage, s.Series))
-	}
-	s.keys, s.keysOf = s.keys[:min(keysPerPage, s.Series-page*keysPerPage)], page
-	c, rest := cursorAt(s.load(s.keyPages[page].keys)), s.keys
-	for len(c.Rest) > 0 {
-		n, hi := c.Count(len(rest)), c.Uint64()
-		for i := range n {
-			rest[i] = extent.Key{Hi: hi, Lo: c.Uint64()}
-		}
-		rest = rest[n:]
-	}
-	if c.Failed || len(rest) > 0 {
-		s.fail(damaged("malformed keys"))
-	}
-	return s.keys
-}
-
-// appendKeys appends the keys of the series in a set, in order.
-func (s *section) appendKeys(keys []extent.Key, set *bitset.BitSet) []extent.Key {
+// appendEntries appends those of the series in a set, in order.
+func (s *section) appendEntries(entries []Entry, set *bitset.BitSet) []Entry {
+	entries = slices.Grow(entries, int(set.Count()))
 	for n := range set.EachSet() {
-		keys = append(keys, s.pageOfKeys(int(n / keysPerPage))[n%keysPerPage])
+		entries = append(entries, s.entry(int(n)))
 	}
-	return keys
+	return entries
 }
 
 // at returns the series whose keys are in ranges. Unless exact is set it
@@ -120,32 +103,40 @@ func (s *section) at(ranges extent.Ranges, exact bool) *bitset.BitSet {
 		if !r.Overlaps(s.Keys) {
 			continue
 		}
-		first, _ := s.boundary(func(k extent.Key) bool { return !k.Less(r.First) }, exact)
-		_, end := s.boundary(r.Last.Less, exact)
-		setRun(set, first, end)
+		first, end := max(s.pageBefore(r.First), 0)*keysPerPage, s.Series
+		if exact && s.Keys.First.Less(r.First) {
+			first = s.seek(first, r.First)
+		}
+		if exact && r.Last.Less(s.Keys.Last) {
+			end = s.seek(first, r.Last.Next())
+		} else if r.Last.Less(s.Keys.Last) {
+			end = min((s.pageBefore(r.Last.Next())+1)*keysPerPage, end)
+		}
+		setRun(set, uint(first), uint(end))
 	}
 	return set
 }
 
-// boundary returns the least and the greatest ordinal at which the keys may begin to be past some point.
-func (s *section) boundary(past func(extent.Key) bool, exact bool) (low, high uint) {
-	if !past(s.Keys.Last) {
-		return uint(s.Series), uint(s.Series)
-	}
-	page := sort.Search(len(s.keyPages), func(i int) bool { return past(s.keyPages[i].first) }) - 1
-	if page < 0 {
-		return 0, 0
-	}
-	low = uint(page * keysPerPage)
-	if !exact {
-		return low, min(low+keysPerPage, uint(s.Series))
-	}
-	keys := s.pageOfKeys(page)
-	low += uint(sort.Search(len(keys), func(i int) bool { return past(keys[i]) }))
-	return low, low
+// setWords has a bit for each series of the largest section.
+type setWords [maxSectionSeries / wordBits]uint64
+
+var spareSets = sync.Pool{New: func() any { return new(setWords) }}
+
+// newSet returns an empty set of the section's series, which is valid until close.
+func (s *section) newSet() *bitset.BitSet {
+	all := spareSets.Get().(*setWords)
+	s.sets = append(s.sets, all)
+	words := all[:(s.Series+wordBits-1)/wordBits]
+	clear(words)
+	return bitset.FromWithLength(uint(s.Series), words)
 }
 
-func (s *section) newSet() *bitset.BitSet { return bitset.New(uint(s.Series)) }
+func (s *section) close() {
+	for _, words := range s.sets {
+		spareSets.Put(words)
+	}
+	s.sets = nil
+}
 
 // postings locates the series of a term.
 type postings struct {
@@ -190,24 +181,35 @@ func (s *section) wordsAfter(prefix []byte) iter.Seq2[[]byte, postings] {
 	}
 }
 
-// addTerm adds the series of one term to a set.
-func (s *section) addTerm(set *bitset.BitSet, term []byte) {
+// appendTerm appends the postings of a term, if the section has it.
+func (s *section) appendTerm(found []postings, term []byte) []postings {
 	for _, at := range s.termsFrom(term, func(other []byte) bool { return bytes.Equal(other, term) }) {
-		s.add(set, at)
+		return append(found, at)
+	}
+	return found
+}
+
+// tenantSet returns all the series of a tenant.
+func (s *section) tenantSet(tenant string) *bitset.BitSet {
+	set := s.newSet()
+	s.add(set, s.appendTerm(nil, appendAllTerm(nil, tenant))...)
+	return set
+}
+
+func (s *section) add(set *bitset.BitSet, lists ...postings) {
+	words := set.Words()
+	for _, at := range lists {
+		s.eachWord(at, func(i uint, bits uint64) bool {
+			words[i] |= bits
+			return true
+		})
 	}
 }
 
-func (s *section) add(set *bitset.BitSet, at postings) {
-	s.eachRun(at, func(first, end uint) bool {
-		setRun(set, first, end)
-		return true
-	})
-}
-
-func (s *section) eachRun(at postings, f func(first, end uint) bool) {
+func (s *section) eachWord(at postings, f func(i uint, bits uint64) bool) {
 	if page := s.load(at.piece); at.to > len(page) {
 		s.fail(damaged("postings lie outside their page"))
 	} else {
-		s.fail(eachRun(page[at.from:at.to], s.Series, f))
+		s.fail(eachWord(page[at.from:at.to], s.Series, f))
 	}
 }

@@ -5,7 +5,6 @@ import "io"
 // HasTenant reports whether a section lists a series of the tenant.
 func (f *File) HasTenant(from io.ReaderAt, described Section, tenant string) (bool, error) {
 	s := f.open(from, described)
-	set := s.newSet()
-	s.addTerm(set, appendAllTerm(nil, tenant))
-	return set.Any(), s.err
+	found := s.appendTerm(nil, appendAllTerm(nil, tenant))
+	return len(found) > 0, s.err
 }

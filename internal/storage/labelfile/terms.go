@@ -1,7 +1,9 @@
 package labelfile
 
 import (
+	"bytes"
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -37,8 +39,30 @@ type ordinal = uint16
 // maxSectionSeries is how many ordinals there are.
 const maxSectionSeries = 1 << 16
 
-// appendPostings appends a term's ascending ordinals, as runs.
+const wordBits = 64
+
+// bitmapMark begins postings that are a bitmap. As a run it would be one of no series.
+const bitmapMark = "\x01\x00"
+
+// appendPostings appends a term's ascending ordinals: as runs, or as a bitmap if that is not much larger, since it is far quicker to read.
 func appendPostings(dst []byte, ordinals []ordinal) []byte {
+	const fewBytes = 64
+	start := len(dst)
+	dst = appendRuns(dst, ordinals)
+	first, last := int(ordinals[0]/wordBits), int(ordinals[len(ordinals)-1]/wordBits)
+	runBytes, bitmapBytes := len(dst)-start, wordBytes*(last-first+1)
+	if runBytes < fewBytes || 3*runBytes < 2*bitmapBytes {
+		return dst
+	}
+	dst = append(fields.AppendCount(append(dst[:start], bitmapMark...), first), make([]byte, bitmapBytes)...)
+	bitmap := dst[len(dst)-bitmapBytes:]
+	for _, n := range ordinals {
+		bitmap[int(n/8)-first*wordBytes] |= 1 << (n % 8)
+	}
+	return dst
+}
+
+func appendRuns(dst []byte, ordinals []ordinal) []byte {
 	for next := 0; len(ordinals) > 0; {
 		first, n := int(ordinals[0]), 1
 		for n < len(ordinals) && int(ordinals[n]) == first+n {
@@ -54,8 +78,11 @@ func appendPostings(dst []byte, ordinals []ordinal) []byte {
 	return dst
 }
 
-// eachRun calls f with each run of postings, from first up to but not including end, until f returns false.
-func eachRun(postings []byte, series int, f func(first, end uint) bool) error {
+// eachWord calls f with the bits that postings have in word i of a set, in ascending order, until f returns false. A word may come several times.
+func eachWord(postings []byte, series int, f func(i uint, bits uint64) bool) error {
+	if bitmap, ok := bytes.CutPrefix(postings, []byte(bitmapMark)); ok {
+		return eachBitmapWord(bitmap, series, f)
+	}
 	for c, next := (fields.Cursor{Rest: postings}), 0; len(c.Rest) > 0; {
 		gap, n := c.Count(2*series), 1
 		if gap&1 == 1 {
@@ -65,20 +92,44 @@ func eachRun(postings []byte, series int, f func(first, end uint) bool) error {
 		if next = first + n; c.Failed || next > series {
 			return damaged("malformed postings")
 		}
-		if !f(uint(first), uint(next)) {
+		if !eachWordOfRun(uint(first), uint(next), f) {
 			break
 		}
 	}
 	return nil
 }
 
+func eachBitmapWord(bitmap []byte, series int, f func(i uint, bits uint64) bool) error {
+	c := fields.Cursor{Rest: bitmap}
+	for i := c.Count(series / wordBits); len(c.Rest) > 0 || c.Failed; i++ {
+		word := c.Uint64()
+		if c.Failed || i*wordBits+max(bits.Len64(word), 1) > series {
+			return damaged("malformed postings")
+		}
+		if !f(uint(i), word) {
+			break
+		}
+	}
+	return nil
+}
+
+// eachWordOfRun is eachWord for the ordinals from first up to but not including end. It reports whether f asked for more.
+func eachWordOfRun(first, end uint, f func(i uint, bits uint64) bool) bool {
+	for ; first < end; first = (first/wordBits + 1) * wordBits {
+		if !f(first/wordBits, (1<<(end-first)-1)<<(first%wordBits)) {
+			return false
+		}
+	}
+	return true
+}
+
 // setRun sets the bits from first up to but not including end.
 func setRun(set *bitset.BitSet, first, end uint) {
-	const wordBits = 64
-	for words := set.Words(); first < end; first = (first/wordBits + 1) * wordBits {
-		n := min(end-first, wordBits-first%wordBits)
-		words[first/wordBits] |= (1<<n - 1) << (first % wordBits)
-	}
+	words := set.Words()
+	eachWordOfRun(first, end, func(i uint, bits uint64) bool {
+		words[i] |= bits
+		return true
+	})
 }
 
 func commonPrefix(a, b string) (n int) {

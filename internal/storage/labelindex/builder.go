@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
-	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
@@ -30,11 +30,14 @@ const (
 
 // BuilderConfig is what a Builder needs.
 type BuilderConfig struct {
-	Archive *Archive
-	Store   *store.Store
-	Budget  *pace.Budget
-	// Owned returns the keys whose rows of a day are to be indexed: none unless it is closed.
-	Owned func(extent.Day) extent.Ranges
+	Index  *Index
+	Store  *store.Store
+	Budget *pace.Budget
+	// Owned returns the keys whose rows of a day are to be indexed.
+	Owned  func(extent.Day) extent.Ranges
+	Closed func(extent.Day) bool
+	// Peers, if set, returns the other nodes that own some of those, the best first.
+	Peers func(extent.Day) []Peer
 	// Tenants, if set, returns the rules by which rows are purged.
 	Tenants func() tenant.Rules
 	// Healing reports whether the node is fetching rows. It must not block.
@@ -45,15 +48,16 @@ type BuilderConfig struct {
 	MinBytes int64
 }
 
-// Builder writes the label files that a node's closed days lack, and deletes those that are of no more use.
+// Builder writes the label files that a node lacks, indexes its heads, and deletes the files that are of no more use.
 type Builder struct {
 	cfg     BuilderConfig
 	rt      sched.Runtime
 	days    map[extent.Day]*dayState
 	purging purging
+	heads   []*followed
 
-	written, failed prometheus.Counter
-	unindexed       prometheus.Gauge
+	written, failed, copiedBytes prometheus.Counter
+	unindexed                    prometheus.Gauge
 }
 
 // dayState is what the last look at a day found.
@@ -71,13 +75,17 @@ type dayState struct {
 // NewBuilder returns a Builder, and registers its metrics.
 func NewBuilder(cfg BuilderConfig) *Builder {
 	cfg.Interval, cfg.MinBytes = cmp.Or(cfg.Interval, defaultInterval), cmp.Or(cfg.MinBytes, part.DefaultBlockBytes)
-	metrics := promauto.With(cfg.Archive.cfg.Metrics)
+	if cfg.Peers == nil {
+		cfg.Peers = func(extent.Day) []Peer { return nil }
+	}
+	metrics := promauto.With(cfg.Index.cfg.Metrics)
 	return &Builder{
-		cfg: cfg, rt: cfg.Archive.cfg.Runtime, days: map[extent.Day]*dayState{},
-		written: metrics.NewCounter(prometheus.CounterOpts{Name: "stemma_label_files_written_total", Help: "Label files that were written."}),
-		failed:  metrics.NewCounter(prometheus.CounterOpts{Name: "stemma_label_files_failures_total", Help: "Label files that could not be written."}),
+		cfg: cfg, rt: cfg.Index.cfg.Runtime, days: map[extent.Day]*dayState{},
+		written:     metrics.NewCounter(prometheus.CounterOpts{Name: "stemma_label_files_written_total", Help: "Label files that were written."}),
+		failed:      metrics.NewCounter(prometheus.CounterOpts{Name: "stemma_label_files_failures_total", Help: "Label files that could not be written."}),
+		copiedBytes: metrics.NewCounter(prometheus.CounterOpts{Name: "stemma_label_files_copied_bytes_total", Help: "Bytes of label files that were copied from peers."}),
 		unindexed: metrics.NewGauge(prometheus.GaugeOpts{
-			Name: "stemma_label_files_unindexed_bytes", Help: "Size of the parts of closed days that wait for a label file.",
+			Name: "stemma_label_files_unindexed_bytes", Help: "Size of the parts that wait for a label file.",
 		}),
 	}
 }
@@ -93,18 +101,18 @@ func (b *Builder) Run(ctx context.Context) {
 // Step looks at every day, and then writes the files that are due, the newest day's first.
 // A day's file is due at the second Step that finds it the same. Calls must not overlap.
 func (b *Builder) Step(ctx context.Context) {
-	archive := b.cfg.Archive
-	if archive.list(ctx) != nil {
+	index := b.cfg.Index
+	if index.list(ctx) != nil {
 		return
 	}
 	b.discardPurged(ctx)
 	due := b.survey(ctx)
-	archive.deleteDiscarded()
+	index.deleteDiscarded()
 	b.report()
 	for _, day := range slices.Backward(due) {
 		if state := b.days[day]; ctx.Err() == nil && (!b.cfg.Healing() || b.overdue(state)) {
 			b.build(ctx, day, state)
-			archive.deleteDiscarded()
+			index.deleteDiscarded()
 			b.report()
 		}
 	}
@@ -117,7 +125,7 @@ func (b *Builder) survey(ctx context.Context) (due []extent.Day) {
 	snapshot := b.cfg.Store.SnapshotParts(extent.All, extent.MinDay, extent.MaxDay)
 	snapshot.Close() // none of them is read
 	parts := map[extent.Day][]*store.Part{}
-	days := b.cfg.Archive.storedDays()
+	days := b.cfg.Index.storedDays()
 	for _, view := range snapshot.Days {
 		days, parts[view.Day] = append(days, view.Day), view.Parts
 	}
@@ -137,11 +145,16 @@ func (b *Builder) survey(ctx context.Context) (due []extent.Day) {
 
 // look brings a day's state up to date, and reports whether the day has changed.
 func (b *Builder) look(ctx context.Context, day extent.Day, parts []*store.Part, state *dayState) (changed bool) {
-	shape := shapeOf(parts, b.cfg.Archive.On(ctx, day), b.cfg.Owned(day))
+	closed := b.cfg.Closed(day)
+	shape := shapeOf(parts, b.cfg.Index.on(ctx, day).stored, b.cfg.Owned(day), closed)
 	if shape == state.shape {
 		return false
 	}
-	p, dropped, err := b.plan(ctx, day, parts)
+	p, err := b.plan(ctx, day, parts)
+	if err == nil && !closed && len(p.parts) > 0 { // most queries are of this day, so it does not wait for a heal to end
+		b.copyDeltas(ctx, day, p.parts)
+		p, err = b.plan(ctx, day, parts)
+	}
 	if err != nil {
 		return true
 	}
@@ -149,13 +162,13 @@ func (b *Builder) look(ctx context.Context, day extent.Day, parts []*store.Part,
 		state.waiting = b.rt.Uptime()
 	}
 	if state.shape, state.unindexed = shape, bytesIn(p.parts); len(p.parts) == 0 {
-		b.discard(dropped)
+		b.discard(p.drop)
 	}
 	return true
 }
 
-func shapeOf(parts []*store.Part, files []*Stored, owned extent.Ranges) uint64 {
-	shape := owned.Append(nil)
+func shapeOf(parts []*store.Part, files []*Stored, owned extent.Ranges, closed bool) uint64 {
+	shape := strconv.AppendBool(owned.Append(nil), closed)
 	for _, p := range parts {
 		shape = binary.LittleEndian.AppendUint64(shape, uint64(p.ID))
 		if p.Quarantined { // otherwise its id stands for its extent
@@ -168,28 +181,22 @@ func shapeOf(parts []*store.Part, files []*Stored, owned extent.Ranges) uint64 {
 	return xxh3.Hash(shape)
 }
 
-// plan returns a day's plan, and the files that it drops.
-func (b *Builder) plan(ctx context.Context, day extent.Day, parts []*store.Part) (p plan, dropped []*Stored, err error) {
-	stored := b.cfg.Archive.On(ctx, day)
-	if len(parts) == 0 {
-		return plan{}, stored, nil
+func (b *Builder) plan(ctx context.Context, day extent.Day, parts []*store.Part) (plan, error) {
+	files := b.cfg.Index.on(ctx, day)
+	held := b.cfg.Store.Held(extent.All, day, day).On(day) // after the files, so that it has the writes of the latest
+	if held.IsEmpty() {
+		return plan{drop: files.stored}, nil
 	}
-	files := make([]*labelfile.File, len(stored))
-	for i, s := range stored {
-		if files[i], err = s.File(); err != nil {
-			return plan{}, nil, err
-		}
+	listings, err := files.open()
+	if err != nil {
+		return plan{}, err
 	}
-	p = planDay(files, parts, b.cfg.Owned(day), b.cfg.MinBytes)
-	for _, f := range p.drop {
-		dropped = append(dropped, stored[slices.Index(files, f)])
-	}
-	return p, dropped, nil
+	return planDay(dayView{files.stored, listings, parts, held, b.cfg.Owned(day), b.cfg.Closed(day)}, b.cfg.MinBytes), nil
 }
 
 func (b *Builder) discard(files []*Stored) {
 	for _, s := range files {
-		b.cfg.Archive.discard(s)
+		b.cfg.Index.discard(s)
 	}
 }
 
@@ -200,19 +207,23 @@ func (b *Builder) build(ctx context.Context, day extent.Day, state *dayState) {
 	if len(snapshot.Days) == 0 {
 		return
 	}
-	p, dropped, err := b.plan(ctx, day, snapshot.Days[0].Parts)
+	p, err := b.plan(ctx, day, snapshot.Days[0].Parts)
 	if err == nil && len(p.parts) > 0 {
 		err = b.write(ctx, day, p.parts)
 	}
 	switch {
 	case err == nil:
-		b.discard(dropped)
+		b.discard(p.drop)
 		*state = dayState{}
 	case ctx.Err() == nil:
-		b.failed.Inc()
+		b.noteFailure(day, err)
 		state.retry = b.rt.Uptime() + state.backoff.Next(b.cfg.Interval, maxBackoff)
-		b.cfg.Archive.cfg.Log.Warn("a label file was not written; queries of its day are slower until it is", "day", day, "err", err)
 	}
+}
+
+func (b *Builder) noteFailure(day extent.Day, err error) {
+	b.failed.Inc()
+	b.cfg.Index.cfg.Log.Warn("a label file was not written; queries of its day are slower until it is", "day", day, "err", err)
 }
 
 func (b *Builder) report() {

@@ -1,269 +1,254 @@
-// Package labelindex maps labels to the keys of the series that have them.
+// Package labelindex maps labels to the keys of the series that have them. It is all made of label files (package labelfile).
 //
-// Closed days have label files (package labelfile), which an Archive keeps and a Builder
-// writes. Other rows have an Index in memory, filled by the queries that use it. That
-// narrows a read and matches nothing: it may name keys that do not match, and the
-// reader checks each series that it finds. What it must never do is omit one, so
-// it records the extent whose series it has seen, and may be used only for rows
-// within that extent. A merge or a split changes no extent, and so costs nothing.
+// A closed day has whole files, which a Builder makes from its parts or copies from peers. On an open day each flush writes a delta,
+// which lists only the series that the last flush's files lack. A head is indexed in the same way, by deltas in memory.
+//
+// The index narrows a read and matches nothing: it may name keys that do not match, and the reader checks each series that
+// it finds. What it must never do is omit one. So each file records the extent that it is for, and is used only for rows within
+// that. A merge or a split changes no extent, and so costs nothing.
 package labelindex
 
 import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
-	"weak"
 
-	"github.com/zeebo/xxh3"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/head"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// Estimates of the memory that each thing takes, spare capacity included.
-const (
-	indexBytes, seriesBytes, labelBytes, valueBytes, postingBytes = 512, 58, 256, 88, 5
-)
-
-// chunkSeries are added at a time, so that others get their turn in between.
-const chunkSeries = 256
-
-// Scope is the series that one index is for.
-type Scope struct {
-	Tenant string
-	Day    extent.Day
-	Keys   extent.Range
+// Config is what an Index needs.
+type Config struct {
+	Runtime sched.Runtime
+	// Dir has the label files, among others.
+	Dir     disk.Dir
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+	// CacheBytes bounds the pieces of the files that are kept in memory.
+	CacheBytes int64
+	// HeadBytes bounds the indexes of heads. Past it, queries look at each of a head's newer series.
+	HeadBytes int64
+	// Memory is the pool that both are taken from.
+	Memory *memory.Pool
 }
 
-func (s Scope) contains(series *rows.Series) bool {
-	return s.Keys.Contains(series.Key) && series.Tenant == s.Tenant
-}
-
-// seriesID is a position in Index.keys.
-type seriesID = uint32
-
-// Index is an inverted index of one Scope. It is safe for concurrent use.
+// Index is a node's label files. Nothing lists them but their directory, and nothing depends
+// on them: one that proves damaged is set aside, and a Builder replaces it. It is safe for concurrent use.
 type Index struct {
-	scope   Scope
-	bytes   atomic.Int64
-	filling atomic.Bool
-	// following lets one caller at a time read a head, so that the others find its work done.
-	following sync.Mutex
+	cfg     Config
+	cache   *labelfile.Cache
+	damaged prometheus.Counter
+	// listing is held while the directory is read, which is done once.
+	listing *sched.Semaphore
+	listed  atomic.Bool
 
-	mu sync.RWMutex
-	// size is what bytes will be when the lock is next released.
-	size int64
-	keys []extent.Key
-	// prints has a second hash of each series' labels, since two may share a key.
-	prints []uint64
-	// ids finds the first series with each slot, and clashes has the prints of any others.
-	ids     map[uint64]seriesID
-	clashes map[uint64]extent.Key
-	labels  map[string]*label
-	// covered is the writes whose every series in scope has been added.
-	covered extent.Extent
-	// heads holds the cursor up to which each head's series have been added.
-	heads map[weak.Pointer[head.Head]]int
+	headBytes atomic.Int64
+
+	mu    sync.Mutex
+	days  map[extent.Day]*dayFiles
+	heads map[*head.Head]HeadListing
+	// discarded names the files that are yet to be deleted.
+	discarded  []string
+	lastNumber uint64
+	bytes      int64
 }
 
-// label is the values of one label name, each with the ascending ids of its series.
-type label struct {
-	values   []string
-	postings [][]seriesID
-	position map[string]int32
-	series   int // in all the postings
+// Stored is one file of an Index.
+type Stored struct {
+	index *Index // nil for a file in memory, or a peer's
+	name  string
+	day   extent.Day
+	size  int64
+	// file is nil until the footer is first needed.
+	file      atomic.Pointer[labelfile.File]
+	discarded atomic.Bool
+	// cleanOf is the purges that it was last found to have nothing of. Only the Builder uses it.
+	cleanOf purging
 }
 
-func newIndex(scope Scope) *Index {
+// New returns an Index, and registers its metrics. It reads nothing until it is used.
+func New(cfg Config) *Index {
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	x := &Index{
-		scope: scope, size: indexBytes, ids: map[uint64]seriesID{}, clashes: map[uint64]extent.Key{},
-		labels: map[string]*label{}, heads: map[weak.Pointer[head.Head]]int{},
+		cfg: cfg, cache: labelfile.NewCache(cfg.CacheBytes), listing: sched.NewSemaphore(cfg.Runtime, 1),
+		days: map[extent.Day]*dayFiles{},
 	}
-	x.bytes.Store(indexBytes)
+	cfg.Memory.Cache("label_files", cfg.CacheBytes, x.cache.Bytes, x.cache.Resize)
+	cfg.Memory.Count("head_indexes", cfg.HeadBytes, x.HeadBytes)
+	x.damaged = promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "stemma_label_files_damaged_total", Help: "Label files that were found damaged or missing, and are rebuilt.",
+	})
+	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_label_files_bytes", Help: "Size of the label files."},
+		func() float64 {
+			x.mu.Lock()
+			defer x.mu.Unlock()
+			return float64(x.bytes)
+		})
 	return x
 }
 
-// Bytes estimates the memory that the index takes.
-func (x *Index) Bytes() int64 { return x.bytes.Load() }
+// Bytes returns the memory that the indexes of heads and pieces of the files take.
+func (x *Index) Bytes() int64 { return x.HeadBytes() + x.cache.Bytes() }
 
-// Covers reports whether the index has every series that has rows in e.
-func (x *Index) Covers(e extent.Extent) bool {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	return x.covered.Contains(e.Clip(x.scope.Keys))
+// list finds the files, unless that has been done.
+func (x *Index) list(ctx context.Context) error {
+	if x.listed.Load() {
+		return nil
+	}
+	if err := x.listing.Acquire(ctx); err != nil {
+		return err
+	}
+	defer x.listing.Release()
+	if x.listed.Load() {
+		return nil
+	}
+	entries, err := x.cfg.Dir.List()
+	for _, e := range entries {
+		if day, number, ok := labelfile.ParseName(e.Name); ok && err == nil {
+			x.add(day, number, e.Size)
+		}
+	}
+	x.listed.Store(err == nil)
+	return err
 }
 
-// Fill extends the index to cover e. The function must Add every series with rows
-// in e, or return false. Fill does nothing while another one runs.
-func (x *Index) Fill(e extent.Extent, addAll func() bool) {
-	if !x.filling.CompareAndSwap(false, true) {
-		return
-	}
-	defer x.filling.Store(false)
-	if addAll() {
-		x.cover(e)
-	}
-}
-
-func (x *Index) cover(e extent.Extent) {
+func (x *Index) add(day extent.Day, number uint64, size int64) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.covered = x.covered.Union(e.Clip(x.scope.Keys))
+	s := &Stored{index: x, name: labelfile.Name(day, number), day: day, size: size}
+	x.days[day] = &dayFiles{stored: append(slices.Clip(x.day(day).stored), s)}
+	x.lastNumber, x.bytes = max(x.lastNumber, number), x.bytes+size
 }
 
-// Follow adds the series that have come to a head since the last call for it, and
-// then covers e, which the head must have held before the call. If there are more
-// than most, it reports false and does neither.
-func (x *Index) Follow(h *head.Head, e extent.Extent, most int) bool {
-	x.following.Lock()
-	defer x.following.Unlock()
-	ref := weak.Make(h)
-	x.mu.RLock()
-	cursor, followed := x.heads[ref]
-	x.mu.RUnlock()
-	series, next := h.SeriesSince(cursor, x.scope.Keys)
-	if len(series) > most {
+// on returns a day's files, without reading them. If the directory cannot be read, there are none for now.
+func (x *Index) on(ctx context.Context, day extent.Day) *dayFiles {
+	_ = x.list(ctx)
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.day(day)
+}
+
+func (x *Index) day(day extent.Day) *dayFiles {
+	if d := x.days[day]; d != nil {
+		return d
+	}
+	return &dayFiles{}
+}
+
+// File returns the footer of a file that has been opened, with which it is searched.
+func (s *Stored) File() *labelfile.File { return s.file.Load() }
+
+// open reads the footer, unless that has been done.
+func (s *Stored) open() error {
+	if s.File() != nil {
+		return nil
+	}
+	r := s.Reader()
+	f, err := labelfile.Open(r, s.size, s.index.cache)
+	if err == nil && f.Day != s.day {
+		err = errOtherDay
+	}
+	if r.Close(err); err == nil {
+		s.file.CompareAndSwap(nil, f)
+	}
+	return err
+}
+
+var errOtherDay = errors.Join(labelfile.ErrDamaged, errors.New("it is another day's"))
+
+// Reader is one task's access to a file's bytes. It opens the file only if they are needed.
+type Reader struct {
+	stored *Stored
+	opened disk.File
+}
+
+// Reader returns a Reader, which the caller must close.
+func (s *Stored) Reader() *Reader { return &Reader{stored: s} }
+
+// ReadAt implements io.ReaderAt.
+func (r *Reader) ReadAt(p []byte, offset int64) (n int, err error) {
+	if r.opened == nil {
+		if r.opened, err = r.stored.index.cfg.Dir.Open(r.stored.name); err != nil {
+			return 0, err
+		}
+	}
+	return disk.Exact(r.opened).ReadAt(p, offset) // a search reads a few scattered pages
+}
+
+// Close ends a reading, and sets the file aside if its outcome shows that it is lost.
+func (r *Reader) Close(outcome error) {
+	if r.opened != nil {
+		_ = r.opened.Close() // only read
+	}
+	lost := errors.Is(outcome, labelfile.ErrDamaged) || errors.Is(outcome, fs.ErrNotExist) || disk.Unreadable(outcome)
+	if x := r.stored.index; lost && x.discard(r.stored) {
+		x.damaged.Inc()
+		x.cfg.Log.Warn("a label file cannot be read, and will be rebuilt; no rows are lost", "file", r.stored.name, "err", outcome)
+	}
+}
+
+// discard takes a file out of use, and reports whether it was in use.
+func (x *Index) discard(s *Stored) bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	stored := x.day(s.day).stored
+	i := slices.Index(stored, s)
+	if i < 0 {
 		return false
 	}
-	x.Add(series)
-	x.cover(e)
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	if !followed {
-		maps.DeleteFunc(x.heads, func(old weak.Pointer[head.Head], _ int) bool { return old.Value() == nil })
+	s.discarded.Store(true)
+	if x.days[s.day] = (&dayFiles{stored: slices.Delete(slices.Clone(stored), i, i+1)}); len(stored) == 1 {
+		delete(x.days, s.day)
 	}
-	x.heads[ref] = max(x.heads[ref], next)
+	x.discarded, x.bytes = append(x.discarded, s.name), x.bytes-s.size
 	return true
 }
 
-// Filling reports whether a Fill is running, for which Follow might have to wait.
-func (x *Index) Filling() bool { return x.filling.Load() }
-
-// Follows reports whether Follow has taken in any of a head.
-func (x *Index) Follows(h *head.Head) bool {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	_, followed := x.heads[weak.Make(h)]
-	return followed
-}
-
-// Len returns the number of series.
-func (x *Index) Len() int {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	return len(x.keys)
-}
-
-// Add indexes those of the series that are in scope and new.
-func (x *Index) Add(series []*rows.Series) {
-	for chunk := range slices.Chunk(series, chunkSeries) {
-		unseen := x.unseen(chunk)
-		if len(unseen) == 0 {
-			continue
-		}
-		x.mu.Lock()
-		for _, s := range unseen {
-			if id, fresh := x.insert(identityOf(s)); fresh {
-				for name, value := range rows.AllLabels(s.Labels) {
-					x.post(x.place(name, value), id)
-				}
-			}
-		}
-		x.unlock()
-	}
-}
-
-// unlock ends a change, and publishes the index's size.
-func (x *Index) unlock() {
-	x.bytes.Store(x.size)
+// deleteDiscarded removes the files that are out of use. One that comes back after a power cut is judged afresh.
+func (x *Index) deleteDiscarded() {
+	x.mu.Lock()
+	names := x.discarded
+	x.discarded = nil
 	x.mu.Unlock()
-}
-
-// unseen does under the shared lock what is most of the work once the index is warm.
-func (x *Index) unseen(series []*rows.Series) (fresh []*rows.Series) {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	for _, s := range series {
-		if x.scope.contains(s) && !x.has(identityOf(s)) {
-			fresh = append(fresh, s)
-		}
+	for _, name := range names {
+		x.delete(name)
 	}
-	return fresh
 }
 
-// identity tells a tenant's series apart.
-type identity struct {
-	key   extent.Key
-	print uint64
-}
-
-func identityOf(s *rows.Series) identity { return identity{s.Key, xxh3.HashStringSeed(s.Labels, 1)} }
-
-func slot(key extent.Key) uint64 { return key.Hi ^ key.Lo }
-
-func (x *Index) has(s identity) bool {
-	first, taken := x.ids[slot(s.key)]
-	return taken && x.hasAt(first, s)
-}
-
-// hasAt is has, given the first series with the same slot.
-func (x *Index) hasAt(first seriesID, s identity) bool {
-	key, clashed := x.clashes[s.print]
-	return (x.prints[first] == s.print && x.keys[first] == s.key) || (clashed && key == s.key)
-}
-
-// IsOnly reports whether s is in the index, and no other series there has its key.
-// The tenant's rows at that key, in any extent that the index covers, are then those of s.
-func (x *Index) IsOnly(s *rows.Series) bool {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	return len(x.clashes) == 0 && s.Tenant == x.scope.Tenant && x.has(identityOf(s))
-}
-
-// insert gives a series an id, unless it has one. The caller must then post its labels.
-func (x *Index) insert(s identity) (id seriesID, fresh bool) {
-	id = seriesID(len(x.keys))
-	switch first, taken := x.ids[slot(s.key)]; {
-	case !taken:
-		x.ids[slot(s.key)] = id
-	case x.hasAt(first, s):
-		return 0, false
-	default:
-		x.clashes[s.print] = s.key
+// delete removes a file that is not in use, now or at a later deleteDiscarded.
+func (x *Index) delete(name string) {
+	if err := x.cfg.Dir.Remove(name); err == nil || errors.Is(err, fs.ErrNotExist) {
+		return
 	}
-	x.keys, x.prints = append(x.keys, s.key), append(x.prints, s.print)
-	x.size += seriesBytes
-	return id, true
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.discarded = append(x.discarded, name)
 }
 
-// place is where the postings of one value are.
-type place struct {
-	label *label
-	at    int32
+// storedDays returns the days that have files, in order.
+func (x *Index) storedDays() []extent.Day {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return slices.Sorted(maps.Keys(x.days))
 }
 
-// place finds a label's value, or adds it.
-func (x *Index) place(name, value string) place {
-	l := x.labels[name]
-	if l == nil {
-		l = &label{position: map[string]int32{}}
-		x.labels[strings.Clone(name)] = l
-		x.size += labelBytes + int64(len(name))
-	}
-	at, ok := l.position[value]
-	if !ok {
-		at, value = int32(len(l.values)), strings.Clone(value)
-		l.values, l.postings, l.position[value] = append(l.values, value), append(l.postings, nil), at
-		x.size += valueBytes + int64(len(value))
-	}
-	return place{l, at}
-}
-
-func (x *Index) post(p place, id seriesID) {
-	p.label.postings[p.at] = append(p.label.postings[p.at], id)
-	p.label.series++
-	x.size += postingBytes
+// nextNumber returns a number that no file has.
+func (x *Index) nextNumber() uint64 {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.lastNumber++
+	return x.lastNumber
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
@@ -17,51 +16,66 @@ const (
 	growthFactor = 4
 )
 
-// plan is what to do about one day: write a file for some parts, if there are any, and then drop some files.
+// plan is what to do about one day: write a whole file for some parts, if there are any, and then drop some files.
 type plan struct {
 	parts []*store.Part
-	drop  []*labelfile.File
+	drop  []*Stored
 }
 
-// planDay keeps the files that are of use to the held parts, and indexes the
-// owned ones that those do not cover, once they add up to minBytes.
-func planDay(files []*labelfile.File, held []*store.Part, owned extent.Ranges, minBytes int64) (p plan) {
-	var kept []*labelfile.File
-	for _, f := range files {
-		served := slices.DeleteFunc(slices.Clone(held), func(part *store.Part) bool { return !part.Extent.Overlaps(f.Extent) })
-		if len(served) > 0 && f.Series() <= staleFactor*seriesIn(served) {
-			kept = append(kept, f)
-		} else {
-			p.drop = append(p.drop, f)
-		}
+// dayView is what a plan depends on.
+type dayView struct {
+	// files have been opened, and listings are theirs.
+	files    []*Stored
+	listings []*Listing
+	parts    []*store.Part
+	// held has the writes of the parts, and those that are being flushed.
+	held   extent.Extent
+	owned  extent.Ranges
+	closed bool
+}
+
+// planDay keeps the files that are of use to the parts, and indexes the owned ones that those do not cover,
+// once they add up to minBytes. On a closed day deltas serve only until whole files take their place.
+func planDay(v dayView, minBytes int64) (p plan) {
+	deltas, wholes := splitListings(slices.Clone(v.listings))
+	wholes = slices.DeleteFunc(wholes, func(l *Listing) bool {
+		served := slices.DeleteFunc(slices.Clone(v.parts), func(part *store.Part) bool { return !part.Extent.Overlaps(l.Extent) })
+		return len(served) == 0 || seriesListed(l) > staleFactor*seriesIn(served)
+	})
+	wanted, owned := v.held, overlapping(v.parts, v.owned)
+	if v.closed {
+		wanted = wanted.Subtract(extentListed(wholes))
 	}
-	if p.parts = uncovered(held, owned, kept); bytesIn(p.parts) < minBytes {
-		return plan{drop: p.drop}
+	deltas = slices.DeleteFunc(deltas, func(l *Listing) bool { return !l.Extent.Overlaps(wanted) })
+	if !v.closed && len(deltas) > 0 {
+		owned, minBytes = uncovered(owned, extentListed(deltas)), 1 // before a merge makes a large part of a small one
 	}
-	slices.SortStableFunc(kept, func(a, b *labelfile.File) int { return cmp.Compare(a.Series(), b.Series()) })
-	for len(kept) > 0 && kept[0].Series() <= growthFactor*seriesIn(p.parts) {
-		p.drop, kept = append(p.drop, kept[0]), kept[1:]
-		p.parts = uncovered(held, owned, kept)
+	if p.parts = uncovered(owned, extentListed(wholes)); bytesIn(p.parts) < minBytes {
+		p.parts = nil
 	}
-	p.parts = inLayers(p.parts)
+	slices.SortStableFunc(wholes, func(a, b *Listing) int { return cmp.Compare(seriesListed(a), seriesListed(b)) })
+	for v.closed && len(p.parts) > 0 && len(wholes) > 0 && seriesListed(wholes[0]) <= growthFactor*seriesIn(p.parts) {
+		wholes = wholes[1:]
+		p.parts = uncovered(owned, extentListed(wholes))
+	}
+	kept := map[*Stored]bool{}
+	for _, s := range filesOf(append(deltas, wholes...)) {
+		kept[s] = true
+	}
+	p.drop = slices.DeleteFunc(slices.Clone(v.files), func(s *Stored) bool { return kept[s] })
 	return p
 }
 
-// uncovered returns the parts with owned keys whose series the files do not all list.
-func uncovered(parts []*store.Part, owned extent.Ranges, files []*labelfile.File) []*store.Part {
-	covered := Covered(files)
-	return slices.DeleteFunc(slices.Clone(parts), func(p *store.Part) bool {
-		return !owned.Overlaps(p.Extent.Hull()) || covered.Contains(p.Extent)
-	})
+func seriesListed(whole *Listing) int64 { return whole.own().File().Series() }
+
+// overlapping returns the parts that have some of the keys.
+func overlapping(parts []*store.Part, keys extent.Ranges) []*store.Part {
+	return slices.DeleteFunc(slices.Clone(parts), func(p *store.Part) bool { return !keys.Overlaps(p.Extent.Hull()) })
 }
 
-// Covered returns the writes whose series some files list between them.
-func Covered(files []*labelfile.File) extent.Extent {
-	extents := make([]extent.Extent, len(files))
-	for i, f := range files {
-		extents[i] = f.Extent
-	}
-	return extent.UnionAll(extents...)
+// uncovered returns the parts that have writes outside an extent.
+func uncovered(parts []*store.Part, listed extent.Extent) []*store.Part {
+	return slices.DeleteFunc(slices.Clone(parts), func(p *store.Part) bool { return listed.Contains(p.Extent) })
 }
 
 // inLayers orders parts into as few runs of ascending keys as it can, since each run begins a section.

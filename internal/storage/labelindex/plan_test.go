@@ -1,6 +1,7 @@
 package labelindex
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,15 +25,28 @@ func partWith(keys extent.Range, first, last uint32, series int64) *store.Part {
 	return &store.Part{Info: part.Info{Keys: keys, Extent: extent.Of(keys, ids), Series: series, Size: series}}
 }
 
-func fileFor(parts ...*store.Part) *labelfile.File {
-	sections := []labelfile.Section{{Series: int(seriesIn(parts))}}
-	return &labelfile.File{Footer: labelfile.Footer{Extent: extentOf(parts), Sections: sections}}
+var lastID labelfile.ID
+
+func fileFor(parts ...*store.Part) *Stored {
+	s, sections := &Stored{}, []labelfile.Section{{Series: int(seriesIn(parts))}}
+	lastID++
+	s.file.Store(&labelfile.File{Footer: labelfile.Footer{Extent: extentOf(parts), Sections: sections}, ID: lastID})
+	return s
+}
+
+func deltaFor(p *store.Part, needs ...*Stored) *Stored {
+	s, delta := fileFor(p), &labelfile.Delta{}
+	for _, other := range needs {
+		delta.Needs = append(delta.Needs, other.File().ID)
+	}
+	s.File().Delta = delta
+	return s
 }
 
 func TestWhatADayNeeds(t *testing.T) {
 	type (
 		parts = []*store.Part
-		files = []*labelfile.File
+		files = []*Stored
 	)
 	var (
 		day, tiny, late, later = partWith(extent.All, 1, 9, 10_000), partWith(extent.All, 10, 10, 5),
@@ -40,6 +54,8 @@ func TestWhatADayNeeds(t *testing.T) {
 		low, high, merged = partWith(halves[0], 1, 9, 5000), partWith(halves[1], 1, 9, 5000), partWith(extent.All, 1, 11, 10_100)
 		ofDay, ofLate     = fileFor(day), fileFor(late)
 		ofLayers, ofLow   = fileFor(day, day, day), fileFor(low)
+		base              = deltaFor(day)
+		next              = deltaFor(late, base)
 	)
 	for name, c := range map[string]struct {
 		files files
@@ -48,7 +64,13 @@ func TestWhatADayNeeds(t *testing.T) {
 		want  plan
 	}{
 		"a day with no file":                 {nil, parts{high, late, low}, allKeys, plan{parts: parts{late, low, high}}},
-		"a day that is open":                 {nil, parts{day}, nil, plan{}},
+		"deltas on a closed day":             {files{base, next}, parts{merged}, allKeys, plan{parts: parts{merged}}},
+		"deltas beside whole files":          {files{base, next, ofDay, ofLate}, parts{merged}, allKeys, plan{drop: files{base, next}}},
+		"deltas of rows on their way out":    {files{base, next}, parts{merged}, nil, plan{}},
+		"open: a merge of two flushes":       {files{base, next}, parts{merged}, allKeys, plan{}},
+		"open: a delta that is only needed":  {files{base, next}, parts{late}, allKeys, plan{}},
+		"open: a need is missing":            {files{next}, parts{late}, allKeys, plan{parts{late}, files{next}}},
+		"open: a few fetched rows":           {files{base}, parts{day, tiny}, allKeys, plan{parts: parts{tiny}}},
 		"rows on their way out":              {nil, parts{low, high}, halves[:1], plan{parts: parts{low}}},
 		"a split":                            {files{ofDay}, parts{low, high}, allKeys, plan{}},
 		"a merge of what two files cover":    {files{ofDay, ofLate}, parts{merged}, allKeys, plan{}},
@@ -59,7 +81,7 @@ func TestWhatADayNeeds(t *testing.T) {
 		"layers that have since been merged": {files{ofLayers}, parts{day}, allKeys, plan{parts{day}, files{ofLayers}}},
 		"a shelf that has left":              {files{ofLow, fileFor(high)}, parts{high}, allKeys, plan{drop: files{ofLow}}},
 	} {
-		got := planDay(c.files, c.held, c.owned, worthAFile)
+		got := planDay(dayView{c.files, listingsOf(c.files), c.held, extentOf(c.held), c.owned, !strings.HasPrefix(name, "open")}, worthAFile)
 		require.ElementsMatch(t, c.want.parts, got.parts, name)
 		require.ElementsMatch(t, c.want.drop, got.drop, name)
 	}
@@ -68,4 +90,24 @@ func TestWhatADayNeeds(t *testing.T) {
 func TestPartsAreIndexedALayerAtATime(t *testing.T) {
 	low, high, whole := partWith(halves[0], 1, 1, 1), partWith(halves[1], 1, 1, 1), partWith(extent.All, 2, 2, 1)
 	require.Equal(t, []*store.Part{low, high, whole}, inLayers([]*store.Part{high, low, whole}))
+}
+
+func TestWhichFilesAFlushGoesOnNeeding(t *testing.T) {
+	for name, c := range map[string]struct {
+		want  []use
+		fresh int
+		brief bool
+	}{
+		"nothing is new":              {[]use{{1000, 1000, true}, {0, 0, false}}, 0, false},
+		"most of a file is dead":      {[]use{{1000, 400, false}, {100, 100, false}}, 0, false},
+		"a brief flush shows no dead": {[]use{{1000, 40, true}, {100, 0, true}}, 5, true},
+		"small files are folded":      {[]use{{1000, 900, true}, {50, 50, false}, {20, 20, false}}, 10, false},
+	} {
+		got, series := make([]use, len(c.want)), c.fresh
+		for i, u := range c.want {
+			got[i], series = use{listed: u.listed, live: u.live}, series+u.live
+		}
+		keepUseful(got, series, c.brief)
+		require.Equal(t, c.want, got, name)
+	}
 }

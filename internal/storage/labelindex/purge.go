@@ -2,9 +2,11 @@ package labelindex
 
 import (
 	"context"
+	"io"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 )
 
 // purging is the purges of one version of the tenants' rules.
@@ -24,14 +26,14 @@ func (b *Builder) discardPurged(ctx context.Context) {
 	if len(b.purging.purges) == 0 {
 		return
 	}
-	archive := b.cfg.Archive
-	for _, day := range archive.storedDays() {
-		for _, s := range archive.On(ctx, day) {
+	index := b.cfg.Index
+	for _, day := range index.storedDays() {
+		for _, s := range index.on(ctx, day).stored {
 			if s.cleanOf.version == b.purging.version {
 				continue
 			}
 			if has, err := s.hasPurged(b.purging.purges); has {
-				archive.discard(s)
+				index.discard(s)
 			} else if err == nil {
 				s.cleanOf = b.purging
 			}
@@ -39,20 +41,23 @@ func (b *Builder) discardPurged(ctx context.Context) {
 	}
 }
 
-// hasPurged reports whether a section has a tenant whose rows are purged for all its times.
 func (s *Stored) hasPurged(purges tenant.Purges) (has bool, err error) {
-	file, err := s.File()
-	if err != nil {
+	if err := s.open(); err != nil {
 		return false, err
 	}
 	from := s.Reader()
 	defer func() { from.Close(err) }()
+	return hasPurged(s.File(), from, purges, s.cleanOf.purges)
+}
+
+// hasPurged reports whether a section has a tenant whose rows are purged for all its times. The file is known to be clean of some earlier purges.
+func hasPurged(file *labelfile.File, from io.ReaderAt, purges, cleanOf tenant.Purges) (has bool, err error) {
 	for _, section := range file.Sections {
 		for _, p := range purges.In(section.Keys) {
 			if p.Before <= section.MaxTime {
 				continue
 			}
-			if earlier, ok := s.cleanOf.purges.Of(p.Tenant); ok && earlier.Before > section.MaxTime {
+			if earlier, ok := cleanOf.Of(p.Tenant); ok && earlier.Before > section.MaxTime {
 				continue
 			}
 			if has, err = file.HasTenant(from, section, p.Tenant); has || err != nil {

@@ -24,37 +24,71 @@ const (
 
 var errNoRoom = fmt.Errorf("label files leave the last %d%% of the disk free: %w", freePercent, syscall.ENOSPC)
 
-// write adds a file that lists the series of some parts. It gets its name only when it is whole, or a kill would
-// pass for damage. The store's next start removes a draft. A power cut may undo the rename, which only loses the file.
+// write adds a whole file for some parts. It copies what it can from peers, and reads the other parts.
 func (b *Builder) write(ctx context.Context, day extent.Day, parts []*store.Part) error {
 	if err := b.checkRoom(usualSeriesBytes * seriesIn(parts)); err != nil {
 		return err
 	}
-	archive := b.cfg.Archive
-	number := archive.nextNumber()
+	sections, listed := b.findSections(ctx, day, parts)
+	err := b.compose(ctx, day, parts, sections, listed)
+	if errors.Is(err, errPeer) {
+		err = b.compose(ctx, day, parts, nil, extent.Extent{})
+	}
+	return err
+}
+
+// compose adds a file of some peers' sections, which list the series of some writes, and of the parts that have others.
+func (b *Builder) compose(ctx context.Context, day extent.Day, parts []*store.Part, sections []copied, listed extent.Extent) error {
+	return b.create(ctx, labelfile.Footer{Day: day, Extent: extentOf(parts).Union(listed)}, seriesIn(parts), func(o *output) error {
+		if err := o.copyAll(ctx, sections); err != nil {
+			return err
+		}
+		var next extent.Key
+		for _, p := range inLayers(uncovered(parts, listed)) {
+			if p.Extent.Hull().First != next {
+				o.writer.Break() // as between two shelves
+			}
+			if err := o.addPart(ctx, p); err != nil {
+				return err
+			}
+			next = p.Extent.Hull().Last.Next()
+		}
+		return nil
+	})
+}
+
+// create adds a file of about so many series. It gets its name only when it is whole, or a kill would
+// pass for damage. The store's next start removes a draft. A power cut may undo the rename, which only loses the file.
+func (b *Builder) create(ctx context.Context, footer labelfile.Footer, series int64, fill func(*output) error) error {
+	index, day := b.cfg.Index, footer.Day
+	if err := errors.Join(index.list(ctx), b.checkRoom(usualSeriesBytes*series)); err != nil {
+		return err
+	}
+	number := index.nextNumber()
 	name := labelfile.Name(day, number)
-	created, draft, err := disk.CreateTemp(archive.cfg.Dir, name+wal.TempSuffix)
+	created, draft, err := disk.CreateTemp(index.cfg.Dir, name+wal.TempSuffix)
 	if err != nil {
 		return err
 	}
 	file := disk.Bulk(ctx, created)
-	out := &output{builder: b, file: file, writer: labelfile.NewWriter(day, extentOf(parts))}
-	if err = errors.Join(out.fill(ctx, parts), file.Close()); err == nil {
-		err = archive.cfg.Dir.Rename(draft, name)
+	out := &output{builder: b, file: file, writer: labelfile.NewWriter(footer)}
+	out.writer.Yield = func() { pace.Yield(ctx) }
+	if err = errors.Join(out.complete(ctx, fill), file.Close()); err == nil {
+		err = index.cfg.Dir.Rename(draft, name)
 	}
 	if err != nil {
-		archive.delete(draft)
-		archive.delete(name) // a rename that fails may have happened
+		index.delete(draft)
+		index.delete(name) // a rename that fails may have happened
 		return err
 	}
-	archive.add(day, number, out.size)
+	index.add(day, number, out.size)
 	b.written.Inc()
 	return nil
 }
 
 // checkRoom asks the disk as well as the store, whose parts may be elsewhere.
 func (b *Builder) checkRoom(bytes int64) error {
-	free, total, err := b.cfg.Archive.cfg.Dir.Space()
+	free, total, err := b.cfg.Index.cfg.Dir.Space()
 	if err == nil && bytes > min(b.cfg.Store.Room(), free-total/100*freePercent) {
 		return errNoRoom
 	}
@@ -77,11 +111,9 @@ type output struct {
 	size    int64
 }
 
-func (o *output) fill(ctx context.Context, parts []*store.Part) error {
-	for _, p := range parts {
-		if err := o.addPart(ctx, p); err != nil {
-			return err
-		}
+func (o *output) complete(ctx context.Context, fill func(*output) error) error {
+	if err := fill(o); err != nil {
+		return err
 	}
 	err := o.step(ctx, func() error {
 		o.writer.Finish()
@@ -127,6 +159,10 @@ func (o *output) step(ctx context.Context, encode func() error) error {
 	if err := errors.Join(ctx.Err(), pace.Compute(ctx, encode)); err != nil {
 		return err
 	}
+	return o.drain()
+}
+
+func (o *output) drain() error {
 	ready := o.writer.Take()
 	if len(ready) == 0 {
 		return nil

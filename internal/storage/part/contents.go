@@ -167,6 +167,9 @@ func (l Labels) Entry(n int) string {
 	return fields.View(l.table.plain[entry.from:entry.to])
 }
 
+// Tenant returns that of series i. The result refers to the block.
+func (l Labels) Tenant(i int) string { return fields.View(l.table.tenant(i)) }
+
 // AppendEntriesOf appends the numbers of the entries that make up the labels of series i.
 func (l Labels) AppendEntriesOf(entries []int, i int) []int {
 	for column := 1; column < len(l.table.columns); column++ {

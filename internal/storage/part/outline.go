@@ -10,7 +10,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
 // sectionBlocks is how many entries of a block table are read at once. They take about 2.5 kB of the file.
@@ -41,19 +40,12 @@ type outline struct {
 	sections []Section
 	// only has the blocks of a part with one section, which is not worth a read.
 	only []Block
-	// tenantKeys has the high half of the first key of each of the tenants. Both are sorted.
-	tenants    []string
-	tenantKeys []uint64
 }
 
 // outlineOf sums up a verified footer. The format has one checksum for all of it, so each
 // section gets its own here, and its bytes are verified again whenever they are read.
 func outlineOf(f *Footer) *outline {
-	o := &outline{identity: Footer{Info: Info{ID: f.ID, Day: f.Day}}, tenants: f.Tenants}
-	for _, tenant := range f.Tenants {
-		o.tenantKeys = append(o.tenantKeys, rows.TenantRange(tenant).First.Hi)
-	}
-	slices.Sort(o.tenantKeys)
+	o := &outline{identity: Footer{Info: Info{ID: f.ID, Day: f.Day}}}
 	if len(f.Blocks) <= sectionBlocks {
 		o.only = f.Blocks
 	}
@@ -79,8 +71,8 @@ func outlineOf(f *Footer) *outline {
 }
 
 func (o *outline) memory() int64 {
-	bytes := int(unsafe.Sizeof(*o)) + len(o.sections)*int(unsafe.Sizeof(Section{})) + 8*len(o.tenantKeys)
-	return int64(bytes) + blockList(o.only).memory() + textMemory(o.tenants)
+	bytes := int(unsafe.Sizeof(*o)) + len(o.sections)*int(unsafe.Sizeof(Section{}))
+	return int64(bytes) + blockList(o.only).memory()
 }
 
 // SectionsIn returns the sections whose ranges overlap keys.
@@ -134,14 +126,4 @@ func (o *Outline) Block(b Block) (*Contents, error) { return o.reader.Block(b) }
 // Unheld is Reader.Unheld.
 func (o *Outline) Unheld(b Block, wait func() (resume func())) (*Contents, error) {
 	return o.reader.Unheld(b, wait)
-}
-
-// SharesKeys reports whether the part has another tenant whose keys are those of this one.
-func (o *Outline) SharesKeys(tenant string) bool {
-	keys := rows.TenantRange(tenant).First.Hi
-	at, _ := slices.BinarySearch(o.tenantKeys, keys)
-	if _, listed := slices.BinarySearch(o.tenants, tenant); listed {
-		at++
-	}
-	return at < len(o.tenantKeys) && o.tenantKeys[at] == keys
 }

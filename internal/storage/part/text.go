@@ -54,6 +54,11 @@ func appendText(dst, plain []byte) []byte {
 			return fields.AppendSized(fields.AppendCount(dst, len(plain)), packed)
 		}
 	}
+	return AppendPlainText(dst, plain)
+}
+
+// AppendPlainText is AppendText without compression.
+func AppendPlainText(dst, plain []byte) []byte {
 	return fields.AppendSized(fields.AppendCount(dst, 0), plain)
 }
 

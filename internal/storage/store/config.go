@@ -2,13 +2,13 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
@@ -84,8 +84,8 @@ type Config struct {
 	BucketAway func() error
 	// Changed, if set, is called when damage is found or a part is adopted. It must not block.
 	Changed func()
-	// Flushed, if set, gets the last look at a head, just before parts take its place.
-	Flushed func(extent.Day, HeadView)
+	// Flushed, if set, is called as a part of each flush, just before parts take the head's place.
+	Flushed func(context.Context, Flush)
 }
 
 func (c Config) withDefaults() Config {

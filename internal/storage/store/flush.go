@@ -221,7 +221,8 @@ func (s *Store) flushHead(ctx context.Context, h *dayHead) error {
 	defer job.close()
 
 	var claims []lineage.Claim
-	w := headWriter{store: s, head: h, keys: h.keys, series: h.HandlesIn(h.keys)}
+	series := h.HandlesIn(h.keys)
+	w := headWriter{store: s, head: h, keys: h.keys, series: series}
 	w.seriesBytes = h.Bytes()/int64(len(w.series)+1) + 1
 	for !w.done {
 		id := s.newID()
@@ -236,7 +237,7 @@ func (s *Store) flushHead(ctx context.Context, h *dayHead) error {
 		}
 	}
 	if s.cfg.Flushed != nil {
-		s.cfg.Flushed(h.day, HeadView{h.keys, known.Extent, h.Head})
+		s.cfg.Flushed(ctx, flushOf(&job.edit, known.Extent, series))
 	}
 	job.edit.Known, job.edit.Claims = &known, index.EncodeClaims(claims...)
 	err := s.edit(&pendingEdit{Edit: &index.Edit{Days: []index.Day{job.edit}}, then: func() {

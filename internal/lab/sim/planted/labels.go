@@ -3,10 +3,10 @@ package main
 // labelBugs each remove one thing that keeps label files harmless.
 var labelBugs = []bug{
 	{"labels: a file is used for writes that it does not cover", "TestLabelFilesOutliveARestartAndCoverNoLaterWrite", []edit{
-		{"node/query/scan/filed.go", "!covered.Contains(src.extent)", "covered.IsEmpty()"},
+		{"storage/labelindex/cover.go", "if !left.IsEmpty() {", "if left.Equal(p.Extent) {"},
 	}},
 	{"labels: a damaged file is kept", "TestDamagedLabelFilesChangeNoAnswerAndAreReplaced", []edit{
-		{"storage/labelindex/archive.go", "lost && a.discard(r.stored)", "lost && false"},
+		{"storage/labelindex/index.go", "lost && x.discard(r.stored)", "lost && false"},
 	}},
 	{"labels: files are written during a heal", "TestAHealGoesBeforeLabelFiles", []edit{
 		{"storage/labelindex/builder.go", "!b.cfg.Healing() ||", "true ||"},
@@ -15,6 +15,21 @@ var labelBugs = []bug{
 		{"storage/labelindex/write.go", "freePercent = 5", "freePercent = 0"},
 	}},
 	{"labels: files outlive their rows", "TestLabelFilesFollowTheirRows", []edit{
-		{"storage/labelindex/builder.go", "return plan{}, stored, nil", "return plan{}, nil, nil"},
+		{"storage/labelindex/builder.go", "return plan{drop: files.stored}, nil", "return plan{}, nil"},
+	}},
+	{"labels: a delta is used without one that it needs", "TestTheOpenDayIsLookedUpExactlyWhateverBecomesOfItsLabelFiles", []edit{
+		{"storage/labelindex/cover.go", "l.Files = append(l.Files, byID[id])", "if byID[id] != nil {\nl.Files = append(l.Files, byID[id])\n}"},
+	}},
+	{"labels: a head's newest series are passed over", "TestTheOpenDayIsLookedUpExactlyWhateverBecomesOfItsLabelFiles", []edit{
+		{"node/query/scan/narrow.go", "sc.keysMatching(src.newest)", "nil"},
+	}},
+	{"labels: a head forgets the files that list its old series", "TestTheOpenDayIsLookedUpExactlyWhateverBecomesOfItsLabelFiles", []edit{
+		{"storage/labelindex/heads.go", "f.used[place] = true", "_ = place"},
+	}},
+	{"labels: a refilled node makes its files anew", "TestARefilledNodeCopiesItsLabelFiles", []edit{
+		{"node/labels.go", "Peers: n.labelPeers,", ""},
+	}},
+	{"labels: damage is copied from a peer", "TestANodeMakesTheLabelFilesThatItsPeersHaveDamaged", []edit{
+		{"storage/labelfile/copy.go", "check(page.keys)", "_ = page"},
 	}},
 }

@@ -41,9 +41,9 @@ const Size = 5
 
 // Options are the settings of every node. Zero means the default.
 type Options struct {
-	BlockBytes, MaxPartBytes, PageRows, ScanBytes, CacheBytes int64
-	Nodes, Workers, PageBytes                                 int
-	Version                                                   compat.Version
+	BlockBytes, MaxPartBytes, PageRows, ScanBytes, CacheBytes, IndexBytes int64
+	Nodes, Workers, PageBytes                                             int
+	Version                                                               compat.Version
 	// Dir, if set, puts the files under a real directory, in place of each Node's Disk.
 	Dir string
 }
@@ -69,7 +69,6 @@ type Cluster struct {
 type Node struct {
 	Disk     *simdisk.Disk
 	Store    *store.Store
-	Archive  *labelindex.Archive
 	Endpoint *rpc.Endpoint
 	Reader   *query.Reader
 	Metrics  *prometheus.Registry
@@ -78,6 +77,7 @@ type Node struct {
 
 	cluster   *Cluster
 	builder   *labelindex.Builder
+	closing   atomic.Bool
 	mu        sync.Mutex
 	rules     tenant.Rules
 	table     quorum.Table
@@ -106,19 +106,20 @@ func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 			Node: id, Runtime: rt, Dir: dir("data"), Bucket: parts, Table: rows.NewSeriesTable(1 << 30),
 			Log: slog.New(slog.DiscardHandler), BlockBytes: options.BlockBytes, MaxPartBytes: options.MaxPartBytes, FlushInterval: time.Hour, KeepLog: keepLog,
 			CacheBytes: options.CacheBytes,
-			Flushed:    func(day extent.Day, h store.HeadView) { n.Reader.Scanner.Flushed(day, h) },
+			Flushed:    func(ctx context.Context, f store.Flush) { n.builder.Flushed(ctx, f) },
 		})
 		require.NoError(t, err)
 		require.NoError(t, n.Store.Begin(context.Background(), store.Start{Disk: 1}))
 		n.Endpoint = rpc.NewEndpoint(rt, c, "test", quorum.NodeID(id))
 		n.Endpoint.RaiseVersion(cmp.Or(options.Version, compat.V7))
-		n.Archive = labelindex.NewArchive(labelindex.ArchiveConfig{Runtime: rt, Dir: dir("data"), Metrics: n.Metrics})
+		index := labelindex.New(labelindex.Config{HeadBytes: 1 << 30, CacheBytes: options.IndexBytes, Runtime: rt, Dir: dir("data"), Metrics: n.Metrics})
 		n.builder = labelindex.NewBuilder(labelindex.BuilderConfig{
-			Archive: n.Archive, Store: n.Store, MinBytes: 1, Healing: func() bool { return false },
-			Owned: func(extent.Day) extent.Ranges { return extent.Ranges{extent.All} },
+			Index: index, Store: n.Store, MinBytes: 1, Healing: func() bool { return false },
+			Closed: func(extent.Day) bool { return n.closing.Load() },
+			Owned:  func(extent.Day) extent.Ranges { return extent.Ranges{extent.All} },
 		})
 		n.Reader = query.New(query.Config{
-			Runtime: rt, Endpoint: n.Endpoint, View: n, Store: n.Store, Archive: n.Archive, Metrics: n.Metrics,
+			Runtime: rt, Endpoint: n.Endpoint, View: n, Store: n.Store, Index: index, Metrics: n.Metrics,
 			AskControl: func(context.Context, tenant.Rules) (*tenant.News, error) { return nil, nil },
 			PageBytes:  options.PageBytes,
 			Limits:     scan.Limits{PageRows: options.PageRows, Workers: options.Workers, ScanBytes: options.ScanBytes},
@@ -375,6 +376,12 @@ func (n *Node) Vouch(rec *quorum.Record, read func()) error {
 
 // Index brings the node's label files up to date, as if every day were closed.
 func (n *Node) Index() {
+	n.closing.Store(true)
+	defer n.closing.Store(false)
+	n.builder.Step(context.Background())
 	n.builder.Step(context.Background())
 	n.builder.Step(context.Background())
 }
+
+// Follow indexes the node's heads.
+func (n *Node) Follow() { n.builder.Follow(context.Background()) }

@@ -24,10 +24,8 @@ func newBudget(rt sched.Runtime, class *memory.Class) *memory.Queue {
 }
 
 const (
-	// allowanceShare of Limits.IndexBytes, by its denominator, is for what all scans take from label files.
-	allowanceShare = 4
 	// keyBytes is the memory of a key that was taken, with room to grow.
-	keyBytes = 32
+	keyBytes = 48
 	// fewKeys are granted whatever the other scans hold, so that wide selections cannot make narrow ones read everything.
 	fewKeys = 4096
 )

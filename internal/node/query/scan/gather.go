@@ -9,7 +9,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
-	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
@@ -28,11 +28,9 @@ type gather struct {
 	turn pace.Turn
 	// found is the hits of the current key that have not been merged yet.
 	found []sourceHit
-	// only is the series that an index last showed to be alone on its key.
-	only struct {
-		index  *labelindex.Index
-		series *rows.Series
-	}
+	// print is that of printed, the last series that needed one.
+	printed *rows.Series
+	print   uint64
 	*scratch
 	// histograms is set once a series has needed a lead-in, since its neighbours will too.
 	histograms bool
@@ -160,15 +158,13 @@ func (g *gather) isSeries(h sourceHit, s *rows.Series) bool {
 
 // indexShows reports whether a hit on the key of s can be no other series.
 func (g *gather) indexShows(h sourceHit, s *rows.Series) bool {
-	index := h.src.index
-	if index == nil || (index == g.only.index && s == g.only.series) {
-		return index != nil
-	}
-	if !index.IsOnly(s) {
+	if h.print == 0 {
 		return false
 	}
-	g.only.index, g.only.series = index, s
-	return true
+	if s != g.printed {
+		g.printed, g.print = s, labelfile.PrintOf(s)
+	}
+	return h.print == g.print
 }
 
 func (g *gather) take(ctx context.Context, series *rows.Series, hits []sourceHit) {

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"slices"
 
@@ -9,127 +10,242 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
+	"github.com/corvane-telemetry/stemma/internal/sys/fields"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// indexed is a label index, and sources of its day that it covers.
-type indexed struct {
-	*labelindex.Index
-	sources []*source
+// coldSeries take longer to check one by one than another replica takes to answer.
+const coldSeries = 16 << 10
+
+// errCold sends a read on to another replica while this one lacks the label index for it.
+var errCold = errors.New("the rows have no label index yet")
+
+// search is a scan's use of one label file, which many of its sources may share.
+type search struct {
+	*labelindex.Stored
+	day extent.Day
+	// keys are where those sources are read.
+	keys extent.Ranges
+	// found is sorted. If the search has failed, or found too much, the sources are read whole.
+	found  []labelfile.Entry
+	failed bool
+	// unsettled has the sections whose words must be borne out by rows.
+	unsettled []labelfile.Section
 }
 
-// read reads a page of keys, at only those keys that the label indexes leave.
+// finder is a search that a source depends on.
+type finder struct {
+	*search
+	// sure says that at a key which it finds, the source's rows in range can only be those of that very series.
+	sure bool
+}
+
+// read reads a page of keys, at only those keys that the label index leaves.
 func (sc *scan) read(ctx context.Context, keys extent.Range) *Page {
-	if sc.sel.readsWords() {
+	switch {
+	case rows.IsAnnex(sc.sel.Tenant): // whose labels are long texts
+	case sc.sel.readsWords():
 		return sc.readWords(ctx, keys)
+	case slices.ContainsFunc(sc.sel.Matchers, narrows):
+		// The keys say as much as the other matchers, barring collisions.
+		matchers := slices.DeleteFunc(slices.Clone(sc.sel.Matchers), func(m *labels.Matcher) bool { return !narrows(m) })
+		sc.findFiles(ctx)
+		sc.narrow(ctx, func(s *search, from *labelindex.Reader) ([]labelfile.Entry, error) {
+			return s.File().Search(from, labelfile.Selector{Tenant: sc.sel.Tenant, Matchers: matchers, Within: s.keys, Err: ctx.Err}, sc.allowed.take)
+		})
+		sc.declineIfCold(ctx)
 	}
-	if !slices.ContainsFunc(sc.sel.Matchers, narrows) || rows.IsAnnex(sc.sel.Tenant) { // an annex's labels are long texts
-		sc.open(ctx)
-		return sc.sweep(ctx, keys)
-	}
-	sc.narrowByFiles(ctx)
 	sc.open(ctx)
-	for _, index := range sc.indexes(ctx) {
-		if candidates, ok := index.Keys(ctx, sc.sel.Matchers); ok {
-			narrow(index.sources, candidates)
-		}
-		for _, src := range index.sources {
-			if src.reader != nil && !src.reader.SharesKeys(sc.sel.Tenant) {
-				src.index = index.Index
-			}
-		}
-	}
 	return sc.sweep(ctx, keys)
 }
 
 // narrows reports whether a matcher says more than the selection's keys do.
 func narrows(m *labels.Matcher) bool { return len(metricsNamed(m)) == 0 }
 
-// readWords takes what words it can from label files, and reads one series for each other that an index lists.
-// Where that series has no row in range, it reads all the others with the word.
-func (sc *scan) readWords(ctx context.Context, keys extent.Range) *Page {
-	filed := sc.takeWordsFromFiles(ctx)
-	sc.open(ctx)
-	indexes := sc.indexes(ctx)
-	wording := labelindex.Wording{Matchers: sc.sel.Matchers, Name: sc.sel.Label, Found: sc.foundWords.sorted()}
-	choose := func(all bool) (some bool) {
-		some = filed.chooseWitnesses(ctx, all)
-		for _, index := range indexes {
-			wording.Within = nil
-			for _, src := range index.sources {
-				wording.Within = wording.Within.Union(src.keys)
-			}
-			witnesses := index.Witnesses(ctx, wording, all)
-			narrow(index.sources, witnesses)
-			some = some || len(witnesses) > 0
+// findFiles gives each source that the label index covers its finders.
+func (sc *scan) findFiles(ctx context.Context) {
+	var unopened []*source
+	for day := range byDay(sc.sources) {
+		if sc.days++; day[0].part != nil && !sc.index.Opened(ctx, day[0].day) {
+			unopened = append(unopened, day[0])
 		}
-		sc.open(ctx)
-		return some
 	}
-	choose(false)
-	p := sc.sweep(ctx, keys)
-	narrow(sc.sources, nil)
-	if wording.Found = p.Words; choose(true) {
-		p.Merge(sc.sweep(ctx, keys))
+	_ = sched.Each(sc.rt, len(unopened), openWidth, func(i int) error { // side by side, since this reads footers
+		sc.index.Cover(ctx, unopened[i].part)
+		return nil
+	})
+	byFile := map[*labelindex.Stored]*search{}
+	for _, src := range sc.sources {
+		files, sure := sc.filesOf(ctx, src)
+		for i, file := range files {
+			s := byFile[file]
+			if s == nil {
+				s = &search{Stored: file, day: src.day}
+				byFile[file], sc.searches = s, append(sc.searches, s)
+			}
+			s.keys = append(s.keys, src.keys...)
+			src.finders = append(src.finders, finder{s, sure != nil && sure[i]})
+		}
 	}
-	return p
+	for _, s := range sc.searches {
+		s.keys = extent.RangesOf(s.keys...)
+	}
 }
 
-func narrow(sources []*source, candidates []extent.Key) {
-	for _, src := range sources {
-		src.narrowed, src.candidates = true, candidates
+// filesOf returns the files that list a source's series with rows in range, and which of them are sure. It marks the source if there are such.
+func (sc *scan) filesOf(ctx context.Context, src *source) (files []*labelindex.Stored, sure []bool) {
+	if src.head != nil {
+		listing := sc.index.OfHead(src.head)
+		if src.indexed = listing.Cursor > 0 || len(sc.quickMatchers()) > 0; src.indexed {
+			src.newest, _ = src.head.HandlesSince(listing.Cursor, src.keys.Hull())
+		}
+		return listing.Files, nil
 	}
-}
-
-// indexes returns each day's label index in memory with the sources that it covers, after
-// a short wait for it to take in the others. It leaves out those that label files cover.
-func (sc *scan) indexes(ctx context.Context) (all []indexed) {
-	scope := labelindex.Scope{Tenant: sc.sel.Tenant, Keys: rows.TenantRange(sc.sel.Tenant)}
-	if keys := sc.sel.Keys(); len(keys) == 1 {
-		scope.Keys = keys[0]
-	}
-	var behind []indexed
-	for day := range byDay(slices.DeleteFunc(slices.Clone(sc.sources), func(src *source) bool { return src.filed })) {
-		scope.Day = day[0].day
-		index := sc.labels.Get(scope)
-		if index == nil || slices.ContainsFunc(day, func(src *source) bool { return !scope.Keys.Covers(src.keys.Hull()) }) {
+	var distinctIn []int // for each file, how many distinct listings have it
+	var listings int
+	for _, l := range sc.index.Cover(ctx, src.part) {
+		if src.indexed = true; !src.keys.Overlaps(l.Keys) || l.MinTime > sc.sel.MaxTime || l.MaxTime+sc.leadIn() < sc.sel.MinTime {
 			continue
 		}
-		var uncovered []*source
-		for _, src := range day {
-			if !index.Covers(src.extent) && !sc.follow(ctx, index, src) {
-				uncovered = append(uncovered, src)
+		listings++
+		for _, file := range l.Files {
+			i := slices.Index(files, file)
+			if i < 0 {
+				i, files, distinctIn = len(files), append(files, file), append(distinctIn, 0)
+			}
+			if l.Distinct {
+				distinctIn[i]++
 			}
 		}
-		sc.labels.Keep(index)
-		if all = append(all, indexed{index, day}); len(uncovered) > 0 {
-			behind = append(behind, indexed{index, uncovered})
-		}
 	}
-	if sc.abandoned(ctx) {
-		return nil
+	for _, n := range distinctIn {
+		sure = append(sure, n == listings)
 	}
-	if len(behind) == 0 {
-		return all
-	}
-	sc.fill(ctx, behind)
-	for i, index := range all {
-		all[i].sources = slices.DeleteFunc(slices.Clone(index.sources), func(src *source) bool { return !index.Covers(src.extent) })
-		if sc.optional && len(all[i].sources) < len(index.sources) {
-			sc.abandon(errCold)
-		}
-	}
-	// Searching an index that covers nothing would only hold up its fill.
-	return slices.DeleteFunc(all, func(index indexed) bool { return len(index.sources) == 0 })
+	return files, sure
 }
 
-// follow brings an index up to date with a head, unless that is work for a fill.
-// A warm index has most of a head's series already, and those cost little.
-func (sc *scan) follow(ctx context.Context, index *labelindex.Index, src *source) bool {
-	if src.head == nil || sc.abandoned(ctx) || (index.Filling() && !index.Follows(src.head)) {
-		return false
+// leadIn returns how long before the selection's times a row may be read.
+func (sc *scan) leadIn() int64 {
+	if sc.sel.LeadIn {
+		return leadInMillis
 	}
-	return index.Follow(src.head, src.extent, max(fewSeries, index.Len()))
+	return 0
+}
+
+// narrow runs find for each search, and has the indexed sources read only at the keys that were found for them.
+func (sc *scan) narrow(ctx context.Context, find func(*search, *labelindex.Reader) ([]labelfile.Entry, error)) {
+	const filesPerTask = 32 // of one day, which are usually in memory
+	_ = sched.Each(sc.rt, len(sc.searches), min(openWidth, sc.days+len(sc.searches)/filesPerTask), func(i int) error {
+		s := sc.searches[i]
+		if s.failed = s.failed || sc.abandoned(ctx); s.failed {
+			return nil
+		}
+		from := s.Reader()
+		found, err := find(s, from)
+		from.Close(err)
+		slices.SortFunc(found, func(a, b labelfile.Entry) int { return a.Key.Compare(b.Key) })
+		s.found, s.failed = slices.CompactFunc(found, func(a, b labelfile.Entry) bool { return a.Key == b.Key }), err != nil
+		return nil
+	})
+	for _, src := range sc.sources {
+		src.indexed = src.indexed && !slices.ContainsFunc(src.finders, func(f finder) bool { return f.failed })
+		if src.narrowed, src.candidates = src.indexed, nil; src.indexed {
+			src.candidates, src.sure = candidatesOf(src.finders, src.keys.Hull())
+			src.candidates = mergeEntries(src.candidates, sc.keysMatching(src.newest), src.sure, false)
+		}
+	}
+}
+
+// candidatesOf merges what some finders have in keys, and reports whether the prints that it has count.
+func candidatesOf(finders []finder, keys extent.Range) (_ []labelfile.Entry, sure bool) {
+	switch len(finders) {
+	case 0:
+		return nil, false
+	case 1:
+		return keysIn(finders[0].found, keys), finders[0].sure
+	}
+	a, aSure := candidatesOf(finders[:len(finders)/2], keys)
+	b, bSure := candidatesOf(finders[len(finders)/2:], keys)
+	switch {
+	case len(a) == 0:
+		return b, bSure
+	case len(b) == 0:
+		return a, aSure
+	}
+	return mergeEntries(a, b, aSure, bSure), true
+}
+
+// mergeEntries merges two sorted lists. Unless b is empty, it keeps only the prints of those that are sure.
+func mergeEntries(a, b []labelfile.Entry, aSure, bSure bool) []labelfile.Entry {
+	if len(b) == 0 {
+		return a
+	}
+	merged := make([]labelfile.Entry, 0, len(a)+len(b))
+	for len(a)+len(b) > 0 {
+		if len(a) == 0 || (len(b) > 0 && b[0].Key.Less(a[0].Key)) {
+			a, b, aSure, bSure = b, a, bSure, aSure
+		}
+		if len(merged) == 0 || merged[len(merged)-1].Key != a[0].Key {
+			merged = append(merged, labelfile.Entry{Key: a[0].Key})
+		}
+		if aSure && a[0].Print != 0 {
+			merged[len(merged)-1].Print = a[0].Print
+		}
+		a = a[1:]
+	}
+	return merged
+}
+
+// keysMatching returns the sorted keys of those series that pass the matchers which are quick to check.
+func (sc *scan) keysMatching(series []*rows.Handle) (entries []labelfile.Entry) {
+	var text []byte
+	for _, s := range series {
+		if text = s.AppendLabels(text[:0]); Match(sc.quickMatchers(), fields.View(text)) {
+			entries = append(entries, labelfile.Entry{Key: s.Key})
+		}
+	}
+	slices.SortFunc(entries, func(a, b labelfile.Entry) int { return a.Key.Compare(b.Key) })
+	return entries
+}
+
+// declineIfCold abandons an optional scan that would have to check many series which another replica has probably indexed.
+func (sc *scan) declineIfCold(ctx context.Context) {
+	if !sc.optional {
+		return
+	}
+	sc.open(ctx)
+	var series int64
+	for _, src := range sc.sources {
+		if series += int64(len(src.newest)); !src.indexed && len(src.finders) == 0 {
+			series += sc.seriesIn(src, coldSeries-series)
+		}
+		if series > coldSeries {
+			sc.abandon(errCold)
+			return
+		}
+	}
+}
+
+// seriesIn counts the series that a scan of a whole source would check, until they are more than most.
+func (sc *scan) seriesIn(src *source, most int64) (series int64) {
+	if src.head != nil && src.head.SeriesCount() > most {
+		all, _ := src.head.HandlesSince(0, src.keys.Hull())
+		return int64(len(all))
+	}
+	for section, keys := range sc.sections(src, extent.All) {
+		blocks, _ := src.reader.Blocks(section, keys) // the scan meets any error too, and reports it
+		for _, b := range blocks {
+			if keys.Covers(b.Keys) { // any replica would read those at the edges
+				series += b.Series
+			}
+		}
+		if series > most {
+			break
+		}
+	}
+	return series
 }
 
 // byDay yields each day's run of sources.

@@ -5,8 +5,11 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
@@ -33,13 +36,15 @@ const (
 // scan is the reading of one page from one snapshot of this node's store.
 type scan struct {
 	*Scanner
-	// snapshot is closed by the last of its users: the scan, and any fill of a label index.
-	snapshot *store.Snapshot
-	users    atomic.Int32
-
 	place   *place
 	sel     *Selection
 	sources []*source // by day, and within a day roughly by time
+	// searches are those of the label files that cover the sources, which span so many days.
+	searches []*search
+	days     int
+	// quick is what quickMatchers returns.
+	quick     []*labels.Matcher
+	quickOnce sync.Once
 	// quiet is the wanted writes held in parts that have no row in the time range.
 	quiet extent.ByDay
 	// borrowed has the rows of Request.Borrowed. It belongs to no day.
@@ -88,18 +93,18 @@ func (r *Scanner) scanPage(ctx context.Context, req *Request) (*Page, error) {
 	}
 	defer place.end()
 	r.pages.Inc()
-	sc := &scan{Scanner: r, place: place, sel: &req.Selection, optional: req.Optional, long: req.Long, small: req.Small, snapshot: r.store.Snapshot(keys, from, to)}
+	snapshot := r.store.Snapshot(keys, from, to)
+	defer snapshot.Close()
+	sc := &scan{Scanner: r, place: place, sel: &req.Selection, optional: req.Optional, long: req.Long, small: req.Small}
 	if sc.pageRows = r.cfg.PageRows; sc.sel.PageRows > 0 {
 		sc.pageRows = min(sc.pageRows, sc.sel.PageRows)
 	}
-	sc.users.Store(1)
-	defer sc.release()
 	sc.allowed.shared, sc.allowed.most = r.allowances, r.cfg.PageRows
 	defer sc.allowed.release()
 	if req.Borrowed != nil {
 		sc.borrowed, want = borrowedSource(loan), want.Subtract(loan.Read)
 	}
-	for _, day := range sc.snapshot.Days {
+	for _, day := range snapshot.Days {
 		sc.pick(day, want.On(day.Day))
 	}
 	if plan != nil {
@@ -163,12 +168,6 @@ func (sc *scan) abandon(err error) { sc.failure.Store(&err) }
 // abandoned reports whether the scan will end in an error, whatever else it reads.
 func (sc *scan) abandoned(ctx context.Context) bool {
 	return ctx.Err() != nil || sc.failure.Load() != nil
-}
-
-func (sc *scan) release() {
-	if sc.users.Add(-1) == 0 {
-		sc.snapshot.Close()
-	}
 }
 
 // awaitFlight waits briefly for wanted writes that may be on their way here.

@@ -6,7 +6,6 @@ package scan
 import (
 	"cmp"
 	"errors"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -22,6 +21,7 @@ import (
 const (
 	defaultWorkers  = 4
 	defaultPageRows = 2 << 20
+	defaultKeyBytes = 64 << 20
 	// defaultScanBytes is just enough for pages of defaultPageRows.
 	defaultScanBytes = defaultPageRows * pagesInBudget * rowBytes
 	// pagesInBudget keeps large scans, whose pages may run over, to half of Limits.ScanBytes.
@@ -30,17 +30,14 @@ const (
 	workerBytes = 4 << 20
 )
 
-// DefaultIndexBytes is the default of Limits.IndexBytes.
-const DefaultIndexBytes = 256 << 20
-
 // Limits bound what scans may use. Zero means the default.
 type Limits struct {
 	// Workers is how many tasks can run at once. Scans share most of them.
 	Workers int
 	// PageRows is the size at which a replica ends a page. The rest comes in the next.
 	PageRows int64
-	// IndexBytes bounds the label indexes that are built in memory, and what scans take from label files. Past it, queries scan.
-	IndexBytes int64
+	// KeyBytes bounds what all scans take from the label index. Past it, they read every block.
+	KeyBytes int64
 	// ScanBytes bounds the blocks and pages that all scans hold. Past it, they wait.
 	ScanBytes int64
 	// Memory is the pool that both are taken from.
@@ -51,35 +48,31 @@ type Limits struct {
 
 // Scanner reads pages from a store. It is safe for concurrent use.
 type Scanner struct {
-	cfg     Limits
-	rt      sched.Runtime
-	store   *store.Store
-	labels  *labelindex.Cache
-	archive *labelindex.Archive
-	pool    *pool
+	cfg   Limits
+	rt    sched.Runtime
+	store *store.Store
+	index *labelindex.Index
+	pool  *pool
 	// patterns and borrowersPatterns are the memory for long regular expressions.
 	patterns, borrowersPatterns *memory.Queue
 
-	fills atomic.Int32 // of label indexes, under way
 	// allowances is the memory of the keys that scans take from label files.
 	allowances *memory.Class
 	pages      prometheus.Counter
 }
 
 // New returns a Scanner, and registers its metrics.
-func New(rt sched.Runtime, st *store.Store, archive *labelindex.Archive, reg prometheus.Registerer, cfg Limits) *Scanner {
+func New(rt sched.Runtime, st *store.Store, index *labelindex.Index, reg prometheus.Registerer, cfg Limits) *Scanner {
 	cfg.ScanBytes = cmp.Or(cfg.ScanBytes, defaultScanBytes)
 	cfg.Workers = min(cmp.Or(cfg.Workers, defaultWorkers), 1+int(cfg.ScanBytes/workerBytes))
 	cfg.PageRows = cmp.Or(cfg.PageRows, min(defaultPageRows, cfg.ScanBytes/pagesInBudget/rowBytes))
-	r := &Scanner{cfg: cfg, rt: rt, store: st, archive: archive, pool: newPool(rt, cfg.Shares, cfg.Workers, cfg.Memory.Class("scans", cfg.ScanBytes))}
+	r := &Scanner{cfg: cfg, rt: rt, store: st, index: index, pool: newPool(rt, cfg.Shares, cfg.Workers, cfg.Memory.Class("scans", cfg.ScanBytes))}
 	r.patterns = newBudget(rt, cfg.Memory.Class("patterns", cfg.ScanBytes/patternShare))
 	r.borrowersPatterns = newBudget(rt, cfg.Memory.Class("patterns", cfg.ScanBytes/patternShare))
-	indexBytes := cmp.Or(cfg.IndexBytes, DefaultIndexBytes)
-	r.labels = labelindex.NewCache(indexBytes - indexBytes/allowanceShare)
-	r.allowances = cfg.Memory.Class("scan_keys", indexBytes/allowanceShare)
+	r.allowances = cfg.Memory.Class("scan_keys", cmp.Or(cfg.KeyBytes, defaultKeyBytes))
 	r.pages = promauto.With(reg).NewCounter(prometheus.CounterOpts{Name: "stemma_query_pages_total", Help: "Pages of rows that this node scanned."})
 	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_query_index_bytes", Help: "Memory taken by label indexes."},
-		func() float64 { return float64(r.labels.Bytes() + archive.CachedBytes()) })
+		func() float64 { return float64(index.Bytes()) })
 	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_query_scan_bytes", Help: "Memory reserved by running scans."},
 		func() float64 { return float64(r.pool.budget.Held()) })
 	return r

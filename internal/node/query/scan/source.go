@@ -11,7 +11,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/head"
-	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -30,13 +30,13 @@ type source struct {
 	lent      map[*rows.Series]*rows.Samples
 	lentBytes int64
 
-	// index, if set, has every series that the part has on the tenant's keys.
-	index *labelindex.Index
-	// filed says that label files cover the part, so that it is worth no index in memory.
-	filed bool
-	// If narrowed is set, only these keys can match. They are sorted.
-	narrowed   bool
-	candidates []extent.Key
+	// indexed says that the finders' files list all its series with rows in range, except for a head's newest.
+	indexed bool
+	finders []finder
+	newest  []*rows.Handle
+	// If narrowed is set, only these keys can match. They are sorted, and their prints count only if sure is set.
+	narrowed, sure bool
+	candidates     []labelfile.Entry
 	// blocks or series, which are sorted, are where matching rows can be.
 	blocks []part.Block
 	series []*rows.Series
@@ -64,6 +64,8 @@ type hit struct {
 	series *rows.Series
 	block  *part.Contents
 	index  int
+	// print, unless it is 0, is that of the only series which can have rows in range here.
+	print uint64
 }
 
 // fail takes keys out of what the source supplies, and tells the store why.
@@ -106,8 +108,8 @@ func (src *source) locateSeries(reach extent.Range) {
 			src.series = append(src.series, src.head.SeriesIn(keys)...)
 			continue
 		}
-		for _, key := range keysIn(src.candidates, keys) {
-			src.series = append(src.series, src.head.SeriesIn(extent.Range{First: key, Last: key})...)
+		for _, e := range keysIn(src.candidates, keys) {
+			src.series = append(src.series, src.head.SeriesIn(extent.Range{First: e.Key, Last: e.Key})...)
 		}
 	}
 }
@@ -176,7 +178,9 @@ func (g *gather) advance(ctx context.Context, c *cursor) bool {
 			continue
 		}
 		clear(c.buffer) // or its tail would keep earlier blocks alive
-		c.buffer = src.appendMatches(c.buffer[:0], block, wanted)
+		if c.buffer = src.appendMatches(c.buffer[:0], block, wanted); !src.narrowed {
+			c.buffer = g.sift(c.buffer, block)
+		}
 		c.hits = c.buffer
 	}
 	return len(c.hits) > 0
@@ -189,8 +193,11 @@ func (src *source) appendMatches(hits []hit, block *part.Contents, wanted extent
 			hits = appendHits(hits, block, keys)
 			continue
 		}
-		for _, key := range keysIn(src.candidates, keys) {
-			hits = appendHits(hits, block, extent.Range{First: key, Last: key})
+		for _, e := range keysIn(src.candidates, keys) {
+			before := len(hits)
+			if hits = appendHits(hits, block, extent.Range{First: e.Key, Last: e.Key}); src.sure && len(hits) == before+1 {
+				hits[before].print = e.Print
+			}
 		}
 	}
 	return hits
@@ -221,8 +228,8 @@ func (h *hit) is(s *rows.Series) (bool, error) {
 	return h.block.Is(h.index, s)
 }
 
-func keysIn(sorted []extent.Key, keys extent.Range) []extent.Key {
-	return within(sorted, keys, func(k extent.Key) extent.Key { return k })
+func keysIn(sorted []labelfile.Entry, keys extent.Range) []labelfile.Entry {
+	return within(sorted, keys, func(e labelfile.Entry) extent.Key { return e.Key })
 }
 
 // within returns the items of a list in key order that lie in keys.

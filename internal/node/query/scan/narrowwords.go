@@ -1,0 +1,100 @@
+package scan
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
+)
+
+// moreWitnesses are read for a word whose first has no row in range, before all are.
+const moreWitnesses = 16
+
+// readWords takes what words it can straight from label files, and reads one series for each other that they list.
+// Where that series has no row in range, it reads more of those with the word, and in the end all.
+func (sc *scan) readWords(ctx context.Context, keys extent.Range) *Page {
+	sc.findFiles(ctx)
+	sc.narrow(ctx, func(s *search, from *labelindex.Reader) ([]labelfile.Entry, error) {
+		return nil, sc.takeSettled(ctx, s, from)
+	})
+	var p *Page
+	for _, most := range []int{1, moreWitnesses, math.MaxInt} {
+		done := slices.DeleteFunc(slices.Clone(sc.sources), func(src *source) bool { return p == nil || src.indexed })
+		sc.narrow(ctx, func(s *search, from *labelindex.Reader) ([]labelfile.Entry, error) {
+			return sc.witnesses(ctx, s, from, most)
+		})
+		for _, src := range done { // which have been read whole
+			src.narrowed = true
+		}
+		if p == nil {
+			sc.declineIfCold(ctx)
+		} else if !slices.ContainsFunc(sc.sources, func(src *source) bool { return src.mayMatch(extent.All) }) {
+			break
+		}
+		if sc.open(ctx); p == nil {
+			p = sc.sweep(ctx, keys)
+		} else {
+			p.Merge(sc.sweep(ctx, keys))
+		}
+		for _, src := range sc.sources {
+			src.newest = nil
+		}
+	}
+	return p
+}
+
+// takeSettled takes the words of every section that answers for itself. That is one of a whole file, whose rows
+// are all in the time range, and all still held here: a write that was dropped leaves its labels in the file.
+func (sc *scan) takeSettled(ctx context.Context, s *search, from *labelindex.Reader) error {
+	file := s.File()
+	exact := file.Delta == nil && sc.store.Held(s.keys.Hull(), s.day, s.day).On(s.day).Contains(file.Extent.ClipTo(s.keys))
+	for _, section := range file.Sections {
+		switch {
+		case !s.keys.Overlaps(section.Keys):
+		case file.Delta == nil && !sc.sel.Overlaps(section.MinTime, section.MaxTime):
+		case !exact || section.MinTime < sc.sel.MinTime || sc.sel.MaxTime < section.MaxTime:
+			s.unsettled = append(s.unsettled, section)
+		default:
+			if err := file.Words(from, section, sc.wording(ctx, s), sc.takeWord); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (sc *scan) wording(ctx context.Context, s *search) labelfile.Wording {
+	sel := labelfile.Selector{Tenant: sc.sel.Tenant, Matchers: sc.sel.Matchers, Within: s.keys, Err: ctx.Err}
+	return labelfile.Wording{Selector: sel, Name: sc.sel.Label, Found: sc.foundWords.has}
+}
+
+func (sc *scan) takeWord(word string) bool {
+	const wordBytes = 64 // in a map, and then in a page
+	if !sc.allowed.take((wordBytes + len(word)) / keyBytes) {
+		return false
+	}
+	sc.foundWords.add(map[string]struct{}{word: {}})
+	return true
+}
+
+// witnesses returns up to most series of each unsettled section for each word that is not found yet. If most is 1, one of the whole file is enough.
+func (sc *scan) witnesses(ctx context.Context, s *search, from *labelindex.Reader, most int) (entries []labelfile.Entry, err error) {
+	w, seen := sc.wording(ctx, s), map[string]bool{}
+	w.Found = func(word string) bool { return seen[word] || sc.foundWords.has(word) }
+	see := func(word []byte) {
+		if most == 1 && len(s.unsettled) > 1 {
+			seen[string(word)] = true
+		}
+	}
+	for _, section := range s.unsettled {
+		more, err := s.File().Witnesses(from, section, w, most, see, sc.allowed.take)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, more...)
+	}
+	return entries, nil
+}

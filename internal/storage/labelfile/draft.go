@@ -1,0 +1,184 @@
+package labelfile
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/sys/fields"
+)
+
+// termBytes and postingBytes estimate the memory of a draft, spare capacity included.
+const termBytes, postingBytes = 96, 7
+
+// draft is the section that is being filled. It notes the terms of each series in one flat list, and inverts that at the end.
+type draft struct {
+	minTime, maxTime int64
+	entries          []Entry
+	tenants          map[string]*tenantTerms
+	terms            []draftTerm
+	textBytes        int
+	// posted has the terms of one series after another, and ends where each series' end.
+	posted []termID
+	ends   []int32
+	// ordinals is spare room for invert.
+	ordinals []ordinal
+}
+
+// termID is a position in draft.terms.
+type termID = int32
+
+type draftTerm struct {
+	text     string
+	ordinals []ordinal // set by invert
+}
+
+// tenantTerms finds the terms of one tenant.
+type tenantTerms struct {
+	name   string
+	all    termID
+	labels map[string]*labelTerms
+	// recent has the labels of the last series, in order. The next usually has the same.
+	recent []*labelTerms
+}
+
+type labelTerms struct {
+	name   string
+	any    termID
+	values map[string]termID
+	// last is the value that was looked up last, and lastID its term.
+	last   string
+	lastID termID
+}
+
+func (d *draft) bytes() int { return d.textBytes + termBytes*len(d.terms) + postingBytes*len(d.posted) }
+
+// reset empties the draft, and keeps its memory.
+func (d *draft) reset() {
+	clear(d.terms)
+	*d = draft{entries: d.entries[:0], terms: d.terms[:0], posted: d.posted[:0], ends: d.ends[:0], ordinals: d.ordinals}
+}
+
+// newTerm adds the term that is prefix and then word. It also returns a copy of the word.
+func (d *draft) newTerm(prefix []byte, word string) (termID, string) {
+	text := fields.View(append(append(make([]byte, 0, len(prefix)+len(word)), prefix...), word...))
+	d.terms, d.textBytes = append(d.terms, draftTerm{text: text}), d.textBytes+len(text)
+	return termID(len(d.terms) - 1), text[len(prefix):]
+}
+
+func (d *draft) tenant(name string) *tenantTerms {
+	t := d.tenants[name]
+	if t == nil {
+		if d.tenants == nil {
+			d.tenants = map[string]*tenantTerms{}
+		}
+		t = &tenantTerms{name: strings.Clone(name), labels: map[string]*labelTerms{}}
+		t.all, _ = d.newTerm(appendAllTerm(nil, name), "")
+		d.tenants[t.name] = t
+	}
+	return t
+}
+
+// appendTerms appends the two terms of each of some encoded labels.
+func (d *draft) appendTerms(ids []termID, t *tenantTerms, labels string) []termID {
+	var prefix [128]byte
+	for i := 0; ; i++ {
+		name, value, rest, ok := rows.CutLabel(labels)
+		if labels = rest; !ok {
+			return ids
+		}
+		if i == len(t.recent) {
+			t.recent = append(t.recent, d.label(t, name))
+		} else if t.recent[i].name != name {
+			t.recent[i] = d.label(t, name)
+		}
+		l := t.recent[i]
+		if l.last != value {
+			if l.lastID, ok = l.values[value]; ok {
+				text := d.terms[l.lastID].text
+				l.last = text[len(text)-len(value):]
+			} else {
+				l.lastID, l.last = d.newTerm(appendValuePrefix(prefix[:0], t.name, name), value)
+				l.values[l.last] = l.lastID
+			}
+		}
+		ids = append(ids, l.any, l.lastID)
+	}
+}
+
+func (d *draft) label(t *tenantTerms, name string) *labelTerms {
+	l := t.labels[name]
+	if l == nil {
+		l = &labelTerms{values: map[string]termID{}}
+		l.any, l.name = d.newTerm(appendNamePrefix(nil, t.name), name)
+		t.labels[l.name] = l
+	}
+	return l
+}
+
+// endSeries ends a series whose terms have been appended to posted.
+func (d *draft) endSeries(e Entry) {
+	d.entries, d.ends = append(d.entries, e), append(d.ends, int32(len(d.posted)))
+}
+
+// invert gives each term its ordinals, and sorts the terms.
+func (d *draft) invert(yield func()) {
+	const stretch = 1 << 16
+	next := make([]int32, len(d.terms))
+	for posted := range slices.Chunk(d.posted, stretch) {
+		yield()
+		for _, id := range posted {
+			next[id]++
+		}
+	}
+	d.ordinals = slices.Grow(d.ordinals[:0], len(d.posted))[:len(d.posted)]
+	var at, from, compared int32
+	for id, series := range next {
+		next[id], d.terms[id].ordinals, at = at, d.ordinals[at:at+series], at+series
+	}
+	for n, end := range d.ends {
+		if n%keysPerPage == 0 {
+			yield()
+		}
+		for _, id := range d.posted[from:end] {
+			d.ordinals[next[id]] = ordinal(n)
+			next[id]++
+		}
+		from = end
+	}
+	slices.SortFunc(d.terms, func(a, b draftTerm) int {
+		if compared++; compared%keysPerPage == 0 {
+			yield()
+		}
+		return strings.Compare(a.text, b.text)
+	})
+}
+
+// draftPage is an encoded page of terms. Its first term is at or after from, and all earlier pages' are before that.
+type draftPage struct {
+	from            string
+	terms, postings []byte
+}
+
+// pages encodes the terms, which ends the draft's use until it is reset.
+func (d *draft) pages(yield func()) (pages []*draftPage) {
+	var (
+		page     *draftPage
+		previous string
+		postings []byte
+	)
+	d.invert(yield)
+	for _, t := range d.terms {
+		yield()
+		postings = appendPostings(postings[:0], slices.Compact(t.ordinals))
+		shared := commonPrefix(previous, t.text)
+		if page == nil || len(page.terms)+len(page.postings)+len(postings) > pageBytes {
+			page = &draftPage{from: t.text[:shared+1]}
+			pages, shared = append(pages, page), 0
+		}
+		page.terms = fields.AppendSized(fields.AppendCount(page.terms, shared), t.text[shared:])
+		page.terms = fields.AppendCount(page.terms, len(postings))
+		page.postings, previous = append(page.postings, postings...), t.text
+	}
+	return pages
+}

@@ -1,0 +1,21 @@
+package labelfile
+
+import "bytes"
+
+// NewMemoryWriter begins a delta that is only kept in memory, and so says nothing of days or writes.
+func NewMemoryWriter() *Writer {
+	w := NewWriter(Footer{Delta: &Delta{}})
+	w.inMemory = true
+	return w
+}
+
+// File ends what NewMemoryWriter began. The result is searched with a nil reader.
+func (w *Writer) File() *File {
+	w.endSection()
+	f := &File{Footer: w.Footer, memory: bytes.Clone(w.Take())}
+	f.Size = int64(len(f.memory))
+	for i, described := range f.Sections {
+		f.Sections[i].decoded = f.open(nil, described).head
+	}
+	return f
+}

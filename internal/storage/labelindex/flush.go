@@ -1,0 +1,136 @@
+package labelindex
+
+import (
+	"context"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+)
+
+const (
+	// stepSeries are looked up or encoded in one step of background work.
+	stepSeries = 1024
+	// maxNeeds bounds the files that a query searches for one flush.
+	maxNeeds = 7
+	// A flush of less than briefMillis may not have seen every live series, and so does not show which are dead.
+	briefMillis = 60_000
+)
+
+// Flushed writes the delta of a flush, so that its parts are indexed from the moment that they are read. It is for store.Config.Flushed.
+func (b *Builder) Flushed(ctx context.Context, f store.Flush) {
+	if b.cfg.Closed(f.Day) || len(f.Series) == 0 {
+		return
+	}
+	listings, _ := b.cfg.Index.on(ctx, f.Day).open()
+	_, left := choose(listings, f.Extent)
+	// Beside indexed parts even a small one needs its file, or a merge would leave none of them covered.
+	indexed := slices.ContainsFunc(listings, func(l *Listing) bool { return l.Keys.Overlaps(f.Extent.Hull()) })
+	if left.IsEmpty() || (f.Bytes < b.cfg.MinBytes && !indexed) {
+		return
+	}
+	if err := b.writeDelta(ctx, f); err != nil && ctx.Err() == nil {
+		b.noteFailure(f.Day, err)
+	}
+}
+
+// writeDelta lists those of a flush's series that the files of the last flush lack, or have only among many that are dead.
+func (b *Builder) writeDelta(ctx context.Context, f store.Flush) error {
+	last := b.cfg.Index.latest(ctx, f.Day, f.Extent.Hull())
+	if last == nil {
+		last = &Listing{}
+	}
+	places, clash, err := locate(ctx, last.Files, f.Series)
+	if err != nil {
+		return err
+	}
+	uses := make([]use, len(last.Files))
+	for i, s := range last.Files {
+		uses[i].listed = int(s.File().Series())
+	}
+	for _, place := range places {
+		if place != nowhere {
+			uses[place].live++
+		}
+	}
+	keepUseful(uses, len(f.Series), f.MaxTime-f.MinTime < briefMillis)
+
+	delta := &labelfile.Delta{MinTime: f.MinTime, MaxTime: f.MaxTime}
+	for i, u := range uses {
+		if u.kept {
+			delta.Needs = append(delta.Needs, last.Files[i].File().ID)
+		}
+	}
+	delta.Distinct = len(delta.Needs) == 0 || (last.Distinct && !clash)
+	var fresh []*rows.Handle
+	for i, s := range f.Series {
+		if places[i] == nowhere || !uses[places[i]].kept {
+			delta.Distinct = delta.Distinct && (len(fresh) == 0 || fresh[len(fresh)-1].Key != s.Key)
+			fresh = append(fresh, s)
+		}
+	}
+	return b.create(ctx, labelfile.Footer{Day: f.Day, Extent: f.Extent, Delta: delta}, int64(len(fresh)), func(o *output) error {
+		for some := range slices.Chunk(fresh, stepSeries) {
+			if err := o.step(ctx, func() error { o.writer.Add(some); return nil }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// use is how many series a file lists, and how many of those a flush has.
+type use struct {
+	listed, live int
+	kept         bool
+}
+
+// keepUseful chooses the files that a flush of so many series goes on needing. The live series of the others are listed again.
+// A file goes once half of it is dead. The newest go while they are no larger than twice what is being written, so that few are left.
+func keepUseful(uses []use, series int, brief bool) {
+	var kept int
+	for i := range uses {
+		u := &uses[i]
+		if u.kept = u.listed > 0 && (brief || 2*u.live >= u.listed); u.kept {
+			series, kept = series-u.live, kept+1
+		}
+	}
+	for i := range slices.Backward(uses) {
+		switch u := &uses[i]; {
+		case !u.kept:
+		case kept <= maxNeeds && u.listed > 2*series:
+			return
+		default:
+			u.kept, series, kept = false, series+u.live, kept-1
+		}
+	}
+}
+
+// nowhere is the place of a series that no file lists.
+const nowhere = -1
+
+// locate returns, for each of some sorted series, the position of a delta that lists it. It also reports
+// whether any delta has another series on one of their keys. A file that cannot be read lists nothing more, and may have such a one.
+func locate(ctx context.Context, files []*Stored, series []*rows.Handle) (places []int16, clash bool, err error) {
+	places = slices.Repeat([]int16{nowhere}, len(series))
+	var entries []labelfile.Entry
+	for first := 0; first < len(series) && len(files) > 0; first += stepSeries {
+		err := pace.Compute(ctx, func() error {
+			entries = labelfile.AppendEntriesOf(entries[:0], series[first:min(first+stepSeries, len(series))])
+			return nil
+		})
+		if err != nil {
+			return nil, false, err
+		}
+		for place, s := range slices.Backward(files) {
+			pace.Yield(ctx)
+			from := s.Reader()
+			clashed, err := s.File().Find(from, entries, func(i int) { places[first+i] = int16(place) })
+			from.Close(err)
+			clash = clash || clashed || err != nil
+		}
+	}
+	return places, clash, nil
+}

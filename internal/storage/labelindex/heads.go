@@ -1,0 +1,247 @@
+package labelindex
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/head"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// followGap is the least time between two looks at the heads.
+	followGap = 200 * time.Millisecond
+	// mergedSegments of like size are made into one, unless that would have more than maxSegmentSeries.
+	mergedSegments, maxSegmentSeries = 8, 1 << 18
+	// partBytesPerSeries turns BuilderConfig.MinBytes into the fewest new series of a head that are worth indexing.
+	partBytesPerSeries = 64
+)
+
+// HeadListing is some files that list a head's series up to a cursor of head.HandlesSince. They may have others too.
+type HeadListing struct {
+	Files  []*Stored
+	Cursor int
+}
+
+// OfHead returns how far a head has been indexed.
+func (x *Index) OfHead(h *head.Head) HeadListing {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.heads[h]
+}
+
+// followed is the index of one head. Only Follow uses it.
+type followed struct {
+	store.HeadView
+	cursor int
+	// bases are the files in which a new series is looked for, and used says which have had one.
+	bases []*Stored
+	used  []bool
+	// own has the other series.
+	own []segment
+}
+
+// segment is a delta in memory. Until it is too large to be merged again, it keeps its series, in order.
+type segment struct {
+	*Stored
+	series []*rows.Handle
+}
+
+// RunHeads indexes the series that come to the store's heads, until ctx ends.
+func (b *Builder) RunHeads(ctx context.Context) {
+	ctx = b.cfg.Budget.For(ctx, pace.Blocking) // queries are slow until it is done
+	for st := b.cfg.Store; ctx.Err() == nil; sched.Sleep(ctx, b.rt, followGap) {
+		grown, replayed := st.Changes(), st.Replayed(extent.All, extent.MinDay, extent.MaxDay)
+		if b.Follow(ctx); replayed {
+			b.rt.Wait(ctx, grown, sched.Forever)
+		}
+	}
+}
+
+// Follow brings the index of each head up to date, but for a few series. Calls must not overlap.
+func (b *Builder) Follow(ctx context.Context) {
+	x, before := b.cfg.Index, b.heads
+	b.heads = nil
+	for _, day := range b.cfg.Store.Heads() {
+		for _, h := range day.Heads {
+			i := slices.IndexFunc(before, func(f *followed) bool { return f.Head == h.Head })
+			if h.Index(); i >= 0 && !before[i].hasLostAFile() {
+				b.heads = append(b.heads, before[i])
+			} else if h.SeriesCount() >= b.fewSeries() {
+				b.heads = append(b.heads, b.beginToFollow(ctx, day.Day, h, before))
+			}
+		}
+	}
+	x.setHeads(b.heads)
+	for _, f := range b.heads {
+		if f.SeriesCount()-int64(f.cursor) >= b.fewSeries() && x.HeadBytes() < x.cfg.HeadBytes && f.advance(ctx) == nil {
+			x.setHeads(b.heads)
+		}
+	}
+	for _, f := range b.heads {
+		if f.merge(ctx) { // one at a time, since new series wait meanwhile
+			x.setHeads(b.heads)
+			return
+		}
+	}
+}
+
+func (b *Builder) fewSeries() int64 { return max(b.cfg.MinBytes/partBytesPerSeries, 1) }
+
+// beginToFollow finds where a new head's series are likely to be listed already:
+// in the files of the last flush on its keys, and in the segments of a head that is being flushed now.
+func (b *Builder) beginToFollow(ctx context.Context, day extent.Day, h store.HeadView, others []*followed) *followed {
+	f := &followed{HeadView: h}
+	for _, day := range []extent.Day{day, day - 1} {
+		if last := b.cfg.Index.latest(ctx, day, h.Keys); last != nil {
+			f.bases = slices.Clone(last.Files)
+			break
+		}
+	}
+	for _, other := range slices.Backward(others) {
+		if other.Head != h.Head && other.Keys.Overlaps(h.Keys) && slices.Contains(b.heads, other) {
+			for _, s := range other.own {
+				f.bases = append(f.bases, s.Stored)
+			}
+			break
+		}
+	}
+	f.used = make([]bool, len(f.bases))
+	return f
+}
+
+func (f *followed) hasLostAFile() bool {
+	return slices.ContainsFunc(f.bases, func(s *Stored) bool { return s.discarded.Load() })
+}
+
+// advance indexes the series that have come since the last call.
+func (f *followed) advance(ctx context.Context) error {
+	series, next := f.HandlesSince(f.cursor, extent.All)
+	sortSeries(ctx, series)
+	places, _, err := locate(ctx, f.bases, series)
+	if err != nil {
+		return err
+	}
+	var fresh []*rows.Handle
+	for i, place := range places {
+		if place == nowhere {
+			fresh = append(fresh, series[i])
+		} else {
+			f.used[place] = true
+		}
+	}
+	if len(fresh) > 0 {
+		s, err := newSegment(ctx, fresh)
+		if err != nil {
+			return err
+		}
+		f.own = append(f.own, s)
+	}
+	f.cursor = next
+	return nil
+}
+
+// merge makes one of the newest segments, if there are enough of like size, and reports whether it did.
+func (f *followed) merge(ctx context.Context) bool {
+	from, total, largest := len(f.own), 0, 0
+	for i, s := range slices.Backward(f.own) {
+		if total, largest = total+len(s.series), max(largest, len(s.series)); s.series == nil || total > maxSegmentSeries {
+			break
+		}
+		if len(f.own)-i >= mergedSegments && 3*largest <= total {
+			from = i
+		}
+	}
+	if from == len(f.own) {
+		return false
+	}
+	var series []*rows.Handle
+	for _, s := range f.own[from:] {
+		series = append(series, s.series...)
+	}
+	sortSeries(ctx, series)
+	merged, err := newSegment(ctx, series)
+	if err == nil {
+		f.own = append(slices.Delete(f.own, from, len(f.own)), merged)
+	}
+	return err == nil
+}
+
+func newSegment(ctx context.Context, sorted []*rows.Handle) (segment, error) {
+	w := labelfile.NewMemoryWriter()
+	w.Yield = func() { pace.Yield(ctx) }
+	for some := range slices.Chunk(sorted, stepSeries) {
+		if err := pace.Compute(ctx, func() error { w.Add(some); return nil }); err != nil {
+			return segment{}, err
+		}
+	}
+	s := segment{Stored: &Stored{}}
+	if s.file.Store(w.File()); len(sorted) <= maxSegmentSeries/mergedSegments {
+		s.series = sorted
+	}
+	return s, nil
+}
+
+// sortSeries puts series in key order. It sorts copies of the keys, since the series lie all over memory.
+func sortSeries(ctx context.Context, series []*rows.Handle) {
+	type keyed struct {
+		key    extent.Key
+		series *rows.Handle
+	}
+	all := make([]keyed, len(series))
+	var steps int
+	step := func() {
+		if steps++; steps%stepSeries == 0 {
+			pace.Yield(ctx)
+		}
+	}
+	for i, s := range series {
+		step()
+		all[i] = keyed{s.Key, s}
+	}
+	slices.SortFunc(all, func(a, b keyed) int {
+		step()
+		return a.key.Compare(b.key)
+	})
+	for i, k := range all {
+		series[i] = k.series
+	}
+}
+
+// setHeads shows queries the indexes of some heads, and forgets those of all others.
+func (x *Index) setHeads(all []*followed) {
+	const pointerBytes = 8
+	var bytes int64
+	heads, counted := make(map[*head.Head]HeadListing, len(all)), map[*Stored]bool{}
+	count := func(s *Stored) {
+		if s.index == nil && !counted[s] {
+			counted[s], bytes = true, bytes+s.File().Size
+		}
+	}
+	for _, f := range all {
+		l := HeadListing{Cursor: f.cursor}
+		for i, s := range f.bases {
+			if count(s); f.used[i] {
+				l.Files = append(l.Files, s)
+			}
+		}
+		for _, s := range f.own {
+			count(s.Stored)
+			l.Files, bytes = append(l.Files, s.Stored), bytes+pointerBytes*int64(cap(s.series))
+		}
+		heads[f.Head] = l
+	}
+	x.headBytes.Store(bytes)
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.heads = heads
+}
+
+// HeadBytes returns the memory that the indexes of heads take.
+func (x *Index) HeadBytes() int64 { return x.headBytes.Load() }

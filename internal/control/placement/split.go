@@ -16,6 +16,9 @@ const (
 	// wholeShare: a tenant with more in one shard is cut, into pieces of about pieceShare. One
 	// with a third of all traffic then has about one seat on each node, and few other shards make way.
 	wholeShare, pieceShare = 0.4, 0.3
+	// Both grow in a fleet of over coarserAbove nodes, with the root of its size and at most by coarsest. A query calls each
+	// shard that it touches, and a tenant's shards would otherwise grow in number with the fleet. A piece must still fit on a node.
+	coarserAbove, coarsest = 50, 2.8
 	// halvedAbove: a tenant with more is cut too, if its shard fits nowhere.
 	halvedAbove = 2 * heavyShare
 )
@@ -67,8 +70,9 @@ func (p *planner) split(s *shard) {
 	}
 	size, why := p.size(s.Load)
 	pieces, whole := 2, math.Inf(1)
-	if sure*largestTenant(s.Quantiles) > wholeShare {
-		pieces, whole = min(max(int(math.Round(size/pieceShare)), pieces), maxPieces), wholeShare
+	coarser := min(max(math.Sqrt(float64(p.serving)/coarserAbove), 1), coarsest)
+	if sure*largestTenant(s.Quantiles) > coarser*wholeShare {
+		pieces, whole = min(max(int(math.Round(size/(coarser*pieceShare))), pieces), maxPieces), coarser*wholeShare
 	}
 	p.cut(s, cuts(s.Quantiles, size, pieces, whole), why)
 }

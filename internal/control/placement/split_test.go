@@ -76,6 +76,7 @@ func TestGiantTenantGetsASeatOnEachNodeAndFewMore(t *testing.T) {
 			nodes, len(f.Shards), giants, cutTenants, f.unevenness(rateOf))
 		require.Less(t, f.unevenness(rateOf), 0.2)
 		require.LessOrEqual(t, giants, nodes/2+4, "a third for its rate, more for the bytes of its costly metrics, and a few to fit")
+		require.LessOrEqual(t, giants, 100, "its shards do not grow in number with the fleet")
 		require.LessOrEqual(t, len(f.Shards), 10*nodes)
 	}
 }

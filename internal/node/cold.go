@@ -1,9 +1,11 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -18,4 +20,12 @@ func (n *Node) sayCold() {
 			return
 		}
 	}
+}
+
+// rejoin keeps clients away after each time that the node was cut off, until it has caught up.
+func (n *Node) rejoin() { n.Vitals.Rejoin(n.life, n.caughtUp, n.View.Refresh) }
+
+// caughtUp reports whether the node has all its seats, and lacks no rows in them.
+func (n *Node) caughtUp() bool {
+	return !slices.ContainsFunc(n.View.Mine(), func(rec *quorum.Record) bool { return rec.Awaits(n.View.Self()) || n.Repairer.Lagging(rec) })
 }

@@ -167,16 +167,16 @@ func (f *fleet) paced(t *testing.T) (waves []int) {
 	}
 }
 
-func TestOnlyALargeBusyFleetPacesAZone(t *testing.T) {
+func TestOnlyABusyFleetPacesAZone(t *testing.T) {
 	for name, c := range map[string]struct {
 		nodes, everyNth int
 		rowsPerShard    int64
 		out, back       int // seconds
 	}{
-		"a zone of a large, busy fleet": {201, 3, 900, 14, 23},
+		"a zone of a large, busy fleet": {201, 3, 900, 14, 8},
 		"one of its nodes":              {201, 201, 900, 1, 1},
 		"a zone of a quiet fleet":       {201, 3, 10, 1, 1},
-		"a zone of a small fleet":       {6, 3, 20_000, 1, 1},
+		"a zone of a small, busy fleet": {6, 3, 20_000, 14, 8},
 	} {
 		f := newFleet(c.nodes)
 		for i := range f.Shards {

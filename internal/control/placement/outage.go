@@ -86,5 +86,6 @@ func (p *planner) patience(n *node) time.Duration {
 	if !n.Spared {
 		return p.StandInAfter
 	}
-	return max(p.StandInAfter, time.Duration(p.pace.strain*float64(p.ZoneWait)))
+	const largeFleet = 100
+	return max(p.StandInAfter, time.Duration(min(float64(len(p.nodes))/largeFleet, 1)*p.pace.strain*float64(p.ZoneWait)))
 }

@@ -14,18 +14,18 @@ import (
 // indexes every series afresh. When a whole zone's seats move at once, that doubles a busy
 // fleet's work. So such moves are paced, by a clock that each of them winds forward.
 const (
-	// standInSpread and returnSpread are how long a seat of every shard takes to move. The first
-	// is shorter, since a shard that waits for its stand-in cannot outlive another failure.
-	standInSpread, returnSpread = 15 * time.Second, 24 * time.Second
+	// standInSpread and returnSpread are how long a seat of every shard takes to move. Until the first
+	// is over some shards cannot outlive another failure, and until the second is, some rows are in only two zones.
+	standInSpread, returnSpread = 15 * time.Second, 8 * time.Second
 	// paceBurst is how far ahead the clock may be, and so what moves at once.
-	paceBurst = 2 * time.Second
-	// A fleet with fewer nodes, or fewer rows a second on each, is paced that much less.
-	pacedNodes, pacedRowsPerSecond = 100, 7500
+	paceBurst = time.Second
+	// A fleet with fewer rows a second on each node is paced that much less.
+	pacedRowsPerSecond = 7500
 )
 
 // pacer charges moves for their shares of the fleet's seats and rate, half each.
 type pacer struct {
-	// strain is 1 for a fleet that is large and busy, and less for others.
+	// strain is 1 for a fleet that is busy, and less for others.
 	strain          float64
 	perSeat, perRow float64 // as shares of a spread
 	ahead           time.Duration
@@ -35,7 +35,7 @@ type pacer struct {
 
 func (f Fleet) pacer() pacer {
 	rate := f.total().Steady
-	strain := min(float64(len(f.Nodes))/pacedNodes, 1) * min(f.perNode(rate)/pacedRowsPerSecond, 1)
+	strain := min(f.perNode(rate)/pacedRowsPerSecond, 1)
 	return pacer{
 		strain: strain, ahead: f.Ahead,
 		perSeat: strain / 2 / float64(max(len(f.Shards), 1)), perRow: strain / 2 / float64(max(rate, 1)),

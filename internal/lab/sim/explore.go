@@ -126,6 +126,9 @@ func (s *storm) rage() {
 		s.RivalControls = false
 		tasks.Go(s.rivalControls)
 	}
+	if s.ZoneCuts {
+		tasks.Go(s.cutZones)
+	}
 	if s.Namesakes {
 		tasks.Go(s.meddle)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -143,6 +144,22 @@ func (s *storm) partition() {
 		from, to := slices.Contains(side, p.From), slices.Contains(side, p.To)
 		return 0, from != to && (from || !oneWay)
 	})
+}
+
+// cutZones cuts one zone after another off from the rest, mostly for long enough that others stand in. Its nodes still reach each other.
+func (s *storm) cutZones() {
+	for s.ctx.Err() == nil {
+		zone := s.rand.IntN(quorum.Replicas)
+		inside := func(addr string) bool {
+			return slices.ContainsFunc(s.Hosts, func(h *Host) bool { return h.Addr == addr && h.number%quorum.Replicas == zone })
+		}
+		s.note("zone cut", zone)
+		lift := s.Intercept(func(p simnet.Packet) (time.Duration, bool) { return 0, inside(p.From) != inside(p.To) })
+		sched.Sleep(s.ctx, s.main, spread(s.rand, 10*time.Second, time.Minute))
+		lift()
+		s.note("zone back", zone)
+		sched.Sleep(s.ctx, s.main, spread(s.rand, time.Second, time.Minute))
+	}
 }
 
 // cutLink drops or delays what one process sends to another.

@@ -75,7 +75,7 @@ func TestTheWritesOfAMoveReachTheJoinerWithoutRepair(t *testing.T) {
 		s.delay(time.Second, calls(joiner, "control.propose"))
 		s.NoError(s.Drain(s.a.ID, false))
 		s.Sleep(500 * time.Millisecond)
-		s.NotNil(s.b.Node.View.Table()[0].Move)
+		s.NotNil(s.b.Node.View.Table().At(s.Series[0].Key).Move)
 		s.save(s.b)
 		s.Sleep(time.Second)
 		s.True(s.seated(joiner))

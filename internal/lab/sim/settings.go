@@ -21,6 +21,8 @@ type Settings struct {
 	Version compat.Version
 	// RivalControls has the first storm replace two of three control machines, which go on running.
 	RivalControls bool
+	// ZoneCuts has each storm cut whole zones off, beside its other faults.
+	ZoneCuts bool
 	// Seals says whether hosts have memory that outlives a process.
 	Seals bool
 	// RemoteBucket says whether their buckets stand for S3, and so may be away.

@@ -155,11 +155,11 @@ func (s *story) spread() (relay *sim.Host) {
 }
 
 func TestRelaysMergeTheRequestsOfManyRouters(t *testing.T) {
-	const requests = 100
+	const zones, requests = 3, 300 // each zone has its own relays
 	play(t, func(s *story) {
 		s.spread()
 		before := held(s.a)
-		for _, o := range s.offer(requests, time.Millisecond, func(i int) error { return s.Write(s.Hosts[i%len(s.Hosts)], s.Scrape()) }) {
+		for _, o := range s.offer(requests, time.Millisecond/zones, func(i int) error { return s.Write(s.Hosts[i%len(s.Hosts)], s.Scrape()) }) {
 			s.NoError(o.err)
 		}
 		s.Sleep(time.Second)

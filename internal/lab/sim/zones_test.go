@@ -187,38 +187,106 @@ func TestALargeTenantsWritesGoRoundAZoneAtOnce(t *testing.T) {
 	}, wide, nodes(9))
 }
 
-func TestAZoneThatIsJustBackIsGivenNoWritesToCoordinate(t *testing.T) {
+func TestWritesAreCoordinatedAndRelayedInTheirRoutersZone(t *testing.T) {
+	play(t, func(s *story) {
+		s.spread()
+		zone := func(addr string) string { return s.a.Node.View.Zone(quorum.NodeID(addr)) }
+		calls := map[string]int{}
+		s.drop(func(p simnet.Packet) bool {
+			if (p.Method == "ingest.forward" || p.Method == "ingest.relay") && zone(p.From) != zone(p.To) {
+				calls["across zones"]++
+			}
+			calls[p.Method]++
+			return false
+		})
+		for _, h := range s.Hosts {
+			s.save(h)
+		}
+		s.Zero(calls["across zones"])
+		s.Positive(calls["ingest.forward"])
+		s.Positive(calls["ingest.relay"])
+	}, wide, nodes(9))
+}
+
+func TestAZoneThatIsJustBackIsTheLastChoice(t *testing.T) {
 	play(t, func(s *story) {
 		zone := s.a.Node.View.Zone
-		var forwarded int
+		var chosen int
 		s.Intercept(func(p simnet.Packet) (time.Duration, bool) {
-			if p.Method == "ingest.forward" && !p.Reply && zone(quorum.NodeID(p.To)) == zone(s.c.ID) {
-				forwarded++
+			if (p.Method == "ingest.forward" || p.Method == "query.read") && !p.Reply && zone(quorum.NodeID(p.To)) == zone(s.c.ID) {
+				chosen++
 			}
 			return 0, false
 		})
-		// Not every node has writes for that zone to coordinate.
-		router := s.Hosts[slices.IndexFunc(s.Hosts, func(h *sim.Host) bool {
-			forwarded = 0
+		use := func(h *sim.Host) {
 			s.save(h)
-			return forwarded > 0 && zone(h.ID) != zone(s.c.ID)
+			s.whole(h)
+		}
+		// Not every node has work for that zone.
+		router := s.Hosts[slices.IndexFunc(s.Hosts, func(h *sim.Host) bool {
+			chosen = 0
+			use(h)
+			return chosen > 0 && zone(h.ID) != zone(s.c.ID)
 		})]
-		forwarded = 0
+		chosen = 0
 		s.cutZone(s.c)
 		s.Status(router)
 		s.Sleep(6 * time.Second)
 		s.heal()
 		s.Status(router)
-		// The first write would go elsewhere even if the zone were not spared.
+		// The first request would go elsewhere even if the zone were not spared.
 		for range 10 {
-			s.save(router)
-			s.Zero(forwarded)
+			use(router)
+			s.Zero(chosen)
 			s.Sleep(time.Second)
 		}
 		s.Sleep(10 * time.Second)
-		s.save(router)
-		s.NotZero(forwarded)
+		use(router)
+		s.NotZero(chosen)
 	}, manyShards, nodes(9))
+}
+
+func TestAZoneKeepsClientsAwayFromItsCutUntilItHasCaughtUp(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		zone := s.a.Node.View.Zone
+		inside := func(addr string) bool { return zone(quorum.NodeID(addr)) == zone(s.c.ID) }
+		s.drop(func(p simnet.Packet) bool { return inside(p.From) != inside(p.To) }) // its nodes still reach each other
+		s.soon(20*time.Second, "c does not serve", func() bool { return s.c.Node.NotServing() != nil })
+		s.Sleep(20 * time.Second)
+		s.save(s.a)
+		s.NoError(s.a.Node.NotServing())
+		s.heal()
+		lift := s.drop(fetches(s.c))
+		for range 10 {
+			s.Sleep(time.Second)
+			s.Error(s.c.Node.NotServing())
+		}
+		lift()
+		s.soon(25*time.Second, "c serves", func() bool { return s.c.Node.NotServing() == nil })
+		s.Less(s.offer(1, 0, func(int) error { return s.Write(s.c, s.Scrape()) })[0].took, 50*time.Millisecond)
+	}, manyShards, nodes(9))
+}
+
+func TestNodesThatWereAllCutOffServeAsSoonAsTheyAreBack(t *testing.T) {
+	play(t, func(s *story) {
+		s.drop(fetches(s.c))
+		s.saveOnTwo()
+		for _, h := range s.Hosts {
+			h.Isolate()
+		}
+		s.Sleep(30 * time.Second)
+		s.Net.Heal()
+		s.soon(5*time.Second, "all serve", func() bool {
+			return !slices.ContainsFunc(s.Hosts, func(h *sim.Host) bool { return h.Node.NotServing() != nil })
+		})
+	})
+}
+
+func TestSeedsWithZoneCuts(t *testing.T) {
+	explore(t, max(*seedCount/25, 4), func(i int) uint64 { return *firstSeed + uint64(i) }, func(s *sim.Settings) {
+		s.Nodes, s.ZoneCuts = max(s.Nodes, 6), true
+	})
 }
 
 // zoneWaits makes up for how small and idle a story's cluster is.

@@ -52,7 +52,7 @@ func TestSpansTileATenantsShards(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		table, size := shards(rapid.IntRange(1, 200).Draw(t, "shards")), rapid.IntRange(2, 20).Draw(t, "size")
 		hints := spans(table, size)
-		if 4*len(table) < size {
+		if len(table) < size {
 			require.Empty(t, hints)
 			return
 		}
@@ -73,9 +73,9 @@ func TestARelayStaysWhenAnotherMemberComesBack(t *testing.T) {
 		for i, n := range []quorum.NodeID{"a", "b", "c"} {
 			hint.Members[i] = quorum.Member{Node: n, Since: 1}
 		}
-		before := relays(hint)
+		before := bySeniority(hint)
 		hint.Member(before[0]).Since = 2
-		require.Equal(t, []quorum.NodeID{before[1], before[2], before[0]}, relays(hint))
+		require.Equal(t, []quorum.NodeID{before[1], before[2], before[0]}, bySeniority(hint))
 	}
 }
 

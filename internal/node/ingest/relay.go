@@ -20,20 +20,20 @@ import (
 
 // A write costs three calls and three commits, however few rows it has, and a large tenant's
 // request has a few rows for each of its shards. One router sees too few such requests to merge
-// them. So all routers send the rows for a span of neighbouring shards to the same relay, which
+// them. So all routers of a zone send the rows for a span of neighbouring shards to the same relay, which
 // saves what it has gathered once every relayTick. A relay only routes: it stores and promises
 // nothing, and remembers no labels, which for its span would take more memory than all its own.
 const (
 	// DefaultSpanShards is the value of Config.SpanShards when it is zero.
-	DefaultSpanShards = 24
-	// relayTick sets how many writes a second a shard of a large tenant takes, whatever the fleet's size.
+	DefaultSpanShards = 6
+	// relayTick sets how many writes a second a shard of a large tenant takes from each zone, whatever the fleet's size.
 	relayTick = 80 * time.Millisecond
 	// fullPieceRows is the mean size of piece from which merging saves too little to be worth a hop.
-	fullPieceRows = 512
+	fullPieceRows = 64
 )
 
 // relay asks any node to save a spelled batch together with those of other routers.
-var relay = rpc.NewMethod[relayRequest, receipt]("ingest.relay", errUnsaved)
+var relay = rpc.NewMethod[relayRequest, receipt]("ingest.relay", errUnsaved).Lingering(relayTick)
 
 var errUnsaved = errors.New("the relay could not save the rows")
 
@@ -49,9 +49,9 @@ type relayRequest struct {
 }
 
 // spans groups the shards of one tenant into even runs of at most size, and returns a hint for each,
-// with the members of its first shard. There are none if the tenant has under a quarter that many shards.
+// with the members of its first shard. There are none if the tenant has fewer shards than that.
 func spans(shards quorum.Table, size int) quorum.Table {
-	if 4*len(shards) < size {
+	if len(shards) < size {
 		return nil
 	}
 	hints := make(quorum.Table, (len(shards)+size-1)/size)
@@ -60,14 +60,6 @@ func spans(shards quorum.Table, size int) quorum.Table {
 		hints[i] = &quorum.Record{Keys: extent.Range{First: first.Keys.First, Last: last.Keys.Last}, Members: first.Members}
 	}
 	return hints
-}
-
-// relays orders a span's candidates by how long they have had their seats. A relay does several times
-// a node's usual work, so it should seldom change, and never to a member that has just come to catch up.
-func relays(hint *quorum.Record) []quorum.NodeID {
-	nodes := inTurn(hint)
-	slices.SortStableFunc(nodes, func(a, b quorum.NodeID) int { return cmp.Compare(hint.Member(a).Since, hint.Member(b).Since) })
-	return nodes
 }
 
 // spansFor returns the spans through which to relay a batch, or none if it should go direct.
@@ -103,7 +95,7 @@ func (r *Router) relay(ctx context.Context, p piece) error {
 	}
 	// A node that seems cut off skips the relays, and so gives up as soon as it would without them.
 	for round := 0; !r.cutOff(p.record); round++ {
-		err := r.race(ctx, &r.relaying, r.endpoint.Rank(relays(p.record), r.relaying.delay()), hand)
+		err := r.race(ctx, &r.relaying, r.endpoint.Rank(r.nearestFirst(p.record), r.relaying.delay()), hand)
 		if err == nil || ctx.Err() != nil {
 			return err
 		}

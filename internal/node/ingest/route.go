@@ -132,11 +132,8 @@ func (r *Router) save(ctx context.Context, p piece) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	self, members := r.view.Self(), inTurn(p.record)
-	if at := slices.Index(members, self); at > 0 {
-		members = slices.Insert(slices.Delete(members, at, at+1), 0, self)
-	}
-	r.endpoint.Rank(members, r.forwarding.delay())
+	self, members := r.view.Self(), r.nearestFirst(p.record)
+	r.endpoint.Rank(toFront(members, slices.Index(members, self)), r.forwarding.delay())
 	write := rows.Write{Keys: p.record.Keys, Day: p.day, Batch: p.batch.Pack()}
 	return r.race(ctx, &r.forwarding, members, func(a *attempt, report func(error)) error {
 		if a.node != self {

@@ -5,6 +5,10 @@ import "time"
 // liveFor is how long a failing partner's copy still counts as live, so that a restart starts no bulk copy.
 const liveFor = time.Minute
 
+// seatPatience is how long a node that is back waits for a seat before it fetches what it has missed there. Control spreads the
+// seats' return over a little less, and so spreads the sources' work. Fetching ahead would only have to be done again for the newest rows.
+const seatPatience = 10 * time.Second
+
 // contactState is the outcome of the last survey of a partner.
 //
 //	unasked ──► answering ◄──► failing
@@ -23,11 +27,16 @@ const (
 // contact is how a partner has been answering surveys.
 type contact struct {
 	state contactState
-	// answeredAt is the uptime of its last answer.
-	answeredAt time.Duration
+	// answeredAt is the uptime of its last answer, and backTill the one until which it counts as just back.
+	answeredAt, backTill time.Duration
 }
 
-func (c *contact) answer(now time.Duration) { c.state, c.answeredAt = answering, now }
+func (c *contact) answer(now time.Duration) {
+	if c.state != answering {
+		c.backTill = now + seatPatience
+	}
+	c.state, c.answeredAt = answering, now
+}
 
 func (c *contact) fail() { c.state = failing }
 

@@ -30,14 +30,19 @@ type lag struct {
 type copyOf struct {
 	*holding
 	reliance reliance
+	// justBack says that the two have been in touch for less than seatPatience.
+	justBack bool
 }
+
+func (c copyOf) isJustBack() bool { return c.justBack }
 
 // copies returns the partners' last answers for rec. The caller holds r.mu.
 func (r *Repairer) copies(rec *quorum.Record) []copyOf {
 	var copies []copyOf
+	now := r.rt.Uptime()
 	for _, n := range rec.Holders() {
 		if p := r.partners[n]; p != nil && p.holdings[rec.Keys] != nil {
-			copies = append(copies, copyOf{p.holdings[rec.Keys], p.contact.reliance(r.rt.Uptime())})
+			copies = append(copies, copyOf{p.holdings[rec.Keys], p.contact.reliance(now), now < p.contact.backTill})
 		}
 	}
 	return copies
@@ -77,7 +82,7 @@ func (r *Repairer) Wants(ctx context.Context) []fetch.Want {
 	var still []extent.Range
 	mine, refilling := r.view.Mine(), r.cfg.Refilling()
 	for _, rec := range mine {
-		// A node that is awaited back starts on what it missed before it has its seat.
+		// A node that is awaited back does not wait long for its seat before it starts on what it missed.
 		if !dirty.Overlaps(rec.Keys) || (rec.Member(self) == nil && !rec.Awaits(self)) {
 			continue
 		}
@@ -160,6 +165,10 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 
 		var history extent.Extent
 		seat := rec.Member(self)
+		// A node that is awaited back misses every new write, and would never be done if it fetched those that have three copies.
+		if seat == nil && (live.Thrice.Contains(supply) || (atRisk.IsEmpty() && slices.ContainsFunc(copies, copyOf.isJustBack))) {
+			continue
+		}
 		if seat != nil && seat.Since != 0 && !why.returned && (seat.For == "" || !why.refilling) {
 			safe := live.Twice
 			if seat.For == "" && (why.refilling || allPresent(rec, copies)) {

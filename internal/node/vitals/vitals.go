@@ -54,6 +54,8 @@ type Monitor struct {
 
 	// ring is used only by Run.
 	ring ring
+	// wasStranded wakes Rejoin.
+	wasStranded sched.Signal
 
 	mu     sync.Mutex
 	disk   diskWatch
@@ -67,11 +69,13 @@ type Monitor struct {
 	// verdicts are control's, as of the uptime toldAt.
 	verdicts []health.Verdict
 	toldAt   time.Duration
+	// rejoining is set from when the node is found to be cut off until it is fit for clients again.
+	rejoining bool
 }
 
 // New returns a Monitor that answers other nodes' calls, and finds nothing amiss until it is run.
 func New(cfg Config) *Monitor {
-	m := &Monitor{cfg: cfg, rt: cfg.Runtime}
+	m := &Monitor{cfg: cfg, rt: cfg.Runtime, wasStranded: sched.NewSignal()}
 	ping.Handle(cfg.Endpoint, m.servePing)
 	m.register(cfg.Metrics)
 	return m
@@ -83,6 +87,7 @@ func (m *Monitor) Run(ctx context.Context) {
 		m.checkDisk()
 		m.checkPeers(ctx, round)
 		m.steer()
+		m.noteStranded()
 	}
 }
 
@@ -129,8 +134,11 @@ func (m *Monitor) Unready() error {
 	if m.disk.hasFailed(m.rt.Uptime()) && !m.peersFailToo() {
 		return fmt.Errorf("the node has failed: %s", m.disk.found.Failure)
 	}
-	if m.cutOff() {
+	switch {
+	case m.cutOff():
 		return errCutOff
+	case m.stranded():
+		return errZoneCutOff
 	}
 	var alike int
 	own := m.ownVerdict()
@@ -145,6 +153,9 @@ func (m *Monitor) Unready() error {
 		return fmt.Errorf("others stand in for the node until it has been well for a while; it was found %v: %s", own.State, own.Reason)
 	case own.State == health.Unreachable && 2*alike < m.nodes:
 		return fmt.Errorf("the node is unreachable: %s", own.Reason)
+	}
+	if m.rejoining && !m.othersAreCold() {
+		return errRejoining
 	}
 	return nil
 }

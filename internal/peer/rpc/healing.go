@@ -31,9 +31,10 @@ func (h *healers) heard(n quorum.NodeID, healing bool) {
 	}
 }
 
-// SayHealing has this node's messages say, for so long from now, that it is busy catching up.
+// SayHealing has this node's messages say, for at least so long from now, that it is busy catching up.
 func (e *Endpoint) SayHealing(d time.Duration) {
-	e.healers.ownTill.Store(int64(e.healers.rt.Uptime() + d))
+	till := &e.healers.ownTill
+	till.Store(max(till.Load(), int64(e.healers.rt.Uptime()+d))) // a race only shortens it until the next call
 }
 
 // Healing reports whether n, which may be this node, is busy catching up. It serves, but a request is better off elsewhere.

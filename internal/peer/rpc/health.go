@@ -54,19 +54,19 @@ type silence struct {
 	failed      bool
 }
 
-// asked notes a call, and returns the uptime.
-func (h *health) asked(n quorum.NodeID) time.Duration {
-	now := h.rt.Uptime()
+// asked notes a call, and returns the uptime from which its answer is due.
+func (h *health) asked(n quorum.NodeID, linger time.Duration) time.Duration {
+	due := h.rt.Uptime() + linger
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	s, ok := h.silent[n]
-	if !ok || now-s.last >= forgiveAfter {
-		s = silence{first: now}
+	if !ok || due-s.last >= forgiveAfter {
+		s = silence{first: due}
 	}
-	s.last = now
+	s.first, s.last = min(s.first, due), due
 	h.silent[n] = s
-	h.zones.asked(n, now)
-	return now
+	h.zones.asked(n, due)
+	return due
 }
 
 func (h *health) failed(n quorum.NodeID) {

@@ -49,6 +49,7 @@ type Method[Req, Reply any] struct {
 	sentinels []error
 	lane      Lane
 	silence   time.Duration
+	linger    time.Duration
 	always    bool
 }
 
@@ -67,6 +68,12 @@ func (m Method[Req, Reply]) On(lane Lane) Method[Req, Reply] {
 // UntilSilentFor returns the method with calls that may take any time, as long as their reply keeps arriving.
 func (m Method[Req, Reply]) UntilSilentFor(silence time.Duration) Method[Req, Reply] {
 	m.silence = silence
+	return m
+}
+
+// Lingering returns the method as one whose handler may hold a call for so long on purpose. That time is no sign of silence.
+func (m Method[Req, Reply]) Lingering(linger time.Duration) Method[Req, Reply] {
+	m.linger = linger
 	return m
 }
 
@@ -124,7 +131,7 @@ func (m Method[Req, Reply]) Call(ctx context.Context, e *Endpoint, addr string, 
 	if err != nil {
 		return nil, err
 	}
-	began := e.health.asked(to)
+	began := e.health.asked(to, m.linger)
 	msg, err = e.transport.Call(ctx, hostPort, m.name, Message{Head: msg.Head, Body: msg.Body, Lane: m.lane, Silence: m.silence})
 	if err != nil {
 		if ctx.Err() == nil && !errors.Is(err, ErrSilent) { // the peer may only be busy

@@ -22,6 +22,7 @@ const (
 type zoneSilences struct {
 	of  map[quorum.NodeID]*zoneSilence
 	all []*zoneSilence
+	own *zoneSilence
 	// replied is the uptime of the last reply from any zone.
 	replied time.Duration
 }
@@ -32,6 +33,8 @@ type zoneSilence struct {
 	// called has the first nodes that were called, and first is when the last of those was.
 	called      []quorum.NodeID
 	first, last time.Duration
+	// unanswered is the uptime of the very first of the calls.
+	unanswered time.Duration
 	// recovered is the uptime at which it ceases to count as cold.
 	recovered time.Duration
 }
@@ -52,13 +55,47 @@ func (e *Endpoint) SetZones(nodes []quorum.Node) {
 	}
 	e.health.mu.Lock()
 	defer e.health.mu.Unlock()
-	e.health.zones.of, e.health.zones.all = of, all
+	e.health.zones.of, e.health.zones.all, e.health.zones.own = of, all, of[e.self]
+}
+
+// Near reports whether n is in this node's zone.
+func (e *Endpoint) Near(n quorum.NodeID) bool {
+	e.health.mu.Lock()
+	defer e.health.mu.Unlock()
+	return e.health.zones.of[n] == e.health.zones.own
+}
+
+// SpansZones reports whether there are enough zones for each member of a shard to have its own.
+func (e *Endpoint) SpansZones() bool {
+	e.health.mu.Lock()
+	defer e.health.mu.Unlock()
+	return len(e.health.zones.others()) >= quorum.Replicas-1
+}
+
+// Islanded reports whether the cluster spans zones, and all but this node's own are unreachable from here.
+func (e *Endpoint) Islanded() bool {
+	h := &e.health
+	now := h.rt.Uptime()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	others := h.zones.others()
+	return len(others) >= quorum.Replicas-1 && !slices.ContainsFunc(others, func(z *zoneSilence) bool {
+		return len(z.called) == 0 || now-z.unanswered <= unreachableAfter
+	})
+}
+
+// others returns the zones that have nodes, apart from this node's.
+func (zs *zoneSilences) others() []*zoneSilence {
+	return slices.DeleteFunc(slices.Clone(zs.all), func(z *zoneSilence) bool { return z == zs.own || len(z.nodes) == 0 })
 }
 
 func (zs *zoneSilences) asked(n quorum.NodeID, now time.Duration) {
 	z := zs.of[n]
 	if z == nil {
 		return
+	}
+	if len(z.called) == 0 {
+		z.unanswered = now
 	}
 	if now-z.last >= forgiveAfter {
 		z.called = z.called[:0]

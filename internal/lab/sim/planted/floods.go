@@ -11,7 +11,19 @@ var floodBugs = []bug{
 	{"floods: each write that waits has its ping", "TestWritesThatWaitShareTheirPings", []edit{
 		{"node/ingest/link.go", "l.rt, pingPatience/2)", "l.rt, 0)"},
 	}},
-	{"floods: a zone that is just back coordinates writes", "TestAZoneThatIsJustBackIsGivenNoWritesToCoordinate", []edit{
+	{"floods: writes leave their router's zone", "TestWritesAreCoordinatedAndRelayedInTheirRoutersZone", []edit{
+		{"node/ingest/hedge.go", "slices.IndexFunc(nodes, r.endpoint.Near)", "0"},
+	}},
+	{"floods: a zone that is cut off says that it serves", "TestAZoneKeepsClientsAwayFromItsCutUntilItHasCaughtUp", []edit{
+		{"node/vitals/alone.go", "m.cfg.Endpoint.Islanded()", "false"},
+	}},
+	{"floods: clients come back to a zone before its rows", "TestAZoneKeepsClientsAwayFromItsCutUntilItHasCaughtUp", []edit{
+		{"node/vitals/rejoin.go", " && caughtUp()", ""},
+	}},
+	{"floods: no node serves after an outage of the network", "TestNodesThatWereAllCutOffServeAsSoonAsTheyAreBack", []edit{
+		{"node/vitals/vitals.go", " && !m.othersAreCold()", ""},
+	}},
+	{"floods: a zone that is just back is chosen", "TestAZoneThatIsJustBackIsTheLastChoice", []edit{
 		{"peer/rpc/zones.go", "z != nil && now < z.recovered", "z != nil && false"},
 	}},
 	{"floods: late rows on two members wait for the throttle", "TestLateRowsOnTwoMembersAreFetchedInSpiteOfTheThrottle", []edit{

@@ -74,8 +74,9 @@ func (d *Decoder) Remember(series []*Handle) (added int) {
 	d.table.eras.take(series)
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	known := dictionaryCursor{dictionary: &d.known}
 	for _, s := range series {
-		if ref := s.Ref(); ref != 0 && d.known.set(ref, s) {
+		if ref := s.Ref(); ref != 0 && known.set(ref, s) {
 			added++
 		}
 	}
@@ -104,9 +105,10 @@ func (d *Decoder) name(c *cursor, series, unnumbered []*Handle) ([]byte, error) 
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	var own runWriter
+	defined := dictionaryCursor{dictionary: &d.known}
 	for ref, count := range c.runs(len(series)) {
 		for count > 0 {
-			known := d.known.from(ref)
+			known := defined.from(ref)
 			if ref == 0 && len(unnumbered) > 0 {
 				known, unnumbered = span{first: unnumbered[0], ref: unnumbered[0].Ref(), count: 1}, unnumbered[1:]
 			}
@@ -137,10 +139,10 @@ func (d *Decoder) learn(c *cursor) (unnumbered []*Handle, err error) {
 	}
 
 	d.mu.Lock()
-	defer d.mu.Unlock()
 	if d.maxBytes > 0 && (d.known.bytes > d.maxBytes || d.table.eras.isStale(d.began)) {
 		d.known, d.began = dictionary{}, d.table.eras.current.Load()
 	}
+	d.mu.Unlock()
 	chunk := definitionChunks.Get().(*definitionChunk)
 	defer definitionChunks.Put(chunk)
 	chunk.count = 0
@@ -204,11 +206,14 @@ func (d *Decoder) define(tenant string, chunk *definitionChunk, unnumbered []*Ha
 	var series [ChunkSeries]*Handle
 	d.table.InternAll(tenant, chunk.labels[:chunk.count], series[:])
 	d.table.eras.take(series[:chunk.count])
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	known := dictionaryCursor{dictionary: &d.known}
 	for i, ref := range chunk.refs[:chunk.count] {
 		if ref == 0 {
 			unnumbered = append(unnumbered, series[i])
 		} else {
-			d.known.set(ref, series[i])
+			known.set(ref, series[i])
 		}
 	}
 	chunk.count = 0

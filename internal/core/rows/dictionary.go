@@ -35,25 +35,42 @@ type dictionary struct {
 	bytes    int
 }
 
-// locate returns the index of the first span that ends after at, and whether that has it.
-func locate(spans []span, at uint16) (i int, found bool) {
-	i = sort.Search(len(spans), func(i int) bool { return spans[i].at+spans[i].count > at })
-	return i, i < len(spans) && spans[i].at <= at
+// dictionaryCursor remembers where it last looked, since refs mostly rise in small steps.
+type dictionaryCursor struct {
+	*dictionary
+	section uint64
+	spans   []span
+	index   int
+}
+
+// seek moves to the first span of ref's section that ends after ref, and reports whether that has it.
+func (c *dictionaryCursor) seek(ref uint64) (at uint16, found bool) {
+	if c.spans == nil || c.section != ref/sectionRefs {
+		c.section, c.spans, c.index = ref/sectionRefs, c.sections[ref/sectionRefs], 0
+	}
+	at = uint16(ref % sectionRefs)
+	endsAfter := func(i int) bool { return i == len(c.spans) || c.spans[i].at+c.spans[i].count > at }
+	if !endsAfter(c.index) {
+		c.index++
+	}
+	if !endsAfter(c.index) || c.index > 0 && endsAfter(c.index-1) {
+		c.index = sort.Search(len(c.spans), endsAfter)
+	}
+	return at, c.index < len(c.spans) && c.spans[c.index].at <= at
 }
 
 // from returns the series of ref and of some that follow it. The span is empty if ref is undefined.
-func (d *dictionary) from(ref uint64) span {
-	spans, at := d.sections[ref/sectionRefs], uint16(ref%sectionRefs)
-	if i, found := locate(spans, at); found {
-		return spans[i].skip(at - spans[i].at)
+func (c *dictionaryCursor) from(ref uint64) span {
+	if at, found := c.seek(ref); found {
+		return c.spans[c.index].skip(at - c.spans[c.index].at)
 	}
 	return span{}
 }
 
 // set defines ref as an interned series, and reports whether it was undefined.
-func (d *dictionary) set(ref uint64, h *Handle) (added bool) {
-	spans, at := d.sections[ref/sectionRefs], uint16(ref%sectionRefs)
-	i, found := locate(spans, at)
+func (c *dictionaryCursor) set(ref uint64, h *Handle) (added bool) {
+	at, found := c.seek(ref)
+	spans, i := c.spans, c.index
 	with, end := append(make([]span, 0, 3), span{h, h.Ref(), at, 1}), i
 	switch {
 	case found:
@@ -72,15 +89,15 @@ func (d *dictionary) set(ref uint64, h *Handle) (added bool) {
 		spans[i-1].count++
 		return true
 	}
-	if d.sections == nil {
-		d.sections = map[uint64][]span{}
+	if c.sections == nil {
+		c.sections = map[uint64][]span{}
 	}
 	if spans == nil {
-		d.bytes += sectionBytes
+		c.bytes += sectionBytes
 	}
-	grown := slices.Replace(spans, i, end, with...)
-	d.sections[ref/sectionRefs] = grown
-	d.bytes += (cap(grown) - cap(spans)) * spanBytes
+	c.spans = slices.Replace(spans, i, end, with...)
+	c.sections[ref/sectionRefs] = c.spans
+	c.bytes += (cap(c.spans) - cap(spans)) * spanBytes
 	return !found
 }
 

@@ -83,9 +83,9 @@ func (e *Encoder) unconfirmed(b *Packed) ([]*Handle, Defined) {
 	e.mu.RLock()
 	defer e.mu.RUnlock()
 	var unknown []*Handle
-	defined, series := Defined{resets: e.resets}, b.Series
+	defined, confirmed, series := Defined{resets: e.resets}, e.confirmed.view(), b.Series
 	for first, count := range refs.runs(b.Len()) {
-		for ref := range e.confirmed.missing(first, count) {
+		for ref := range confirmed.missing(first, count) {
 			if ref == 0 || defined.refs.add(ref) {
 				unknown = append(unknown, series[ref-first])
 			}

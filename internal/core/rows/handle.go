@@ -166,20 +166,23 @@ func Prefetch(series []*Handle) {
 	for _, h := range series {
 		prefetch.Value(h)
 	}
+	// Series of one page share most of their texts, so one of them stands for the rest.
+	var recent [16]*page
+	firsts := make([]*Handle, 0, ChunkSeries)
 	for _, h := range series {
 		if h.count == spelledOut {
 			prefetch.String(h.spelled().labels)
-		} else {
-			prefetch.Value(h.header())
-			prefetch.Slice(h.page().starts[:usualSymbols])
+			continue
+		}
+		p := h.page()
+		if seen := &recent[uintptr(unsafe.Pointer(p))/pageBytes%uintptr(len(recent))]; *seen != p {
+			*seen, firsts = p, append(firsts, h)
+			prefetch.Slice(p.starts[:usualSymbols])
 		}
 	}
-	for _, h := range series {
-		if h.count != spelledOut {
-			p := h.page()
-			for _, s := range h.symbols[:h.count] {
-				prefetch.String(p.text(s))
-			}
+	for _, h := range firsts {
+		for _, s := range h.symbols[:h.count] {
+			prefetch.String(h.page().text(s))
 		}
 	}
 }

@@ -52,7 +52,7 @@ func TestADictionaryMatchesAMap(t *testing.T) {
 		series[i] = table.Intern("a", string(AppendLabel(nil, "i", string(rune(i)))))
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		var d dictionary
+		d := dictionaryCursor{dictionary: new(dictionary)}
 		model := map[uint64]*Handle{}
 		for range rapid.IntRange(1, 12).Draw(t, "runs") {
 			ref, own := rapid.Uint64Range(1, refs).Draw(t, "ref"), rapid.IntRange(0, refs).Draw(t, "own")

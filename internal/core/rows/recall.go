@@ -89,6 +89,7 @@ func (r *Recall) Skim(batch []byte) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	known := dictionaryCursor{dictionary: &r.known}
 	var ref uint64
 	var tenant, labels, spareTenant, spareLabels []byte
 	for i := range count {
@@ -98,7 +99,7 @@ func (r *Recall) Skim(batch []byte) error {
 			return fmt.Errorf("%w: definition %d of %d", ErrMalformed, i, count)
 		}
 		if r.needed.has(ref) {
-			r.known.set(ref, r.table.Intern(string(tenant), string(labels)))
+			known.set(ref, r.table.Intern(string(tenant), string(labels)))
 		}
 	}
 	return nil

@@ -12,7 +12,7 @@ const blockRefs = 512
 // consecutively, so one block serves many rows. The zero value is empty.
 type refSet struct {
 	blocks map[uint64]*refBlock // by ref / blockRefs
-	// last is the block that add used last, and lastIndex its key.
+	// last is the block that was used last, and lastIndex its key.
 	last      *refBlock
 	lastIndex uint64
 }
@@ -30,6 +30,9 @@ func (s *refSet) add(ref uint64) bool {
 	return !had
 }
 
+// view returns a copy for one reader, which has a last block of its own.
+func (s *refSet) view() *refSet { return &refSet{blocks: s.blocks} }
+
 func (s *refSet) has(ref uint64) bool {
 	block := s.blocks[ref/blockRefs]
 	return block != nil && block[ref%blockRefs/64]>>(ref%64)&1 != 0
@@ -41,8 +44,11 @@ func (s *refSet) missing(first uint64, count int) iter.Seq[uint64] {
 		for ref, end := first, first+uint64(count); ref < end; {
 			n := min(64-ref%64, end-ref)
 			absent := uint64(1)<<n - 1
-			if block := s.blocks[ref/blockRefs]; block != nil {
-				absent &^= block[ref%blockRefs/64] >> (ref % 64)
+			if s.last == nil || s.lastIndex != ref/blockRefs {
+				s.last, s.lastIndex = s.blocks[ref/blockRefs], ref/blockRefs
+			}
+			if s.last != nil {
+				absent &^= s.last[ref%blockRefs/64] >> (ref % 64)
 			}
 			for ; absent != 0; absent &= absent - 1 {
 				if !yield(ref + uint64(bits.TrailingZeros64(absent))) {

@@ -36,7 +36,9 @@ type columnSet struct {
 	// slots is a hash table with linear probing, a power of two long and at
 	// most three quarters full.
 	slots []slot
-	order keyOrder
+	// expected is how many series the first slots are made for.
+	expected int
+	order    keyOrder
 }
 
 type slot struct {
@@ -178,7 +180,7 @@ func (cs *columnSet) add(s *rows.Handle) columnID {
 
 	if 4*int(cs.count()) > 3*len(cs.slots) {
 		old := cs.slots
-		cs.slots = make([]slot, max(2*len(old), minSlots))
+		cs.slots = make([]slot, max(2*len(old), minSlots, 1<<bits.Len(uint(cs.expected*3/2))))
 		for _, slot := range old {
 			if slot.next != 0 {
 				cs.insert(slot)

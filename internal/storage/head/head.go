@@ -9,6 +9,7 @@ package head
 import (
 	"iter"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -23,8 +24,8 @@ type Head struct {
 
 	queueMu sync.Mutex
 	queue   []*rows.Packed
-	// unindexed counts batches from Add until their rows are in columns.
-	unindexed atomic.Int64
+	// added counts all batches, and indexed those whose rows are in columns.
+	added, indexed atomic.Int64
 
 	sorting sync.Mutex   // taken before mu
 	mu      sync.RWMutex // taken before queueMu
@@ -34,14 +35,17 @@ type Head struct {
 // New returns an empty head.
 func New() *Head { return new(Head) }
 
+// Next returns an empty head that expects as many series as h has. Growing to millions would hold up its readers.
+func (h *Head) Next() *Head { return &Head{columns: columnSet{expected: int(h.SeriesCount())}} }
+
 // Add queues a batch. It never waits for indexing or for a reader.
 func (h *Head) Add(b *rows.Packed) {
 	h.rows.Add(int64(b.Len()))
 	h.bytes.Add(b.Bytes())
-	h.unindexed.Add(1)
 	h.queueMu.Lock()
 	defer h.queueMu.Unlock()
 	h.queue = append(h.queue, b)
+	h.added.Add(1)
 }
 
 // Rows returns how many rows were added, counting a repeated row each time.
@@ -60,40 +64,73 @@ func (h *Head) LongestSeries() int64 { return h.longest.Load() }
 // Index moves the queued batches into columns. Readers do this themselves;
 // calling it in the background spares them the wait and saves memory.
 func (h *Head) Index() {
-	if h.unindexed.Load() == 0 {
-		return
+	for added := h.added.Load(); h.indexed.Load() < added; {
+		h.indexNext(added)
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.queueMu.Lock()
-	queue := h.queue
-	h.queue = nil
-	h.queueMu.Unlock()
-
-	for _, b := range queue {
-		before := h.columns.bytes()
-		b.Visit(h.columns.addBatch)
-		h.bytes.Add(h.columns.bytes() - before - b.Bytes())
-	}
-	h.indexedSeries.Store(int64(h.columns.count()))
-	h.longest.Store(h.columns.longest)
-	h.unindexed.Add(-int64(len(queue)))
 }
 
-// Sort is Index, and also puts new series in order ahead of the next reader.
-// Only those who need that order wait for it.
-func (h *Head) Sort() {
-	h.Index()
+// indexNext indexes one batch, unless so many have been.
+func (h *Head) indexNext(enough int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.indexed.Load() >= enough {
+		return
+	}
+	h.queueMu.Lock()
+	b := h.queue[0]
+	h.queue[0], h.queue = nil, h.queue[1:]
+	h.queueMu.Unlock()
+
+	before := h.columns.bytes()
+	b.Visit(h.columns.addBatch)
+	h.bytes.Add(h.columns.bytes() - before - b.Bytes())
+	h.indexedSeries.Store(int64(h.columns.count()))
+	h.longest.Store(h.columns.longest)
+	h.indexed.Add(1)
+}
+
+// Tidy is Index for the background, and also puts new series in order ahead of the next reader.
+// It calls yield between short steps, under no lock, and no reader waits for more than one step.
+func (h *Head) Tidy(yield func()) {
+	for added := h.added.Load(); h.indexed.Load() < added; yield() {
+		h.indexNext(added)
+		h.sortArrivals(shortRun / runRatio)
+	}
+	h.sortArrivals(1)
+	h.mergeRuns(yield)
+}
+
+// sortArrivals sorts the new series, if there are at least so many.
+func (h *Head) sortArrivals(least int) {
 	h.sorting.Lock()
 	defer h.sorting.Unlock()
 	before := h.order()
-	if len(before.arrivals) == 0 {
+	if len(before.arrivals) < least {
 		return
 	}
 	runs := before.sorted(h.series)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.columns.order = keyOrder{runs, append([]entry(nil), h.columns.order.arrivals[len(before.arrivals):]...)}
+}
+
+// mergeRuns merges long runs of like lengths. It holds no lock meanwhile, so another call may get there first.
+func (h *Head) mergeRuns(yield func()) {
+	for range len(h.order().runs) {
+		runs := h.order().runs
+		i := nextMerge(runs)
+		if i < 0 {
+			return
+		}
+		merged := seriesOf(h.series).mergeYielding(runs[i], runs[i+1], yield)
+		h.sorting.Lock()
+		h.mu.Lock()
+		if now := h.columns.order.runs; len(now) > i+1 && &now[i][0] == &runs[i][0] && &now[i+1][0] == &runs[i+1][0] {
+			h.columns.order.runs = slices.Concat(now[:i], [][]entry{merged}, now[i+2:])
+		}
+		h.mu.Unlock()
+		h.sorting.Unlock()
+	}
 }
 
 func (h *Head) order() keyOrder {
@@ -224,6 +261,9 @@ func (h *Head) readGroup(entries []entry, into []readSeries) (n int) {
 
 // entriesIn returns the columns whose key is in keys, sorted by series.
 func (h *Head) entriesIn(keys extent.Range) []entry {
-	h.Sort()
+	h.Index()
+	if h.sortArrivals(1); len(h.order().runs) > maxRuns {
+		h.mergeRuns(func() {})
+	}
 	return h.order().within(h.series, keys)
 }

@@ -107,13 +107,21 @@ func TestHeadMatchesAMapOfSamples(t *testing.T) {
 func TestOrderHoldsUnderChurn(t *testing.T) {
 	h := head.New()
 	var all []*rows.Series
-	for _, arriving := range []int{3000, 1, 10, 0, 20, 500, 7} {
+	for round, arriving := range []int{3000, 1, 10, 0, 20, 500, 7, 5000, 5000, 9000, 2, 5000, 6000} {
 		b := new(rows.Batch)
 		for range arriving {
 			all = append(all, numbered(len(all)))
 			b.Add(all[len(all)-1], 1, 1, "")
 		}
 		h.Add(b.Pack())
+		if round%3 == 0 {
+			yields := 0
+			h.Tidy(func() {
+				if yields++; yields == 2 { // which is in the middle of a merge
+					h.Tidy(func() {})
+				}
+			})
+		}
 		require.True(t, slices.EqualFunc(slices.SortedFunc(slices.Values(all), rows.Compare), h.SeriesIn(extent.All), rows.Same))
 	}
 }

@@ -2,6 +2,7 @@ package head
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -9,8 +10,12 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
-// runRatio is how many times longer each sorted run is than the next, at least.
-const runRatio = 4
+const (
+	// runRatio is how many times longer each sorted run is than the next, at least, once a head is tidy.
+	runRatio = 4
+	// A reader merges only runs of under shortRun entries, unless there are over maxRuns.
+	shortRun, maxRuns = 4096, 32
+)
 
 // entry places one column. It carries the first 96 bits of the key, so sorting
 // and searching almost never visit the series.
@@ -45,10 +50,21 @@ type seriesOf func(columnID) *rows.Handle
 func (o keyOrder) sorted(series seriesOf) [][]entry {
 	runs, run := o.runs, slices.Clone(o.arrivals)
 	slices.SortFunc(run, series.compare)
-	for last := len(runs) - 1; last >= 0 && len(runs[last]) < runRatio*len(run); last-- {
+	for last := len(runs) - 1; last >= 0 && len(runs[last]) < min(runRatio*len(run), shortRun); last-- {
 		run, runs = series.merge(runs[last], run), runs[:last]
 	}
 	return append(slices.Clip(runs), run)
+}
+
+// nextMerge returns the index of the run that should be merged with the next, or -1. The shortest pair goes first.
+func nextMerge(runs [][]entry) int {
+	best, least := -1, math.MaxInt
+	for i := range len(runs) - 1 {
+		if both := len(runs[i]) + len(runs[i+1]); len(runs[i]) < runRatio*len(runs[i+1]) && both < least {
+			best, least = i, both
+		}
+	}
+	return best
 }
 
 // within returns the sorted columns with a key in keys, leaving out arrivals.
@@ -110,13 +126,27 @@ func (series seriesOf) merge(a, b []entry) []entry {
 	if len(b) == 0 {
 		return a
 	}
+	merged, a, b := series.mergeSome(make([]entry, 0, len(a)+len(b)), a, b, math.MaxInt)
+	return append(append(merged, a...), b...)
+}
+
+// mergeYielding is merge with a call of yield after every shortRun entries.
+func (series seriesOf) mergeYielding(a, b []entry, yield func()) []entry {
 	merged := make([]entry, 0, len(a)+len(b))
-	for len(a) > 0 && len(b) > 0 {
+	for ; len(a) > 0 && len(b) > 0; yield() {
+		merged, a, b = series.mergeSome(merged, a, b, shortRun)
+	}
+	return append(append(merged, a...), b...)
+}
+
+// mergeSome appends the least entries of two runs to merged, until one ends or it has taken most. It also returns what is left of them.
+func (series seriesOf) mergeSome(merged, a, b []entry, most int) (_, restA, restB []entry) {
+	for ; len(a) > 0 && len(b) > 0 && most > 0; most-- {
 		if series.compare(a[0], b[0]) < 0 {
 			merged, a = append(merged, a[0]), a[1:]
 		} else {
 			merged, b = append(merged, b[0]), b[1:]
 		}
 	}
-	return append(append(merged, a...), b...)
+	return merged, a, b
 }

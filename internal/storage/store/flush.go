@@ -93,7 +93,7 @@ func (s *Store) runIndexer(ctx context.Context) {
 		var heads []*dayHead
 		s.locked(func() { heads, s.unindexedBytes = s.allHeads(), 0 })
 		_ = sched.Each(s.rt, len(heads), s.cfg.Workers, func(i int) error {
-			heads[i].Sort()
+			heads[i].Tidy(func() { s.cfg.Budget.Yield(pace.Blocking) })
 			return nil
 		})
 		s.locked(s.recountHeads)

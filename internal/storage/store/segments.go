@@ -19,8 +19,8 @@ const (
 	// its series, because each segment and each part pays for the labels again.
 	minSegmentRows = 16 << 20
 	rowsPerSeries  = 56
-	// maxSegmentBytes ends a segment whatever is in it.
-	maxSegmentBytes = 1 << 30
+	// A segment ends at maxSegmentBytes whatever its rows, or at bytesPerSeries for each series if that is more.
+	maxSegmentBytes, bytesPerSeries = 1 << 30, 512
 	// maxLiveSegments bounds what a start reads: the heads of older segments are flushed.
 	maxLiveSegments = 4
 )
@@ -98,7 +98,7 @@ func (s *Store) writerIsFull() bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return float64(rows) >= s.segments[len(s.segments)-1].rowLimit(float64(limit)*s.writerShare) || s.writer.Length() >= maxSegmentBytes || s.writer.Stale()
+	return float64(rows) >= s.segments[len(s.segments)-1].rowLimit(float64(limit)*s.writerShare) || s.writer.Length() >= max(maxSegmentBytes, series*bytesPerSeries) || s.writer.Stale()
 }
 
 // endSegment lets the active segment take no more writes. The caller holds s.logging.
@@ -182,7 +182,7 @@ func (s *Store) planLog() logPlan {
 		expired := seg.flushed() && (seg.haste == distrusted || due(seg.flushedAt+s.cfg.KeepLog) || s.diskIsFull())
 		switch {
 		case !seg.listed():
-			if keptBytes += seg.length; (expired || keptBytes > s.cfg.KeepLogBytes) && !s.spare(seg) {
+			if keptBytes += seg.length; (expired || keptBytes > max(s.cfg.KeepLogBytes, seg.length)) && !s.spare(seg) {
 				plan.remove = append(plan.remove, seg)
 			} else if stale && !seg.spared {
 				plan.rest = append(plan.rest, seg)

@@ -15,7 +15,13 @@ type Definers struct {
 	batches map[uint64][]int32
 }
 
-// Note reads the definitions of the nth batch. Batches must come in order.
+// Defines reports whether an encoded batch may have definitions.
+func Defines(batch []byte) bool {
+	count, err := newCursor(batch).definitions()
+	return count > 0 || err != nil
+}
+
+// Note reads the definitions of the nth batch.
 func (x *Definers) Note(n int, batch []byte) error {
 	if x.batches == nil {
 		x.batches = map[uint64][]int32{}
@@ -53,7 +59,7 @@ func eachRef(batch []byte, visit func(ref uint64)) (*cursor, error) {
 // Recall decodes one batch, and keeps only the series that it needs.
 type Recall struct {
 	*Decoder
-	// Batches are those to pass to Skim before Decode, in order.
+	// Batches are those to pass to Skim before Decode.
 	Batches []int32
 	needed  refSet
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -52,6 +53,7 @@ func (n *realNode) start(sealed bool) *realNode {
 	require.NoError(n.b, err)
 	n.table = rows.NewSeriesTable(0)
 	cfg := store.Config{Runtime: sched.Real, Dir: n.dir(n.path), Bucket: objects, Table: n.table, Workers: benchWorkers, SegmentRows: 1 << 30}
+	cfg.Budget = pace.New(pace.Config{Runtime: sched.Real, Processors: benchWorkers})
 	if sealed {
 		cfg.Seal = n.dir(n.seal)
 	}

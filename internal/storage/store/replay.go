@@ -6,10 +6,19 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/storage/wal"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// Replay decodes a wave of writes side by side, and then adds them to the heads in order. A wave has at most waveBytes
+	// of log, and waveShare of the heads' bound, by its denominator, since new series take many times more in a head.
+	waveBytes, waveShare = 4 << 20, 256
+	// A worker takes stepWrites of a wave at a time.
+	stepWrites = 16
 )
 
 // replayJob is one segment that an earlier process wrote.
@@ -80,46 +89,115 @@ func (s *Store) replaySegment(ctx context.Context, job replayJob) (failure error
 		s.locked(func() { ok = s.headBytes < s.cfg.MaxHeadBytes-s.cfg.MaxHeadBytes/4 })
 		return ok
 	}
-	var scratch []byte
-	for i := range job.entries {
-		e := &job.entries[i]
-		var err error
-		switch {
-		case job.unflushed[i]:
-			if s.drained.Until(ctx, s.rt, hasRoom) != nil {
-				return nil
-			}
-			err = pace.Compute(ctx, func() error { return s.replayWrite(job.segment, e, &scratch) })
-		case e.Defines && !e.Lost:
-			err = pace.Compute(ctx, func() error { return job.segment.Learn(e.Place, &scratch) })
+	for first := 0; first < len(job.entries); {
+		var wave []replayed
+		wave, first = job.wave(first, min(waveBytes, s.cfg.MaxHeadBytes/waveShare))
+		if slices.ContainsFunc(wave, func(r replayed) bool { return r.unflushed }) && s.drained.Until(ctx, s.rt, hasRoom) != nil {
+			return nil
+		}
+		if done := s.decodeWave(ctx, job.segment, wave); done < len(wave) {
+			wave, first = wave[:done], wave[done].index
 		}
 		if ctx.Err() != nil {
 			return nil
 		}
-		if errors.Is(err, wal.ErrUnreadable) {
-			s.locked(func() { job.segment.unread = true })
-		}
-		if err != nil && failure == nil {
-			failure = err
-			s.distrust(job.segment, err)
+		s.addWave(ctx, job.segment, wave)
+		for _, r := range wave {
+			if errors.Is(r.err, wal.ErrUnreadable) {
+				s.locked(func() { job.segment.unread = true })
+			}
+			if r.err != nil && failure == nil {
+				failure = r.err
+				s.distrust(job.segment, r.err)
+			}
 		}
 	}
 	return failure
 }
 
-func (s *Store) replayWrite(seg *logSegment, e *segment.Entry, scratch *[]byte) error {
-	batch, err := seg.Read(e.Place, scratch)
-	if err != nil {
-		return err
+// replayed is a write of a wave. Of one that is flushed, only the labels are read.
+type replayed struct {
+	*segment.Entry
+	index           int
+	unflushed, done bool
+	batch           *rows.Packed
+	err             error
+}
+
+// wave returns the writes to read from first on, as far as so many bytes, and where the next wave begins.
+// Without memory for the segment's series a write may take any amount, so it goes alone.
+func (job replayJob) wave(first int, bytes int64) (wave []replayed, next int) {
+	if job.segment.Stale() {
+		bytes = 0
 	}
-	var h *dayHead
-	s.locked(func() { h = s.addToHead(seg.Number, e, batch) })
-	// A head counts labels only once it has indexed them, and replay would outrun the indexer.
-	if h != nil && (e.Defines || seg.Stale()) {
-		h.Index()
+	for next = first; next < len(job.entries) && (bytes > 0 || len(wave) == 0); next++ {
+		if e := &job.entries[next]; job.unflushed[next] || e.Defines && !e.Lost {
+			wave, bytes = append(wave, replayed{Entry: e, index: next, unflushed: job.unflushed[next]}), bytes-e.Place.Size
+		}
+	}
+	return wave, next
+}
+
+func (r *replayed) read(seg *logSegment, scratch *[]byte) {
+	if r.unflushed {
+		r.batch, r.err = seg.Read(r.Place, scratch)
+	} else {
+		r.err = seg.Learn(r.Place, scratch)
+	}
+	r.done = !errors.Is(r.err, rows.ErrUnknownSeries)
+}
+
+// decodeWave reads the first writes of a wave, and returns how many. That is all of them, unless the segment's series outgrow their memory.
+func (s *Store) decodeWave(ctx context.Context, seg *logSegment, wave []replayed) (done int) {
+	_ = sched.Each(s.rt, (len(wave)+stepWrites-1)/stepWrites, pace.Width(ctx), func(step int) error {
+		return pace.Compute(ctx, func() error {
+			var scratch []byte
+			for i := step * stepWrites; i < min((step+1)*stepWrites, len(wave)) && !seg.Stale(); i++ {
+				wave[i].read(seg, &scratch)
+				pace.Yield(ctx)
+			}
+			return nil
+		})
+	})
+	// A write may have overtaken the one that defines its series. Only in the log's order is that a failure.
+	_ = pace.Compute(ctx, func() error {
+		var scratch []byte
+		for ; done < len(wave) && (wave[done].done || done == 0 || !seg.Stale()); done++ {
+			if !wave[done].done {
+				wave[done].read(seg, &scratch)
+				pace.Yield(ctx)
+			}
+		}
+		return nil
+	})
+	return done
+}
+
+// addWave adds the decoded writes to their heads.
+func (s *Store) addWave(ctx context.Context, seg *logSegment, wave []replayed) {
+	var grown []*dayHead
+	stale := seg.Stale()
+	for step := range slices.Chunk(wave, stepWrites) {
+		s.locked(func() {
+			for _, r := range step {
+				if r.batch == nil {
+					continue
+				}
+				if h := s.addToHead(seg.Number, r.Entry, r.batch); h != nil && (r.Defines || stale) && !slices.Contains(grown, h) {
+					grown = append(grown, h)
+				}
+			}
+		})
+		pace.Yield(ctx)
+	}
+	// A head counts new series only once it has indexed them, and replay would outrun the indexer.
+	if len(grown) > 0 {
+		_ = sched.Each(s.rt, len(grown), pace.Width(ctx), func(i int) error {
+			grown[i].Tidy(func() { pace.Yield(ctx) })
+			return nil
+		})
 		s.locked(s.recountHeads)
 	}
-	return nil
 }
 
 // replayClass makes replay as urgent as a flush, until a query or a peer waits for it.

@@ -12,17 +12,21 @@ import (
 type definers struct {
 	mu     sync.Mutex
 	refs   rows.Definers
-	places []wal.Place // of the writes that refs has noted, in log order
+	places []wal.Place    // of the writes that refs has noted
+	noted  map[int64]bool // their offsets
 }
 
-// note reads which series a write defines, unless it or a later one has been noted.
+// note reads which series a write defines, unless it has been noted.
 func (d *definers) note(p wal.Place, body []byte) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if n := len(d.places); n > 0 && p.Offset <= d.places[n-1].Offset {
+	if !rows.Defines(body) {
 		return nil
 	}
-	d.places = append(d.places, p)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.noted[p.Offset] {
+		return nil
+	}
+	d.places, d.noted[p.Offset] = append(d.places, p), true
 	return d.refs.Note(len(d.places)-1, body)
 }
 

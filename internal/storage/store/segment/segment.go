@@ -79,7 +79,7 @@ func Scan(scanner wal.Scanner, dir disk.Dir, number uint64, length int64, table 
 		Damaged:  len(contents.Damage) > 0,
 		contents: contents, Unreadable: contents.Unreadable,
 	}
-	s.definers = new(definers)
+	s.definers = &definers{noted: map[int64]bool{}}
 	var scratch []byte
 	for _, r := range contents.Records {
 		e, err := parseEntry(r)
@@ -186,8 +186,8 @@ func (s *Segment) Find(day extent.Day, want extent.Extent) []Found {
 	return all
 }
 
-// Read returns the rows of the write at p. In a scanned segment, every earlier
-// entry that Defines must have been through Read or Learn.
+// Read returns the rows of the write at p. In a scanned segment it may fail with
+// rows.ErrUnknownSeries until every earlier entry that Defines has been through Read or Learn.
 func (s *Segment) Read(p wal.Place, scratch *[]byte) (*rows.Packed, error) {
 	body, err := s.file.Body(p, scratch)
 	if err != nil {

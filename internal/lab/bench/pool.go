@@ -190,7 +190,7 @@ func (p *pool) timeHeal(ctx context.Context, see func(admin.Status), begin func(
 	p.env.say("%s after %.3f s, and three copies after %.3f s", p.Admit, took.Seconds(), healing.seconds())
 	p.report.add(p.Admit+"_seconds", took.Seconds())
 	p.heals = append(p.heals, healing)
-	wait(ctx, p.After)
+	p.awaitUseful(ctx, healing)
 	p.catchUp(ctx) // every request that fell due must leave
 	return healing.seconds(), status.Status, nil
 }
@@ -236,6 +236,7 @@ func (p *pool) catchUp(ctx context.Context) {
 			return
 		}
 	}
+	p.env.say("requests are still slower than in the calm after %.0f s", time.Since(began).Seconds())
 	p.overloaded = true
 }
 
@@ -261,7 +262,9 @@ func (p *pool) repeat(ctx context.Context, round func(context.Context) (int64, e
 		}
 		outcomes = append(outcomes, outcome{*p.report, bytes, p.heals[len(p.heals)-1].seconds()})
 		t := p.traffic()
-		enough = min(len(t.writes.during(p.heals...)), len(t.queries.during(p.heals...))) >= p.Requests
+		fewest := min(len(t.writes.during(p.heals...)), len(t.queries.during(p.heals...)))
+		p.env.say("the heals so far have %d of the %d requests of each kind", fewest, p.Requests)
+		enough = fewest >= p.Requests || p.overloaded // more heals would not make those figures count
 	}
 	slices.SortFunc(outcomes, func(a, b outcome) int { return cmp.Compare(a.seconds, b.seconds) })
 	median := outcomes[len(outcomes)/2]

@@ -138,38 +138,33 @@ func (job replayJob) wave(first int, bytes int64) (wave []replayed, next int) {
 	return wave, next
 }
 
-func (r *replayed) read(seg *logSegment, scratch *[]byte) {
-	if r.unflushed {
-		r.batch, r.err = seg.Read(r.Place, scratch)
-	} else {
-		r.err = seg.Learn(r.Place, scratch)
-	}
+func (r *replayed) read(ctx context.Context, seg *logSegment, scratch *[]byte) {
+	r.err = pace.Compute(ctx, func() (err error) {
+		if !r.unflushed {
+			return seg.Learn(r.Place, scratch)
+		}
+		r.batch, err = seg.Read(r.Place, scratch)
+		return err
+	})
 	r.done = !errors.Is(r.err, rows.ErrUnknownSeries)
 }
 
 // decodeWave reads the first writes of a wave, and returns how many. That is all of them, unless the segment's series outgrow their memory.
 func (s *Store) decodeWave(ctx context.Context, seg *logSegment, wave []replayed) (done int) {
 	_ = sched.Each(s.rt, (len(wave)+stepWrites-1)/stepWrites, pace.Width(ctx), func(step int) error {
-		return pace.Compute(ctx, func() error {
-			var scratch []byte
-			for i := step * stepWrites; i < min((step+1)*stepWrites, len(wave)) && !seg.Stale(); i++ {
-				wave[i].read(seg, &scratch)
-				pace.Yield(ctx)
-			}
-			return nil
-		})
-	})
-	// A write may have overtaken the one that defines its series. Only in the log's order is that a failure.
-	_ = pace.Compute(ctx, func() error {
 		var scratch []byte
-		for ; done < len(wave) && (wave[done].done || done == 0 || !seg.Stale()); done++ {
-			if !wave[done].done {
-				wave[done].read(seg, &scratch)
-				pace.Yield(ctx)
-			}
+		for i := step * stepWrites; i < min((step+1)*stepWrites, len(wave)) && !seg.Stale(); i++ {
+			wave[i].read(ctx, seg, &scratch)
 		}
 		return nil
 	})
+	// A write may have overtaken the one that defines its series. Only in the log's order is that a failure.
+	var scratch []byte
+	for ; done < len(wave) && (wave[done].done || done == 0 || !seg.Stale()); done++ {
+		if !wave[done].done {
+			wave[done].read(ctx, seg, &scratch)
+		}
+	}
 	return done
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/memo"
 	"github.com/corvane-telemetry/stemma/internal/node/quota"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 	"github.com/corvane-telemetry/stemma/internal/sys/memory"
@@ -62,6 +63,8 @@ type Config struct {
 	Shares *pace.Shares
 	// Cluster returns the cluster's identity.
 	Cluster func() quorum.ClusterID
+	// Memos, if set, takes the metadata and exemplars of writes.
+	Memos *memo.Service
 	// NoteWrite, if set, is told how each write ended: the status of its failure or 0, and how many rows it had rejected.
 	NoteWrite func(tenant string, status, rejectedRows int)
 	// Healthy returns why the node must be restarted, or nil.

@@ -74,7 +74,14 @@ func (s *server) authorize(r *http.Request, need creds.Access, others []creds.Ac
 		return "", fail(http.StatusBadRequest, "the token is for all tenants, so the header %s must name one", tenant.Header)
 	}
 	name := cmp.Or(named, grant.Tenant, tenant.Default)
-	if err := tenant.Check(name); err != nil {
+	err := tenant.Check(name)
+	// Only the routes of Config.Reads serve several. A second header may be a client's own, beside its gateway's.
+	if err != nil && strings.HasSuffix(r.Pattern, "/api/v1/") && len(r.Header[tenantHeader]) == 1 {
+		var names []string
+		names, err = tenant.CheckSeveral(name)
+		name = strings.Join(names, tenant.Separator)
+	}
+	if err != nil {
 		return "", fail(http.StatusBadRequest, "%s: %v", tenant.Header, err)
 	}
 	if s.Auth != nil && name != grant.Tenant && !grant.AllTenants {

@@ -162,10 +162,14 @@ func TestAGatewaysTokenServesTheTenantThatItNames(t *testing.T) {
 		}
 		g.saved, g.served = nil, nil
 		require.Equal(t, http.StatusBadRequest, send(gateway, "", "POST", "/api/v1/import"))
-		require.Equal(t, http.StatusBadRequest, send(gateway, "a|b", "GET", "/api/v1/query"))
+		require.Equal(t, http.StatusBadRequest, send(gateway, "a|b", "POST", "/api/v1/import"))
 		require.Equal(t, http.StatusForbidden, send(gateway, "a", "GET", "/admin/v1/status"))
 		require.Equal(t, http.StatusForbidden, send(reader, "a", "POST", "/api/v1/import"))
 		require.Empty(t, g.saved)
 		require.Empty(t, g.served)
+
+		require.Equal(t, http.StatusOK, send(reader, "b|a", "GET", "/api/v1/query"))
+		require.Equal(t, []string{"read a|b"}, g.served)
+		require.Equal(t, http.StatusOK, send(reader, "", "GET", "/metrics/tenants"))
 	})
 }

@@ -158,7 +158,7 @@ func (s *server) importRecords(q *request, format importFormat) error {
 			collected++
 			pendingBytes += len(records.Bytes())
 		}
-		if err == nil && (!more || q.collector.Len() >= importBatchRows || pendingBytes+q.collector.RepeatedLabelBytes() >= importBatchBytes) {
+		if err == nil && (!more || q.collector.Len() >= q.batchRows() || pendingBytes+q.collector.RepeatedLabelBytes() >= importBatchBytes) {
 			err = save()
 		}
 		if err != nil {
@@ -204,6 +204,12 @@ func (b *recordBuffer) scan(q *request, stream io.Reader, format importFormat) (
 		return advance, record, err
 	})
 	return records, grow(firstLineBytes)
+}
+
+// batchRows is how many rows an import saves at a time. It reads nothing while it waits them off, so a low rate has small batches.
+func (q *request) batchRows() int {
+	const seconds = 10
+	return min(importBatchRows, cmp.Or(seconds*int(q.quota.RowsPerSecond), importBatchRows))
 }
 
 // saveAtRate saves the collected rows, and counts the bad ones too. Where other protocols get

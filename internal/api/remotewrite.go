@@ -49,10 +49,10 @@ func remoteWriteSchema(contentType string) string {
 }
 
 // reportWritten sets the headers that 2.0 requires of every reply. They count
-// only what is certainly saved, and exemplars are not stored.
+// only the rows that are certainly saved, and the exemplars that were taken.
 func (q *request) reportWritten() {
 	header := q.response.Header()
 	header.Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(q.samples))
 	header.Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(q.histograms))
-	header.Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
+	header.Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(q.exemplars))
 }

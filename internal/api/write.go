@@ -45,7 +45,7 @@ type request struct {
 	// outwait, if set, waits for a while after a shortage of memory, or says why not.
 	outwait func(*shortage) error
 	// What has been saved so far.
-	samples, histograms int
+	samples, histograms, exemplars int
 }
 
 // outcome is how a write ended. Without a failure, every row that is not among
@@ -164,7 +164,7 @@ func (s *server) rules(q *request) parse.Rules {
 	if doubt != nil {
 		doubt = unavailable("%v", doubt)
 	}
-	return parse.Rules{
+	rules := parse.Rules{
 		Tenant:    q.lease.tenant,
 		MinTime:   max(s.Horizon().Start(), s.Tenant(q.lease.tenant).From()),
 		MaxTime:   now.Add(parse.MaxAhead).UnixMilli(),
@@ -172,6 +172,10 @@ func (s *server) rules(q *request) parse.Rules {
 		Quota:     q.quota,
 		Reserve:   q.lease.grow,
 	}
+	if s.Memos != nil {
+		rules.WantsMetadata = s.Memos.Wants
+	}
+	return rules
 }
 
 // writeBody serves a protocol whose requests are read whole. A tenant that is over
@@ -231,6 +235,9 @@ func (s *server) save(q *request) error {
 	}
 	q.samples += batch.Len() - histograms
 	q.histograms += histograms
+	if s.Memos != nil {
+		q.exemplars += s.Memos.Add(q.lease.tenant, q.collector.Memos())
+	}
 	return nil
 }
 

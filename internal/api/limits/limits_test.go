@@ -110,7 +110,7 @@ func TestALargeRequestPassesAndIsPaidForAfterwards(t *testing.T) {
 	require.Zero(t, at(0).Admit(t.Context(), 3000, nil))
 	require.InDelta(t, 20, at(0).Admit(t.Context(), 1, nil).Wait.Seconds(), 0.1)
 	require.InDelta(t, 5, at(15*time.Second).Admit(t.Context(), 1, nil).Wait.Seconds(), 0.1)
-	at(15 * time.Second).ReturnRows(t.Context(), 3000)
+	at(15*time.Second).ReturnRows(t.Context(), 3000)
 	require.Zero(t, at(15*time.Second).Admit(t.Context(), 1, nil).Wait)
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/api/limits"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/memo"
 )
 
 // Limits on every tenant's rows.
@@ -48,6 +49,8 @@ type Rules struct {
 	// TimeDoubt, if set, says that MaxTime may be too early. A later row stops the parser, which returns it.
 	TimeDoubt error
 	Quota     limits.Quota
+	// WantsMetadata, if set, says which metadata is worth collecting. It must keep none of its strings.
+	WantsMetadata func(tenant string, m memo.Metadata) bool
 	// Reserve, if set, is told of the memory that parsing takes as it grows.
 	// An error stops the parser, which returns it.
 	Reserve func(bytes int64) error
@@ -80,6 +83,7 @@ type Collector struct {
 	pending   chunk
 	rejects   Rejects
 	admission admission
+	memos     memos
 
 	lastStart      int64
 	lastStartExtra string // the encoding of lastStart

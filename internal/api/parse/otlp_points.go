@@ -63,6 +63,9 @@ func addPoints[P point](
 		err = fmt.Errorf("%s temporality: send cumulative, or convert with the collector's deltatocumulative processor",
 			temporality)
 	}
+	if err == nil {
+		t.addMetricMetadata(name, m)
+	}
 	for _, p := range points {
 		if t.err = cmp.Or(t.err, t.ctx.Err()); t.err != nil {
 			return
@@ -110,27 +113,31 @@ func (t *translator) rejectPoint(metric, fault string) {
 
 // addRow adds one float of a point. It drops the start time, as Prometheus does
 // by default. Were that kept, every row from OTLP would carry an extra.
-func (t *translator) addRow(name string, part labels.Label, p point, v float64) {
+func (t *translator) addRow(name string, part labels.Label, p point, v float64) (added bool) {
 	if t.err != nil {
-		return
+		return false
 	}
 	bits := math.Float64bits(v)
 	if p.Flags().NoRecordedValue() {
 		bits = value.StaleNaN
 	}
-	if t.startOwnSeries(name, part) {
+	if added = t.startOwnSeries(name, part); added {
 		t.add(millis(p), bits, "")
 	}
+	return added
 }
 
 func (t *translator) addNumber(name string, p pmetric.NumberDataPoint) {
-	switch {
-	case p.ValueType() == pmetric.NumberDataPointValueTypeInt:
-		t.addRow(name, labels.Label{}, p, float64(p.IntValue()))
-	case p.ValueType() == pmetric.NumberDataPointValueTypeDouble || p.Flags().NoRecordedValue():
-		t.addRow(name, labels.Label{}, p, p.DoubleValue())
-	default:
+	if p.ValueType() == pmetric.NumberDataPointValueTypeEmpty && !p.Flags().NoRecordedValue() {
 		t.rejectPoint(name, "a point with no value")
+		return
+	}
+	v := p.DoubleValue()
+	if p.ValueType() == pmetric.NumberDataPointValueTypeInt {
+		v = float64(p.IntValue())
+	}
+	if t.addRow(name, labels.Label{}, p, v) {
+		t.addPointExemplars(p.Exemplars(), math.Inf(-1), math.Inf(1))
 	}
 }
 
@@ -141,13 +148,20 @@ func (t *translator) addBuckets(name string, p pmetric.HistogramDataPoint) {
 	}
 	t.addRow(name+"_count", labels.Label{}, p, float64(p.Count()))
 	bucket, below := name+"_bucket", uint64(0)
+	lower := math.Inf(-1)
+	addBucket := func(upper float64, count uint64) {
+		if t.addRow(bucket, numberLabel("le", upper), p, float64(count)) {
+			t.addPointExemplars(p.Exemplars(), lower, upper)
+		}
+		lower = upper
+	}
 	for i := range min(p.ExplicitBounds().Len(), p.BucketCounts().Len()) {
 		below += p.BucketCounts().At(i)
 		if bound := p.ExplicitBounds().At(i); !math.IsInf(bound, 1) {
-			t.addRow(bucket, numberLabel("le", bound), p, float64(below))
+			addBucket(bound, below)
 		}
 	}
-	t.addRow(bucket, numberLabel("le", math.Inf(1)), p, float64(p.Count()))
+	addBucket(math.Inf(1), p.Count())
 }
 
 func (t *translator) addSummary(name string, p pmetric.SummaryDataPoint) {
@@ -190,6 +204,8 @@ func (t *translator) addExponential(name string, p pmetric.ExponentialHistogramD
 	t.addHistogram(millis(p), rows.Extra{Histogram: h})
 	if t.rejects.Len() > before {
 		t.countRejected()
+	} else {
+		t.addPointExemplars(p.Exemplars(), math.Inf(-1), math.Inf(1))
 	}
 }
 

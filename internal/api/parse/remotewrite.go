@@ -11,12 +11,14 @@ import (
 )
 
 // The tags that matter in prometheus.WriteRequest (remote write 1.0) and
-// io.prometheus.write.v2.Request. Exemplars and metadata are passed over.
+// io.prometheus.write.v2.Request.
 const (
 	v1Series     = 1<<3 | wireBytes
 	v1Label      = 1<<3 | wireBytes
 	v1LabelName  = 1<<3 | wireBytes
 	v1LabelValue = 2<<3 | wireBytes
+	v1Metadata   = 3<<3 | wireBytes
+	v1Exemplar   = 3<<3 | wireBytes
 	v1Histogram  = 4<<3 | wireBytes
 
 	v2Symbol    = 4<<3 | wireBytes
@@ -24,6 +26,8 @@ const (
 	v2LabelRefs = 1<<3 | wireBytes
 	v2LabelRef  = 1<<3 | wireVarint // the same field, not packed
 	v2Histogram = 3<<3 | wireBytes
+	v2Exemplar  = 4<<3 | wireBytes
+	v2Metadata  = 5<<3 | wireBytes
 
 	seriesSample = 2<<3 | wireBytes
 	sampleValue  = 1<<3 | wireFixed64
@@ -54,6 +58,8 @@ func (c *Collector) RemoteWrite1(body []byte) error {
 			if count++; !c.series1(request.bytes) {
 				return malformedSeries(count, "1.0")
 			}
+		case v1Metadata:
+			c.metadata(request.bytes, false)
 		case v2Series:
 			// Skipping it as an unknown field would drop its rows and report success.
 			return fmt.Errorf("%w: this is a remote write 2.0 request, but its Content-Type says 1.0", ErrMalformed)
@@ -203,6 +209,7 @@ func (c *Collector) series2(series []byte) bool {
 		}
 	}
 	c.startSeries()
+	exemplars := c.memos.Exemplars
 	if !c.points(series, v2Histogram) {
 		return false
 	}
@@ -211,7 +218,7 @@ func (c *Collector) series2(series []byte) bool {
 		c.rejects.add(BadLabels, c.pending.rows[current], func() string {
 			return fmt.Sprintf("%s: labels_refs must be pairs of indexes into the %d symbols", describeSeries(fields.View(c.pending.labels[current])), len(c.symbols))
 		})
-		c.pending.labels[current] = nil
+		c.pending.labels[current], c.memos.Exemplars = nil, exemplars
 	}
 	return true
 }
@@ -230,6 +237,12 @@ func (c *Collector) points(series []byte, histogramTag uint64) bool {
 			if !c.histogram(m.bytes) {
 				return false
 			}
+		case m.tag == v1Exemplar: // each version's exemplars have the tag of the other's histograms
+			c.exemplar1(m.bytes)
+		case m.tag == v2Exemplar:
+			c.exemplar2(m.bytes)
+		case m.tag == v2Metadata && histogramTag == v2Histogram:
+			c.metadata(m.bytes, true)
 		case m.tag&7 != wireBytes && (m.tag != v2LabelRef || histogramTag != v2Histogram):
 			m.skip(histogramTag >> 3)
 		}

@@ -3,6 +3,7 @@
 package prom
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -10,8 +11,10 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/memo"
 	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 )
 
@@ -21,6 +24,10 @@ const MaxRequestBytes = 256 << 10
 // API is an http.Handler for the paths under /api/v1/ that read. It takes the
 // tenant from the request's context.
 type API struct {
+	// FindMemos gives metadata and exemplars, and NoteQuery is told the status of each request. Either may be set before the first.
+	FindMemos func(context.Context, memo.Query) (_ memo.Batch, warnings []string, _ error)
+	NoteQuery func(tenant string, status int)
+
 	engine   *engine.Engine
 	version  string
 	mux      *http.ServeMux
@@ -39,6 +46,13 @@ func New(queries *engine.Engine, version string, metrics prometheus.Registerer) 
 		"export":              a.export,
 		"format_query":        a.formatQuery,
 		"status/buildinfo":    a.buildInfo,
+		"status/tsdb":         a.tsdbStatus,
+		"metadata":            a.metadata,
+		"query_exemplars":     a.exemplars,
+		"read":                a.remoteRead,
+
+		"cardinality/label_names":  a.labelNamesCardinality,
+		"cardinality/label_values": a.labelValuesCardinality,
 	} {
 		a.handle(path, serve)
 	}
@@ -58,7 +72,11 @@ func (a *API) handle(path string, serve func(*call) error) {
 	handler := func(w http.ResponseWriter, r *http.Request) {
 		began := time.Now()
 		var err error
-		defer func() { a.observer.observe(path, r, began, err) }()
+		defer func() {
+			if a.observer.observe(path, r, began, err); a.NoteQuery != nil {
+				a.NoteQuery(tenant.From(r.Context()), engine.StatusOf(err))
+			}
+		}()
 		if err = a.answer(w, r, serve); err != nil {
 			respondError(w, err)
 		}
@@ -96,18 +114,28 @@ type call struct {
 	w      http.ResponseWriter
 	client client
 	r      *http.Request
+	// read is the body of a remote read.
+	read *prompb.ReadRequest
+	// patience is how long the client may take to accept one write.
+	patience time.Duration
 	// sending says that a large answer is on its way.
 	sending bool
 }
 
 // callFor returns the call that a request makes.
 func (a *API) callFor(w http.ResponseWriter, r *http.Request) (c *call, err error) {
+	var read *prompb.ReadRequest
+	if r.URL.Path == remoteReadPath {
+		if read, err = takeReadRequest(w, r); err != nil {
+			return nil, err
+		}
+	}
 	if err := parseForm(w, r); err != nil {
 		return nil, err
 	}
-	c = &call{Call: a.engine.NewCall(r.Context(), tenant.From(r.Context())), r: r}
+	c = &call{Call: a.engine.NewCallAcross(r.Context(), tenant.From(r.Context())), r: r, read: read, patience: stallTimeout}
 	c.client = client{w, c}
-	c.Texts = slices.Concat(r.Form["query"], listParam(r.Form, "match"), listParam(r.Form, "extra_filters"))
+	c.Texts = slices.Concat(r.Form["query"], listParam(r.Form, "match"), listParam(r.Form, "extra_filters"), r.Form["selector"], patternsOf(read))
 	c.ParseFilters = func() (engine.Filters, error) { return parseFilters(r) }
 	if c.Timeout, err = param(r, "timeout", c.Timeout, parseDuration); err != nil {
 		return nil, err
@@ -118,4 +146,13 @@ func (a *API) callFor(w http.ResponseWriter, r *http.Request) (c *call, err erro
 	join, err := requiredParam(r, "dedup", strconv.ParseBool)
 	c.JoinTwins(join)
 	return c, err
+}
+
+// computing does some work within the tenant's share of the processors.
+func (c *call) computing(ctx context.Context, work func() error) error {
+	if err := c.Turn().Begin(ctx); err != nil {
+		return err
+	}
+	defer c.Turn().End()
+	return work()
 }

@@ -17,6 +17,8 @@ const (
 	sendBytes = 2 << 20
 	// stallTimeout is how long a client may take to accept one write.
 	stallTimeout = 2 * time.Minute
+	// An export may be piped into an import that a rate holds back. The megabytes in the sockets between them must drain before a write returns.
+	exportStallTimeout = 30 * time.Minute
 )
 
 // compressed wraps a handler, for the clients that accept gzip. The options are valid.
@@ -46,7 +48,7 @@ func (w client) wait(send func() error) error {
 		return send() // a small answer fits in the socket
 	}
 	defer c.Turn().Pause(c.r.Context())()
-	w.setDeadline(time.Now().Add(stallTimeout))
+	w.setDeadline(time.Now().Add(c.patience))
 	if c.IsCutOff() { // only now, or the new deadline could undo the cut
 		return engine.ErrGaveWay
 	}

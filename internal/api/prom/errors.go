@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 )
@@ -19,9 +20,19 @@ func badRequest(err error) error {
 	return &engine.Error{Status: http.StatusBadRequest, Kind: "bad_data", Err: err}
 }
 
+func unavailable(err error) error {
+	return &engine.Error{Status: http.StatusServiceUnavailable, Kind: "unavailable", Err: err}
+}
+
 func badParam(name string, err error) error {
 	return badRequest(fmt.Errorf("invalid parameter %q: %w", name, err))
 }
+
+// experimental has the parser's complaints name Stemma's flag.
+var experimental = strings.NewReplacer(
+	"--enable-feature=promql-experimental-functions", "the nodes' --experimental-promql",
+	`" is not enabled`, `" is experimental, and needs the nodes' --experimental-promql`,
+)
 
 func respondError(w http.ResponseWriter, err error) {
 	failure := engine.Classify(err)
@@ -34,5 +45,5 @@ func respondError(w http.ResponseWriter, err error) {
 		Status    string `json:"status"`
 		ErrorType string `json:"errorType"`
 		Error     string `json:"error"`
-	}{"error", failure.Kind, failure.Error()})
+	}{"error", failure.Kind, experimental.Replace(failure.Error())})
 }

@@ -50,6 +50,7 @@ func (p *pager) nextRows() int64 {
 
 // export streams raw rows as JSON lines. It holds one page at a time, so the limits on samples, series and time do not apply.
 func (a *API) export(c *call) error {
+	c.patience = exportStallTimeout
 	ctx, err := c.BeginUntimed()
 	if err != nil {
 		return err

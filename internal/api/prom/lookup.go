@@ -13,6 +13,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 )
 
 // errEnough ends a selection that has reached the request's limit.
@@ -48,7 +49,12 @@ func (a *API) series(c *call) error {
 	return c.respondWith(c.Held(), func(out *jsoniter.Stream) { writeList(out, found, writeLabels) })
 }
 
-func (a *API) labelNames(c *call) error { return a.words(c, c.Reader().LabelNames) }
+func (a *API) labelNames(c *call) error {
+	return a.words(c, func(ctx context.Context, view engine.View, req query.Request) ([]string, query.Gaps, error) {
+		names, gaps, err := c.Reader().LabelNames(ctx, req)
+		return view.Names(names), gaps, err
+	})
+}
 
 func (a *API) labelValues(c *call) error {
 	name := c.r.PathValue("name")
@@ -58,13 +64,20 @@ func (a *API) labelValues(c *call) error {
 	if !model.UTF8Validation.IsValidLabelName(name) {
 		return badRequest(fmt.Errorf("invalid label name: %q", name))
 	}
-	return a.words(c, func(ctx context.Context, req query.Request) ([]string, query.Gaps, error) {
-		return c.Reader().LabelValues(ctx, req, name)
+	return a.words(c, func(ctx context.Context, view engine.View, req query.Request) ([]string, query.Gaps, error) {
+		if stored := view.StoredName(name); stored != "" {
+			return c.Reader().LabelValues(ctx, req, stored)
+		}
+		names, gaps, err := c.Reader().LabelNames(ctx, req)
+		if len(names) == 0 {
+			return nil, gaps, err
+		}
+		return []string{view.Tenant}, gaps, err
 	})
 }
 
 // words answers with the label names or values that read finds for any selector.
-func (a *API) words(c *call, read func(context.Context, query.Request) ([]string, query.Gaps, error)) error {
+func (a *API) words(c *call, read func(context.Context, engine.View, query.Request) ([]string, query.Gaps, error)) error {
 	ctx, err := c.Begin()
 	if err != nil {
 		return err
@@ -75,13 +88,16 @@ func (a *API) words(c *call, read func(context.Context, query.Request) ([]string
 	}
 	req := c.Request(l.minT, l.maxT)
 	var all []string
-	for _, req.Matchers = range l.selectors {
-		words, gaps, err := read(ctx, req)
-		if err != nil {
-			return c.Failure(ctx, err)
+	for _, view := range c.Views() {
+		req.Tenant = view.Tenant
+		for _, req.Matchers = range view.Selectors(l.selectors) {
+			words, gaps, err := read(view.Context(ctx), view, req)
+			if err != nil {
+				return c.Failure(ctx, err)
+			}
+			c.NoteGaps(gaps)
+			all = append(all, words...)
 		}
-		c.NoteGaps(gaps)
-		all = append(all, words...)
 	}
 	slices.Sort(all)
 	all = truncate(c, slices.Compact(all), l.limit)

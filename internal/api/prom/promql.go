@@ -3,7 +3,6 @@ package prom
 import (
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	jsoniter "github.com/json-iterator/go"
@@ -26,7 +25,7 @@ func (a *API) instantQuery(c *call) error {
 	}
 	now, doubt := a.engine.Now(c.r.Context())
 	if doubt != nil {
-		return &engine.Error{Status: http.StatusServiceUnavailable, Kind: "unavailable", Err: fmt.Errorf("%w; try again, or give the query a time", doubt)}
+		return unavailable(fmt.Errorf("%w; try again, or give the query a time", doubt))
 	}
 	return a.answerQuery(c, engine.Query{Start: now})
 }
@@ -50,6 +49,9 @@ func (a *API) rangeQuery(c *call) error {
 
 // answerQuery evaluates a request's query at the given times.
 func (a *API) answerQuery(c *call, q engine.Query) error {
+	if err := c.CheckPairs(); err != nil {
+		return badRequest(err)
+	}
 	lookback, errLookback := param(c.r, "lookback_delta", 0, parseDuration)
 	limit, errLimit := param(c.r, "limit", 0, parseLimit)
 	if err := errors.Join(errLookback, errLimit); err != nil {
@@ -78,7 +80,7 @@ func (a *API) formatQuery(c *call) error {
 		return err
 	}
 	if err := c.InTurn(ctx, func() error {
-		expr, err := engine.Parser.ParseExpr(text)
+		expr, err := a.engine.Parser().ParseExpr(text)
 		if err != nil {
 			return badParam("query", err)
 		}

@@ -43,6 +43,10 @@ func (c *call) respond(data any) error {
 
 // respondWith is respond for an answer that takes so many bytes of memory until it has been sent.
 func (c *call) respondWith(bytes int64, writeData func(*jsoniter.Stream)) error {
+	return c.respondJSON(bytes, func(out *jsoniter.Stream) { c.writeEnvelope(out, writeData) })
+}
+
+func (c *call) respondJSON(bytes int64, write func(*jsoniter.Stream)) error {
 	if bytes >= largeAnswerBytes/2 { // it grows as it is printed
 		if err := c.Hold(bytes + min(2*bytes, sendBytes)); err != nil {
 			return err
@@ -57,6 +61,15 @@ func (c *call) respondWith(bytes int64, writeData func(*jsoniter.Stream)) error 
 	body := &countingWriter{Writer: c.w}
 	out := codec.BorrowStream(body)
 	defer codec.ReturnStream(out)
+	write(out)
+	if body.bytes == 0 { // without chunks, a short answer takes one system call less
+		c.w.Header().Set("Content-Length", strconv.Itoa(out.Buffered()))
+	}
+	_ = out.Flush() // fails only if the client has gone
+	return nil
+}
+
+func (c *call) writeEnvelope(out *jsoniter.Stream, writeData func(*jsoniter.Stream)) {
 	out.WriteRaw(`{"status":"success",`)
 	if !c.Gaps().IsEmpty() {
 		out.WriteRaw(`"isPartial":true,`)
@@ -73,11 +86,6 @@ func (c *call) respondWith(bytes int64, writeData func(*jsoniter.Stream)) error 
 		out.WriteVal(infos)
 	}
 	out.WriteRaw("}")
-	if body.bytes == 0 { // without chunks, a short answer takes one system call less
-		c.w.Header().Set("Content-Length", strconv.Itoa(out.Buffered()))
-	}
-	_ = out.Flush() // fails only if the client has gone
-	return nil
 }
 
 // truncate applies a request's limit, of which zero is none.

@@ -7,8 +7,6 @@ const prometheusVersion = "3.16.0"
 
 // emptyAnswers are for the things that dashboards ask about and Stemma does not keep.
 var emptyAnswers = map[string]any{
-	"metadata":         map[string]any{},
-	"query_exemplars":  []any{},
 	"alertmanagers":    map[string]any{"activeAlertmanagers": []any{}, "droppedAlertmanagers": []any{}},
 	"targets":          map[string]any{"activeTargets": []any{}, "droppedTargets": []any{}},
 	"targets/metadata": []any{},

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -16,6 +17,9 @@ const (
 	Default = "default"
 	// MaxNameBytes is the length of the longest tenant name.
 	MaxNameBytes = 150
+	// Separator stands between the tenants of a query across several, of which there are at most maxAcross.
+	Separator = "|"
+	maxAcross = 100
 
 	punctuation = "!-_.*'()"
 )
@@ -29,7 +33,7 @@ func Check(name string) error {
 	case len(name) > MaxNameBytes:
 		return fmt.Errorf("tenant name has %d bytes, over the limit of %d", len(name), MaxNameBytes)
 	case strings.Contains(name, "|"):
-		return errors.New(`a request serves one tenant, but "|" in the tenant name asks for several`)
+		return errors.New(`this call serves one tenant, but "|" in the tenant name asks for several`)
 	}
 	for _, r := range name {
 		alphanumeric := 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9'
@@ -38,6 +42,20 @@ func Check(name string) error {
 		}
 	}
 	return nil
+}
+
+// CheckSeveral checks one name, or several with a Separator between them. It returns them in order, each once.
+func CheckSeveral(list string) ([]string, error) {
+	names := slices.Compact(slices.Sorted(strings.SplitSeq(list, Separator)))
+	if len(names) > maxAcross {
+		return nil, fmt.Errorf("%d tenants are over the limit of %d for one query", len(names), maxAcross)
+	}
+	for _, name := range names {
+		if err := Check(name); err != nil {
+			return nil, err
+		}
+	}
+	return names, nil
 }
 
 type contextKey struct{}

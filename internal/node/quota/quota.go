@@ -6,12 +6,12 @@
 package quota
 
 import (
-	"sync"
 	"cmp"
 	"context"
 	"log/slog"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -133,8 +133,8 @@ func (s *Service) serveJudge(ctx context.Context, req *Request) (*Verdict, error
 	return s.counter.Judge(ctx, req)
 }
 
-// members returns those of the shard in which a tenant's keys begin. Every node ranks them alike, but puts last those that hang.
-func (s *Service) members(tenant string) []quorum.NodeID {
+// Members returns those of the shard in which a tenant's keys begin. Every node ranks them alike, but puts last those that hang.
+func (s *Service) Members(tenant string) []quorum.NodeID {
 	key := rows.TenantRange(tenant).First
 	rec := s.cfg.View.Table().At(key)
 	if rec == nil {

@@ -66,7 +66,7 @@ func (s *Service) AwaitStart(ctx context.Context) {
 	select {
 	case <-s.started:
 	default:
-		if len(s.members(rows.ClusterTenant)) > 0 { // or the write is about to be refused
+		if len(s.Members(rows.ClusterTenant)) > 0 { // or the write is about to be refused
 			s.cfg.Runtime.Wait(ctx, s.started, patience)
 		}
 	}
@@ -162,7 +162,7 @@ func (s *Service) serveChanges(context.Context, *struct{}) (*extent.Extent, erro
 // watch reads the settings at the start, and whenever a member of their shard knows of other writes than before.
 func (s *Service) watch(ctx context.Context) {
 	rt := s.cfg.Runtime
-	for len(s.members(rows.ClusterTenant)) == 0 {
+	for len(s.Members(rows.ClusterTenant)) == 0 {
 		if rt.Wait(ctx, s.cfg.View.Changed(), watchAgain/10); ctx.Err() != nil {
 			return
 		}
@@ -196,7 +196,7 @@ func (s *Service) changes(ctx context.Context) (known extent.Extent, err error) 
 		return known, nil
 	}
 	answers := 0
-	for _, n := range s.members(rows.ClusterTenant) {
+	for _, n := range s.Members(rows.ClusterTenant) {
 		asking, cancel := s.cfg.Runtime.WithTimeout(ctx, callTimeout)
 		reply, failure := changesMethod.Call(asking, s.cfg.Endpoint, s.cfg.View.Addr(n), &struct{}{})
 		cancel()

@@ -10,10 +10,10 @@ func (s *Service) Enabled() error {
 	return s.cfg.View.ClusterVersion().Require(compat.V7, "setting limits for the whole cluster")
 }
 
-// counters is members, but each node counts for itself while others may not know the call.
+// counters is Members, but each node counts for itself while others may not know the call.
 func (s *Service) counters(tenant string) []quorum.NodeID {
 	if s.cfg.View.ClusterVersion() < compat.V7 {
 		return []quorum.NodeID{s.cfg.View.Self()}
 	}
-	return s.members(tenant)
+	return s.Members(tenant)
 }

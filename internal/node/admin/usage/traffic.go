@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
@@ -51,7 +52,12 @@ func (c *Counter) NoteWrite(tenant string, status, rejectedRows int) {
 }
 
 // NoteQuery counts a request that reads.
-func (c *Counter) NoteQuery(tenant string, status int) { c.note(tenant, status, Traffic{Queries: 1}) }
+func (c *Counter) NoteQuery(name string, status int) {
+	if strings.Contains(name, tenant.Separator) {
+		name = ""
+	}
+	c.note(name, status, Traffic{Queries: 1})
+}
 
 func (c *Counter) note(tenant string, status int, t Traffic) {
 	switch status / 100 {

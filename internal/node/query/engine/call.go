@@ -38,6 +38,9 @@ type Call struct {
 	origin context.Context
 	reader *query.Reader
 	tenant string
+	// tenants is set if it reads several, and mixedPairs if those differ in how they join twins.
+	tenants    []View
+	mixedPairs bool
 	// replicaLabel tells the twins of a pair of agents apart. If it is empty, they are not joined.
 	replicaLabel string
 	*budget

@@ -40,6 +40,8 @@ type Config struct {
 	Shares *pace.Shares
 	// Now is the time of a query that names none. With an error it is in doubt, and such a query is refused.
 	Now func() (time.Time, error)
+	// Experimental allows the functions that Prometheus has behind promql-experimental-functions.
+	Experimental bool
 	// Log gets the queries that take SlowAfter or longer. Zero means DefaultSlowAfter.
 	Log       *slog.Logger
 	SlowAfter time.Duration
@@ -58,7 +60,7 @@ type Engine struct {
 	slowLines *rate.Limiter
 }
 
-// Parser reads the PromQL that an Engine evaluates.
+// Parser reads PromQL that has nothing experimental.
 var Parser = parser.NewParser(parser.Options{})
 
 // New returns an Engine.
@@ -81,10 +83,13 @@ func New(cfg Config) *Engine {
 			NoStepSubqueryIntervalFn: func(int64) int64 { return defaultSubqueryStep.Milliseconds() },
 			EnableAtModifier:         true,
 			EnableNegativeOffset:     true,
-			Parser:                   Parser,
+			Parser:                   parser.NewParser(parser.Options{EnableExperimentalFunctions: cfg.Experimental}),
 		},
 	}
 }
+
+// Parser returns the one for the engine's queries.
+func (e *Engine) Parser() parser.Parser { return e.options.Parser }
 
 // Now returns the time of a query that names none, or why it is in doubt.
 func (e *Engine) Now(ctx context.Context) (time.Time, error) {

@@ -51,7 +51,8 @@ func (c *Call) exec(ctx context.Context, q promql.Query) *promql.Result {
 	stmt := q.Statement().(*parser.EvalStmt)
 	c.study(stmt)
 	found := slices.DeleteFunc(findPushdowns(stmt), func(p *pushedQuery) bool {
-		return slices.Contains(c.unpushed, p.selector.PosRange) || c.selected[p.selector.LabelMatchers[0]] != nil || p.plan.NeedsV7() && !c.reader.AtV7()
+		return len(c.tenants) > 0 || slices.Contains(c.unpushed, p.selector.PosRange) ||
+			c.selected[p.selector.LabelMatchers[0]] != nil || p.plan.NeedsV7() && !c.reader.AtV7()
 	})
 	err := together(len(found), func(i int) error { return c.push(ctx, found[i]) })
 	for _, p := range found {

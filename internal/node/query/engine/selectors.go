@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 )
@@ -44,6 +45,25 @@ func (c *Call) AtOnce(ctx context.Context, req query.Request, each func(query.Se
 
 // Stream hands over each series that any selector matches, once.
 func (c *Call) Stream(ctx context.Context, read Streamer, req query.Request, selectors [][]*labels.Matcher, each func(query.Series) error) error {
+	if len(c.tenants) == 0 {
+		return c.streamTenant(ctx, read, req, selectors, each)
+	}
+	for _, view := range c.tenants {
+		req.Tenant = view.Tenant
+		if err := c.streamTenant(view.Context(ctx), read, req, view.Selectors(selectors), func(s query.Series) error {
+			s.Series = &rows.Series{Key: s.Key, Tenant: s.Tenant, Labels: view.Label(s.Labels)}
+			if err := c.charge(query.Cost{Bytes: int64(len(s.Labels))}); err != nil {
+				return err
+			}
+			return each(s)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Call) streamTenant(ctx context.Context, read Streamer, req query.Request, selectors [][]*labels.Matcher, each func(query.Series) error) error {
 	for i := range selectors {
 		req.Matchers = selectors[i]
 		gaps, err := read(ctx, req, func(s query.Series) error {

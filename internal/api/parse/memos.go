@@ -1,0 +1,219 @@
+package parse
+
+import (
+	"encoding/hex"
+	"math"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/otlptranslator"
+	"github.com/prometheus/prometheus/model/exemplar"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
+	"go.opentelemetry.io/collector/pdata/pmetric"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/memo"
+	"github.com/corvane-telemetry/stemma/internal/sys/fields"
+)
+
+// Metadata and exemplars that are malformed or too large are passed over, since a refusal would cost a request its rows.
+
+const (
+	// maxMemoTextBytes is as much of a help text as is kept, and the limit on a name or a unit.
+	maxMemoTextBytes = 1024
+	maxExemplarBytes = 2048
+
+	metadataType   = 1<<3 | wireVarint
+	v1MetadataName = 2<<3 | wireBytes
+	v1MetadataHelp = 4<<3 | wireBytes
+	v1MetadataUnit = 5<<3 | wireBytes
+	v2MetadataHelp = 3<<3 | wireVarint
+	v2MetadataUnit = 4<<3 | wireVarint
+)
+
+// metricTypes has them by their numbers in both versions of remote write.
+var metricTypes = [...]model.MetricType{
+	model.MetricTypeUnknown, model.MetricTypeCounter, model.MetricTypeGauge, model.MetricTypeHistogram,
+	model.MetricTypeGaugeHistogram, model.MetricTypeSummary, model.MetricTypeInfo, model.MetricTypeStateset,
+}
+
+// memos is the metadata and exemplars of one request.
+type memos struct {
+	memo.Batch
+	// last is the latest metadata met, which neighbouring series repeat. Its strings lie in the body.
+	last  memo.Metadata
+	noted map[memo.Metadata]bool
+}
+
+// Memos returns the metadata and exemplars collected. They stay valid after Close.
+func (c *Collector) Memos() memo.Batch { return c.memos.Batch }
+
+func (c *Collector) addMetadata(m memo.Metadata) {
+	if c.rules.WantsMetadata == nil || m == c.memos.last {
+		return
+	}
+	if c.memos.last = m; len(m.Help) > maxMemoTextBytes {
+		m.Help = strings.ToValidUTF8(m.Help[:maxMemoTextBytes], "")
+	}
+	if m.Metric == "" || max(len(m.Metric), len(m.Unit)) > maxMemoTextBytes || !c.rules.WantsMetadata(c.rules.Tenant, m) || c.memos.noted[m] {
+		return
+	}
+	m.Metric, m.Help, m.Unit = strings.Clone(m.Metric), strings.Clone(m.Help), strings.Clone(m.Unit)
+	if c.memos.noted == nil {
+		c.memos.noted = map[memo.Metadata]bool{}
+	}
+	c.memos.Metadata, c.memos.noted[m] = append(c.memos.Metadata, m), true
+	c.charge(2 * m.Bytes())
+}
+
+// metadata reads that of either version of remote write. Version 2 has it in the current series.
+func (c *Collector) metadata(encoded []byte, inSeries bool) {
+	found, m := memo.Metadata{Type: string(model.MetricTypeUnknown)}, message{rest: encoded}
+	symbol := func() string {
+		if m.number >= uint64(len(c.symbols)) {
+			return ""
+		}
+		return c.symbols[m.number]
+	}
+	for m.next() {
+		switch m.tag {
+		case metadataType:
+			if m.number < uint64(len(metricTypes)) {
+				found.Type = string(metricTypes[m.number])
+			}
+		case v1MetadataName:
+			found.Metric = fields.View(m.bytes)
+		case v1MetadataHelp:
+			found.Help = fields.View(m.bytes)
+		case v1MetadataUnit:
+			found.Unit = fields.View(m.bytes)
+		case v2MetadataHelp:
+			found.Help = symbol()
+		case v2MetadataUnit:
+			found.Unit = symbol()
+		}
+	}
+	if m.broken || found == (memo.Metadata{Type: string(model.MetricTypeUnknown)}) {
+		return
+	}
+	if inSeries {
+		found.Metric = familyOf(rows.LabelValue(c.currentLabels(), rows.MetricName), model.MetricType(found.Type))
+	}
+	c.addMetadata(found)
+}
+
+// familyOf returns the name under which a series' metadata is listed.
+func familyOf(metric string, kind model.MetricType) string {
+	if kind == model.MetricTypeHistogram || kind == model.MetricTypeGaugeHistogram || kind == model.MetricTypeSummary {
+		for _, suffix := range [...]string{"_bucket", "_count", "_sum", "_gcount", "_gsum"} {
+			if family, ok := strings.CutSuffix(metric, suffix); ok {
+				return family
+			}
+		}
+	}
+	return metric
+}
+
+func (c *Collector) currentLabels() string { return fields.View(c.pending.labels[c.pending.count-1]) }
+
+// addExemplar adds one to the current series, whose labels must be canonical by now.
+func (c *Collector) addExemplar(own []labels.Label, t int64, value float64) {
+	series := c.currentLabels()
+	if _, why := checkLabels(series); why != nil || t < c.rules.MinTime || t > c.rules.MaxTime {
+		return
+	}
+	slices.SortFunc(own, func(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) })
+	var encoded []byte
+	runes := 0
+	for i, l := range own {
+		runes += utf8.RuneCountInString(l.Name) + utf8.RuneCountInString(l.Value)
+		if l.Name == "" || i > 0 && l.Name == own[i-1].Name || !utf8.ValidString(l.Name) || !utf8.ValidString(l.Value) || runes > exemplar.ExemplarMaxLabelSetLength {
+			return
+		}
+		if l.Value != "" {
+			encoded = rows.AppendLabel(encoded, l.Name, l.Value)
+		}
+	}
+	e := memo.Exemplar{Series: strings.Clone(series), Labels: string(encoded), Time: t, Value: math.Float64bits(value)}
+	c.memos.Exemplars = append(c.memos.Exemplars, e)
+	c.charge(e.Bytes())
+}
+
+func (c *Collector) exemplar1(encoded []byte) {
+	var e prompb.Exemplar
+	if len(encoded) > maxExemplarBytes || e.Unmarshal(encoded) != nil {
+		return
+	}
+	if p, current := &c.pending, c.pending.count-1; p.raw[current] && !isCanonical(c.currentLabels()) {
+		c.readLabelFields(p.labels[current])
+		p.labels[current] = c.encodePairs()
+	}
+	own := make([]labels.Label, len(e.Labels))
+	for i, l := range e.Labels {
+		own[i] = labels.Label{Name: l.Name, Value: l.Value}
+	}
+	c.addExemplar(own, e.Timestamp, e.Value)
+}
+
+func (c *Collector) exemplar2(encoded []byte) {
+	var e writev2.Exemplar
+	if len(encoded) > maxExemplarBytes || e.Unmarshal(encoded) != nil {
+		return
+	}
+	var own []labels.Label
+	for pair := range slices.Chunk(e.LabelsRefs, 2) {
+		if len(pair) < 2 || int(slices.Max(pair)) >= len(c.symbols) {
+			return
+		}
+		own = append(own, labels.Label{Name: c.symbols[pair[0]], Value: c.symbols[pair[1]]})
+	}
+	c.addExemplar(own, e.Timestamp, e.Value)
+}
+
+func (t *translator) addMetricMetadata(name string, m pmetric.Metric) {
+	kind := model.MetricTypeGauge
+	switch m.Type() {
+	case pmetric.MetricTypeSum:
+		if m.Sum().IsMonotonic() {
+			kind = model.MetricTypeCounter
+		}
+	case pmetric.MetricTypeHistogram, pmetric.MetricTypeExponentialHistogram:
+		kind = model.MetricTypeHistogram
+	case pmetric.MetricTypeSummary:
+		kind = model.MetricTypeSummary
+	}
+	t.addMetadata(memo.Metadata{Metric: name, Type: string(kind), Help: m.Description(), Unit: new(otlptranslator.UnitNamer).Build(m.Unit())})
+}
+
+// addPointExemplars gives the current series those of a point's exemplars whose values are above one bound, and up to another.
+func (t *translator) addPointExemplars(all pmetric.ExemplarSlice, above, upTo float64) {
+	// A histogram's are looked through for each bucket.
+	const most = 256
+	for i := 0; i < min(all.Len(), most) && t.err == nil; i++ {
+		e := all.At(i)
+		value := e.DoubleValue() + float64(e.IntValue()) // it has only one
+		if !(above < value && value <= upTo) {
+			continue
+		}
+		own := t.toLabels(sortedAttributes(nil, e.FilteredAttributes()), "")
+		own = slices.DeleteFunc(own, func(l labels.Label) bool { return l.Name == "trace_id" || l.Name == "span_id" })
+		length := 0
+		for _, l := range own {
+			length += len(l.Name) + len(l.Value)
+		}
+		if length > exemplar.ExemplarMaxLabelSetLength/2 { // the ids take the other half, and matter more
+			own = nil
+		}
+		if id := e.TraceID(); !id.IsEmpty() {
+			own = append(own, labels.Label{Name: "trace_id", Value: hex.EncodeToString(id[:])})
+		}
+		if id := e.SpanID(); !id.IsEmpty() {
+			own = append(own, labels.Label{Name: "span_id", Value: hex.EncodeToString(id[:])})
+		}
+		t.addExemplar(own, int64(e.Timestamp()/1e6), value)
+	}
+}

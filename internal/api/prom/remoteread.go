@@ -1,0 +1,210 @@
+package prom
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/klauspost/compress/gzhttp"
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+)
+
+// Remote read wants series in the order of their labels, and replicas have them in that of their keys. So the rows are
+// read as a query's are. An answer has a Content-Length, since its frames alone would not show that it was cut short.
+
+const (
+	remoteReadPath = "/api/v1/read"
+	// frameBytes is about the most chunks in a frame.
+	frameBytes = 1 << 20
+	// samplesGrowth bounds the memory of an answer of samples, in all its forms, as a multiple of its rows'.
+	samplesGrowth = 8
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// takeReadRequest consumes the body of a remote read.
+func takeReadRequest(w http.ResponseWriter, r *http.Request) (*prompb.ReadRequest, error) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, MaxRequestBytes))
+	if err != nil {
+		return nil, badRequest(err)
+	}
+	if size, _ := snappy.DecodedLen(body); size > MaxRequestBytes { // decoding reports any error
+		return nil, badRequest(&http.MaxBytesError{Limit: MaxRequestBytes})
+	}
+	req := new(prompb.ReadRequest)
+	if body, err = snappy.Decode(nil, body); err == nil {
+		err = req.Unmarshal(body)
+	}
+	if err != nil {
+		return nil, badRequest(fmt.Errorf("the body is not a remote read request in snappy: %w", err))
+	}
+	return req, nil
+}
+
+func (a *API) remoteRead(c *call) error {
+	ctx, err := c.Begin()
+	if err != nil {
+		return err
+	}
+	results := make([][]storage.Series, len(c.read.Queries))
+	for i, q := range c.read.Queries {
+		var matchers []*labels.Matcher
+		if err := c.InTurn(ctx, func() (err error) { matchers, err = compileMatchers(q.Matchers); return err }); err != nil {
+			return err
+		}
+		if results[i], err = c.RawSeries(ctx, q.StartTimestampMs, q.EndTimestampMs, matchers); err != nil {
+			return c.Failure(ctx, err)
+		}
+	}
+	encode, contentType, encoding := c.encodeSamples, "application/x-protobuf", "snappy"
+	if slices.Contains(c.read.AcceptedResponseTypes, prompb.ReadRequest_STREAMED_XOR_CHUNKS) {
+		encode, contentType, encoding = c.encodeFrames, "application/x-streamed-protobuf; proto=prometheus.ChunkedReadResponse", ""
+	}
+	pieces, err := encode(ctx, results)
+	if err != nil {
+		return c.Failure(ctx, err)
+	}
+	length := 0
+	for _, piece := range pieces {
+		length += len(piece)
+	}
+	if err = c.Hold(int64(length)); err == nil {
+		err = c.beginSending()
+	}
+	if err != nil {
+		return err
+	}
+	header := c.w.Header()
+	header.Set("Content-Type", contentType)
+	header.Set("Content-Length", strconv.Itoa(length))
+	if header.Set(gzhttp.HeaderNoCompression, "1"); encoding != "" {
+		header.Set("Content-Encoding", encoding)
+	}
+	if !c.Gaps().IsEmpty() {
+		header.Set("X-Stemma-Partial", "true")
+	}
+	for _, piece := range pieces {
+		if _, err := c.w.Write(piece); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// patternsOf returns a request's matchers as PromQL's strings, so that they meet the same limits.
+func patternsOf(req *prompb.ReadRequest) (texts []string) {
+	for _, q := range req.GetQueries() {
+		for _, m := range q.Matchers {
+			texts = append(texts, strconv.Quote(m.Value))
+		}
+	}
+	return texts
+}
+
+func compileMatchers(sent []*prompb.LabelMatcher) (matchers []*labels.Matcher, _ error) {
+	for _, m := range sent {
+		if m.Type < prompb.LabelMatcher_EQ || m.Type > prompb.LabelMatcher_NRE {
+			return nil, badRequest(fmt.Errorf("matcher type %d is unknown", m.Type))
+		}
+		matcher, err := labels.NewMatcher(labels.MatchType(m.Type), m.Name, m.Value)
+		if err != nil {
+			return nil, badRequest(err)
+		}
+		matchers = append(matchers, matcher)
+	}
+	if len(matchers) == 0 {
+		return nil, badRequest(errors.New("a query has no matcher"))
+	}
+	return matchers, nil
+}
+
+// encodeFrames returns the frames of a streamed answer, in pieces of about frameBytes.
+func (c *call) encodeFrames(ctx context.Context, results [][]storage.Series) (pieces [][]byte, err error) {
+	var piece []byte
+	for i, result := range results {
+		for _, series := range result {
+			if err := c.computing(ctx, func() (err error) { piece, err = appendFrames(piece, i, series); return err }); err != nil {
+				return nil, err
+			}
+			if len(piece) < frameBytes {
+				continue
+			}
+			if err := c.Hold(c.Held() + int64(cap(piece))); err != nil {
+				return nil, err
+			}
+			pieces, piece = append(pieces, piece), nil
+		}
+	}
+	return append(pieces, piece), nil
+}
+
+func appendFrames(out []byte, query int, series storage.Series) ([]byte, error) {
+	frame, size := &prompb.ChunkedSeries{Labels: prompb.FromLabels(series.Labels(), nil)}, 0
+	chunks := storage.NewSeriesToChunkEncoder(series).Iterator(nil)
+	for more := chunks.Next(); more; {
+		chunk := chunks.At()
+		frame.Chunks = append(frame.Chunks, prompb.Chunk{
+			MinTimeMs: chunk.MinTime, MaxTimeMs: chunk.MaxTime, Type: prompb.Chunk_Encoding(chunk.Chunk.Encoding()), Data: chunk.Chunk.Bytes(),
+		})
+		size += len(chunk.Chunk.Bytes())
+		if more = chunks.Next(); more && size < frameBytes {
+			continue
+		}
+		message, err := (&prompb.ChunkedReadResponse{ChunkedSeries: []*prompb.ChunkedSeries{frame}, QueryIndex: int64(query)}).Marshal()
+		if err != nil {
+			return nil, err
+		}
+		out = binary.BigEndian.AppendUint32(binary.AppendUvarint(out, uint64(len(message))), crc32.Checksum(message, castagnoli))
+		out, frame.Chunks, size = append(out, message...), nil, 0
+	}
+	return out, chunks.Err()
+}
+
+// encodeSamples returns the one message of an answer that is not streamed.
+func (c *call) encodeSamples(ctx context.Context, results [][]storage.Series) (pieces [][]byte, _ error) {
+	if err := c.Request(0, 0).Charge(query.Cost{Bytes: (samplesGrowth - 1) * c.Held()}); err != nil {
+		return nil, err
+	}
+	var answer prompb.ReadResponse
+	err := c.computing(ctx, func() error {
+		for _, result := range results {
+			list := new(prompb.QueryResult)
+			for _, series := range result {
+				list.Timeseries = append(list.Timeseries, samplesOf(series))
+			}
+			answer.Results = append(answer.Results, list)
+		}
+		message, err := answer.Marshal()
+		pieces = [][]byte{snappy.Encode(nil, message)}
+		return err
+	})
+	return pieces, err
+}
+
+func samplesOf(series storage.Series) *prompb.TimeSeries {
+	out, it := &prompb.TimeSeries{Labels: prompb.FromLabels(series.Labels(), nil)}, series.Iterator(nil)
+	for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
+		switch kind {
+		case chunkenc.ValHistogram:
+			out.Histograms = append(out.Histograms, prompb.FromIntHistogram(it.AtHistogram(nil)))
+		case chunkenc.ValFloatHistogram:
+			out.Histograms = append(out.Histograms, prompb.FromFloatHistogram(it.AtFloatHistogram(nil)))
+		default:
+			t, value := it.At()
+			out.Samples = append(out.Samples, prompb.Sample{Timestamp: t, Value: value})
+		}
+	}
+	return out
+}

@@ -1,0 +1,193 @@
+// Package memo keeps metrics' metadata and recent exemplars. They are not rows, and no promise covers them.
+//
+// The node that receives them passes them on, in the background, to the members of their tenant's
+// first shard, who keep them in memory (store.go). A read merges what those members have.
+package memo
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	defaultMemoryBytes = 128 << 20
+	callTimeout        = 2 * time.Second
+	// entryBytes is about what an entry takes beside its text.
+	entryBytes = 128
+)
+
+var (
+	keepMethod = rpc.NewMethod[map[string]*Batch, struct{}]("memo.keep").On(rpc.Rows)
+	findMethod = rpc.NewMethod[Query, found]("memo.find").On(rpc.Rows)
+)
+
+// Metadata describes a family of metrics.
+type Metadata struct {
+	Metric string `cbor:"1,keyasint" json:"-"`
+	Type   string `cbor:"2,keyasint" json:"type"`
+	Help   string `cbor:"3,keyasint,omitempty" json:"help"`
+	Unit   string `cbor:"4,keyasint,omitempty" json:"unit"`
+}
+
+// Bytes returns about the memory that it takes.
+func (m Metadata) Bytes() int { return entryBytes + len(m.Metric) + len(m.Help) + len(m.Unit) }
+
+func (m Metadata) compare(o Metadata) int {
+	return cmp.Or(strings.Compare(m.Metric, o.Metric), strings.Compare(m.Type, o.Type), strings.Compare(m.Help, o.Help), strings.Compare(m.Unit, o.Unit))
+}
+
+// Exemplar is one observation of a series. Both sets of labels are in the encoding of package rows.
+type Exemplar struct {
+	Series string `cbor:"1,keyasint"`
+	Labels string `cbor:"2,keyasint"`
+	Time   int64  `cbor:"3,keyasint"`
+	// Value has the bits of a float.
+	Value uint64 `cbor:"4,keyasint"`
+}
+
+// Bytes returns about the memory that it takes.
+func (e Exemplar) Bytes() int { return entryBytes + len(e.Series) + len(e.Labels) }
+
+func (e Exemplar) compare(o Exemplar) int {
+	return cmp.Or(strings.Compare(e.Series, o.Series), cmp.Compare(e.Time, o.Time), strings.Compare(e.Labels, o.Labels), cmp.Compare(e.Value, o.Value))
+}
+
+// Batch is some of one tenant's.
+type Batch struct {
+	Metadata  []Metadata `cbor:"1,keyasint,omitempty"`
+	Exemplars []Exemplar `cbor:"2,keyasint,omitempty"`
+}
+
+// Bytes returns about the memory that it takes.
+func (b Batch) Bytes() (bytes int64) {
+	for _, m := range b.Metadata {
+		bytes += int64(m.Bytes())
+	}
+	for _, e := range b.Exemplars {
+		bytes += int64(e.Bytes())
+	}
+	return bytes
+}
+
+// Query selects a tenant's metadata or its exemplars.
+type Query struct {
+	Tenant string `cbor:"1,keyasint"`
+	// Metric, if set, is the only one whose metadata is wanted.
+	Metric string `cbor:"2,keyasint,omitempty"`
+	// Series asks for exemplars in place of metadata: those of each series that has all the encoded labels of any entry.
+	Series  []string `cbor:"3,keyasint,omitempty"`
+	MinTime int64    `cbor:"4,keyasint,omitempty"`
+	MaxTime int64    `cbor:"5,keyasint,omitempty"`
+}
+
+type found struct {
+	Batch Batch `cbor:"1,keyasint"`
+	// Cut says that more matched than fits in a reply.
+	Cut bool `cbor:"2,keyasint,omitempty"`
+}
+
+// Config is the parts of a node that a Service uses.
+type Config struct {
+	ask.Peers
+	// Holders returns the nodes that keep a tenant's.
+	Holders func(tenant string) []quorum.NodeID
+	// MemoryBytes bounds what the node keeps.
+	MemoryBytes int64
+	Memory      *memory.Pool
+	Metrics     prometheus.Registerer
+}
+
+// Service is one node's part. It is safe for concurrent use.
+type Service struct {
+	cfg     Config
+	store   store
+	outbox  outbox
+	dropped prometheus.Counter
+}
+
+// New returns a Service, and registers the calls that it serves for other nodes.
+func New(cfg Config) *Service {
+	s := &Service{cfg: cfg}
+	s.store.maxBytes, s.store.tenants = cmp.Or(cfg.MemoryBytes, defaultMemoryBytes), map[string]*kept{}
+	s.outbox.filled = sched.NewSignal()
+	s.dropped = promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "stemma_memos_dropped_total", Help: "Exemplars and entries of metadata that came faster than the node passes them on.",
+	})
+	cfg.Memory.Count("memos", s.store.maxBytes, s.store.bytes.Load)
+	keepMethod.Handle(cfg.Endpoint, func(_ context.Context, batches *map[string]*Batch) (*struct{}, error) {
+		for tenant, b := range *batches {
+			if cfg.View.Tenant(tenant).Deletion == nil {
+				s.store.add(tenant, b, s.now())
+			}
+		}
+		return &struct{}{}, nil
+	})
+	findMethod.Handle(cfg.Endpoint, func(_ context.Context, q *Query) (*found, error) {
+		return s.store.find(q, max(q.MinTime, cfg.View.Tenant(q.Tenant).SureFrom())), nil
+	})
+	return s
+}
+
+func (s *Service) now() int64 {
+	now, _ := s.cfg.View.Clock.Now() // one that is in doubt will do
+	return now.UnixMilli()
+}
+
+// Run passes on what the node receives, and forgets what is old or deleted, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	tasks := sched.NewGroup(s.cfg.Runtime)
+	tasks.Go(func() { s.send(ctx) })
+	for ctx.Err() == nil {
+		s.cfg.Runtime.Wait(ctx, s.cfg.View.TenantsChanged(), time.Minute)
+		for _, tenant := range s.store.names() {
+			s.store.expire(tenant, s.cfg.View.Tenant(tenant).From(), s.now())
+		}
+	}
+	tasks.Wait()
+}
+
+// Find returns what the holders have between them, in order and each once. It fails if none answers, and warns if any may be missing.
+func (s *Service) Find(ctx context.Context, q Query) (all Batch, warnings []string, _ error) {
+	if !s.enabled() {
+		return all, []string{waitsForUpgrade}, nil
+	}
+	q.MinTime = max(q.MinTime, s.cfg.View.Tenant(q.Tenant).SureFrom())
+	holders := s.cfg.Holders(q.Tenant)
+	replies, errs := ask.All(ctx, s.cfg.Peers, findMethod, holders, &q, callTimeout)
+	var silent []quorum.NodeID
+	cut := false
+	for i, reply := range replies {
+		if errs[i] != nil {
+			silent = append(silent, holders[i])
+			continue
+		}
+		all.Metadata, all.Exemplars = append(all.Metadata, reply.Batch.Metadata...), append(all.Exemplars, reply.Batch.Exemplars...)
+		cut = cut || reply.Cut
+	}
+	switch len(holders) - len(silent) {
+	case 0:
+		return all, nil, errors.New("none of the nodes that keep the tenant's metadata and exemplars answered")
+	case 1:
+		warnings = append(warnings, fmt.Sprintf("some may be missing, since %v did not answer", silent))
+	}
+	if cut {
+		warnings = append(warnings, "results truncated: too much matched")
+	}
+	slices.SortFunc(all.Metadata, Metadata.compare)
+	slices.SortFunc(all.Exemplars, Exemplar.compare)
+	return Batch{slices.Compact(all.Metadata), slices.Compact(all.Exemplars)}, warnings, nil
+}

@@ -1,0 +1,135 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+)
+
+const (
+	// TenantLabel names each series' tenant in a call across several. A series' own label of that name becomes originalTenantLabel.
+	TenantLabel         = "__tenant_id__"
+	originalTenantLabel = "original_" + TenantLabel
+
+	// severalTenants has the one fair share of all calls across tenants, or each new list of names would get another.
+	severalTenants = "[several]"
+)
+
+// NewCallAcross is NewCall for one tenant, or for several with tenant.Separator between them. The strictest of their limits hold.
+func (e *Engine) NewCallAcross(ctx context.Context, names string) *Call {
+	if !strings.Contains(names, tenant.Separator) {
+		return e.NewCall(ctx, names)
+	}
+	c := e.NewCall(ctx, severalTenants)
+	for i, name := range strings.Split(names, tenant.Separator) {
+		c.tenants = append(c.tenants, View{Tenant: name, read: new(query.Read)})
+		own := e.usage.newBudget(name, e.cfg.Limits(name)).limits
+		if i == 0 {
+			c.limits = own
+		}
+		c.limits.MaxSamples, c.limits.Timeout = min(c.limits.MaxSamples, own.MaxSamples), min(c.limits.Timeout, own.Timeout)
+		c.limits.MaxSeries, c.limits.MaxConcurrent = stricter(c.limits.MaxSeries, own.MaxSeries), stricter(c.limits.MaxConcurrent, own.MaxConcurrent)
+		c.mixedPairs = c.mixedPairs || own.ReplicaLabel != c.limits.ReplicaLabel || own.SeparateReplicas != c.limits.SeparateReplicas
+	}
+	c.Timeout = c.limits.Timeout
+	c.JoinTwins(c.mixedPairs || !c.limits.SeparateReplicas)
+	return c
+}
+
+// CheckPairs refuses to join the twins of tenants that do not agree on how.
+func (c *Call) CheckPairs() error {
+	if c.mixedPairs && c.replicaLabel != "" {
+		return errors.New("the tenants differ in replica_label or separate_replicas: query them apart, or with dedup=false")
+	}
+	return nil
+}
+
+// stricter returns the lower of two limits, of which zero is none.
+func stricter[N int | int64](a, b N) N { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// View is how a call sees one of its tenants.
+type View struct {
+	Tenant string
+	// read is set if the call has several tenants. Each has its own deletion and retention.
+	read *query.Read
+}
+
+// Views returns one for each tenant of the call.
+func (c *Call) Views() []View {
+	if len(c.tenants) == 0 {
+		return []View{{Tenant: c.tenant}}
+	}
+	return c.tenants
+}
+
+// Context returns the context in which to read the tenant.
+func (v View) Context(ctx context.Context) context.Context {
+	if v.read == nil {
+		return ctx
+	}
+	return v.read.In(ctx)
+}
+
+// Selectors returns those of the call's selectors that admit the tenant, as they apply to its stored labels.
+func (v View) Selectors(selectors [][]*labels.Matcher) (stored [][]*labels.Matcher) {
+	if v.read == nil {
+		return selectors
+	}
+	for _, selector := range selectors {
+		if slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Name == TenantLabel && !m.Matches(v.Tenant) }) {
+			continue
+		}
+		var matchers []*labels.Matcher
+		for _, m := range selector {
+			if m.Name != TenantLabel {
+				renamed := *m
+				renamed.Name = v.StoredName(m.Name)
+				matchers = append(matchers, &renamed)
+			}
+		}
+		stored = append(stored, matchers)
+	}
+	return stored
+}
+
+// StoredName returns the name under which a label of the call's is stored. It is "" for the one that the view adds.
+func (v View) StoredName(name string) string {
+	switch {
+	case v.read != nil && name == TenantLabel:
+		return ""
+	case v.read != nil && name == originalTenantLabel:
+		return TenantLabel
+	}
+	return name
+}
+
+// Names returns the label names of some series as the call sees them. It may change the list.
+func (v View) Names(stored []string) []string {
+	switch {
+	case v.read == nil || len(stored) == 0:
+		return stored
+	case slices.Contains(stored, TenantLabel):
+		return append(stored, originalTenantLabel)
+	}
+	return append(stored, TenantLabel)
+}
+
+// Label returns a series' encoded labels as the call sees them.
+func (v View) Label(stored string) string {
+	if v.read == nil {
+		return stored
+	}
+	b := labels.NewBuilder(rows.DecodeLabels(stored))
+	if own := b.Get(TenantLabel); own != "" {
+		b.Set(originalTenantLabel, own)
+	}
+	return rows.EncodeLabels(b.Set(TenantLabel, v.Tenant).Labels())
+}

@@ -35,6 +35,15 @@ func unpack(values []int64, src []byte, base int64, shift, width uint) {
 		}
 	case width <= 56 && packedBytes(len(values), width)+8 <= len(src):
 		mask, bit := uint64(1)<<width-1, uint(0)
+		if shift == 0 && width <= 56/4 { // as a counter's differences mostly are
+			for w := width & 63; len(values) >= 4; values, bit = values[4:], bit+4*w {
+				word := binary.LittleEndian.Uint64(src[bit/8:bit/8+8]) >> (bit % 8)
+				values[0], word = base+int64(word&mask), word>>w
+				values[1], word = base+int64(word&mask), word>>w
+				values[2], word = base+int64(word&mask), word>>w
+				values[3] = base + int64(word&mask)
+			}
+		}
 		for i := range values {
 			word := binary.LittleEndian.Uint64(src[bit/8 : bit/8+8])
 			values[i] = base + int64(word>>(bit%8)&mask<<(shift&63))

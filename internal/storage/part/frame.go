@@ -171,6 +171,9 @@ func (c *cursor) sums(values []int64, first, expected int64) {
 	if len(values) > 1 && len(c.Rest) > 0 && c.Rest[0] == 0 { // one step, as times have
 		c.Byte()
 		step := expected + c.Varint()
+		for ; len(values) >= 4; values, first = values[4:], first+4*step {
+			values[0], values[1], values[2], values[3] = first, first+step, first+2*step, first+3*step
+		}
 		for i := range values {
 			values[i] = first
 			first += step

@@ -23,6 +23,8 @@ type Pages struct {
 	// window has the samples from at on, as far as they are in memory.
 	window []byte
 	err    error
+	// wanted, if set, says whether a page with rows between two times is needed.
+	wanted func(minT, maxT int64) bool
 }
 
 // Pages returns a reader of series i.
@@ -114,7 +116,7 @@ func (p *Pages) readRun(minT, maxT int64, maxBytes int, into *rows.Samples) erro
 		if p.err == nil && p.next.first > maxT {
 			break
 		}
-		if p.err == nil && p.next.more && p.next.last < minT {
+		if p.err == nil && p.next.more && (p.next.last < minT || p.wanted != nil && !p.wanted(p.next.first, p.next.last)) {
 			p.skip()
 			continue
 		}
@@ -132,8 +134,14 @@ func (p *Pages) readRun(minT, maxT int64, maxBytes int, into *rows.Samples) erro
 // Runs is Samples for a series of any length. It yields into, each time with the next RunBytes or so of the rows.
 // It ends after an error.
 func (c *Contents) Runs(i int, minT, maxT int64, into *rows.Samples) iter.Seq2[*rows.Samples, error] {
+	return c.RunsWhere(i, minT, maxT, nil, into)
+}
+
+// RunsWhere is Runs, but may pass over the rows between two times that are not wanted.
+func (c *Contents) RunsWhere(i int, minT, maxT int64, wanted func(minT, maxT int64) bool, into *rows.Samples) iter.Seq2[*rows.Samples, error] {
 	return func(yield func(*rows.Samples, error) bool) {
-		for p := c.pagesFrom(i, minT); ; {
+		p := c.pagesFrom(i, minT)
+		for p.wanted = wanted; ; {
 			if err := p.readRun(minT, maxT, RunBytes, into); err != nil {
 				yield(nil, err)
 				return

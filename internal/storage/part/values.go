@@ -150,6 +150,16 @@ func (s *scratch) appendValues(dst []byte, values []uint64) []byte {
 func (c *cursor) values(out []uint64, buf []int64) {
 	mode := c.Byte()
 	ints := buf[:len(out)]
+	if mode == modeDeltas { // a counter of whole numbers is added up and converted in one pass
+		ints[0] = c.Varint()
+		c.frame(ints[1:], 0)
+		var sum int64
+		for i, d := range ints {
+			sum += d
+			out[i] = math.Float64bits(float64(sum))
+		}
+		return
+	}
 	if mode&modeConstant != 0 {
 		ints = ints[:1]
 	}

@@ -299,7 +299,11 @@ func (g *gather) eachRun(ctx context.Context, h sourceHit, minT int64, take func
 	case h.block == nil:
 		h.src.head.Runs(h.series, minT, g.sel.MaxTime, &g.next)(thinned)
 	default:
-		for run, err := range h.block.Runs(h.index, minT, g.sel.MaxTime, &g.next) {
+		var wanted func(minT, maxT int64) bool
+		if g.evaluator != nil && g.sel.Windows.sparse() { // only the engine needs the row before a histogram
+			wanted = g.sel.Windows.touch
+		}
+		for run, err := range h.block.RunsWhere(h.index, minT, g.sel.MaxTime, wanted, &g.next) {
 			if !g.check(ctx, h, err) || !thinned(run) {
 				return
 			}

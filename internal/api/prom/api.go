@@ -140,6 +140,9 @@ func (a *API) callFor(w http.ResponseWriter, r *http.Request) (c *call, err erro
 	if c.Timeout, err = param(r, "timeout", c.Timeout, parseDuration); err != nil {
 		return nil, err
 	}
+	if c.NoCache, err = param(r, "nocache", false, strconv.ParseBool); err != nil {
+		return nil, err
+	}
 	if c.Partial, err = param(r, "partial_response", false, strconv.ParseBool); err != nil || r.Form.Get("dedup") == "" {
 		return c, err
 	}

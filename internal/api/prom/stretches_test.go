@@ -184,7 +184,7 @@ func TestALongSeriesDoesNotOutlastItsTimeout(t *testing.T) {
 	f.grid(1, 200_000)
 	for _, window := range []string{"m[2d]", "m[2d:1s]"} {
 		began := time.Now()
-		f.fails("query_range?timeout=1&start=190000&end=200000&step=1&query=quantile_over_time(0.5,"+window+")", http.StatusServiceUnavailable, "timed out")
+		f.fails("query_range?timeout=1&start=190000&end=200000&step=1&query=stddev_over_time("+window+")", http.StatusServiceUnavailable, "timed out")
 		require.Less(t, time.Since(began), 15*time.Second, "all its steps take much longer")
 	}
 }

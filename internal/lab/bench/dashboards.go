@@ -83,8 +83,13 @@ func (d Dashboards) Run(ctx context.Context, env Env) (*Report, error) {
 	start := time.Now().Truncate(time.Minute).UnixMilli() - (scrapes+2*refreshes)*scrapeMillis
 	rows := newService(env.Seed, d.Pods, start, scrapes+2*refreshes, d.Rough)
 	own, other := &board{Dashboards: d, env: env, service: rows, scrapes: scrapes, checked: true}, &board{Dashboards: d, env: env, service: rows, scrapes: scrapes}
+	// The log of the backfill would take ten times the disk of its parts.
+	env.Cluster.NodeFlags = append([]string{"--flush-interval=15s", "--keep-log=1s"}, env.Cluster.NodeFlags...)
 	err := env.onCluster(ctx, d.Nodes, env.workload(loadgen.Config{Series: 1}, 1), func(c *harness.Cluster, _ *loadgen.Driver) error {
-		own.client, own.pids = loadgen.NewClient(nil, harness.URLs(c.Nodes...)...), c.Pids()
+		own.client = loadgen.NewClient(nil, harness.URLs(c.Nodes...)...)
+		for _, n := range c.Nodes {
+			own.pids = append(own.pids, n.Pid())
+		}
 		return own.measure(ctx, inSteps(c.Settle, c.AwaitCalm, c.Settle))
 	})
 	if err == nil && d.Victoria != "" {
@@ -212,13 +217,14 @@ func (b *board) cpu() (ms float64) {
 
 // awaitIdle waits for the work that follows a backfill, such as hand-overs, merges and label files.
 func (b *board) awaitIdle(ctx context.Context) error {
-	const quietSeconds, busyMillis, patienceSeconds = 12, 150, 300
+	const quietSeconds, busyMillis, patienceSeconds = 12, 60, 300
+	b.env.say("waiting for the servers to become idle")
 	for quiet, waited := 0, 0; quiet < quietSeconds; waited++ {
 		before := b.cpu()
 		if !loadgen.Sleep(ctx, time.Second) || waited > patienceSeconds {
 			return errors.New("the servers have not become idle")
 		}
-		if quiet++; b.cpu()-before > busyMillis {
+		if quiet++; b.cpu()-before > busyMillis*float64(len(b.pids)) {
 			quiet = 0
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -40,7 +41,7 @@ type serviceSeries struct {
 	info bool
 }
 
-// newService gives each pod 22 series, and replaces it every week. Rough pods last a month, and have uneven times and fractional values.
+// newService gives each pod 22 series, and replaces it every week. Rough pods last a month, and have uneven times, fractional values and stale markers.
 func newService(seed uint64, pods int, start, scrapes int64, rough bool) *service {
 	s, life := &service{start: start, rough: rough}, int64(7*dayScrapes)
 	if rough {
@@ -86,6 +87,9 @@ func (s *service) rows(of *serviceSeries, first, end int64) []promql.FPoint {
 		if s.rough {
 			if p.T += int64(noise >> 58); !of.info {
 				p.F /= 1000
+			}
+			if i == of.end-1 {
+				p.F = math.Float64frombits(value.StaleNaN)
 			}
 		}
 		points = append(points, p)

@@ -28,9 +28,10 @@ const (
 	Undo      Deed = "undo"
 	WriteRow  Deed = "write"
 	ExportAll Deed = "export"
+	CountAll  Deed = "count"
 )
 
-// Doomed is one request about that tenant. Each write is of a new series, and Series counts those of an export.
+// Doomed is one request about that tenant. Each write is of a new series, and Series counts those of an answer.
 type Doomed struct {
 	Deed   Deed `json:"deed"`
 	Series int  `json:"series,omitempty"`
@@ -42,13 +43,15 @@ func (s *session) meddle(ctx context.Context, tokens Tokens) (stop func()) {
 	operator := &client{Target: s.Target, record: s.record, http: &http.Client{Transport: s.http.Transport}}
 	send := func(by *client, deed Deed, r request) bool {
 		e := Event{Doomed: &Doomed{Deed: deed}}
-		if body := by.call(ctx, &e, r).body; deed == ExportAll {
+		if body := by.call(ctx, &e, r).body; deed == ExportAll || deed == CountAll {
 			e.Doomed.Series = bytes.Count(body, []byte(`"metric"`))
 		}
 		s.record.add(e)
 		return e.succeeded()
 	}
 	var written int
+	// The result cache has the answer to this.
+	counting := fmt.Sprint("/api/v1/query?query=count_over_time(doomed[4d])&time=", time.Now().AddDate(0, 0, 2).Unix())
 	probe := func() bool {
 		written++
 		row := fmt.Appendf(nil, `{"metric":{"__name__":"doomed","n":"%d"},"values":[1],"timestamps":[%d]}`, written, time.Now().UnixMilli())
@@ -56,6 +59,7 @@ func (s *session) meddle(ctx context.Context, tokens Tokens) (stop func()) {
 			method: http.MethodPost, path: "/api/v1/import", tenant: doomedTenant, token: tokens.Write, contentType: "application/json", body: row,
 		})
 		send(s.client, ExportAll, request{method: http.MethodGet, path: "/api/v1/export?match[]=doomed", tenant: doomedTenant, token: tokens.Read})
+		send(s.client, CountAll, request{method: http.MethodGet, path: counting, tenant: doomedTenant, token: tokens.Read})
 		return saved
 	}
 	running, cancel := context.WithCancel(ctx)
@@ -100,8 +104,8 @@ func (c *checker) doomed(e Event) {
 	case deed == WriteRow:
 		d.saved++
 	case d.deleted && e.Doomed.Series > 0:
-		c.violate(e, CommandsHold, "an export has %d series of a deleted tenant", e.Doomed.Series)
+		c.violate(e, CommandsHold, "an answer has %d series of a deleted tenant", e.Doomed.Series)
 	case !d.deleted && e.Doomed.Series < d.saved:
-		c.violate(e, CommandsHold, "an export has %d of the %d series of a tenant that is not deleted", e.Doomed.Series, d.saved)
+		c.violate(e, CommandsHold, "an answer has %d of the %d series of a tenant that is not deleted", e.Doomed.Series, d.saved)
 	}
 }

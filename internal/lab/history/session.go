@@ -26,6 +26,8 @@ const (
 	statusEvery   = time.Second
 	retryEvery    = 20 * time.Millisecond
 	sweepWidth    = 4
+	// A panel is refreshed once for so many other queries.
+	queriesPerPanel = 10
 )
 
 // Load is the steady load of a run.
@@ -105,6 +107,13 @@ func (s *session) start(ctx context.Context) (stop func()) {
 	loops.Go(func() {
 		s.pace(sending, s.load.Queries, Event{Read: &Read{}}, func() {
 			if q, ok := s.workload.query(); ok {
+				_ = s.read(ctx, q, true) // recorded
+			}
+		})
+	})
+	loops.Go(func() {
+		s.pace(sending, s.load.Queries/queriesPerPanel, Event{Read: &Read{}}, func() {
+			if q, ok := s.workload.panel(time.Now()); ok {
 				_ = s.read(ctx, q, true) // recorded
 			}
 		})

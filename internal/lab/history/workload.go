@@ -189,6 +189,19 @@ func (w *workload) query() (Query, bool) {
 	return q, true
 }
 
+// panel returns one of a few queries of the last days of a job that is being written. They recur, so the result cache answers them.
+func (w *workload) panel(now time.Time) (Query, bool) {
+	const step, steps = dayMillis / 4, 4 * (pastDays + 1)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	current, ok := w.current[stream{tenant: w.tenants[0]}]
+	q := Query{Kind: Count, Tenant: w.tenants[0], Jobs: []int{current.id}, Metric: metricName(0), To: (now.UnixMilli()/step + 1) * step}
+	if q.From = q.To + 1 - steps*step; w.oneIn(2) {
+		q.Steps, q.ByJob = steps, true
+	}
+	return q, ok
+}
+
 // everything returns queries that together export every row.
 func (w *workload) everything(now time.Time) []Query {
 	w.mu.Lock()

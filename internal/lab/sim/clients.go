@@ -175,5 +175,8 @@ func (c *Cluster) readOnce() {
 		} else {
 			_ = c.Query(via, req) // as above
 		}
+		if via := c.anyServing(); via != nil && c.World.Chance(0.15) {
+			_ = c.Panel(via, pick(c.rand, recent...).series.Tenant)
+		}
 	}
 }

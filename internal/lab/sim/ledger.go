@@ -206,6 +206,7 @@ func (l *ledger) checkAnswer(req query.Request, asked time.Duration, horizon ext
 // checkCounts is checkAnswer for the number of times at which each series has a row.
 // Replicas compute such answers themselves, and a row that was read twice would not collapse.
 func (l *ledger) checkCounts(req query.Request, asked time.Duration, horizon extent.Day, counts map[string]int, gaps query.Gaps) error {
+	lowest, _ := l.fateOf(req.Tenant).lines(asked)
 	for _, h := range l.series {
 		if !h.matches(req) {
 			continue
@@ -213,7 +214,9 @@ func (l *ledger) checkCounts(req query.Request, asked time.Duration, horizon ext
 		sent, due := map[int64]bool{}, map[int64]bool{}
 		for _, r := range h.rows {
 			if req.MinTime <= r.time && r.time <= req.MaxTime {
-				sent[r.time] = true
+				if r.time >= lowest || !gaps.IsEmpty() {
+					sent[r.time] = true
+				}
 				if r.due(asked, horizon, gaps) {
 					due[r.time] = true
 				}

@@ -72,9 +72,20 @@ func (c *Cluster) listIDs(ctx context.Context, n *node.Node, req query.Request) 
 }
 
 // Count has a node evaluate sum by (id) (count_over_time(...)), and checks the answer. It returns an error unless that is whole.
-func (c *Cluster) Count(via *Host, req query.Request) error {
+func (c *Cluster) Count(via *Host, req query.Request) error { return c.count(via, req, 1) }
+
+// Panel is Count for a graph of a tenant's last days. Its steps are always the same, so most come from the result cache.
+func (c *Cluster) Panel(via *Host, tenant string) error {
+	const steps, step = 8, 12 * time.Hour
+	end := c.World.Now().Truncate(step).Add(step)
+	return c.count(via, query.Request{Tenant: tenant, MinTime: end.Add(-steps*step).UnixMilli() + 1, MaxTime: end.UnixMilli()}, steps)
+}
+
+// count cuts the request's times into so many windows.
+func (c *Cluster) count(via *Host, req query.Request, steps int) error {
+	window := (req.MaxTime - req.MinTime + 1) / int64(steps)
 	plan := &pushdown.Plan{
-		Start: req.MaxTime, Step: 1, Steps: 1, Window: req.MaxTime - req.MinTime + 1,
+		Start: req.MinTime + window - 1, Step: window, Steps: steps, Window: window,
 		Func: "count_over_time", Op: pushdown.Sum, Grouping: []string{idLabel},
 	}
 	req.LabelsOnly = false
@@ -84,12 +95,17 @@ func (c *Cluster) Count(via *Host, req query.Request) error {
 		if err != nil {
 			return err
 		}
-		counts := map[string]int{}
-		for _, g := range table.Groups() {
-			counts[rows.LabelValue(g.Labels, idLabel)] += int(g.Aggregates[0].Value)
-		}
-		if err := c.ledger.checkCounts(req, asked, c.horizon(), counts, gaps); err != nil {
-			c.Failf("count %+v via %s, asked at %.6f: %w", req, via, asked.Seconds(), err)
+		for step := range steps {
+			counts, some := map[string]int{}, req
+			for _, g := range table.Groups() {
+				if i := step - g.From; 0 <= i && i < len(g.Aggregates) {
+					counts[rows.LabelValue(g.Labels, idLabel)] += int(g.Aggregates[i].Value)
+				}
+			}
+			some.MinTime, some.MaxTime = plan.Slice(step, step+1).Times()
+			if err := c.ledger.checkCounts(some, asked, c.horizon(), counts, gaps); err != nil {
+				c.Failf("count %+v via %s, asked at %.6f: %w", some, via, asked.Seconds(), err)
+			}
 		}
 		return partial(gaps)
 	})

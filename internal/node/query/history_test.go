@@ -77,7 +77,7 @@ func (s *shelved) handOver() {
 // counted checks that a function over all days sees each saved row once.
 func (s *shelved) counted(through *querytest.Node) {
 	plan := &pushdown.Plan{Start: noon, Step: 1, Steps: 1, Window: (closedDays + 1) * day, Func: "count_over_time", Op: pushdown.Sum}
-	table, gaps, err := through.Reader.Rollup(context.Background(), only("up", 0, 0), plan)
+	table, gaps, err := through.Reader.Rollup(context.Background(), fromRows(only("up", 0, 0)), plan)
 	require.NoError(s.t, err)
 	require.True(s.t, gaps.IsEmpty())
 	require.Equal(s.t, pushdown.Aggregate{Value: float64(len(s.saved)), Count: pods}, table.Groups()[0].Aggregates[0])
@@ -154,7 +154,7 @@ func TestTheNodeWithMostOfTheRowsEvaluates(t *testing.T) {
 		require.Equal(t, []int{1, 1}, []int{s.total(s.outer, "borrowed_pages"), s.total(s.inner, "borrowed_pages")})
 
 		plan := &pushdown.Plan{Start: noon + 6*hour, Step: 1, Steps: 1, Window: 30*hour + 1, Func: "count_over_time", Op: pushdown.Sum}
-		table, _, err := s.router.Reader.Rollup(context.Background(), only("up", 0, 0), plan)
+		table, _, err := s.router.Reader.Rollup(context.Background(), fromRows(only("up", 0, 0)), plan)
 		require.NoError(t, err)
 		require.Equal(t, pushdown.Aggregate{Value: 2 * pods, Count: pods}, table.Groups()[0].Aggregates[0])
 		require.Equal(t, 4, s.count(s.router, "rolled_pages"))
@@ -177,7 +177,7 @@ func TestARangeQueryIsCutWhereTheOpenDaysBegin(t *testing.T) {
 				series += cost.Series
 				return nil
 			}
-			table, _, err := s.router.Reader.Rollup(context.Background(), req, plan)
+			table, _, err := s.router.Reader.Rollup(context.Background(), fromRows(req), plan)
 			require.NoError(t, err)
 			group := table.Groups()[0]
 			require.Equal(t, plan.Steps, group.From+len(group.Aggregates))
@@ -325,4 +325,10 @@ func TestAStandInThatKnowsNoClosedDayIsNotRead(t *testing.T) {
 		s.exact(s.e)
 		require.Zero(t, s.count(s.d, "pages"))
 	})
+}
+
+// fromRows keeps the result cache out of a story that counts reads.
+func fromRows(req query.Request) query.Request {
+	req.NoCache = true
+	return req
 }

@@ -22,18 +22,19 @@ type leg struct {
 // legWidth is how many legs of a plan are evaluated at once.
 const legWidth = 2
 
-// legs cuts a plan where the open days begin, and wherever it would have too many steps.
-func (r *Reader) legs(req Request, plan *pushdown.Plan) (legs []leg) {
+// legs cuts a run of steps where the open days begin, and wherever it would have too many steps.
+func (r *Reader) legs(req Request, run leg) (legs []leg) {
+	plan := run.plan
 	cut := r.firstOpenStep(req, plan)
 	if cut == 0 && plan.Steps <= pushdown.MaxSteps {
-		return []leg{{plan, 0}}
+		return []leg{run}
 	}
 	for from := 0; from < plan.Steps; {
 		to := min(from+pushdown.MaxSteps, plan.Steps)
 		if from < cut {
 			to = min(to, cut)
 		}
-		legs, from = append(legs, leg{plan.Slice(from, to), from}), to
+		legs, from = append(legs, leg{plan.Slice(from, to), run.first + from}), to
 	}
 	return legs
 }

@@ -23,11 +23,13 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/query/results"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/latency"
+	"github.com/corvane-telemetry/stemma/internal/sys/lru"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -79,11 +81,14 @@ type Reader struct {
 	borrowers *pace.Places
 	// large is the room for pages on their way here, and long that for one with a long series.
 	large, long *pace.Places
-	metrics     metrics
+	results     *results.Store
+	// unsummarized has the uptime until which each plan is evaluated from its rows.
+	unsummarized *lru.Cache[results.Key, time.Duration]
+	metrics      metrics
 }
 
 type metrics struct {
-	rolled, borrowed, remainders, hedges, refused, partial prometheus.Counter
+	rolled, borrowed, remainders, hedges, refused, partial, reused prometheus.Counter
 }
 
 // New returns a Reader, and registers its peer calls with the endpoint.
@@ -102,10 +107,13 @@ func New(cfg Config) *Reader {
 		remainders: counter("remainders", "Reads of what the first replica did not cover."),
 		hedges:     counter("hedges", "Reads sent to another replica because one was slow."),
 		refused:    counter("refused", "Selections refused for lack of coverage."),
+		reused:     counter("cached_steps", "Steps of queries that were taken from the result cache."),
 		partial:    counter("partial", "Selections answered in part."),
 	}}
 	r.short.until, r.borrowers = map[quorum.NodeID]time.Duration{}, cfg.Shares.NewHalves(maxBorrowers)
 	r.large, r.long = cfg.Shares.NewHalves(max(largePages, int(cfg.ScanBytes/largePageBytes))), cfg.Shares.NewSingle()
+	r.results = results.New(r.rt, cfg.Endpoint, cfg.Memory, cmp.Or(cfg.ScanBytes/resultsShare, defaultResultBytes))
+	r.unsummarized = lru.New[results.Key, time.Duration](maxUnsummarized)
 	askMethod.Handle(cfg.Endpoint, catching(r.rt, r.serveAsk))
 	readMethod.Handle(cfg.Endpoint, catching(r.rt, r.compileAndRead))
 	pingMethod.Handle(cfg.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
@@ -17,11 +19,26 @@ import (
 // Where none can, the rows are merged here first, as for Select. It may fail with
 // rollup.ErrDeclined.
 func (r *Reader) Rollup(ctx context.Context, req Request, plan *pushdown.Plan) (*pushdown.Accumulator, Gaps, error) {
-	ru := &rollup{Reader: r, req: req, table: pushdown.NewAccumulator(plan)}
-	legs := r.legs(req, plan)
+	ru := r.newRollup(req, plan)
+	gaps, done, err := ru.fromSummaries(ctx)
+	if !done {
+		gaps, err = ru.cached(ctx, ru.evaluateRuns)
+	}
+	return ru.table, gaps, err
+}
+
+func (r *Reader) newRollup(req Request, plan *pushdown.Plan) *rollup {
+	return &rollup{Reader: r, req: req, plan: plan, table: pushdown.NewAccumulator(plan)}
+}
+
+// evaluateRuns has the replicas evaluate some runs of steps.
+func (ru *rollup) evaluateRuns(ctx context.Context, runs []leg) (Gaps, error) {
+	var legs []leg
+	for _, run := range runs {
+		legs = append(legs, ru.legs(ru.req, run)...)
+	}
 	if len(legs) == 1 {
-		gaps, err := ru.evaluate(ctx, req, legs[0])
-		return ru.table, gaps, err
+		return ru.evaluate(ctx, ru.request(legs[0].plan), legs[0])
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -30,11 +47,11 @@ func (r *Reader) Rollup(ctx context.Context, req Request, plan *pushdown.Plan) (
 		series  = seriesTally{byLeg: make([]int64, len(legs))}
 		failure sched.FirstError
 	)
-	_ = sched.Each(r.rt, len(legs), legWidth, func(i int) (err error) {
-		own := req
+	_ = sched.Each(ru.rt, len(legs), legWidth, func(i int) (err error) {
+		own := ru.request(legs[i].plan)
 		own.Charge = func(cost scan.Cost) error {
 			cost.Series = series.add(i, cost.Series)
-			return req.charge(cost)
+			return ru.req.charge(cost)
 		}
 		if gaps[i], err = ru.evaluate(ctx, own, legs[i]); err != nil {
 			failure.Set(err)
@@ -45,24 +62,53 @@ func (r *Reader) Rollup(ctx context.Context, req Request, plan *pushdown.Plan) (
 	for _, more := range gaps[1:] {
 		gaps[0].Merge(more)
 	}
-	return ru.table, gaps[0], failure.Err()
+	return gaps[0], failure.Err()
 }
 
 // rollup collects the results of a plan's legs.
 type rollup struct {
 	*Reader
 	req   Request
+	plan  *pushdown.Plan
 	table *pushdown.Accumulator
 	// chargedPoints and chargedBytes are the size of the table when it was last charged for.
 	chargedPoints, chargedBytes atomic.Int64
+
+	// caches says that the result may be cached, so that its readings are needed.
+	caches   bool
+	mu       sync.Mutex
+	readings []*reading
+}
+
+// request returns the selection of the rows of some steps.
+func (ru *rollup) request(plan *pushdown.Plan) Request {
+	req := ru.req
+	req.MinTime, req.MaxTime = plan.Times()
+	req.Windows = scan.SparseWindows(plan.Start, plan.Step, plan.Window)
+	return req
+}
+
+// noting returns a request whose pages are added to the readings, if the result may be cached.
+func (ru *rollup) noting(req Request) Request {
+	if !ru.caches {
+		return req
+	}
+	r := &reading{minT: req.MinTime, maxT: req.MaxTime}
+	ru.mu.Lock()
+	defer ru.mu.Unlock()
+	ru.readings = append(ru.readings, r)
+	req.onPage = func(p *scan.Page) {
+		ru.mu.Lock()
+		defer ru.mu.Unlock()
+		r.read = extent.UnionByDay(r.read, p.Read.Clip(extent.UpTo(p.Last)))
+	}
+	return req
 }
 
 func (ru *rollup) evaluate(ctx context.Context, req Request, l leg) (Gaps, error) {
-	req.MinTime, req.MaxTime = l.plan.Times()
-	req.Windows = scan.SparseWindows(l.plan.Start, l.plan.Step, l.plan.Window)
 	sel := req.selection()
 	sel.Plan = l.plan.ForReplicas()
-	return ru.run(ctx, req, sel, shardWidth, func(p *scan.Page) error {
+	return ru.run(ctx, ru.noting(req), sel, shardWidth, func(p *scan.Page) error {
 		if p.Rolled != nil {
 			for _, g := range p.Rolled.Groups {
 				g.From += l.first
@@ -72,7 +118,7 @@ func (ru *rollup) evaluate(ctx context.Context, req Request, l leg) (Gaps, error
 			ru.table.Count(p.Rolled.Samples)
 			ru.table.Unseen.CompareAndSwap(false, p.Rolled.Unseen)
 		}
-		evaluator := ru.table.NewEvaluatorOf(l.first, l.first+l.plan.Steps, ctx.Err)
+		evaluator := ru.table.NewEvaluatorOf(l.plan, ctx.Err)
 		for i := range p.Series {
 			if err := cmp.Or(evaluator.Add(p.Series[i].Labels, &p.Series[i].Samples), ru.chargeGrowth(), ctx.Err()); err != nil {
 				return err

@@ -39,7 +39,12 @@ type Request struct {
 	// Charge, if set, is told the cost of each page, perhaps by several tasks at
 	// once. An error from it ends the selection.
 	Charge func(scan.Cost) error
+	// NoCache has a plan evaluated from the rows, and its result not kept.
+	NoCache bool
 
+	// onPage, if set, sees each page before it is delivered. owed, if set, is filled in place of reading any.
+	onPage func(*scan.Page)
+	owed   *owed
 	// skip has keys that are not read.
 	skip extent.Ranges
 }

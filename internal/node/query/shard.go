@@ -43,6 +43,9 @@ type shardRead struct {
 
 // read delivers the pages. With thrifty set it saves calls, at the price of some milliseconds if a member has just frozen.
 func (s *shardRead) read(ctx context.Context, thrifty bool) error {
+	if s.req.owed != nil {
+		return s.end(ctx, s.addOwed(ctx, s.req.owed))
+	}
 	if s.hidden {
 		return s.end(ctx, s.confirm(ctx))
 	}

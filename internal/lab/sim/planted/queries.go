@@ -14,6 +14,12 @@ var queryBugs = []bug{
 	{"query: members do not name the keepers", "TestARouterThatIsCutOffFromControlFindsTheKeepers", []edit{
 		{"node/query/history.go", "reply.Shelves = h.Shelves", ""},
 	}},
+	{"cache: a late row changes no step", "TestAPanelIsNeverStale", []edit{
+		{"node/query/cached.go", "due.beyond(old.Covered)", "due.beyond(old.Covered)[:0]"},
+	}},
+	{"cache: a new retention changes no step", "TestAPanelIsNeverStale", []edit{
+		{"node/query/cached.go", "; was != is {", "; false {"},
+	}},
 	{"query: a recount leaves out the keepers", "TestARefusalWaitsForEveryKeeper", []edit{
 		{"node/query/history.go", "if !slices.Contains(nodes, n) {", "if false {"},
 	}},

@@ -28,6 +28,8 @@ type Call struct {
 	Texts []string
 	// Partial allows an answer with gaps.
 	Partial bool
+	// NoCache has every step evaluated from the rows.
+	NoCache bool
 	// Timeout may lower the tenant's limit.
 	Timeout time.Duration
 	// ParseFilters, if set, gives the filters of all its selectors. It is called once their text has been paid for.
@@ -186,7 +188,7 @@ func (c *Call) Commit(cut func()) error {
 
 // Request returns a selection of the call's tenant, on its budget.
 func (c *Call) Request(minT, maxT int64) query.Request {
-	return query.Request{Tenant: c.tenant, MinTime: minT, MaxTime: maxT, Partial: c.Partial, Charge: c.charge}
+	return query.Request{Tenant: c.tenant, MinTime: minT, MaxTime: maxT, Partial: c.Partial, NoCache: c.NoCache, Charge: c.charge}
 }
 
 // NoteGaps adds to what the answer may lack.

@@ -11,8 +11,11 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
-// The memory that an aggregate takes, and a group without its aggregates and labels.
-const aggregateBytes, groupBytes = 24, 128
+// AggregateBytes is the memory that an aggregate takes.
+const AggregateBytes = 24
+
+// groupBytes is that of a group without its aggregates and labels.
+const groupBytes = 128
 
 // Aggregate combines Count series at one step. With none, the rest means nothing.
 type Aggregate struct {
@@ -28,6 +31,20 @@ type Group struct {
 	Labels     string
 	From       int
 	Aggregates []Aggregate
+}
+
+// Keep drops the steps that are not wanted, and reports whether any is left.
+func (g *Group) Keep(wanted func(step int) bool) bool {
+	first, end := len(g.Aggregates), 0
+	for i := range g.Aggregates {
+		if c := &g.Aggregates[i]; c.Count > 0 && wanted(g.From+i) {
+			first, end = min(first, i), i+1
+		} else {
+			*c = Aggregate{}
+		}
+	}
+	g.From, g.Aggregates = g.From+first, g.Aggregates[min(first, end):end]
+	return end > 0
 }
 
 // merge adds the aggregates of other series, and returns how many aggregates g grew by.
@@ -196,7 +213,7 @@ func (acc *Accumulator) Count(more Counts) Counts {
 // Size returns the table's aggregates, and an estimate of its memory.
 func (acc *Accumulator) Size() (aggregates, bytes int64) {
 	aggregates = acc.aggregates.Load()
-	return aggregates, aggregates*aggregateBytes + acc.labelBytes.Load()
+	return aggregates, aggregates*AggregateBytes + acc.labelBytes.Load()
 }
 
 // Groups returns the groups, in a fixed order. Nothing may be added afterwards.

@@ -44,7 +44,10 @@ type Evaluator struct {
 	labels     []byte
 	aggregates []Aggregate
 	points     []promql.FPoint
-	resets     []int
+	spans      []span
+	marks      []int
+	floats     []float64
+	axis       axis
 }
 
 // NewEvaluator returns an Evaluator. Its work is in the table only after Flush. During long work it calls pause, whose error ends that.
@@ -52,9 +55,9 @@ func (acc *Accumulator) NewEvaluator(pause func() error) *Evaluator {
 	return &Evaluator{plan: acc.plan, table: acc, pause: pause}
 }
 
-// NewEvaluatorOf is NewEvaluator for the steps from one up to, but not including, another.
-func (acc *Accumulator) NewEvaluatorOf(from, to int, pause func() error) *Evaluator {
-	return &Evaluator{plan: acc.plan.Slice(from, to), first: from, table: acc, pause: pause}
+// NewEvaluatorOf is NewEvaluator for a slice of the table's plan.
+func (acc *Accumulator) NewEvaluatorOf(slice *Plan, pause func() error) *Evaluator {
+	return &Evaluator{plan: slice, first: acc.plan.StepsBefore(slice.Start), table: acc, pause: pause}
 }
 
 // Add evaluates a series, given all its rows within the plan's times, normalized. It changes them.
@@ -68,23 +71,30 @@ func (e *Evaluator) Add(labels string, s *rows.Samples) (err error) {
 	if e.labels, err = e.plan.appendGroup(e.labels[:0], labels); err != nil {
 		return err
 	}
-	if !plain(s) {
+	if n := s.Len(); e.plan.Func != "" && n > 1 && s.Values[n-1] == value.StaleNaN { // most series that have ended have only this one
+		s.Times, s.Values, s.Extras = s.Times[:n-1], s.Values[:n-1], nil
+	}
+	counter := e.plan.Func == "rate" || e.plan.Func == "increase" || e.plan.Func == "resets"
+	if e.marks = e.marks[:0]; counter && !e.markResets(s) || !counter && !plain(s) {
 		e.table.NoteConflicts(rows.FindConflicts(labels, s))
 		if s.OnePerTime(); e.plan.Func != "" {
 			dropStale(s)
+		}
+		if counter && s.Len() > 0 {
+			e.marks = appendResets(e.marks[:0], asFloats(s.Values))
 		}
 	}
 	if s.Len() == 0 {
 		return nil
 	}
 	from := e.begin(s.Times[0], s.Times[s.Len()-1])
-	switch w := (window{times: s.Times, plan: e.plan, counts: &e.counts, end: e.plan.at(from - 1)}); e.plan.Func {
-	case "":
+	switch w := (window{times: s.Times, plan: e.plan, counts: &e.counts, end: e.plan.at(from - 1)}); {
+	case e.plan.Func == "":
 		e.latest(w, s.Values)
-	case "rate", "increase", "delta":
-		e.extrapolate(w, s.Values)
+	case e.plan.Summary:
+		return e.summarize(w, asFloats(s.Values), e.first+from)
 	default:
-		err = e.callOnRows(w, s.Values)
+		err = e.apply(w, asFloats(s.Values))
 	}
 	return cmp.Or(err, e.collect(e.first+from))
 }
@@ -169,12 +179,40 @@ func (e *Evaluator) Flush() {
 
 // plain reports whether samples have one value per time, and no stale marker.
 func plain(s *rows.Samples) bool {
-	for i := 1; i < len(s.Times); i++ {
-		if s.Times[i] == s.Times[i-1] {
+	previous, values := int64(math.MinInt64), s.Values[:len(s.Times)]
+	for i, t := range s.Times {
+		if t == previous || values[i] == value.StaleNaN {
 			return false
 		}
+		previous = t
 	}
-	return !slices.Contains(s.Values, value.StaleNaN)
+	return true
+}
+
+// markResets is plain and appendResets in one pass.
+func (e *Evaluator) markResets(s *rows.Samples) (isPlain bool) {
+	const sign, infinity, group = 1 << 63, 0x7ff << 52, 4
+	for i := 0; i < s.Len(); i += group {
+		if i+group < s.Len() {
+			// The bits of positive floats are in their order, so a fall, like a repeated time, sets a sign bit here.
+			v, t := (*[group + 1]uint64)(s.Values[i:]), (*[group + 1]int64)(s.Times[i:])
+			signs := v[0] | (v[1] - v[0]) | v[1] | (v[2] - v[1]) | v[2] | (v[3] - v[2]) | v[3] | (v[4] - v[3]) |
+				uint64((t[1]-t[0]-1)|(t[2]-t[1]-1)|(t[3]-t[2]-1)|(t[4]-t[3]-1))
+			if signs < sign && v[4] <= infinity {
+				continue
+			}
+		}
+		for j, values := i, asFloats(s.Values); j < min(i+group, s.Len()); j++ {
+			more := j+1 < s.Len()
+			if s.Values[j] == value.StaleNaN || more && s.Times[j+1] == s.Times[j] {
+				return false
+			}
+			if more && values[j+1] < values[j] {
+				e.marks = append(e.marks, j)
+			}
+		}
+	}
+	return true
 }
 
 func dropStale(s *rows.Samples) {
@@ -188,30 +226,6 @@ func dropStale(s *rows.Samples) {
 	s.Times, s.Values, s.Extras = s.Times[:kept], s.Values[:kept], nil
 }
 
-// window slides over a series. It holds the samples from low up to high, which
-// are those after end less the plan's Window, and not after end.
-type window struct {
-	times     []int64
-	plan      *Plan
-	counts    *Counts
-	end       int64
-	low, high int
-}
-
-func (w *window) advance() {
-	w.end += w.plan.Step
-	seen := w.high
-	for w.high < len(w.times) && w.times[w.high] <= w.end {
-		w.high++
-	}
-	for w.low < w.high && w.times[w.low] <= w.end-w.plan.Window {
-		w.low++
-	}
-	if w.plan.Func != "" {
-		w.counts.Add(Counts{Read: int64(w.high - max(w.low, seen)), Used: int64(w.high - w.low)})
-	}
-}
-
 func (e *Evaluator) latest(w window, values []uint64) {
 	for i := range e.aggregates {
 		if w.advance(); w.low < w.high && values[w.high-1] != value.StaleNaN {
@@ -221,14 +235,20 @@ func (e *Evaluator) latest(w window, values []uint64) {
 	}
 }
 
-func (e *Evaluator) callOnRows(w window, values []uint64) error {
-	e.points = slices.Grow(e.points[:0], len(w.times))
-	for i, t := range w.times {
-		e.points = append(e.points, promql.FPoint{T: t, F: math.Float64frombits(values[i])})
+// pointsOf returns samples as the engine has them. The result is valid until the next call.
+func (e *Evaluator) pointsOf(times []int64, values []float64) []promql.FPoint {
+	e.points = slices.Grow(e.points[:0], len(times))
+	for i, t := range times {
+		e.points = append(e.points, promql.FPoint{T: t, F: values[i]})
 	}
+	return e.points
+}
+
+func (e *Evaluator) callOnRows(w window, values []float64) error {
+	points := e.pointsOf(w.times, values)
 	return e.callUpstream(w.end+e.plan.Step, func(int64) []promql.FPoint {
 		w.advance()
-		return e.points[w.low:w.high]
+		return points[w.low:w.high]
 	})
 }
 

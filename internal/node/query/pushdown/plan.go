@@ -67,6 +67,8 @@ type Plan struct {
 	Offset int64 `cbor:"13,keyasint,omitempty"`
 	// KeepName leaves each series the name, type and unit that the function would drop.
 	KeepName bool `cbor:"14,keyasint,omitempty"`
+	// Summary asks for a summary of each window in place of the function's result.
+	Summary bool `cbor:"15,keyasint,omitempty"`
 }
 
 // Valid reports whether the plan can be evaluated. Its other methods require that.

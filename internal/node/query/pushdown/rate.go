@@ -1,7 +1,6 @@
 package pushdown
 
 import (
-	"math"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
@@ -10,23 +9,16 @@ import (
 // extrapolate evaluates rate, increase or delta. The engine walks every window in
 // search of counter resets; this finds them once. Each float operation is the
 // engine's, in the engine's order, so the results agree bit for bit.
-func (e *Evaluator) extrapolate(w window, values []uint64) {
-	at := func(i int) float64 { return math.Float64frombits(values[i]) }
+func (e *Evaluator) extrapolate(w window, values []float64) {
 	counter, per := e.plan.Func != "delta", e.plan.per()
-	e.resets = e.resets[:0] // the samples after which the counter fell
-	for i := 1; counter && i < len(values); i++ {
-		if at(i) < at(i-1) {
-			e.resets = append(e.resets, i-1)
-		}
-	}
-	resets := e.resets
+	resets := e.marks
 	var fit stretch
 	for i := range e.aggregates {
 		if w.advance(); w.high-w.low < 2 {
 			continue
 		}
 		first, last := w.low, w.high-1
-		change := at(last) - at(first)
+		change := values[last] - values[first]
 		for len(resets) > 0 && resets[0] < first {
 			resets = resets[1:]
 		}
@@ -34,7 +26,7 @@ func (e *Evaluator) extrapolate(w window, values []uint64) {
 			if reset >= last {
 				break
 			}
-			change += at(reset)
+			change += values[reset]
 		}
 		// Regular scrapes give one step after another the same shape.
 		if s := (shape{w.times[first] - (w.end - e.plan.Window), w.times[last] - w.times[first], w.end - w.times[last], last - first}); s != fit.shape {
@@ -42,7 +34,7 @@ func (e *Evaluator) extrapolate(w window, values []uint64) {
 		}
 		factor := fit.factor
 		if counter {
-			factor = fit.counterFactor(at(first), change, per)
+			factor = fit.counterFactor(values[first], change, per)
 		}
 		e.aggregates[i] = Aggregate{Value: change * factor, Count: 1}
 	}

@@ -11,5 +11,5 @@ func (p *Plan) ForReplicas() *Plan {
 
 // NeedsV7 reports whether release 0.6 would refuse the plan, or misread it.
 func (p *Plan) NeedsV7() bool {
-	return p.KeepName || p.Func == "predict_linear" || p.Func == "quantile_over_time"
+	return p.KeepName || p.Summary || p.Func == "predict_linear" || p.Func == "quantile_over_time"
 }

@@ -50,7 +50,7 @@ func (r *Scanner) Scan(ctx context.Context, req *Request) (*Page, error) {
 	return &Page{Last: p.Last, Read: p.Read, Rolled: rolled}, nil
 }
 
-// EvaluateTwins joins all the series of a selection, and adds them to the table of its plan, on several
+// EvaluateTwins joins all the series of a selection, and adds them to a table that has its plan's steps, on several
 // cores. It changes their rows. Each time that the table has grown it calls grown, whose error ends it.
 func (r *Scanner) EvaluateTwins(ctx context.Context, sel *Selection, all []Series, table *pushdown.Accumulator, grown func() error) error {
 	series := make([]pairs.Series, len(all))
@@ -68,7 +68,7 @@ func (r *Scanner) EvaluateTwins(ctx context.Context, sel *Selection, all []Serie
 			turn.Yield(ctx)
 			return ctx.Err()
 		}
-		evaluator := table.NewEvaluator(pause)
+		evaluator := table.NewEvaluatorOf(sel.Plan, pause)
 		if err := turn.Begin(ctx); err != nil {
 			return err
 		}

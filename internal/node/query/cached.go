@@ -1,0 +1,204 @@
+package query
+
+import (
+	"context"
+	"crypto/sha256"
+	"math/bits"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/zeebo/xxh3"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
+	"github.com/corvane-telemetry/stemma/internal/node/query/results"
+	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+)
+
+// A plan's result is kept with the writes that it covers. The next query polls as any does, and takes from it
+// only the steps in whose windows no other write has a row, and no row has been hidden or brought back.
+
+const (
+	// The cache takes at most resultsShare of the memory for scans, by its denominator, beside that.
+	resultsShare, defaultResultBytes = 2, 256 << 20
+	// Plans that span less than minCachedSpan are not cached. Below largeSpan, they must also have read largeRows.
+	minCachedSpan, largeSpan = 4 * time.Hour, 24 * time.Hour
+	largeRows                = 64 << 10
+	// maxStaleRuns bounds the runs of steps that are evaluated again, since each takes a poll.
+	maxStaleRuns = 8
+)
+
+// cached fills the table, from the cache as far as it can. evaluate must add some runs of steps.
+func (ru *rollup) cached(ctx context.Context, evaluate func(context.Context, []leg) (Gaps, error)) (Gaps, error) {
+	ctx, stale := AsOneRead(ctx), []leg{{ru.plan, 0}}
+	var room pace.Place
+	defer room.Leave()
+	slot := ru.openSlot(ctx, &room)
+	if slot == nil {
+		room.Leave()
+		return evaluate(ctx, stale)
+	}
+	ru.caches = true
+	var newer results.Result
+	defer func() { slot.Close(ctx, newer) }()
+
+	var due *owed
+	if slot.Basis != nil {
+		if due = ru.findOwed(ctx, ru.request(ru.plan)); due != nil {
+			stale = ru.reuse(slot.Result, due)
+		}
+		slot.Groups = nil
+	}
+	err := ru.chargeGrowth()
+	if room.Leave(); err != nil || len(stale) == 0 {
+		return Gaps{}, err
+	}
+	gaps, err := evaluate(ctx, stale)
+	if err != nil || !gaps.IsEmpty() || !ru.isWorthKeeping() {
+		return gaps, err
+	}
+	if slot.Basis == nil {
+		due = ru.findOwed(ctx, ru.request(ru.plan))
+	}
+	if due != nil {
+		newer.Basis = &results.Basis{
+			Start: ru.plan.Start, Steps: ru.plan.Steps, From: due.from, Covered: due.covered(ru.readings), Conflicts: ru.table.Conflicts(),
+		}
+		newer.Groups = scan.EncodeGroups(ru.table.Groups())
+	}
+	return gaps, nil
+}
+
+func (ru *rollup) spans(d time.Duration) bool {
+	minT, maxT := ru.plan.Times()
+	return maxT-minT+1 >= d.Milliseconds()
+}
+
+// openSlot returns nil if the plan is not cached, or its node does not answer.
+func (ru *rollup) openSlot(ctx context.Context, room *pace.Place) *results.Slot {
+	if ru.req.NoCache || !ru.spans(minCachedSpan) || !ru.AtV7() {
+		return nil
+	}
+	if ru.plan.Steps == 1 && !ru.spans(2*largeSpan) { // most are rules', whose times never recur
+		return nil
+	}
+	key := keyOf(ru.req, ru.plan)
+	home := ru.homeOf(key)
+	if home == "" {
+		return nil
+	}
+	slot, _ := ru.results.Open(ctx, ru.cfg.View.Addr(home), key, func() (err error) {
+		*room, err = ru.large.Take(ctx, ru.req.Tenant)
+		return err
+	})
+	return slot
+}
+
+// keyOf is the same for plans that differ only in which of one series of steps they have. Those of
+// very different lengths are kept apart, or they would replace each other.
+func keyOf(req Request, plan *pushdown.Plan) results.Key {
+	shape := *plan
+	shape.Start, shape.Steps, shape.Sliced = (plan.Start%plan.Step+plan.Step)%plan.Step, bits.Len(uint(plan.Steps)), false
+	encoded, _ := cbor.Marshal([]any{ // cannot fail
+		&scan.Selection{Tenant: req.Tenant, Matchers: req.Matchers, Subset: req.Subset, Plan: &shape}, req.skip,
+	})
+	return sha256.Sum256(encoded)
+}
+
+// homeOf returns the member that keeps a key's result, of the selection's first shard. Every node picks the same.
+func (ru *rollup) homeOf(key results.Key) (home quorum.NodeID) {
+	keys := ru.req.selection().Keys()
+	if len(keys) == 0 {
+		return ""
+	}
+	var highest uint64
+	for _, rec := range ru.cfg.View.Shards(extent.Range{First: keys[0].First, Last: keys[0].First}) {
+		for _, n := range rec.Voters() {
+			if weight := xxh3.HashString(string(key[:]) + string(n)); weight >= highest && ru.cfg.Endpoint.Score(n) < rpc.Sick {
+				home, highest = n, weight
+			}
+		}
+	}
+	return home
+}
+
+// isWorthKeeping reports whether the table would save more than it costs to store.
+func (ru *rollup) isWorthKeeping() bool {
+	points, bytes := ru.table.Size()
+	read := ru.table.Count(pushdown.Counts{}).Read
+	if ru.spans(largeSpan) {
+		read += largeRows
+	}
+	// Nothing says which steps deserve the warning of Unseen.
+	return read >= max(largeRows, points/4) && bytes <= ru.results.MaxBytes && !ru.table.Unseen.Load()
+}
+
+// reuse adds the steps of a result that still hold to the table, and returns the others.
+func (ru *rollup) reuse(old results.Result, due *owed) []leg {
+	plan := ru.plan
+	_, maxT := plan.Times()
+	groups, err := scan.DecodeGroups(old.Groups, &pushdown.Plan{Steps: old.Steps})
+	// Of all conflicts only one is known. Once that is out of range, only the rows can tell whether there are others.
+	if c := old.Conflicts; err != nil || c.Count > 0 && (c.Time < due.from || maxT < c.Time) {
+		return []leg{{plan, 0}}
+	}
+	shift := int((old.Start - plan.Start) / plan.Step)
+	stale := make([]bool, plan.Steps)
+	mark := func(from, to int) {
+		for i := max(from, 0); i < min(to, len(stale)); i++ {
+			stale[i] = true
+		}
+	}
+	mark(0, shift)
+	mark(shift+old.Steps, plan.Steps)
+	changed := due.beyond(old.Covered)
+	// Where both plans have steps, the rows between the two earliest times were hidden from one of them.
+	begins := max(old.Start, plan.Start) - plan.Window + 1
+	if was, is := max(old.From, begins), max(due.from, begins); was != is {
+		changed = append(changed, extent.Period{MinTime: min(was, is), MaxTime: max(was, is) - 1})
+	}
+	for _, p := range changed {
+		mark(plan.StepsBefore(p.MinTime), plan.StepsBefore(p.MaxTime+plan.Window))
+	}
+	runs := runsOf(plan, stale)
+	reused := plan.Steps
+	for _, l := range runs {
+		mark(l.first, l.first+l.plan.Steps)
+		reused -= l.plan.Steps
+	}
+	for _, g := range groups {
+		g.From += shift
+		if g.Keep(func(step int) bool { return 0 <= step && step < len(stale) && !stale[step] }) {
+			ru.table.Merge(g)
+		}
+		g.Aggregates = nil
+	}
+	conflicts := old.Conflicts
+	conflicts.Count = min(conflicts.Count, 1)
+	ru.table.NoteConflicts(conflicts)
+	ru.metrics.reused.Add(float64(reused))
+	return runs
+}
+
+// runsOf returns a few legs that have all the marked steps of a plan.
+func runsOf(plan *pushdown.Plan, marked []bool) (runs []leg) {
+	for bridged := 0; len(runs) == 0 && bridged == 0 || len(runs) > maxStaleRuns; bridged = 2*bridged + 1 {
+		runs = nil
+		for step, is := range marked {
+			switch last := len(runs) - 1; {
+			case !is:
+			case last >= 0 && step <= runs[last].first+runs[last].plan.Steps+bridged:
+				runs[last].plan.Steps = step + 1 - runs[last].first
+			default:
+				runs = append(runs, leg{plan.Slice(step, step+1), step})
+			}
+		}
+	}
+	if len(runs) == 1 && runs[0].plan.Steps == plan.Steps {
+		runs[0].plan = plan
+	}
+	return runs
+}

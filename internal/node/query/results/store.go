@@ -1,0 +1,163 @@
+// Package results keeps the results of plans in the memory of the cluster's nodes. It does not judge them:
+// each says which writes it covers, and package query checks that before every use. Any may be lost at any time.
+package results
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/lru"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// entryShare of a store, by its denominator, is the most that one result takes.
+	entryShare = 8
+	// smallBytes is the largest result that is sent to a node which has not made room for it.
+	smallBytes = 1 << 20
+	// A claim lapses after claimTime, unless it is renewed. One call waits claimWait for it to end.
+	claimTime, claimWait = time.Second, 100 * time.Millisecond
+)
+
+var (
+	getMethod = rpc.NewMethod[getRequest, getReply]("query.results.get").On(rpc.Rows)
+	putMethod = rpc.NewMethod[putRequest, struct{}]("query.results.put").On(rpc.Rows)
+)
+
+// Key names a tenant's selector and plan. Tenants choose what is hashed, so the hash is a secure one.
+type Key [sha256.Size]byte
+
+// Basis says what a result was computed from.
+type Basis struct {
+	// Start and Steps are the plan's.
+	Start int64 `cbor:"1,keyasint"`
+	Steps int   `cbor:"2,keyasint"`
+	// From is the earliest of its times that the horizon and the tenant's rule allowed.
+	From int64 `cbor:"3,keyasint"`
+	// Covered is the writes of which it has every selected row.
+	Covered   extent.ByDay   `cbor:"4,keyasint"`
+	Conflicts rows.Conflicts `cbor:"5,keyasint,omitzero"`
+}
+
+// Result is immutable. Groups is in the form of scan.EncodeGroups.
+type Result struct {
+	*Basis
+	Groups []byte
+}
+
+func (r Result) bytes() int64 {
+	const fixedBytes, dayBytes, decodedFactor = 256, 64, 4
+	size := fixedBytes + cap(r.Groups) + len(r.Conflicts.Labels)
+	for _, d := range r.Covered {
+		size += dayBytes + decodedFactor*len(d.Extent.Append(nil))
+	}
+	return int64(size)
+}
+
+// getRequest asks for a result. If there is none, the caller claims the key, so that others wait while it computes.
+type getRequest struct {
+	Key   Key  `cbor:"1,keyasint"`
+	Large bool `cbor:"2,keyasint,omitempty"`
+}
+
+type getReply struct {
+	rpc.Payload `cbor:"-"`
+	Basis       *Basis `cbor:"1,keyasint,omitempty"`
+	// Busy is the number of another's claim to the key. Large says that the result must be asked for as that.
+	Busy  uint64 `cbor:"2,keyasint,omitempty"`
+	Large bool `cbor:"3,keyasint,omitempty"`
+}
+
+// putRequest renews a claim, or ends it, with a result or without.
+type putRequest struct {
+	rpc.Payload `cbor:"-"`
+	Key         Key    `cbor:"1,keyasint"`
+	Basis       *Basis `cbor:"2,keyasint,omitempty"`
+	Renew       bool   `cbor:"3,keyasint,omitempty"`
+}
+
+// Store has one node's results, and reaches those of others. It is safe for concurrent use.
+type Store struct {
+	// MaxBytes is the size of the largest Groups that is worth putting.
+	MaxBytes int64
+
+	rt       sched.Runtime
+	endpoint *rpc.Endpoint
+	kept     *lru.Cache[Key, Result]
+
+	mu sync.Mutex
+	claims map[Key]*claim
+	claimed uint64
+}
+
+type claim struct {
+	number uint64
+	lapses time.Duration // guarded by Store.mu
+	ended chan struct{}
+}
+
+// New returns a Store of at most so many bytes of a pool, and registers its peer calls.
+func New(rt sched.Runtime, endpoint *rpc.Endpoint, pool *memory.Pool, ceiling int64) *Store {
+	s := &Store{
+		MaxBytes: min(ceiling/entryShare, rpc.MaxMessageBytes/2),
+		rt:       rt, endpoint: endpoint, kept: lru.New[Key, Result](ceiling), claims: map[Key]*claim{},
+	}
+	pool.Cache("results", ceiling, s.kept.Bytes, s.kept.Resize)
+	getMethod.Handle(endpoint, s.serveGet)
+	putMethod.Handle(endpoint, s.servePut)
+	return s
+}
+
+func (s *Store) serveGet(ctx context.Context, req *getRequest) (*getReply, error) {
+	switch result, found := s.kept.Get(req.Key); {
+	case found && len(result.Groups) > smallBytes && !req.Large:
+		return &getReply{Large: true}, nil
+	case found:
+		return &getReply{Payload: rpc.Payload{Bytes: result.Groups}, Basis: result.Basis}, nil
+	}
+	other := s.claim(req.Key)
+	if other == nil {
+		return &getReply{}, nil
+	}
+	s.rt.Wait(ctx, other.ended, claimWait)
+	return &getReply{Busy: other.number}, nil
+}
+
+// claim returns another's claim to a key, or else makes one.
+func (s *Store) claim(key Key) *claim {
+	now := s.rt.Uptime()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.claims, func(_ Key, c *claim) bool { return c.lapses <= now })
+	other := s.claims[key]
+	if other == nil {
+		s.claimed++
+		s.claims[key] = &claim{s.claimed, now + claimTime, make(chan struct{})}
+	}
+	return other
+}
+
+func (s *Store) servePut(_ context.Context, req *putRequest) (*struct{}, error) {
+	if req.Basis != nil {
+		result := Result{req.Basis, bytes.Clone(req.Bytes)}
+		s.kept.Put(req.Key, result, result.bytes())
+	}
+	now := s.rt.Uptime()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.claims[req.Key]; c != nil && req.Renew {
+		c.lapses = now + claimTime
+	} else if c != nil {
+		delete(s.claims, req.Key)
+		close(c.ended)
+	}
+	return &struct{}{}, nil
+}

@@ -6,5 +6,7 @@
 - **Fix.** One pass notes the times of each stretch of 64 chunks, and what decoding it starts from. A run decodes only the stretches that overlap it (`head/long.go`). Flushes and `verify` read in the same way.
 - **Result.** `BenchmarkRunsOfALongSeries` reads 15 million rows in 0.7 s, against 8.7, on busy cores.
 - **Cost.** One more pass for a series of a single run.
-- **Left open.** Rows in wholly random order, or all at one time, still take a pass for each run. They are larger, so a head is cut at fewer of them. Sorting them once would take the memory that runs are there to save.
-- **Tests.** `TestKnownTheRunsOfAShuffledSeriesDecodeItOnlyAFewTimes`, `TestTheRunsOfALongSeriesDecodeItOnlyAFewTimes`.
+- **Second fix.** Rows in wholly random order, or all at one time, still took a pass for each run. Sorting them decoded would take the memory that runs are there to save.
+  So if the stretches overlap by more than a run, their first rows serve as a sample, and one more pass deals all rows into piles of about 32,000, in the head's own encoding. A run then decodes only its piles.
+  While it is read, such a series takes about twice its memory, and the copy is not counted.
+- **Tests.** `TestTheRunsOfAShuffledSeriesDecodeItOnlyAFewTimes`, `TestTheRunsOfALongSeriesDecodeItOnlyAFewTimes`.

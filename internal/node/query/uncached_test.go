@@ -9,7 +9,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
@@ -18,9 +17,7 @@ import (
 
 func TestAScanReadsABlockOnceWhateverTheCacheHolds(t *testing.T) { testUncachedReads(t, 0) }
 
-func TestKnownThePagesOfAScanReadABlockOnce(t *testing.T) {
-	known.Fails(t, "uncached-queries-read-too-much", "only the table of blocks is read again", func(t *testing.T) { testUncachedReads(t, 10_000) })
-}
+func TestThePagesOfAScanReadABlockOnce(t *testing.T) { testUncachedReads(t, 10_000) }
 
 func testUncachedReads(t *testing.T, pageRows int64) {
 	const series, each = 200, 1000

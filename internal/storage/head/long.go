@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
@@ -91,20 +92,73 @@ type stretch struct {
 	chain      []*chunk
 	from       position
 	minT, maxT int64
+	// bound is the greatest row that its pile can have, unless that is the last or only pile.
+	bound *rows.Row
 }
 
 // longColumn is a column as it was at one moment. That is in order of arrival, so without
 // the times of its stretches each run would take a pass over all of it.
 type longColumn struct {
 	store     *sampleStore
-	stretches []stretch // by minT
+	stretches []stretch // by pile, and then by minT
 	// decoded counts the stretches that runs have taken.
 	decoded int
 }
 
-// survey cuts a column into stretches. A full chunk never changes, so they outlast later writes.
+// survey prepares a column to be read in runs.
 func (st *sampleStore) survey(c *column, scratch *rows.Samples) *longColumn {
-	long := &longColumn{store: st}
+	long, firsts, count := st.cut(c, scratch)
+	var overlaps int
+	for i, s := range long.stretches {
+		overlaps += sort.Search(len(firsts)-i, func(j int) bool { return long.stretches[i+j].minT > s.maxT })
+	}
+	rowsEach := count / len(firsts)
+	if overlaps/len(firsts)*rowsEach <= runRows {
+		return long
+	}
+	// Each run would decode much of the column.
+	slices.SortFunc(firsts, rows.Row.Compare)
+	var bounds []rows.Row
+	for some := range slices.Chunk(firsts, max(pileRows/rowsEach, 1)) {
+		bounds = append(bounds, some[len(some)-1])
+	}
+	return long.deal(bounds, scratch)
+}
+
+// pileRows is about how many rows deal puts in one pile.
+const pileRows = runRows / 4
+
+// deal returns a copy of the column, as compact, with its rows in piles that end at sorted bounds.
+func (l *longColumn) deal(bounds []rows.Row, scratch *rows.Samples) *longColumn {
+	dealt, piles := &longColumn{store: new(sampleStore)}, make([]column, len(bounds)+1)
+	for _, s := range l.stretches {
+		scratch.Reset()
+		l.store.decode(s.chain, s.from, math.MinInt64, math.MaxInt64, scratch, nil)
+		for i := range scratch.Len() {
+			r := scratch.Row(i)
+			pile, _ := slices.BinarySearchFunc(bounds, r, rows.Row.Compare)
+			dealt.store.append(&piles[pile], r.Time, r.Value, r.Extra)
+		}
+	}
+	for i := range piles {
+		if piles[i].tail.used == 0 {
+			continue
+		}
+		pile, _, _ := dealt.store.cut(&piles[i], scratch)
+		for _, s := range pile.stretches {
+			if i < len(bounds) {
+				s.bound = &bounds[i]
+			}
+			dealt.stretches = append(dealt.stretches, s)
+		}
+	}
+	return dealt
+}
+
+// cut cuts a column into stretches, and also returns the first row of each and the number of all.
+// A full chunk never changes, so they outlast later writes.
+func (st *sampleStore) cut(c *column, scratch *rows.Samples) (long *longColumn, firsts []rows.Row, count int) {
+	long = &longColumn{store: st}
 	var at position
 	for chain := st.appendChain(nil, new(c.tail)); len(chain) > 0; {
 		newer := max(len(chain)-stretchChunks, 0)
@@ -112,17 +166,23 @@ func (st *sampleStore) survey(c *column, scratch *rows.Samples) *longColumn {
 		scratch.Reset()
 		at, chain = st.decode(s.chain, at, math.MinInt64, math.MaxInt64, scratch, nil), chain[:newer]
 		s.minT, s.maxT = slices.Min(scratch.Times), slices.Max(scratch.Times)
-		long.stretches = append(long.stretches, s)
+		long.stretches, firsts, count = append(long.stretches, s), append(firsts, scratch.Row(0)), count+scratch.Len()
 	}
 	slices.SortStableFunc(long.stretches, func(a, b stretch) int { return cmp.Compare(a.minT, b.minT) })
-	return long
+	return long, firsts, count
 }
 
 // readRun puts in into the rows from minT on that w picks.
 func (l *longColumn) readRun(minT int64, w *window, into *rows.Samples) {
 	into.Reset()
-	for _, s := range l.stretches {
-		if s.minT <= w.maxT && minT <= s.maxT {
+	for i, s := range l.stretches {
+		if into.Len() >= runRows && s.bound != l.stretches[i-1].bound {
+			if w.narrow(into); into.Len() == runRows {
+				return // the later piles have only greater rows
+			}
+		}
+		done := s.bound != nil && w.after != nil && s.bound.Compare(*w.after) <= 0
+		if !done && s.minT <= w.maxT && minT <= s.maxT {
 			l.store.decode(s.chain, s.from, minT, w.maxT, into, w)
 			l.decoded++
 		}

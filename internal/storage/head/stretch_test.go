@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 )
 
 const stretchedRows = 8 * runRows
@@ -24,11 +23,31 @@ func TestTheRunsOfALongSeriesDecodeItOnlyAFewTimes(t *testing.T) {
 	}
 }
 
-func TestKnownTheRunsOfAShuffledSeriesDecodeItOnlyAFewTimes(t *testing.T) {
-	known.Fails(t, "long-head-query-quadratic", "too many passes", func(t *testing.T) {
-		times := rand.New(rand.NewPCG(1, 1)).Perm(stretchedRows)
-		requireFewPasses(t, func(i int64) int64 { return int64(times[i]) })
-	})
+func TestTheRunsOfAShuffledSeriesDecodeItOnlyAFewTimes(t *testing.T) {
+	times := rand.New(rand.NewPCG(1, 1)).Perm(stretchedRows)
+	requireFewPasses(t, func(i int64) int64 { return int64(times[i]) })
+}
+
+func TestTheRunsOfManyValuesAtOneTimeDecodeThemOnlyAFewTimes(t *testing.T) {
+	var st sampleStore
+	var c column
+	extraOf := func(value uint64) string { return []string{"", "a", "b"}[value%3] }
+	for _, value := range rand.New(rand.NewPCG(1, 1)).Perm(stretchedRows) {
+		st.append(&c, 7, uint64(value), extraOf(uint64(value)))
+	}
+	var run rows.Samples
+	var after *rows.Row
+	long := st.survey(&c, &run)
+	for next := uint64(0); next < stretchedRows; after = new(run.Row(run.Len() - 1)) {
+		long.readRun(7, &window{after, math.MaxInt64}, &run)
+		for i := range run.Len() {
+			if run.Row(i) != (rows.Row{Time: 7, Value: next, Extra: extraOf(next)}) {
+				require.FailNow(t, "a wrong row", "%v", run.Row(i))
+			}
+			next++
+		}
+	}
+	require.Less(t, long.decoded, 3*len(long.stretches), "too many passes")
 }
 
 // requireFewPasses reads in runs a series whose rows arrived in some order.

@@ -1,6 +1,7 @@
 package part
 
 import (
+	"io"
 	"iter"
 	"math"
 	"slices"
@@ -73,6 +74,11 @@ func outlineOf(f *Footer) *outline {
 func (o *outline) memory() int64 {
 	bytes := int(unsafe.Sizeof(*o)) + len(o.sections)*int(unsafe.Sizeof(Section{}))
 	return int64(bytes) + blockList(o.only).memory()
+}
+
+// On returns the outline with another handle of its file.
+func (o *Outline) On(file io.ReaderAt) *Outline {
+	return &Outline{o.outline, Reader{name: o.reader.name, file: file, footer: o.reader.footer, cache: o.reader.cache}}
 }
 
 // SectionsIn returns the sections whose ranges overlap keys.

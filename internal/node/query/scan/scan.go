@@ -45,6 +45,8 @@ type scan struct {
 	// quick is what quickMatchers returns.
 	quick     []*labels.Matcher
 	quickOnce sync.Once
+	// first is the key at which the page begins.
+	first extent.Key
 	// quiet is the wanted writes held in parts that have no row in the time range.
 	quiet extent.ByDay
 	// borrowed has the rows of Request.Borrowed. It belongs to no day.
@@ -113,6 +115,7 @@ func (r *Scanner) scanPage(ctx context.Context, req *Request) (*Page, error) {
 		}
 		sc.table = pushdown.NewAccumulator(plan)
 	}
+	sc.first = keys.First
 	reach := sc.fewerSources(keys)
 	p := sc.read(ctx, reach)
 	if err := sc.failure.Load(); err != nil {
@@ -120,6 +123,8 @@ func (r *Scanner) scanPage(ctx context.Context, req *Request) (*Page, error) {
 	}
 	if p.Last == keys.Last {
 		p.Last = loan.Last // nothing before that is left to read
+	} else {
+		sc.leaveBookmarks(p.Last)
 	}
 	if p.Read = sc.extentRead(); req.Borrowed != nil {
 		p.Read = extent.UnionByDay(p.Read, loan.Read)
@@ -137,16 +142,12 @@ func (sc *scan) open(ctx context.Context) {
 		if src.part == nil || src.reader != nil || len(src.unread) > 0 {
 			return
 		}
-		open := src.part.Outline
-		switch candidates := len(keysIn(src.candidates, src.keys.Hull())); {
-		case !src.narrowed:
-		case candidates == 0:
+		candidates := len(keysIn(src.candidates, src.keys.Hull()))
+		if src.narrowed && candidates == 0 {
 			return
-		case candidates <= sparseSeries:
-			open = src.part.SparseOutline
 		}
 		var err error
-		if src.reader, err = open(ctx); err != nil {
+		if src.reader, err = sc.outline(ctx, src, src.narrowed && candidates <= sparseSeries); err != nil {
 			sc.fail(ctx, src, extent.All, err)
 		}
 	})

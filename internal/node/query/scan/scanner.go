@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/lru"
 	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -48,11 +49,12 @@ type Limits struct {
 
 // Scanner reads pages from a store. It is safe for concurrent use.
 type Scanner struct {
-	cfg   Limits
-	rt    sched.Runtime
-	store *store.Store
-	index *labelindex.Index
-	pool  *pool
+	cfg       Limits
+	rt        sched.Runtime
+	store     *store.Store
+	index     *labelindex.Index
+	pool      *pool
+	bookmarks *lru.Cache[bookmarkID, bookmark]
 	// patterns and borrowersPatterns are the memory for long regular expressions.
 	patterns, borrowersPatterns *memory.Queue
 
@@ -67,6 +69,8 @@ func New(rt sched.Runtime, st *store.Store, index *labelindex.Index, reg prometh
 	cfg.Workers = min(cmp.Or(cfg.Workers, defaultWorkers), 1+int(cfg.ScanBytes/workerBytes))
 	cfg.PageRows = cmp.Or(cfg.PageRows, min(defaultPageRows, cfg.ScanBytes/pagesInBudget/rowBytes))
 	r := &Scanner{cfg: cfg, rt: rt, store: st, index: index, pool: newPool(rt, cfg.Shares, cfg.Workers, cfg.Memory.Class("scans", cfg.ScanBytes))}
+	r.bookmarks = lru.New[bookmarkID, bookmark](cfg.ScanBytes / bookmarkShare)
+	cfg.Memory.Cache("scan_bookmarks", cfg.ScanBytes/bookmarkShare, r.bookmarks.Bytes, r.bookmarks.Resize)
 	r.patterns = newBudget(rt, cfg.Memory.Class("patterns", cfg.ScanBytes/patternShare))
 	r.borrowersPatterns = newBudget(rt, cfg.Memory.Class("patterns", cfg.ScanBytes/patternShare))
 	r.allowances = cfg.Memory.Class("scan_keys", cmp.Or(cfg.KeyBytes, defaultKeyBytes))

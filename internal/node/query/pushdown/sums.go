@@ -66,10 +66,7 @@ func (e *Evaluator) sums(w window, values []float64) error {
 		})
 		return nil
 	}
-	largest := math.Inf(1)
-	if extreme(values, true) >= 0 {
-		largest = extreme(values, false)
-	}
+	largest := largestOf(values)
 	var totals [lanes]compensated
 	added := -1
 	return e.eachSlowly(spans, 1, func(step int, s span) float64 {
@@ -80,6 +77,14 @@ func (e *Evaluator) sums(w window, values []float64) error {
 	})
 }
 
+// largestOf returns a size from which a sum of some of the values stays at least as large as each.
+func largestOf(values []float64) float64 {
+	if extreme(values, true) < 0 {
+		return math.Inf(1)
+	}
+	return extreme(values, false)
+}
+
 func sumOfWhole(values []float64) (sum int64) {
 	for _, v := range values {
 		sum += int64(v)
@@ -87,7 +92,7 @@ func sumOfWhole(values []float64) (sum int64) {
 	return sum
 }
 
-// addWindows adds up a few windows. A sum that has reached largest stays at least as large as any value.
+// addWindows adds up a few windows. It is given the result of largestOf.
 func addWindows(values []float64, spans []span, largest float64) (totals [lanes]compensated) {
 	var rest [lanes][]float64
 	for i, s := range spans {

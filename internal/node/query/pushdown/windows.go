@@ -224,34 +224,47 @@ func partition(values []float64, pivot float64) (below int) {
 	return below
 }
 
-// axis is the times of a window, in milliseconds and in seconds from some origin, and the sums that a regression takes of them.
+// axis is the times of a window, in seconds from some origin, and the sums that a regression takes of them.
 // Regular scrapes give one window after another the same.
 type axis struct {
-	millis       []int64
+	// shape is set if they are evenly spaced.
+	shape        shape
 	seconds      []float64
 	sum, squares float64
 }
 
-func (a *axis) set(times []int64, origin int64) {
-	if slices.EqualFunc(times, a.millis, func(t, millis int64) bool { return t-origin == millis }) {
-		return
+func isRegular(times []int64) bool {
+	for i := 2; i < len(times); i++ {
+		if times[i]-times[i-1] != times[1]-times[0] {
+			return false
+		}
 	}
-	millis, seconds := slices.Grow(a.millis[:0], len(times))[:len(times)], slices.Grow(a.seconds[:0], len(times))[:len(times)]
+	return true
+}
+
+func (a *axis) set(times []int64, origin int64, regular bool) {
+	var of shape
+	if regular {
+		if of = (shape{leading: times[0] - origin, spanned: times[len(times)-1] - times[0], intervals: len(times) - 1}); of == a.shape {
+			return
+		}
+	}
+	seconds := slices.Grow(a.seconds[:0], len(times))[:len(times)]
 	var sum, squares compensated
 	for i, t := range times {
 		x := float64(t-origin) / 1e3
-		millis[i], seconds[i], sum, squares = t-origin, x, sum.plus(x), squares.plus(float64(x*x))
+		seconds[i], sum, squares = x, sum.plus(x), squares.plus(float64(x*x))
 	}
-	*a = axis{millis, seconds, sum.total(), squares.total()}
+	*a = axis{of, seconds, sum.total(), squares.total()}
 }
 
 // regress evaluates deriv or predict_linear.
 func (e *Evaluator) regress(w window, values []float64) error {
-	const largest = 1e200 // so that no sum of products overflows
-	if magnitude, _ := measure(values); !(magnitude < largest) {
+	const limit = 1e200 // so that no sum of products overflows
+	if magnitude, _ := measure(values); !(magnitude < limit) {
 		return e.callOnRows(w, values)
 	}
-	predicts := e.plan.Func == "predict_linear"
+	predicts, largest, regular := e.plan.Func == "predict_linear", largestOf(values), isRegular(w.times)
 	return e.eachSlowly(e.spansOf(w), 2, func(step int, s span) float64 {
 		origin, ys := w.times[s.low], values[s.low:s.high]
 		if predicts {
@@ -259,8 +272,8 @@ func (e *Evaluator) regress(w window, values []float64) error {
 		}
 		slope, intercept := 0.0, ys[0]
 		if slices.ContainsFunc(ys, func(y float64) bool { return y != intercept }) {
-			e.axis.set(w.times[s.low:s.high], origin)
-			slope, intercept = e.axis.fit(ys)
+			e.axis.set(w.times[s.low:s.high], origin, regular)
+			slope, intercept = e.axis.fit(ys, largest)
 		}
 		if predicts {
 			return slope*e.plan.Param + intercept
@@ -269,10 +282,19 @@ func (e *Evaluator) regress(w window, values []float64) error {
 	})
 }
 
-func (a *axis) fit(ys []float64) (slope, intercept float64) {
+// fit is given the result of largestOf for the values.
+func (a *axis) fit(ys []float64, largest float64) (slope, intercept float64) {
+	xs, largestProduct := a.seconds[:len(ys)], math.Inf(1)
+	if first, last := xs[0], xs[len(xs)-1]; first >= 0 || last <= 0 {
+		largestProduct = largest * max(-first, last)
+	}
 	var sum, products compensated
-	for i, x := range a.seconds[:len(ys)] {
-		sum, products = sum.plus(ys[i]), products.plus(float64(x*ys[i]))
+	i := 0
+	for ; i < len(ys) && !(sum.sum >= largest && math.Abs(products.sum) >= largestProduct); i++ {
+		sum, products = sum.plus(ys[i]), products.plus(float64(xs[i]*ys[i]))
+	}
+	for ; i < len(ys); i++ {
+		sum, products = sum.plusSmall(ys[i]), products.plusSmall(float64(xs[i]*ys[i]))
 	}
 	n := float64(len(ys))
 	slope = (products.total() - a.sum*sum.total()/n) / (a.squares - a.sum*a.sum/n)

@@ -73,7 +73,7 @@ type getReply struct {
 	Basis       *Basis `cbor:"1,keyasint,omitempty"`
 	// Busy is the number of another's claim to the key. Large says that the result must be asked for as that.
 	Busy  uint64 `cbor:"2,keyasint,omitempty"`
-	Large bool `cbor:"3,keyasint,omitempty"`
+	Large bool   `cbor:"3,keyasint,omitempty"`
 }
 
 // putRequest renews a claim, or ends it, with a result or without.
@@ -93,15 +93,15 @@ type Store struct {
 	endpoint *rpc.Endpoint
 	kept     *lru.Cache[Key, Result]
 
-	mu sync.Mutex
-	claims map[Key]*claim
+	mu      sync.Mutex
+	claims  map[Key]*claim
 	claimed uint64
 }
 
 type claim struct {
 	number uint64
 	lapses time.Duration // guarded by Store.mu
-	ended chan struct{}
+	ended  chan struct{}
 }
 
 // New returns a Store of at most so many bytes of a pool, and registers its peer calls.

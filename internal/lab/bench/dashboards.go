@@ -217,7 +217,7 @@ func (b *board) cpu() (ms float64) {
 
 // awaitIdle waits for the work that follows a backfill, such as hand-overs, merges and label files.
 func (b *board) awaitIdle(ctx context.Context) error {
-	const quietSeconds, busyMillis, patienceSeconds = 12, 60, 300
+	const quietSeconds, busyMillis, patienceSeconds = 20, 35, 300
 	b.env.say("waiting for the servers to become idle")
 	for quiet, waited := 0, 0; quiet < quietSeconds; waited++ {
 		before := b.cpu()

@@ -48,7 +48,7 @@ func (ru *rollup) cached(ctx context.Context, evaluate func(context.Context, []l
 	var due *owed
 	if slot.Basis != nil {
 		if due = ru.findOwed(ctx, ru.request(ru.plan)); due != nil {
-			stale = ru.reuse(slot.Result, due)
+			stale = ru.reuse(ctx, slot.Result, due)
 		}
 		slot.Groups = nil
 	}
@@ -65,7 +65,7 @@ func (ru *rollup) cached(ctx context.Context, evaluate func(context.Context, []l
 	}
 	if due != nil {
 		newer.Basis = &results.Basis{
-			Start: ru.plan.Start, Steps: ru.plan.Steps, From: due.from, Covered: due.covered(ru.readings), Conflicts: ru.table.Conflicts(),
+			Start: ru.plan.Start, Steps: ru.plan.Steps, From: due.from, Covered: due.covered(ctx, ru.readings), Conflicts: ru.table.Conflicts(),
 		}
 		newer.Groups = scan.EncodeGroups(ru.table.Groups())
 	}
@@ -137,7 +137,7 @@ func (ru *rollup) isWorthKeeping() bool {
 }
 
 // reuse adds the steps of a result that still hold to the table, and returns the others.
-func (ru *rollup) reuse(old results.Result, due *owed) []leg {
+func (ru *rollup) reuse(ctx context.Context, old results.Result, due *owed) []leg {
 	plan := ru.plan
 	_, maxT := plan.Times()
 	groups, err := scan.DecodeGroups(old.Groups, &pushdown.Plan{Steps: old.Steps})
@@ -154,7 +154,7 @@ func (ru *rollup) reuse(old results.Result, due *owed) []leg {
 	}
 	mark(0, shift)
 	mark(shift+old.Steps, plan.Steps)
-	changed := due.beyond(old.Covered)
+	changed := due.beyond(ctx, old.Covered)
 	// Where both plans have steps, the rows between the two earliest times were hidden from one of them.
 	begins := max(old.Start, plan.Start) - plan.Window + 1
 	if was, is := max(old.From, begins), max(due.from, begins); was != is {

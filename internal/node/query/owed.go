@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // owedPatience is how long a query tries to check a cached result. It then reads the rows, or says why it cannot.
@@ -22,13 +23,7 @@ type owed struct {
 	from int64
 
 	mu     sync.Mutex
-	shards []owedShard
-}
-
-type owedShard struct {
-	want extent.ByDay
-	// heard has the members' time bounds for that.
-	heard answers
+	shards []*shardRead
 }
 
 // findOwed polls the shards as a read does, and reads nothing. It returns nil unless a read would be whole:
@@ -49,7 +44,7 @@ func (s *shardRead) addOwed(ctx context.Context, all *owed) error {
 	if s.hidden {
 		return errNotWhole
 	}
-	s.prepare(s.rec.Voters(), true)
+	s.prepare(s.rec.Voters(), false)
 	s.poll.ask(ctx, true)
 	heard, err := s.hear(ctx, answers.quorate)
 	want, vouched := heard.required()
@@ -66,44 +61,88 @@ func (s *shardRead) addOwed(ctx context.Context, all *owed) error {
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	all.from = s.sel.MinTime
-	all.shards = append(all.shards, owedShard{want, slices.DeleteFunc(heard, func(a answer) bool { return !a.vouched() })})
+	s.want, all.from, all.shards = want, s.sel.MinTime, append(all.shards, s)
 	return nil
 }
 
-// beyond returns the times at which the writes that are owed, and not covered, may have rows.
-func (o *owed) beyond(covered extent.ByDay) (times extent.Periods) {
-	for _, s := range o.shards {
-		for _, d := range s.want.Subtract(covered) {
-			times = times.Union(s.heard.periods(d.Day, d.Extent))
+// eachDay calls f for each day of some writes of each shard, with the members' time bounds. Those of all days would
+// cost more than the rest of a refresh, so it asks only for these. Where nobody answers, a write may lie at any time of its day.
+func (o *owed) eachDay(ctx context.Context, some func(want extent.ByDay) extent.ByDay, f func(extent.DayExtent, answers)) {
+	const fewDays = 8
+	rt := o.shards[0].rt
+	ctx, cancel := rt.WithTimeout(ctx, owedPatience)
+	defer cancel()
+	_ = sched.Each(rt, len(o.shards), shardWidth, func(i int) error {
+		s, together := o.shards[i], 1
+		writes := some(s.want)
+		if len(writes) > fewDays {
+			together = len(writes)
+		}
+		for days := range slices.Chunk(writes, together) {
+			req := s.poll.req
+			req.MinTime, req.MaxTime, req.Times = days[0].Day.Start(), days[len(days)-1].Day.End(), true
+			p := s.newPoll(s.rec, req, s.rec.Voters())
+			p.ask(ctx, true)
+			p.await(ctx, func(heard answers) bool { return heard.quorate() && len(days.Subtract(heard.known())) == 0 })
+			heard := slices.DeleteFunc(p.answers(), func(a answer) bool { return !a.vouched() })
+			o.mu.Lock()
+			for _, d := range days {
+				f(d, heard)
+			}
+			o.mu.Unlock()
+		}
+		return nil
+	})
+}
+
+// known returns what any proven member knows.
+func (as answers) known() (known extent.ByDay) {
+	for _, a := range as {
+		if a.vouched() {
+			known = extent.UnionByDay(known, a.reply.Known)
 		}
 	}
+	return known
+}
+
+// beyond returns the times at which the writes that are owed, and not covered, may have rows.
+func (o *owed) beyond(ctx context.Context, covered extent.ByDay) (times extent.Periods) {
+	newer := func(want extent.ByDay) extent.ByDay { return want.Subtract(covered) }
+	o.eachDay(ctx, newer, func(d extent.DayExtent, heard answers) { times = times.Union(heard.periods(d.Day, d.Extent)) })
 	return times
 }
 
 // covered returns the writes that are owed, less those that any of the readings may have passed over.
 // A reading has its own poll, which need not have heard of a write that was not yet saved.
-func (o *owed) covered(readings []*reading) extent.ByDay {
-	each := make([]extent.ByDay, len(o.shards))
+func (o *owed) covered(ctx context.Context, readings []*reading) extent.ByDay {
+	wants := make([]extent.ByDay, len(o.shards))
 	for i, s := range o.shards {
-		each[i] = s.want.Apply(func(day extent.Day, want extent.Extent) extent.Extent {
-			for _, r := range readings {
-				if day < extent.DayOf(r.minT) || extent.DayOf(r.maxT) < day {
-					continue
-				}
-				if unread := want.Subtract(r.read.On(day)); !unread.IsEmpty() {
-					times := unionFor(unread, s.heard.knownOn(day)).Times
-					want = want.Subtract(extent.Known{Extent: unread, Times: times}.During(r.minT, r.maxT))
-				}
-			}
-			return want
-		})
+		wants[i] = s.want
 	}
-	return extent.UnionByDay(each...)
+	unread := func(want extent.ByDay) (all extent.ByDay) {
+		for _, r := range readings {
+			all = extent.UnionByDay(all, r.unread(want))
+		}
+		return all
+	}
+	var missed []extent.ByDay
+	o.eachDay(ctx, unread, func(d extent.DayExtent, heard answers) {
+		times := unionFor(d.Extent, heard.knownOn(d.Day)).Times
+		for _, r := range readings {
+			known := extent.Known{Extent: r.unread(extent.ByDay{d}).On(d.Day), Times: times}
+			missed = append(missed, extent.ByDay{}.With(d.Day, known.During(r.minT, r.maxT)))
+		}
+	})
+	return extent.UnionByDay(wants...).Subtract(extent.UnionByDay(missed...))
 }
 
 // reading is the writes of which a leg has read every selected row, between two times.
 type reading struct {
 	minT, maxT int64
 	read       extent.ByDay
+}
+
+// unread returns the others of some writes, on its days.
+func (r *reading) unread(writes extent.ByDay) extent.ByDay {
+	return writes.Since(extent.DayOf(r.minT)).Before(extent.DayOf(r.maxT) + 1).Subtract(r.read)
 }

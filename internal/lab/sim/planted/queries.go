@@ -15,7 +15,7 @@ var queryBugs = []bug{
 		{"node/query/history.go", "reply.Shelves = h.Shelves", ""},
 	}},
 	{"cache: a late row changes no step", "TestAPanelIsNeverStale", []edit{
-		{"node/query/cached.go", "due.beyond(old.Covered)", "due.beyond(old.Covered)[:0]"},
+		{"node/query/cached.go", "due.beyond(ctx, old.Covered)", "due.beyond(ctx, old.Covered)[:0]"},
 	}},
 	{"cache: a new retention changes no step", "TestAPanelIsNeverStale", []edit{
 		{"node/query/cached.go", "; was != is {", "; false {"},

@@ -96,13 +96,17 @@ func (k Key) MarshalBinary() ([]byte, error) { return appendKey(nil, k), nil }
 func (r Range) MarshalBinary() ([]byte, error) { return r.Append(make([]byte, 0, 2*keyBytes)), nil }
 
 // MarshalBinary implements encoding.BinaryMarshaler.
-func (rs Ranges) MarshalBinary() ([]byte, error) { return rs.Append(make([]byte, 0, 2*keyBytes*len(rs))), nil }
+func (rs Ranges) MarshalBinary() ([]byte, error) {
+	return rs.Append(make([]byte, 0, 2*keyBytes*len(rs))), nil
+}
 
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (s IDs) MarshalBinary() ([]byte, error) { return s.Append(nil), nil }
 
 // MarshalBinary implements encoding.BinaryMarshaler.
-func (e Extent) MarshalBinary() ([]byte, error) { return e.Append(make([]byte, 0, e.usualBytes())), nil }
+func (e Extent) MarshalBinary() ([]byte, error) {
+	return e.Append(make([]byte, 0, e.usualBytes())), nil
+}
 
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (t Times) MarshalBinary() ([]byte, error) { return t.Append(make([]byte, 0, t.usualBytes())), nil }

@@ -115,7 +115,9 @@ func unionOfSlots(own, more []slot) []slot {
 	return all
 }
 
-func (s slot) widenedBy(o slot) slot { return slot{s.index, min(s.first, o.first), max(s.last, o.last)} }
+func (s slot) widenedBy(o slot) slot {
+	return slot{s.index, min(s.first, o.first), max(s.last, o.last)}
+}
 
 // Only returns the bounds of the streams that appear in ids.
 func (t Times) Only(ids IDs) Times {

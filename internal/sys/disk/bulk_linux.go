@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -30,8 +32,8 @@ func Bulk(ctx context.Context, f File) File {
 	return f
 }
 
-// SkipCache has a Bulk file that is still empty give up its memory as it reaches
-// the disk. A long copy then reuses a few pages, and displaces nothing.
+// SkipCache has a Bulk file that is still empty written past the page cache, which halves the cost of a copy and displaces nothing.
+// If the file system or the lack of a stage does not allow that, a piece gives up its pages as it reaches the disk.
 func SkipCache(f File) {
 	if f, ok := f.(*bulkFile); ok {
 		f.skipCache = true
@@ -45,22 +47,94 @@ type bulkFile struct {
 	// length has been written, and handed of it given to pieces.
 	length, handed int64
 	pieces         errgroup.Group
+
+	// stage, unless it is nil, has the bytes from handed on, which are not in the file yet.
+	stage []byte
+	// direct is the file opened for direct writes, once one has been needed. indirect says that those are refused.
+	direct   *os.File
+	indirect atomic.Bool
 }
 
 // WriteAt writes a piece at a time, because the kernel writes back together what was written together.
 func (f *bulkFile) WriteAt(p []byte, offset int64) (written int, err error) {
 	for written < len(p) && err == nil {
 		at := offset + int64(written)
-		end := max(f.handed+pace.WriteBytes(f.ctx), at+pageBytes) / pageBytes * pageBytes
-		var n int
-		n, err = f.osFile.WriteAt(p[written:min(len(p), int(end-offset))], at)
+		if f.skipCache && at == f.handed && f.stage == nil && !f.indirect.Load() {
+			f.stage = stages.take()
+		}
+		end := max(f.handed+min(pace.WriteBytes(f.ctx), stageBytes), at+pageBytes) / pageBytes * pageBytes
+		some := p[written:min(len(p), int(end-offset))]
+		n := len(some)
+		if f.stage != nil {
+			f.stage = append(f.stage, some...)
+		} else {
+			n, err = f.osFile.WriteAt(some, at)
+		}
 		written, f.length = written+n, at+int64(n)
 		if f.length == end && err == nil {
-			err = f.writeBack(f.handed, end-f.handed)
+			if f.stage != nil {
+				err = f.writeDirectly()
+			} else {
+				err = f.writeBack(f.handed, end-f.handed)
+			}
 			f.handed = end
 		}
 	}
 	return written, err
+}
+
+// writeDirectly sends the stage on its way. It first waits for the last one, since the kernel extends a file one write at a time.
+func (f *bulkFile) writeDirectly() error {
+	if err := f.awaitPieces(); err != nil {
+		return err
+	}
+	if f.direct == nil {
+		f.direct, _ = os.OpenFile(f.Name(), os.O_WRONLY|unix.O_DIRECT, 0) // a nil file refuses the write below
+	}
+	done, err := pace.Write(f.ctx, int64(len(f.stage)))
+	if err != nil {
+		return err
+	}
+	stage, offset, direct := f.stage, f.handed, f.direct
+	f.stage = nil
+	f.pieces.Go(func() error {
+		defer stages.give(stage)
+		defer done()
+		_, err := direct.WriteAt(stage, offset)
+		if errors.Is(err, unix.EINVAL) || errors.Is(err, fs.ErrInvalid) {
+			f.indirect.Store(true)
+			_, err = f.osFile.WriteAt(stage, offset)
+		}
+		return err
+	})
+	return nil
+}
+
+func (f *bulkFile) awaitPieces() error {
+	if err := f.pieces.Wait(); err != nil {
+		return &fs.PathError{Op: "write back", Path: f.Name(), Err: err}
+	}
+	return nil
+}
+
+// unstage puts a last, short piece in the page cache.
+func (f *bulkFile) unstage() error {
+	stage := f.stage
+	if stage == nil {
+		return nil
+	}
+	f.stage = nil
+	defer stages.give(stage)
+	_, err := f.osFile.WriteAt(stage, f.length-int64(len(stage)))
+	return err
+}
+
+func (f *bulkFile) Close() error {
+	err := f.unstage()
+	if f.direct != nil {
+		err = errors.Join(err, f.awaitPieces(), f.direct.Close())
+	}
+	return errors.Join(err, f.osFile.Close())
 }
 
 func (f *bulkFile) writeBack(offset, bytes int64) error {
@@ -75,6 +149,9 @@ func (f *bulkFile) writeBack(offset, bytes int64) error {
 		if done(); f.skipCache {
 			_ = f.call(func(fd int) error { return unix.Fadvise(fd, offset, bytes, unix.FADV_DONTNEED) }) // only advice
 		}
+		if errors.Is(err, unix.ENOSYS) { // some sandboxes lack the call
+			return nil
+		}
 		return err
 	})
 	return nil
@@ -82,14 +159,17 @@ func (f *bulkFile) writeBack(offset, bytes int64) error {
 
 // Sync also fails if a piece did: the kernel reports a failed write once, to whoever waits first.
 func (f *bulkFile) Sync() error {
+	if err := f.unstage(); err != nil {
+		return err
+	}
 	if rest := f.length - f.handed; rest > maxRestBytes {
 		if err := f.writeBack(f.handed, rest); err != nil {
 			return err
 		}
 		f.handed = f.length
 	}
-	if err := f.pieces.Wait(); err != nil && !errors.Is(err, unix.ENOSYS) { // some sandboxes lack the call
-		return &fs.PathError{Op: "write back", Path: f.Name(), Err: err}
+	if err := f.awaitPieces(); err != nil {
+		return err
 	}
 	done, err := pace.Write(f.ctx, f.length-f.handed+syncBytes)
 	if err != nil {

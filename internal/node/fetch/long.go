@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
@@ -26,11 +25,7 @@ func (f *Fetcher) copyLong(ctx, reading context.Context, b *batch, intake *store
 		some.Range = &byteRange{From: from, Size: min(size, j.bytes-from)}
 		requests = append(requests, &blocksRequest{Reads: []read{some}})
 	}
-	err := f.copyLarge(ctx, reading, b, intake, at, requests)
-	if _, bad := errors.AsType[*part.CorruptError](b.errs[at]); bad {
-		_, _ = call(reading, f, verifyBlock, b.node, &whole) // or it would find its damage only in a scrub
-	}
-	return err
+	return f.copyLarge(ctx, reading, b, intake, at, requests)
 }
 
 func (f *Fetcher) readRange(ctx context.Context, r read, buf []byte) (result, error) {
@@ -38,16 +33,4 @@ func (f *Fetcher) readRange(ctx context.Context, r read, buf []byte) (result, er
 		return result{}, errNotOneBlock
 	}
 	return result{Size: int64(len(buf))}, f.store.ReadRange(ctx, r.Day, r.Part, r.Blocks[0], r.Range.From, buf)
-}
-
-func (f *Fetcher) serveVerify(ctx context.Context, r *read) (*struct{}, error) {
-	if len(r.Blocks) != 1 {
-		return nil, errNotOneBlock
-	}
-	turns := f.serving[TwoCopies]
-	if err := turns.Acquire(ctx); err != nil {
-		return nil, err
-	}
-	defer turns.Release()
-	return &struct{}{}, f.store.VerifyBlock(f.paced(ctx, TwoCopies), r.Day, r.Part, r.Blocks[0])
 }

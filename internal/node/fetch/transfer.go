@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
@@ -40,6 +41,8 @@ type (
 		Urgency Urgency
 		// Tenants is the Mark of the asker's rules for tenants. Release 0.6 names none.
 		Tenants *tenant.Rules `cbor:",omitempty"`
+		// AsStored asks for bytes that the source has not verified, with the footers of whole parts. Release 0.6 neither asks for nor gives them.
+		AsStored bool `cbor:",omitempty"`
 	}
 	// read is adjacent blocks of an offered part, or the whole of its file.
 	read struct {
@@ -60,6 +63,8 @@ type (
 	blocksReply struct {
 		rpc.Payload `cbor:"-"`
 		Results     []result // one for each read
+		// Files, unless it is empty, has for each read that is answered with a whole file the id in its footer, and 0 for the others.
+		Files []lineage.PartID `cbor:",omitempty"`
 		// Tenants has the rules that the asker lacks, if any. A purge may have erased
 		// rows of these blocks, and whoever holds them must be able to tell a backup so.
 		Tenants *tenant.News `cbor:",omitempty"`
@@ -118,6 +123,18 @@ func (r read) bytes() int64 {
 	return part.Bytes(r.Blocks)
 }
 
+// excerpt returns where the bytes of a read are stored.
+func (r read) excerpt() store.Excerpt {
+	e := store.Excerpt{Day: r.Day, Part: r.Part, Size: r.bytes()}
+	if len(r.Blocks) > 0 {
+		e.Offset = r.Blocks[0].Offset
+	}
+	if r.Range != nil {
+		e.Offset += r.Range.From
+	}
+	return e
+}
+
 // answers reports whether the reply has the shape that req calls for.
 func (r *blocksReply) answers(req *blocksRequest) bool {
 	left := int64(len(r.Bytes))
@@ -127,8 +144,10 @@ func (r *blocksReply) answers(req *blocksRequest) bool {
 		}
 		left -= result.Size
 	}
-	return left == 0 && len(r.Results) == len(req.Reads)
+	return left == 0 && len(r.Results) == len(req.Reads) && (len(r.Files) == 0 || len(r.Files) == len(req.Reads))
 }
+
+func failed(err error) result { return result{Failure: strings.ToValidUTF8(err.Error(), "?")} }
 
 func (r *result) err() error {
 	if r.Failure == "" {

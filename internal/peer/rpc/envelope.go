@@ -58,7 +58,8 @@ func (e *Endpoint) seal(env envelope, msg any) (Message, error) {
 	err := cbor.MarshalToBuffer(msg, head)
 	out := Message{Head: head.Bytes()}
 	if carrier, ok := msg.(payloadCarrier); ok {
-		out.Body, out.Recycle = carrier.payload().Bytes, carrier.payload().Recycle
+		p := carrier.payload()
+		out.Body, out.Recycle, out.Stream = p.Bytes, p.Recycle, p.Stream
 	}
 	return out, err
 }

@@ -28,6 +28,8 @@ type Payload struct {
 	Bytes []byte `cbor:"-"`
 	// Recycle says that a reply's Bytes came from NewBuffer and may be freed once sent.
 	Recycle bool `cbor:"-"`
+	// Stream, in a reply to another process, takes the place of Bytes. The caller still gets Bytes.
+	Stream Stream `cbor:"-"`
 }
 
 func (p *Payload) payload() *Payload { return p }

@@ -40,6 +40,8 @@ type Message struct {
 	// Recycle says that Body came from NewBuffer, and that the transport frees
 	// it once it is sent. Only replies set it.
 	Recycle bool
+	// Stream, which only replies set, takes the place of Body. The transport closes it.
+	Stream Stream
 	// Lane is set by requests.
 	Lane Lane
 	// Silence, if a request sets it, is how long the call may wait while no reply is arriving. It then fails with ErrSilent.

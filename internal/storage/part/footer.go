@@ -94,29 +94,56 @@ func decodeFooter(name string, tail []byte, size int64) (*Footer, error) {
 
 // decodeFooterWithin is decodeFooter for a part of at most size bytes.
 func decodeFooterWithin(name string, tail []byte, size int64) (*Footer, error) {
-	start, summed := size-int64(len(tail)), len(tail)-checksumBytes
-	if xxh3.Hash(tail[:summed]) != binary.LittleEndian.Uint64(tail[summed:]) {
-		return nil, corruptFooter(name, start, "footer checksum mismatch")
+	f, encoded, err := decodeTable(name, tail, size)
+	if err != nil {
+		return nil, err
 	}
-	if v := binary.LittleEndian.Uint32(tail[len(tail)-trailerBytes+4:]); v != version {
-		return nil, fmt.Errorf("part %s has version %d: %w", name, v, ErrVersion)
-	}
-	c := cursorAt(tail[:len(tail)-trailerBytes])
-	f := &Footer{Info: Info{ID: lineage.PartID(c.Uint64()), Day: extent.Day(c.Varint())}}
 	var record provenance
-	if err := cbor.Unmarshal(c.Sized(), &record); err != nil {
-		return nil, corruptFooter(name, start, "malformed claim: "+err.Error())
+	if err := cbor.Unmarshal(encoded, &record); err != nil {
+		return nil, corruptFooter(name, size-int64(len(tail)), "malformed claim: "+err.Error())
 	}
 	f.Extent, f.Claim, f.Purges, f.Awaits = record.Extent, record.Claim.Claim, record.Claim.Purges, record.Claim.Awaits
+	return f, nil
+}
+
+// BlocksOf returns what the footer of a whole file says of its blocks and tenants. It verifies the footer, and not the blocks.
+func BlocksOf(day extent.Day, id lineage.PartID, file []byte) (Blocks, []string, error) {
+	const name = "being copied"
+	size := int64(len(file))
+	n, ok := tailBytes(file)
+	if !ok || n > size {
+		return nil, nil, corruptFooter(name, max(size-trailerBytes, 0), "no part trailer")
+	}
+	f, _, err := decodeTable(name, file[size-n:], size)
+	if err != nil {
+		return nil, nil, err
+	} else if f.Day != day || f.ID != id || f.Size != size {
+		return nil, nil, corruptFooter(name, size-n, "the footer is that of another part")
+	}
+	return f.Blocks, f.Tenants, nil
+}
+
+// decodeTable is decodeFooterWithin, but leaves the provenance encoded.
+func decodeTable(name string, tail []byte, size int64) (f *Footer, provenance []byte, err error) {
+	start, summed := size-int64(len(tail)), len(tail)-checksumBytes
+	if xxh3.Hash(tail[:summed]) != binary.LittleEndian.Uint64(tail[summed:]) {
+		return nil, nil, corruptFooter(name, start, "footer checksum mismatch")
+	}
+	if v := binary.LittleEndian.Uint32(tail[len(tail)-trailerBytes+4:]); v != version {
+		return nil, nil, fmt.Errorf("part %s has version %d: %w", name, v, ErrVersion)
+	}
+	c := cursorAt(tail[:len(tail)-trailerBytes])
+	f = &Footer{Info: Info{ID: lineage.PartID(c.Uint64()), Day: extent.Day(c.Varint())}}
+	provenance = c.Sized()
 	for range c.Items() {
 		f.Tenants = append(f.Tenants, string(c.Sized()))
 	}
 	if c.blocks(f, start); !c.Done() {
-		return nil, corruptFooter(name, start, "malformed block table")
+		return nil, nil, corruptFooter(name, start, "malformed block table")
 	}
 	f.Size = Bytes(f.Blocks) + int64(len(tail))
 	f.total()
-	return f, nil
+	return f, provenance, nil
 }
 
 // blocks reads the block table, and fails unless the blocks fit in size bytes and tile a key range.

@@ -268,7 +268,10 @@ func (slice *Slice) copyTo(w *part.Writer) ([]part.Block, error) {
 		for left := int64(len(raw)); left > 0 && done < len(blocks); done++ {
 			left -= blocks[done].Size
 		}
-		if err := w.AddBlocks(blocks[first:done], raw); err != nil {
+		err = w.AddBlocks(blocks[first:done], raw)
+		if _, bad := errors.AsType[*part.CorruptError](err); bad { // w has taken none of them
+			return blocks[:first], err
+		} else if err != nil {
 			return nil, err
 		}
 	}

@@ -206,11 +206,17 @@ func (c *call) serve() {
 		defer cancel()
 		req := rpc.Message{Head: slices.Clone(c.req.Head), Body: slices.Clone(c.req.Body)}
 		reply := l.handler.Serve(ctx, c.method, req)
+		var cut error
+		if reply.Stream != nil {
+			var sent rpc.Payload
+			sent, cut = rpc.Gather(reply.Stream)
+			reply.Body, reply.Recycle, reply.Stream = sent.Bytes, sent.Recycle, nil
+		}
 		if l.process.Dead() {
 			return
 		}
 		forget()
-		c.answer(c.network.copy(reply), nil)
+		c.answer(c.network.copy(reply), cut)
 		// Spoil both bodies, to expose a handler that keeps one.
 		clear(req.Body)
 		if reply.Recycle {

@@ -56,6 +56,7 @@ func (f *Fetcher) keepListing(ctx context.Context) {
 
 // wanted returns all wants, the most urgent first. Those of one day stay together, since they can share its entry in
 // an edit of the index. Otherwise the order is random, which spreads the work over many sources and starves no cell.
+// But the newest day leads: its rows may have to be flushed or sifted, which should not begin when all else is done.
 func (f *Fetcher) wanted(ctx context.Context) (wants []*Want) {
 	for _, w := range f.wanters {
 		more := w.Wants(ctx)
@@ -70,6 +71,9 @@ func (f *Fetcher) wanted(ctx context.Context) (wants []*Want) {
 		}
 		j := f.rt.Uint64() % uint64(i+1)
 		wants[i], wants[j] = wants[j], wants[i]
+	}
+	if len(wants) > 0 {
+		dayRank[slices.MaxFunc(wants, func(a, b *Want) int { return cmp.Compare(a.Day, b.Day) }).Day] = 0
 	}
 	slices.SortFunc(wants, func(a, b *Want) int {
 		if order := byUrgency(a, b); order != 0 || a.Day == b.Day {

@@ -92,6 +92,9 @@ func (j job) kind() jobKind {
 // plan chooses how to fetch a want from sources, which are in order of preference.
 // It may leave some of the want to the next cycle, but always makes progress if it can.
 func plan(want extent.Extent, sources []*source) []job {
+	if jobs := asOffered(want, sources); jobs != nil {
+		return jobs
+	}
 	jobs := flushes(want, sources)
 	for _, j := range jobs {
 		want = want.Subtract(j.flush)
@@ -123,6 +126,36 @@ func plan(want extent.Extent, sources []*source) []job {
 	return append(jobs, cheapest...)
 }
 
+// asOffered plans the usual small want, for which the preferred source has offered whole parts with all of it and nothing else.
+// A source offers no part that it need not, so there is nothing to choose. For any other want it returns nil.
+func asOffered(want extent.Extent, sources []*source) []job {
+	if len(sources) == 0 {
+		return nil
+	}
+	first := sources[0]
+	jobs, extents := make([]job, len(first.Parts)), make([]extent.Extent, len(first.Parts))
+	for i := range first.Parts {
+		p := &first.Parts[i]
+		if !p.Whole || len(p.Blocks) != 1 {
+			return nil
+		}
+		jobs[i], extents[i] = job{from: first, slice: p, bytes: p.Blocks[0].Size}, p.Info.Extent.Clip(p.Blocks[0].Keys)
+	}
+	bytes := bytesOf(jobs)
+	cheaper := func(s *source) bool { return !aboutAsCheap(bytes, s.offeredBytes()) }
+	if len(jobs) == 0 || bytes >= first.shareBytes || slices.ContainsFunc(sources[1:], cheaper) || !extent.UnionAll(extents...).Equal(want) {
+		return nil
+	}
+	return jobs
+}
+
+func (s *source) offeredBytes() (bytes int64) {
+	for i := range s.Parts {
+		bytes += part.Bytes(s.Parts[i].Blocks)
+	}
+	return bytes
+}
+
 // aboutAsCheap reports whether fetching so many bytes in place of least is a fair price for sharing the work.
 func aboutAsCheap(bytes, least int64) bool { return bytes <= least+least/8 }
 
@@ -135,6 +168,9 @@ func flushes(want extent.Extent, sources []*source) (jobs []job) {
 	slices.Reverse(sources)
 	for i, s := range sources {
 		unflushed := s.Unflushed.Intersect(want)
+		if unflushed.IsEmpty() {
+			continue
+		}
 		only := unflushed
 		for _, other := range richIn(unflushed, sources) {
 			only = only.Subtract(other.covered())

@@ -12,12 +12,19 @@ import (
 // maxTendRest is the pause after a failure, which keeps a bad disk from being tried again with every answer.
 const maxTendRest = time.Second
 
+// headStart is how long after a node's start its chores wait for its fetches. Otherwise it
+// would store as known, with the whole day for their time bounds, thousands of writes that it is about to hold.
+const headStart = time.Second
+
 // tendLoop changes the store and the records as new answers allow. It is a task of its own
 // because it waits for the disk and for control, and questions should not wait for those.
 func (k *Keeper) tendLoop(ctx context.Context) {
 	r := &releaser{Keeper: k}
-	for ctx.Err() == nil {
+	for head := k.rt.Uptime() + headStart; ctx.Err() == nil; {
 		k.rt.Wait(ctx, k.chores, sched.Jitter(k.rt, k.SyncInterval))
+		for lagging, _ := k.Progress(extent.All); lagging && k.rt.Uptime() < head && ctx.Err() == nil; lagging, _ = k.Progress(extent.All) {
+			k.rt.Wait(ctx, k.chores, max(head-k.rt.Uptime(), 0))
+		}
 		shelves := k.snapshot(extent.All, func(s *shelf) bool {
 			untended := s.untended
 			s.untended = false

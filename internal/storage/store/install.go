@@ -20,6 +20,10 @@ import (
 // placedAtOnce is how many files of an Intake are synced, or sent to S3, side by side.
 const placedAtOnce = 64
 
+// shortChainLinks is the most inputs and outputs, for each copy, of claims that are stored without a look at the
+// catalog. Storing a few twice costs less than decoding the day's history, and the next checkpoint drops them.
+const shortChainLinks = 8
+
 // Origin is what an Offer says of where its parts come from. All their slices share it.
 type Origin struct {
 	history *lineage.Catalog
@@ -230,9 +234,15 @@ func (j *job) listCopies(copies []copied) {
 			}
 		}
 		times.Merge(origin.times.Only(extent.UnionAll(extents[first:]...).IDs()))
-		claims = slices.Concat(claims, origin.history.Chain(sources...), fetches)
+		claims = append(append(claims, origin.history.Chain(sources...)...), fetches...)
 	}
-	j.store.withClaims(j.edit.Day, func(c *lineage.Catalog, _ []*Part) { claims = c.Lacks(claims) })
+	var links int
+	for _, c := range claims {
+		links += len(c.Inputs) + len(c.Outputs)
+	}
+	if links > shortChainLinks*len(extents) {
+		j.store.withClaims(j.edit.Day, func(c *lineage.Catalog, _ []*Part) { claims = c.Lacks(claims) })
+	}
 	j.edit.Claims = index.EncodeClaims(claims...)
 	j.edit.Known = &extent.Known{Extent: extent.UnionAll(extents...), Times: times.Build()}
 }

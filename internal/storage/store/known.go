@@ -13,7 +13,7 @@ func (s *Store) Inherit(_ context.Context, cells []Cell) error {
 	if !s.isRunning() {
 		return ErrClosed
 	}
-	edit := new(index.Edit)
+	edit := &index.Edit{Bulk: true} // a heal begins with this
 	s.locked(func() {
 		for _, c := range cells {
 			fresh := c.Known.Extent.Subtract(s.dayIfAny(c.Day).settle(extent.All).known.Extent)

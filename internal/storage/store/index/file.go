@@ -38,9 +38,11 @@ type File struct {
 	found  *wal.Contents // intact, and not yet written to by this process
 	writer *wal.Writer   // nil if the file cannot be trusted
 	base   int64         // the size of the checkpoint
-	unread bool          // the file may be intact, and must not be overwritten
-	spare  int           // the number of its spare name, if it has one
-	format uint32        // the version that is written
+	// inherited is the size of the edits that earlier processes wrote after it.
+	inherited int64
+	unread    bool   // the file may be intact, and must not be overwritten
+	spare     int    // the number of its spare name, if it has one
+	format    uint32 // the version that is written
 	// backlog is set while a checkpoint is due that is too large for Commit to write.
 	backlog *backlog
 }
@@ -114,7 +116,7 @@ func (f *File) Commit(edits []*Edit, checkpoint func() []*Edit) error {
 	}
 	if f.found != nil {
 		if w, err := f.found.Resume(); err == nil {
-			f.found, f.writer = nil, w
+			f.found, f.writer, f.inherited = nil, w, w.Size()-f.base
 		} else {
 			f.Close()
 		}
@@ -125,6 +127,8 @@ func (f *File) Commit(edits []*Edit, checkpoint func() []*Edit) error {
 	tail := max(minTailBytes, f.base/tailShare)
 	if !slices.ContainsFunc(edits, func(e *Edit) bool { return !e.Bulk }) {
 		tail += addedTailBytes
+	} else { // or a start would wait for a checkpoint that was put off, and so would its heal
+		tail += min(f.inherited, addedTailBytes)
 	}
 	records := encodeAll(edits)
 	if f.writer == nil {
@@ -191,7 +195,7 @@ func (f *File) Close() {
 	if f.writer != nil {
 		_ = f.writer.Close() // whatever counts has been synced
 	}
-	f.found, f.writer, f.backlog = nil, nil, nil
+	f.found, f.writer, f.backlog, f.inherited = nil, nil, nil, 0
 }
 
 // MarshalJSON prints the claims themselves.

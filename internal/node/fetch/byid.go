@@ -98,6 +98,7 @@ func (f *Fetcher) readWrites(ctx context.Context, from quorum.NodeID, req *write
 		if w.Size < 0 || w.Size > len(rest) {
 			return nil, 0, fmt.Errorf("write %v overruns the reply", w.ID)
 		}
+		sched.Yield(f.rt)
 		batch, err := labels.Decode(rest[:w.Size])
 		if err != nil {
 			return nil, 0, err

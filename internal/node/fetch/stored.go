@@ -69,7 +69,7 @@ func (s *shipment) load(ctx context.Context, i int, r read) (sent result, file l
 	switch *l, err = s.loan.Load(ctx, i, rpc.NewBuffer); {
 	case err != nil || !r.Whole:
 		return result{Size: r.bytes()}, 0, err
-	case l.Sender != nil:
+	case r.bytes() >= store.MinSentBytes:
 		return result{Size: r.bytes()}, l.File, nil
 	}
 	sent.Blocks, sent.Tenants, err = part.BlocksOf(r.Day, l.File, l.Bytes)

@@ -13,8 +13,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
-// minSentBytes is the least that is worth a system call of its own to send. Less is copied.
-const minSentBytes = 32 << 10
+// MinSentBytes is the least that is worth a system call of its own to send. Less is copied.
+const MinSentBytes = 32 << 10
 
 // Excerpt is some bytes of an offered part's file.
 type Excerpt struct {
@@ -71,7 +71,7 @@ func (l *Loan) Load(ctx context.Context, i int, newBuffer func(size int) []byte)
 		s.Fail(ctx, p, err)
 		return Loaded{}, err
 	}
-	if sender := disk.SenderOf(object); sender != nil && e.Size >= minSentBytes {
+	if sender := disk.SenderOf(object); sender != nil && e.Size >= MinSentBytes {
 		l.objects[i], loaded.Sender, err = object, sender, loadPaced(ctx, sender, e)
 	} else {
 		defer object.Close()

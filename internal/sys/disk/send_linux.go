@@ -38,7 +38,7 @@ var devNull = sync.OnceValues(func() (*os.File, error) { return os.OpenFile(os.D
 // Load sends the bytes to nowhere, which waits for their pages and copies none.
 func (s osSender) Load(offset, size int64) error {
 	s.file.willNeed(offset, size)
-	var nowhere io.Writer = io.Discard
+	nowhere := io.Discard
 	if null, err := devNull(); err == nil {
 		nowhere = null
 	}

@@ -2,6 +2,15 @@ package main
 
 // fetchBugs each remove one thing that makes copying safe, or keeps it from stalling.
 var fetchBugs = []bug{
+	{"fetch: a source is not told of its damage", "TestASourceFindsTheDamageThatItHasSent", []edit{
+		{"node/fetch/copy.go", "f.reportDamage(reading, b)", ""},
+	}},
+	{"fetch: the asker trusts the blocks", "TestASourceFindsTheDamageThatItHasSent", []edit{
+		{"storage/part/writer.go", `check("being copied", blocks, raw); len(bad) > 0`, `check("being copied", blocks, raw); false`},
+	}},
+	{"fetch: another part's file passes for the offered one", "TestASourceFindsTheDamageThatItHasSent", []edit{
+		{"storage/part/footer.go", "f.Day != day || f.ID != id || ", ""},
+	}},
 	{"fetch: each small slice has a call of its own", "TestManyCellsShareTheirCallsAndEdits", []edit{
 		{"node/fetch/copy.go", "room -= j.bytes; room < 0", "room -= j.bytes; true"},
 	}},

@@ -386,7 +386,9 @@ func inline[T any](items []T, limit int) string {
 func tenantsAffected(names []string) string {
 	names = slices.Clone(names)
 	for i, name := range names {
-		if rows.IsAnnex(name) {
+		if name == rows.AnnexOf(rows.ClusterTenant) {
+			names[i] = "the tenants' limits"
+		} else if rows.IsAnnex(name) {
 			names[i] = "the rule groups of " + rows.OwnerOf(name)
 		}
 	}

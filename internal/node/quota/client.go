@@ -83,13 +83,11 @@ func (c *Client) Ask(ctx context.Context, req Request) Verdict {
 		now := c.Runtime.Uptime()
 		next.spent = max(next.spent, now+v.Wait)
 		if !v.Pending {
-			if verdict = *v; !v.Uncounted {
-				next.counter = counters[0]
-			}
+			verdict, next.counter = *v, counters[0]
 			break
 		}
-		req.Repeated = true
-		if now-began > patience || !sched.Sleep(ctx, c.Runtime, time.Millisecond+(now-began)/4) {
+		req.Repeated, req.Insists = true, now-began > patience
+		if !req.Insists && !sched.Sleep(ctx, c.Runtime, time.Millisecond+(now-began)/4) {
 			break
 		}
 	}

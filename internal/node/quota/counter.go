@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"math"
 	"context"
 	"errors"
 	"maps"
@@ -127,12 +128,13 @@ func (c *Counter) judgeSeries(a *account, req *Request, v *Verdict) (read bool) 
 
 	lifetime := max(freshFor, freshRatio*a.took)
 	full := len(unknown) > 0 && len(a.byHash)+len(unknown) > int(req.ActiveSeries)
-	if req.Describe && a.current && a.retryAt == 0 && a.took < patience/2 && a.lacksNames() && (a.running || !req.Repeated) {
+	if req.Describe && !req.Insists && a.current && a.retryAt == 0 && a.took < patience/2 && a.lacksNames() && (a.running || !req.Repeated) {
 		v.Pending = true // only a reading finds them
 		return a.beginReading(now)
 	}
 	if full {
-		if !a.wasFull || now-a.full > lifetime {
+		// The first refusal gets a reading of its own, unless that would outlast the writes' patience, and so let a flood in.
+		if (!a.wasFull || now-a.full > lifetime) && a.took < patience/2 {
 			a.missed(now)
 		}
 		a.wasFull, a.full = true, now
@@ -142,16 +144,34 @@ func (c *Counter) judgeSeries(a *account, req *Request, v *Verdict) (read bool) 
 			a.retryAt = 0
 		}
 		// Writes wait out a brief failure, as while a node starts, and not a lasting one.
-		v.Uncounted = a.retryAt != 0 && (now-a.failingSince > patience || a.retryAt-now > patience)
-		v.Pending = !v.Uncounted
+		v.Uncounted = req.Insists || a.retryAt != 0 && (now-a.failingSince > patience || a.retryAt-now > patience)
+		if v.Pending = !v.Uncounted; v.Uncounted { // the reading may have passed them already
+			c.admit(a, req, unknown, math.MaxInt, v)
+		}
 		return a.beginReading(now)
 	}
 
+	c.admit(a, req, unknown, int(req.ActiveSeries), v)
+	if len(v.Refused) > 0 || req.Describe {
+		if a.top == nil {
+			a.top = a.largest()
+		}
+		v.Active, v.Top = len(a.byHash), a.top
+	}
+	// Growth is checked too, since nodes that cannot reach this counter may be using another.
+	age, grown := now-a.readAt, a.added > int(req.ActiveSeries)/50
+	nearlyFull := full || len(a.byHash) > int(req.ActiveSeries)/10*9
+	return (nearlyFull && age > lifetime/2 || grown && age > 4*a.took) && a.beginReading(now)
+}
+
+// admit adds some of a request's series to the set, up to a limit, and refuses the rest.
+func (c *Counter) admit(a *account, req *Request, unknown []int, limit int, v *Verdict) {
+	now := c.rt.Uptime()
 	for _, i := range unknown {
 		hash, metric := req.series(i)
 		switch _, repeated := a.byHash[hash]; {
 		case repeated:
-		case len(a.byHash) >= int(req.ActiveSeries):
+		case len(a.byHash) >= limit:
 			v.Refused = append(v.Refused, i)
 		case c.hasRoom(a):
 			a.add(hash, sighting{metric: metric, at: tickAt(now)})
@@ -161,15 +181,6 @@ func (c *Counter) judgeSeries(a *account, req *Request, v *Verdict) (read bool) 
 			a.missed(now)
 		}
 	}
-	if len(v.Refused) > 0 || req.Describe {
-		if a.top == nil {
-			a.top = a.largest()
-		}
-		v.Active, v.Top = len(a.byHash), a.top
-	}
-	// Growth is checked too, since nodes that cannot reach this counter may be using another.
-	age, grown := now-a.readAt, a.added > int(req.ActiveSeries)/50
-	return (full && age > lifetime/2 || grown && age > 4*a.took) && a.beginReading(now)
 }
 
 // forward has another counter judge a request, and tells it what it has missed.

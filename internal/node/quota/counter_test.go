@@ -39,6 +39,8 @@ type site struct {
 	mu         sync.Mutex
 	saved      map[*rows.Series]time.Time
 	unreadable error
+	// readTime is how long a reading takes after it has found its series.
+	readTime time.Duration
 }
 
 func newSite(t testing.TB, limit uint32) *site {
@@ -58,7 +60,8 @@ func newSite(t testing.TB, limit uint32) *site {
 }
 
 func (s *site) start(n quorum.NodeID, memoryBytes int64) {
-	s.counters[n] = quota.NewCounter(s.t.Context(), s.clock, func(_ context.Context, _ string, each func(*rows.Series) error) error {
+	s.counters[n] = quota.NewCounter(s.t.Context(), s.clock, func(ctx context.Context, _ string, each func(*rows.Series) error) error {
+		defer sched.Sleep(ctx, s.clock, s.readTime)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		err := s.unreadable
@@ -158,6 +161,18 @@ func TestSeriesThatCannotBeCountedAreAdmitted(t *testing.T) {
 
 		s.start("a", 1000)
 		require.Equal(t, 100, s.write(many("third", 100)), "the counter has no memory")
+	})
+}
+
+func TestACounterCatchesUpThoughItsReadingsOutlastEveryWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, 100)
+		s.readTime = 10 * time.Second
+		for i := range 5 {
+			require.Equal(t, 10, s.write(many(fmt.Sprint("early", i), 10)))
+		}
+		require.Equal(t, 50, s.write(many("flood", 1000)))
+		require.Equal(t, 10, s.write(many("early1", 10)))
 	})
 }
 

@@ -34,6 +34,8 @@ type Request struct {
 	Repeated bool `cbor:"8,keyasint,omitempty"`
 	// Forwarded says that it comes from a member that the caller took for the counter.
 	Forwarded bool `cbor:"9,keyasint,omitempty"`
+	// Insists says that the write can wait no longer.
+	Insists bool `cbor:"10,keyasint,omitempty"`
 	// Payload has the series.
 	rpc.Payload `cbor:"-"`
 }

@@ -22,6 +22,8 @@ type tally struct {
 	activeFrom, rateFrom, now int64
 	series                    map[seriesID]*rows.Samples
 	read                      rows.Samples
+	// tenant is that of the last series.
+	tenant string
 	// keys shrink while they have too many series.
 	keys extent.Range
 }
@@ -65,11 +67,12 @@ func (t *tally) count(ctx context.Context, s *store.Store, keys extent.Range) er
 			}
 		}
 		for _, h := range day.Heads {
-			for _, series := range h.SeriesIn(keys) {
-				if t.keys.Contains(series.Key) {
-					h.Read(series, t.activeFrom, math.MaxInt64, &t.read)
-					t.note(series)
+			for _, series := range h.HandlesIn(t.keys) {
+				if t.keys.Last.Less(series.Key) {
+					break
 				}
+				h.Read(series, t.activeFrom, math.MaxInt64, &t.read)
+				t.note(series.Tenant(), series.Key)
 			}
 		}
 	}
@@ -110,21 +113,24 @@ func (t *tally) countPart(ctx context.Context, p *store.Part, keys extent.Range)
 			if err != nil {
 				return err
 			}
-			t.note(series)
+			t.note(series.Tenant, series.Key)
 		}
 	}
 	return nil
 }
 
 // note counts the rows of a series that have just been read.
-func (t *tally) note(series *rows.Series) {
+func (t *tally) note(tenant string, key extent.Key) {
 	if t.read.Len() == 0 {
 		return
 	}
-	recent := t.series[seriesID{series.Tenant, series.Key}]
+	recent := t.series[seriesID{tenant, key}]
 	if recent == nil {
 		recent = new(rows.Samples)
-		t.series[seriesID{strings.Clone(series.Tenant), series.Key}] = recent
+		if tenant != t.tenant {
+			t.tenant = strings.Clone(tenant)
+		}
+		t.series[seriesID{t.tenant, key}] = recent
 	}
 	t.read.Trim(t.rateFrom+1, t.now)
 	if recent.Merge(&t.read); len(t.series) > maxTallied {

@@ -56,6 +56,8 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Fair shares, with no limits configured](fair-shares.md) |
 | | [Cheaper calls for small requests](cheaper-calls.md) |
 | | [Keeping one tenant from hurting the rest](limits.md) |
+| | [Limits for the whole cluster](cluster-limits.md) |
+| | [Cardinality, metadata, remote read and queries across tenants](mimirs-calls.md) |
 | Storage | [A store that knows nothing of shards](a-store-without-shards.md) |
 | | [Our own log for the index](own-index-log.md) |
 | | [Samples are bit-packed decimal integers](value-encoding.md) |

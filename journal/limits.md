@@ -8,7 +8,7 @@
 |---|---|
 | Counts shared through control | Exact, but writes must go on while control is down. Not built |
 | Each shard's members count its series | Exact for a small tenant. But the three must agree on which series to refuse, and a refusal would come after the labels were interned and sent. Not built |
-| The receiving node counts what it receives | No new dependency, and a refused series costs no memory anywhere. A limit is for each node. Built |
+| The receiving node counts what it receives | No new dependency, and a refused series costs no memory anywhere. A limit is for each node. Built, and [later replaced](cluster-limits.md) |
 
 A series over the limit gets a 400 and not a 429. vmagent retries a 429 for ever, so one new series would stop the tenant's old
 ones too.

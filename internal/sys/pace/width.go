@@ -80,10 +80,8 @@ func (p *processors) widthFor(class Class, requests bool) int {
 	switch {
 	case class >= Flush && p.rt.Uptime() < p.headStartTill:
 		return 1
-	case class == Blocking || !requests:
+	case class < Flush || !requests:
 		return p.affordable
-	case class.isRepair():
-		return p.half()
 	default:
 		return p.width
 	}

@@ -19,7 +19,8 @@ import (
 
 const (
 	// Slice is how long tasks that give way may keep a processor from others.
-	Slice = 400 * time.Microsecond
+	Slice        = 400 * time.Microsecond
+	longestSlice = 8 * Slice
 	// A step that has overrun its slice waits longer in proportion, for up to mostOwed.
 	// After longestStep, the processor has more likely been doing something else.
 	mostOwed, longestStep = 3 * Slice, 10 * time.Millisecond
@@ -30,13 +31,15 @@ const (
 // turn is what is known of one of Go's processors. A sync.Pool keeps a value with the processor that put it there.
 type turn struct {
 	ends  int64
-	ready [1]metrics.Sample
+	tasks [3]metrics.Sample
 	event *os.File
 }
 
 var turns = sync.Pool{New: func() any {
 	return &turn{
-		ready: [1]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}},
+		tasks: [3]metrics.Sample{
+			{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/not-in-go:goroutines"},
+		},
 		event: pollable(unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)),
 	}
 }}
@@ -47,15 +50,41 @@ func (goRuntime) GiveWay(patience time.Duration) {
 	over := time.Duration(nanotime() - t.ends)
 	if over < 0 {
 		return
-	} else if over < longestStep {
-		patience += time.Duration(float64(patience) * float64(min(over, mostOwed)) / float64(Slice))
 	}
-	// Patience is for each processor, so that many tasks get no more than a few would.
-	processors := int64(runtime.GOMAXPROCS(0))
-	patience = patience * time.Duration(max(line.length.Add(1), processors)) / time.Duration(processors)
-	t.awaitIdle(time.Now().Add(patience), processors)
-	line.length.Add(-1)
-	t.ends = nanotime() + int64(Slice)
+	slice, processors := Slice, int64(runtime.GOMAXPROCS(0))
+	if _, all := t.count(); all < processors {
+		// Other processes may keep the core for longer than the patience. The next slice makes up for that.
+		slice = min(max(Slice, scale(Slice, stepAside(), patience)), longestSlice)
+	} else {
+		if over < longestStep {
+			patience += scale(patience, min(over, mostOwed), Slice)
+		}
+		// Patience is for each processor, so that many tasks get no more than a few would.
+		patience = scale(patience, max(line.length.Add(1), processors), processors)
+		t.awaitIdle(time.Now().Add(patience), processors)
+		line.length.Add(-1)
+	}
+	t.ends = nanotime() + int64(slice)
+}
+
+func scale[N ~int64](d time.Duration, times, per N) time.Duration {
+	return time.Duration(float64(d) * float64(times) / float64(max(per, 1)))
+}
+
+// stepAside is enough while a processor is idle. It wakes that, since nothing else may be watching the network,
+// and lets in any thread that the kernel has queued behind this one. It returns how long that took.
+func stepAside() time.Duration {
+	began := nanotime()
+	runtime.Gosched()
+	_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // it cannot fail
+	return time.Duration(nanotime() - began)
+}
+
+// count returns how many tasks wait for a processor, and how many have or want one.
+func (t *turn) count() (ready, all int64) {
+	metrics.Read(t.tasks[:])
+	ready = int64(t.tasks[0].Value.Uint64())
+	return ready, ready + int64(t.tasks[1].Value.Uint64()+t.tasks[2].Value.Uint64())
 }
 
 // line is the tasks that have given way. The first has the timer, and the others wait for that.
@@ -71,13 +100,10 @@ func (t *turn) awaitIdle(deadline time.Time, processors int64) {
 		if setAndWait(file, set, deadline) != nil {
 			return true
 		}
-		metrics.Read(t.ready[:])
-		ready := int64(t.ready[0].Value.Uint64())
-		if ready >= min(line.length.Load(), processors) {
+		if ready, all := t.count(); all >= processors && ready >= min(line.length.Load(), processors) {
 			return false
 		}
 		// So few may all have given way too, and waiting for each other would leave processors idle.
-		// This also wakes an idle processor to watch the network, which nothing else would do.
 		runtime.Gosched()
 		return true
 	}

@@ -3,6 +3,8 @@ package api
 import (
 	"context"
 	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/node/ingest"
 )
 
 // usualRowBytes is about what a row takes of a compressed request.
@@ -61,4 +63,12 @@ func (s *server) insistOnTurn(q *request, rows int) error {
 		}
 	}
 	return nil
+}
+
+// reserve is told of each step of parsing, and of the memory that it has taken.
+func (q *request) reserve(bytes int64) error {
+	if q.turn != nil {
+		ingest.GiveWay(q.turn.admitted)
+	}
+	return q.lease.grow(bytes)
 }

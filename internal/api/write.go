@@ -170,7 +170,7 @@ func (s *server) rules(q *request) parse.Rules {
 		MaxTime:   now.Add(parse.MaxAhead).UnixMilli(),
 		TimeDoubt: doubt,
 		Quota:     q.quota,
-		Reserve:   q.lease.grow,
+		Reserve:   q.reserve,
 	}
 	if s.Memos != nil {
 		rules.WantsMetadata = s.Memos.Wants

@@ -22,7 +22,9 @@ const (
 	rowTime     = 600 * time.Nanosecond
 	pieceTime   = 200 * time.Microsecond
 	// sliceRows is the most rows in one of a heavy tenant's writes, since others' writes queue behind each.
-	sliceRows = 1024
+	// It has fewer, down to leastSliceRows, if they would take the replicas over sliceWork.
+	sliceRows, leastSliceRows = 1024, 128
+	sliceWork                 = 2 * time.Millisecond
 )
 
 // ErrOverShare refuses a write before any of it is stored.
@@ -36,6 +38,13 @@ func newDoor(shares *pace.Shares) *pace.Places {
 	}
 	few := 2*shares.Room() + 2
 	return shares.NewPlaces(math.MaxInt, pace.Most{pace.Alone: math.MaxInt, pace.Light: few, pace.Heavy: few})
+}
+
+// GiveWay lets other requests go first, if the one that Admit gave ctx is beyond its share. Its parser calls it often.
+func GiveWay(ctx context.Context) {
+	if t, ok := ctx.Value(ticketKey{}).(*ticket); ok {
+		t.turn.GiveWay()
+	}
 }
 
 // endTurn gives up the request's processor and its place at the door, if it has them.
@@ -55,7 +64,7 @@ func (r *Router) dispatch(ctx context.Context, t *ticket, pieces []piece, save f
 		t.endTurn()
 		return r.each(pieces, save)
 	}
-	pieces = slice(pieces)
+	pieces = slice(pieces, min(max(int(sliceWork/perRow), leastSliceRows), sliceRows))
 	errs, tasks, room := make([]error, len(pieces)), sched.NewGroup(r.rt), sched.NewSemaphore(r.rt, cellsAtOnce)
 	for i, p := range pieces {
 		if i == cellsAtOnce {
@@ -77,17 +86,17 @@ func (r *Router) dispatch(ctx context.Context, t *ticket, pieces []piece, save f
 	return errs
 }
 
-// slice cuts pieces into ones of at most sliceRows.
-func slice(pieces []piece) (small []piece) {
+// slice cuts pieces into ones of at most so many rows.
+func slice(pieces []piece, most int) (small []piece) {
 	for _, p := range pieces {
 		whole := p.batch
-		if whole.Len() <= sliceRows {
+		if whole.Len() <= most {
 			small = append(small, p)
 			continue
 		}
 		for i := range whole.Len() {
-			if i%sliceRows == 0 {
-				p.batch = rows.NewBatch(min(sliceRows, whole.Len()-i))
+			if i%most == 0 {
+				p.batch = rows.NewBatch(min(most, whole.Len()-i))
 				small = append(small, p)
 			}
 			p.batch.Add(whole.Series[i], whole.Times[i], whole.Values[i], whole.Extra(i))

@@ -71,7 +71,7 @@ func (b *Builder) Follow(ctx context.Context) {
 	for _, day := range b.cfg.Store.Heads() {
 		for _, h := range day.Heads {
 			i := slices.IndexFunc(before, func(f *followed) bool { return f.Head == h.Head })
-			if h.Index(); i >= 0 && !before[i].hasLostAFile() {
+			if h.Tidy(func() { pace.Yield(ctx) }); i >= 0 && !before[i].hasLostAFile() {
 				b.heads = append(b.heads, before[i])
 			} else if h.SeriesCount() >= b.fewSeries() {
 				b.heads = append(b.heads, b.beginToFollow(ctx, day.Day, h, before))

@@ -53,6 +53,8 @@ type waiter struct {
 type Place struct {
 	line    *line
 	verdict verdict
+	// standing is the tenant's when it was granted.
+	standing Standing
 }
 
 // Most is how many places a tenant may hold, by its standing.
@@ -102,7 +104,7 @@ func (p *Places) TakeWithin(ctx context.Context, tenant string, limit time.Durat
 	if l.waiters.Len() == 0 {
 		if v := l.verdict(now); v != refused {
 			defer s.mu.Unlock()
-			return l.grant(v), nil
+			return l.grant(v, now), nil
 		}
 		p.waiting = append(p.waiting, l)
 	}
@@ -147,7 +149,7 @@ func (p *Places) serve(now time.Duration) {
 			return
 		}
 		w := next.remove(next.waiters.Front())
-		w.place = next.grant(next.verdict(now))
+		w.place = next.grant(next.verdict(now), now)
 		close(w.ready)
 	}
 }
@@ -156,11 +158,11 @@ func (l *line) verdict(now time.Duration) verdict {
 	return l.places.rule(l.places.shares.standing(l.account, now), l.held, l.places.counted)
 }
 
-func (l *line) grant(v verdict) Place {
+func (l *line) grant(v verdict, now time.Duration) Place {
 	if l.held++; v == granted {
 		l.places.counted++
 	}
-	return Place{l, v}
+	return Place{l, v, l.places.shares.standing(l.account, now)}
 }
 
 func (l *line) remove(at *list.Element) *waiter {

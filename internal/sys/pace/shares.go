@@ -20,7 +20,12 @@ const (
 	presentFor = 30 * time.Second
 	// sliceTime is how long a turn lasts before it yields, and the least delay that is worth a timer.
 	sliceTime = time.Millisecond
+	// A tenant that has used half of the processors over burstTime is heavy too. Otherwise a flood would begin unchecked.
+	burstTime = 25 * time.Millisecond
 )
+
+// shortWork is how long one task computes before it gives way, by its tenant's standing.
+var shortWork = [...]time.Duration{Light: 5 * time.Millisecond, Heavy: time.Millisecond}
 
 // Standing is how a tenant's use of a node compares with that of the others.
 type Standing uint8
@@ -61,6 +66,8 @@ type account struct {
 	// used is its time on processors, as it had faded by the uptime usedAt.
 	used         float64
 	usedAt, seen time.Duration
+	// burst is the same as used, but fades over burstTime.
+	burst float64
 	// owed is time that it has spent and not yet waited off.
 	owed time.Duration
 	// lines counts the Places at which it holds a place or waits for one.
@@ -69,6 +76,7 @@ type account struct {
 
 func (a *account) use(now time.Duration) float64 {
 	if now > a.usedAt {
+		a.burst *= math.Exp(-float64(now-a.usedAt) / float64(burstTime))
 		a.used, a.usedAt = a.used*math.Exp(-float64(now-a.usedAt)/float64(useTime)), now
 	}
 	return a.used
@@ -117,10 +125,12 @@ func (s *Shares) standing(a *account, now time.Duration) Standing {
 	if other == a {
 		other = s.previous
 	}
-	switch {
+	switch much := float64(useTime) * float64(s.processors) / heavyShare; {
 	case other == nil || now-other.seen > presentFor:
 		return Alone
-	case a.use(now) > float64(useTime)*float64(s.processors)/heavyShare && 2*a.use(now) >= s.top.use(now):
+	case a.use(now) > much && 2*a.use(now) >= s.top.use(now):
+		return Heavy
+	case a.burst > float64(burstTime)*float64(s.Room()) && s.top.use(now) <= much:
 		return Heavy
 	}
 	return Light
@@ -129,6 +139,7 @@ func (s *Shares) standing(a *account, now time.Duration) Standing {
 // charge adds to an account's use. The caller holds mu.
 func (s *Shares) charge(a *account, took, now time.Duration) {
 	a.used = a.use(now) + float64(took)
+	a.burst += float64(took)
 	if s.top == nil || a.used > s.top.use(now) {
 		s.top = a
 	}
@@ -151,6 +162,8 @@ type Turn struct {
 	tenant string
 	place  Place
 	began  time.Duration
+	// used is the time that it had before it last began.
+	used time.Duration
 }
 
 // Turn returns a turn that has not begun.
@@ -161,6 +174,7 @@ func (t *Turn) Begin(ctx context.Context) (err error) {
 	if t.shares != nil && !t.place.Held() {
 		t.place, err = t.shares.turns.Take(ctx, t.tenant)
 		t.began = t.shares.rt.Uptime()
+		t.GiveWay()
 	}
 	return err
 }
@@ -175,6 +189,7 @@ func (t *Turn) End() {
 	defer s.mu.Unlock()
 	now := s.rt.Uptime()
 	s.charge(t.place.line.account, now-t.began, now)
+	t.used += now - t.began
 	t.place.leave(now)
 }
 
@@ -202,6 +217,22 @@ func (t *Turn) Yield(ctx context.Context) {
 	if t.Took() >= sliceTime {
 		t.Pause(ctx)()
 	}
+	t.GiveWay()
+}
+
+// GiveWay keeps the turn, but lets all other requests go before work that is beyond a fair share.
+// The wait is not charged.
+func (t *Turn) GiveWay() {
+	if !t.place.Held() || t.place.standing == Alone {
+		return
+	}
+	rt := t.shares.rt
+	if before := rt.Uptime(); t.used+before-t.began > shortWork[t.place.standing] {
+		rt.GiveWay(sliceTime)
+		if waited := rt.Uptime() - before; waited > sliceTime/100 {
+			t.began += waited
+		}
+	}
 }
 
 // Spend charges for work that the task has set off elsewhere, and that will take about so long.
@@ -221,5 +252,6 @@ func (t *Turn) Spend(ctx context.Context, work time.Duration, done <-chan struct
 	s.mu.Unlock()
 	if delay > 0 {
 		s.rt.Wait(ctx, done, delay)
+		t.GiveWay()
 	}
 }

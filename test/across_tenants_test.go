@@ -68,4 +68,9 @@ func TestExperimentalPromQLNeedsItsFlag(t *testing.T) {
 		f.expect("acme", f.Nodes[0], path, "", http.StatusOK, phrase)
 		f.expect("acme", f.Nodes[1], path, "", http.StatusBadRequest, "--experimental-promql")
 	}
+	now := time.Now().Unix()
+	for text, phrase := range map[string]string{`info(up)`: `"zone":"z"`, `max_over_time(info(up)[10m:10s])`: `"zone":"z"`, `up * (end() - start())`: `"36000"]`} {
+		path := fmt.Sprintf("/api/v1/query_range?start=%d&end=%d&step=10&query=%s", now-36000, now, url.QueryEscape(text))
+		f.expect("acme", f.Nodes[0], path, "", http.StatusOK, phrase)
+	}
 }

@@ -75,6 +75,21 @@ func TestLimitsHoldOnEveryNodeAndSurviveARestartAndARestore(t *testing.T) {
 	succeed(t, f.operator("verify"))
 }
 
+func TestACapHoldsWhicheverNodeIsFrozen(t *testing.T) {
+	const path = "/api/v1/import"
+	f := start(t, harness.Config{}, loadgen.Config{Series: 60})
+	succeed(t, f.operator("tenants", "limits", "acme", "--active-series", "10"))
+	f.expect("acme", f.Nodes[0], path, numbered("steady", 10), http.StatusNoContent)
+	for _, frozen := range f.Nodes {
+		f.must(frozen.Pause())
+		for _, n := range f.Without(frozen) {
+			f.expect("acme", n, path, numbered("flood", 20)+numbered("steady", 10), http.StatusBadRequest, "saved 10 rows", "steady (10)")
+		}
+		f.must(frozen.Resume())
+		f.converge()
+	}
+}
+
 func TestARateCountsThroughAllNodesTogether(t *testing.T) {
 	const rate, burst, each = 1000, 500, 100
 	f := start(t, harness.Config{}, loadgen.Config{Series: 60})

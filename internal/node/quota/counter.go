@@ -1,10 +1,10 @@
 package quota
 
 import (
-	"math"
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"

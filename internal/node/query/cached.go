@@ -172,9 +172,8 @@ func (ru *rollup) reuse(ctx context.Context, old results.Result, due *owed) []le
 	for _, g := range groups {
 		g.From += shift
 		if g.Keep(func(step int) bool { return 0 <= step && step < len(stale) && !stale[step] }) {
-			ru.table.Merge(g)
+			ru.table.Adopt(g)
 		}
-		g.Aggregates = nil
 	}
 	conflicts := old.Conflicts
 	conflicts.Count = min(conflicts.Count, 1)

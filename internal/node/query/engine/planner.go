@@ -101,9 +101,7 @@ func (p *planner) plan(place *parser.Expr, parent parser.Expr, at scope) *pushed
 	}
 	q.selector, q.plan.Window, q.plan.Offset = selector, window.Milliseconds(), selector.OriginalOffset.Milliseconds()
 	q.plan.Start, q.plan.Step, q.plan.Steps = at.start-q.plan.Offset, max(at.step, 1), at.count
-	// Series of several metrics may clash without their names, which only this node can see. So they are not aggregated before.
-	q.plan.KeepName = q.plan.DropsName() && q.metric() == ""
-	if q.plan.KeepName && q.plan.Op != pushdown.None || !q.plan.Slice(0, 1).Valid() {
+	if !q.plan.Slice(0, 1).Valid() {
 		return nil
 	}
 	return q

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -14,7 +13,6 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/schema"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -52,7 +50,7 @@ func (c *Call) exec(ctx context.Context, q promql.Query) *promql.Result {
 	c.study(stmt)
 	found := slices.DeleteFunc(findPushdowns(stmt), func(p *pushedQuery) bool {
 		return len(c.tenants) > 0 || slices.Contains(c.unpushed, p.selector.PosRange) ||
-			c.selected[p.selector.LabelMatchers[0]] != nil || p.plan.NeedsV7() && !c.reader.AtV7()
+			c.selected[p.selector.LabelMatchers[0]] != nil || p.sent().NeedsV7() && !c.reader.AtV7()
 	})
 	err := together(len(found), func(i int) error { return c.push(ctx, found[i]) })
 	for _, p := range found {
@@ -113,6 +111,14 @@ func (c *Call) study(stmt *parser.EvalStmt) {
 // engineMillis rounds a time as the engine does.
 func engineMillis(t time.Time) int64 { return t.UnixNano() / int64(time.Millisecond) }
 
+// sent returns the plan that the replicas evaluate.
+func (p *pushedQuery) sent() *pushdown.Plan {
+	if p.plan.DropsName() && p.metric() == "" {
+		return p.plan.Named()
+	}
+	return &p.plan
+}
+
 // metric returns the name that all the selected series have, if the selector fixes one.
 func (p *pushedQuery) metric() string {
 	for _, m := range p.selector.LabelMatchers {
@@ -133,12 +139,12 @@ func (c *Call) push(ctx context.Context, p *pushedQuery) error {
 	req.Matchers, req.Charge = selectors[0], c.withinPiece(share.charge)
 	req.Subset = c.subset
 	p.plan.ReplicaLabel = c.replicaLabelOf(p.selector.LabelMatchers)
-	table, gaps, err := c.reader.Rollup(ctx, req, &p.plan)
+	table, gaps, err := c.reader.Rollup(ctx, req, p.sent())
 	if errors.Is(err, pushdown.ErrPaired) {
 		share.refund()
 		share = c.newShare()
 		req.Charge = c.withinPiece(share.charge)
-		table, gaps, err = c.reader.RollupTwins(ctx, req, &p.plan)
+		table, gaps, err = c.reader.RollupTwins(ctx, req, p.sent())
 	}
 	if err == nil {
 		p.result, err = p.finish(table.Groups())
@@ -159,6 +165,18 @@ func (c *Call) push(ctx context.Context, p *pushedQuery) error {
 
 // finish turns complete groups into series, sorted by their labels. It empties the groups.
 func (p *pushedQuery) finish(groups []*pushdown.Group) (promql.Matrix, error) {
+	if p.metrics = map[string]bool{}; p.sent().KeepName {
+		for _, g := range groups {
+			p.metrics[rows.LabelValue(g.Labels, rows.MetricName)] = true
+		}
+		table := pushdown.NewAccumulator(&p.plan)
+		if err := table.AddNamed(groups); err != nil {
+			return nil, err
+		}
+		groups = table.Groups()
+	} else if len(groups) > 0 {
+		p.metrics[p.metric()] = true
+	}
 	start := p.plan.Start + p.selector.OriginalOffset.Milliseconds()
 	result := make(promql.Matrix, len(groups))
 	for i, g := range groups {
@@ -175,45 +193,11 @@ func (p *pushedQuery) finish(groups []*pushdown.Group) (promql.Matrix, error) {
 		}
 		result[i], g.Aggregates = promql.Series{Metric: rows.DecodeLabels(g.Labels), Floats: points}, nil
 	}
-	if p.plan.KeepName {
-		return p.dropNames(result)
-	}
-	if len(result) > 0 {
-		p.metrics = map[string]bool{p.metric(): true}
-	}
 	slices.SortFunc(result, byLabels)
 	return result, nil
 }
 
 func byLabels(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) }
-
-// errSameLabels has the engine's words.
-var errSameLabels = errors.New("vector cannot contain metrics with the same labelset")
-
-// dropNames does as the engine: series that then have the same labels become one, unless they have a step in common.
-func (p *pushedQuery) dropNames(named promql.Matrix) (promql.Matrix, error) {
-	p.metrics = map[string]bool{}
-	for i, s := range named {
-		p.metrics[s.Metric.Get(rows.MetricName)] = true
-		named[i].Metric = s.Metric.DropReserved(schema.IsMetadataLabel)
-	}
-	slices.SortFunc(named, byLabels)
-	merged := named[:0]
-	for _, s := range named {
-		if last := len(merged) - 1; last >= 0 && byLabels(merged[last], s) == 0 {
-			merged[last].Floats = append(merged[last].Floats, s.Floats...)
-		} else {
-			merged = append(merged, s)
-		}
-	}
-	for _, s := range merged {
-		slices.SortFunc(s.Floats, func(a, b promql.FPoint) int { return cmp.Compare(a.T, b.T) })
-		if len(slices.CompactFunc(s.Floats, func(a, b promql.FPoint) bool { return a.T == b.T })) < len(s.Floats) {
-			return nil, errSameLabels
-		}
-	}
-	return merged, nil
-}
 
 // annotate adds the notes that the engine would have made.
 func (p *pushedQuery) annotate(notes *annotations.Annotations) {

@@ -233,7 +233,7 @@ func TestWhichExpressionsArePushedDown(t *testing.T) {
 		`topk(3, rate(x[5m])) / count(y)`:    {`rate(x[5m])`, `count(y)`},
 		`histogram_quantile(0.9, sum by (le) (rate(x[5m])))`: {`sum by (le) (rate(x[5m]))`},
 		`timestamp(x) + y`:       nil,
-		`sum(rate({a="b"}[5m]))`: {`rate({a="b"}[5m])`},
+		`sum(rate({a="b"}[5m]))`: {`sum(rate({a="b"}[5m]))`},
 		`sum(x @ 100)`:           {`sum(x @ 100.000)`},
 		`predict_linear(x[1h], 4 * 3600) < quantile_over_time(time(), y[1h])`: {`predict_linear(x[1h], 4 * 3600)`},
 		`max_over_time(rate(x[5m])[1h:1m])`:                                   {`rate(x[5m])`},

@@ -161,6 +161,12 @@ func NewAccumulator(plan *Plan) *Accumulator {
 // Merge adds a partial result. Its series must not have been added before.
 func (acc *Accumulator) Merge(g *Group) { acc.merge([]byte(g.Labels), g.From, g.Aggregates) }
 
+// Adopt is Merge for a group whose labels the table lacks. It keeps the group's memory.
+func (acc *Accumulator) Adopt(g *Group) {
+	acc.create(g.Labels).Group = *g
+	acc.aggregates.Add(int64(len(g.Aggregates)))
+}
+
 func (acc *Accumulator) merge(labels []byte, from int, aggregates []Aggregate) {
 	acc.mu.RLock()
 	g := acc.groups[string(labels)]

@@ -87,6 +87,7 @@ func rangeProbe(name, expr string, w *loadgen.Workload, steps int, span, step ti
 func rangeForm(expr string, start, end int64, step time.Duration) url.Values {
 	return url.Values{
 		"query": {expr}, "start": {loadgen.Seconds(start)}, "end": {loadgen.Seconds(end)}, "step": {loadgen.Seconds(step.Milliseconds())},
+		"nocache": {"1"}, // or only the first of a benchmark's repeats would read rows
 	}
 }
 

@@ -90,7 +90,7 @@ func (ru *rollup) openSlot(ctx context.Context, room *pace.Place) *results.Slot 
 	if home == "" {
 		return nil
 	}
-	slot, _ := ru.results.Open(ctx, ru.cfg.View.Addr(home), key, func() (err error) {
+	slot, _ := ru.results.Open(ctx, ru.cfg.View.Addr(home), key, ru.plan.Start, func() (err error) {
 		*room, err = ru.large.Take(ctx, ru.req.Tenant)
 		return err
 	})

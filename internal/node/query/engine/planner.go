@@ -110,7 +110,7 @@ func (p *planner) plan(place *parser.Expr, parent parser.Expr, at scope) *pushed
 // looksAtSelector reports whether an expression takes more from a bare selector than its values.
 func looksAtSelector(expr parser.Expr) bool {
 	call, ok := expr.(*parser.Call)
-	return ok && (call.Func.Name == "timestamp" || call.Func.Name == "absent")
+	return ok && slices.Contains([]string{"timestamp", "start_timestamp", "absent", "info"}, call.Func.Name)
 }
 
 // takeArguments reports whether a function's arguments are a selector with a range, and constants.

@@ -23,10 +23,10 @@ type Slot struct {
 	stopRenewing context.CancelFunc
 }
 
-// Open gets a result from the node at addr. If another query is computing it, it waits for that one, but for no second.
+// Open gets a result from the node at addr. If another query is computing it from the same start, it waits for that one, but for no second.
 // It calls makeRoom before it asks for a large result. Unless it fails, the caller must close the slot.
-func (s *Store) Open(ctx context.Context, addr string, key Key, makeRoom func() error) (*Slot, error) {
-	slot, req := &Slot{store: s, addr: addr, key: key}, getRequest{Key: key}
+func (s *Store) Open(ctx context.Context, addr string, key Key, start int64, makeRoom func() error) (*Slot, error) {
+	slot, req := &Slot{store: s, addr: addr, key: key}, getRequest{Key: key, Start: start}
 	for awaited := uint64(0); ; {
 		limited, cancel := s.rt.WithTimeout(ctx, timeout(req.Large))
 		reply, err := getMethod.Call(limited, s.endpoint, addr, &req)
@@ -42,9 +42,9 @@ func (s *Store) Open(ctx context.Context, addr string, key Key, makeRoom func() 
 			continue
 		case reply.Basis != nil:
 			slot.Result = Result{reply.Basis, reply.Bytes}
-		case reply.Busy == 0:
+		case reply.Claimed:
 			slot.renew(ctx)
-		case !req.Large && (awaited == 0 || awaited == reply.Busy):
+		case reply.Busy != 0 && !req.Large && (awaited == 0 || awaited == reply.Busy):
 			awaited = reply.Busy
 			continue
 		}

@@ -66,6 +66,8 @@ func (r Result) bytes() int64 {
 type getRequest struct {
 	Key   Key  `cbor:"1,keyasint"`
 	Large bool `cbor:"2,keyasint,omitempty"`
+	// Start is that of the caller's plan. It waits only for one with the same.
+	Start int64 `cbor:"3,keyasint"`
 }
 
 type getReply struct {
@@ -74,6 +76,8 @@ type getReply struct {
 	// Busy is the number of another's claim to the key. Large says that the result must be asked for as that.
 	Busy  uint64 `cbor:"2,keyasint,omitempty"`
 	Large bool   `cbor:"3,keyasint,omitempty"`
+	// Claimed says that the caller now has the claim.
+	Claimed bool `cbor:"4,keyasint,omitempty"`
 }
 
 // putRequest renews a claim, or ends it, with a result or without.
@@ -100,6 +104,7 @@ type Store struct {
 
 type claim struct {
 	number uint64
+	start  int64
 	lapses time.Duration // guarded by Store.mu
 	ended  chan struct{}
 }
@@ -123,16 +128,16 @@ func (s *Store) serveGet(ctx context.Context, req *getRequest) (*getReply, error
 	case found:
 		return &getReply{Payload: rpc.Payload{Bytes: result.Groups}, Basis: result.Basis}, nil
 	}
-	other := s.claim(req.Key)
-	if other == nil {
-		return &getReply{}, nil
+	other := s.claim(req.Key, req.Start)
+	if other == nil || other.start != req.Start {
+		return &getReply{Claimed: other == nil}, nil
 	}
 	s.rt.Wait(ctx, other.ended, claimWait)
 	return &getReply{Busy: other.number}, nil
 }
 
 // claim returns another's claim to a key, or else makes one.
-func (s *Store) claim(key Key) *claim {
+func (s *Store) claim(key Key, start int64) *claim {
 	now := s.rt.Uptime()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -140,7 +145,7 @@ func (s *Store) claim(key Key) *claim {
 	other := s.claims[key]
 	if other == nil {
 		s.claimed++
-		s.claims[key] = &claim{s.claimed, now + claimTime, make(chan struct{})}
+		s.claims[key] = &claim{s.claimed, start, now + claimTime, make(chan struct{})}
 	}
 	return other
 }

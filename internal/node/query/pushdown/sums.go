@@ -50,31 +50,35 @@ func (e *Evaluator) sums(w window, values []float64) error {
 		return e.callOnRows(w, values)
 	}
 	spans, mean := e.spansOf(w), e.plan.Func == "avg_over_time"
-	result := func(c compensated, s span) float64 {
+	sumAt := windowSums(values, spans, whole && magnitude < exactWhole)
+	return e.eachSlowly(spans, 1, func(step int, s span) float64 {
+		c := sumAt(step)
 		if n := float64(s.high - s.low); mean {
 			return c.sum/n + c.carry/n
 		}
 		return c.total()
-	}
-	if whole && magnitude < exactWhole { // nothing is rounded, so one sum can slide
+	})
+}
+
+// windowSums returns a function that gives the sum of each step's window, in order. If no sum is rounded, one can slide.
+func windowSums(values []float64, spans []span, exact bool) func(step int) compensated {
+	if exact {
 		var held span
 		var sum int64
-		e.each(spans, func(s span) float64 {
-			sum += sumOfWhole(values[held.high:s.high]) - sumOfWhole(values[held.low:s.low])
-			held = s
-			return result(compensated{sum: float64(sum)}, s)
-		})
-		return nil
+		return func(step int) compensated {
+			s := spans[step]
+			sum, held = sum+sumOfWhole(values[held.high:s.high])-sumOfWhole(values[held.low:s.low]), s
+			return compensated{sum: float64(sum)}
+		}
 	}
-	largest := largestOf(values)
 	var totals [lanes]compensated
-	added := -1
-	return e.eachSlowly(spans, 1, func(step int, s span) float64 {
+	largest, added := largestOf(values), -1
+	return func(step int) compensated {
 		if first := step - step%lanes; first != added {
 			totals, added = addWindows(values, spans[first:min(first+lanes, len(spans))], largest), first
 		}
-		return result(totals[step%lanes], s)
-	})
+		return totals[step%lanes]
+	}
 }
 
 // largestOf returns a size from which a sum of some of the values stays at least as large as each.

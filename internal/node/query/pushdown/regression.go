@@ -76,21 +76,30 @@ func (a *axis) set(times []int64, origin int64, of shape) {
 	}
 	seconds := slices.Grow(a.seconds[:0], len(times))[:len(times)]
 	var sum, squares compensated
-	for i, t := range times {
-		x := float64(t-origin) / 1e3
+	i, largest := 0, furthest(float64(times[0]-origin)/1e3, float64(times[len(times)-1]-origin)/1e3)
+	for ; i < len(times) && (math.Abs(sum.sum) < largest || squares.sum < largest*largest); i++ {
+		x := float64(times[i]-origin) / 1e3
 		seconds[i], sum, squares = x, sum.plus(x), squares.plus(float64(x*x))
 	}
+	for ; i < len(times); i++ {
+		x := float64(times[i]-origin) / 1e3
+		seconds[i], sum, squares = x, sum.plusSmall(x), squares.plusSmall(float64(x*x))
+	}
 	*a = axis{of, seconds, sum.total(), squares.total()}
+}
+
+// furthest is largestOf for the times from first to last, if they have one sign.
+func furthest(first, last float64) float64 {
+	if first < 0 && 0 < last {
+		return math.Inf(1)
+	}
+	return max(-first, last)
 }
 
 // products adds up the values of a few windows, each times its time. It is given the result of largestOf.
 func (a *axis) products(windows [][]float64, largest float64) []compensated {
 	xs, totals := a.seconds, make([]compensated, len(windows))
-	if first, last := xs[0], xs[len(xs)-1]; first >= 0 || last <= 0 {
-		largest *= max(-first, last)
-	} else {
-		largest = math.Inf(1)
-	}
+	largest *= furthest(xs[0], xs[len(xs)-1])
 	from := 0
 	for small := true; small && from < len(xs); from++ {
 		small = false

@@ -25,7 +25,7 @@ func (c compensated) isSettled(n, magnitude float64) bool {
 func measure(values []float64) (magnitude float64, whole bool) {
 	whole = true
 	for _, v := range values {
-		if magnitude += math.Abs(v); float64(int64(v)) != v {
+		if magnitude += math.Abs(v); whole && float64(int64(v)) != v {
 			whole = false
 		}
 	}
@@ -83,10 +83,11 @@ func windowSums(values []float64, spans []span, exact bool) func(step int) compe
 
 // largestOf returns a size from which a sum of some of the values stays at least as large as each.
 func largestOf(values []float64) float64 {
-	if extreme(values, true) < 0 {
-		return math.Inf(1)
+	var most uint64 // the bits of positive floats are in their order, and those of negative ones are greater
+	for _, v := range values {
+		most = max(most, math.Float64bits(v))
 	}
-	return extreme(values, false)
+	return math.Float64frombits(min(most, math.Float64bits(math.Inf(1))))
 }
 
 func sumOfWhole(values []float64) (sum int64) {

@@ -72,9 +72,9 @@ var (
 const (
 	panelSteps = 720
 	// Each panel is refreshed so often, each time after two more scrapes.
-	refreshes   = 6
-	alertRuns   = 500
-	boardTenant = "dashboards"
+	refreshes               = 6
+	alertRuns, alertClients = 1000, 16
+	boardTenant             = "dashboards"
 )
 
 // Run measures Stemma, and then VictoriaMetrics on the same rows.
@@ -94,7 +94,9 @@ func (d Dashboards) Run(ctx context.Context, env Env) (*Report, error) {
 	})
 	if err == nil && d.Victoria != "" {
 		err = env.inDir(ctx, func(dir string) error {
-			v, err := peer.StartVictoria(ctx, d.Victoria, dir, env.Cluster.CPUs, "-search.disableCache=false", "-search.maxQueryDuration=2m", "-search.maxSamplesPerQuery=0")
+			// By now the newest scrapes are minutes old, and it would empty its cache at each.
+			v, err := peer.StartVictoria(ctx, d.Victoria, dir, env.Cluster.CPUs,
+				"-search.disableCache=false", "-search.disableAutoCacheReset", "-search.maxQueryDuration=2m", "-search.maxSamplesPerQuery=0")
 			if err != nil {
 				return err
 			}
@@ -271,14 +273,19 @@ func (b *board) timeRefreshes(ctx context.Context, all []shown) error {
 
 func (b *board) timeAlerts(ctx context.Context) error {
 	for _, p := range alertShapes {
-		var sum float64
+		var clients errgroup.Group
+		clients.SetLimit(alertClients)
+		before := b.cpu()
 		for run := range alertRuns {
-			cost, err := b.ask(ctx, shown{panel: p}, 0, run == 0)
-			if sum += cost; err != nil {
+			clients.Go(func() error {
+				_, err := b.ask(ctx, shown{panel: p}, 0, run == 0)
 				return err
-			}
+			})
 		}
-		b.costs.add(p.name, sum/alertRuns)
+		if err := clients.Wait(); err != nil {
+			return err
+		}
+		b.costs.add(p.name, (b.cpu()-before)/alertRuns)
 	}
 	return nil
 }

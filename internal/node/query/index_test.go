@@ -86,7 +86,7 @@ func TestAnswersAreExactUnderChurn(t *testing.T) {
 					batch, first := &rows.Batch{}, rapid.IntRange(0, 12).Draw(t, "first pod")
 					for pod := range rapid.IntRange(1, 12).Draw(t, "pods") {
 						series := seriesOf("up", first+pod)
-						if clashing {
+						if s.a.Table.Intern(series.Tenant, series.Labels); clashing {
 							series.Key = seriesOf("up", (first+pod)%8).Key
 						}
 						batch.Add(series, now, uint64(first+pod), "")

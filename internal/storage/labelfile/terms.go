@@ -51,7 +51,7 @@ func appendPostings(dst []byte, ordinals []ordinal) []byte {
 	dst = appendRuns(dst, ordinals)
 	first, last := int(ordinals[0]/wordBits), int(ordinals[len(ordinals)-1]/wordBits)
 	runBytes, bitmapBytes := len(dst)-start, wordBytes*(last-first+1)
-	if runBytes < fewBytes || 3*runBytes < 2*bitmapBytes {
+	if runBytes < fewBytes || 5*runBytes < 2*bitmapBytes {
 		return dst
 	}
 	dst = append(fields.AppendCount(append(dst[:start], bitmapMark...), first), make([]byte, bitmapBytes)...)
@@ -84,6 +84,13 @@ func eachWord(postings []byte, series int, f func(i uint, bits uint64) bool) err
 		return eachBitmapWord(bitmap, series, f)
 	}
 	for c, next := (fields.Cursor{Rest: postings}), 0; len(c.Rest) > 0; {
+		if b := int(c.Rest[0]); b&0x81 == 0 && next+b>>1 < series { // the usual run: one series, soon after the last
+			first := uint(next + b>>1)
+			if c.Rest, next = c.Rest[1:], int(first)+1; !f(first/wordBits, 1<<(first%wordBits)) {
+				break
+			}
+			continue
+		}
 		gap, n := c.Count(2*series), 1
 		if gap&1 == 1 {
 			n = c.Count(series)

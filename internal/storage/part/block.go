@@ -91,37 +91,3 @@ func (e *blockEncoder) finish() (Block, []byte) {
 	e.keys, e.sizes, e.samples, e.rows, e.clock = e.keys[:0], e.sizes[:0], e.samples[:0], 0, clock{}
 	return b, raw
 }
-
-// appendKeys writes the high half, which is the tenant and metric, once per run.
-func appendKeys(dst []byte, keys []extent.Key) []byte {
-	for len(keys) > 0 {
-		run := 1
-		for run < len(keys) && keys[run].Hi == keys[0].Hi {
-			run++
-		}
-		dst = binary.LittleEndian.AppendUint64(fields.AppendCount(dst, run), keys[0].Hi)
-		for _, k := range keys[:run] {
-			dst = binary.LittleEndian.AppendUint64(dst, k.Lo)
-		}
-		keys = keys[run:]
-	}
-	return dst
-}
-
-// keys fills out, and fails unless the keys are sorted and lie within bounds.
-func (c *cursor) keys(out []extent.Key, bounds extent.Range) {
-	previous := bounds.First
-	for len(out) > 0 && !c.Failed {
-		run, hi := c.Count(len(out)), c.Uint64()
-		for i := range run {
-			if out[i] = (extent.Key{Hi: hi, Lo: c.Uint64()}); out[i].Less(previous) {
-				c.Fail()
-			}
-			previous = out[i]
-		}
-		out = out[run:]
-	}
-	if bounds.Last.Less(previous) {
-		c.Fail()
-	}
-}

@@ -111,7 +111,7 @@ func readFooter(name string, file io.ReaderAt, size int64) (*Footer, error) {
 	return r.footer, nil
 }
 
-// sized is a value that can estimate its memory, and always gives the same answer.
+// sized is a value that can estimate its memory.
 type sized interface{ memory() int64 }
 
 type blockList []Block

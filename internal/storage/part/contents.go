@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -18,14 +19,17 @@ type Contents struct {
 	Block Block
 
 	name    string // of the part, for errors
-	keys    []extent.Key
+	keys    keyList
 	ends    []int64 // where each series' pages end in samples
 	samples []byte
 	clock   clock
 
+	// names are the labels, which take more memory when they are expanded.
 	names    table
 	expand   sync.Once
-	expanded bool
+	expanded atomic.Bool
+	// grown, if set, is called once they are.
+	grown func()
 
 	// If unheld is set, samples ends before the last series, which is read through reader.
 	unheld *unheld
@@ -44,9 +48,9 @@ func decode(name string, b Block, raw []byte, unread int64) (*Contents, error) {
 	}
 	const minSeriesBytes = 8
 	n := c.Count(len(raw) / minSeriesBytes)
-	out := &Contents{Block: b, name: name, keys: make([]extent.Key, n), ends: make([]int64, n)}
+	out := &Contents{Block: b, name: name, ends: make([]int64, n)}
 	out.clock = clock{start: c.Varint(), step: c.Varint()}
-	c.keys(out.keys, b.Keys)
+	out.keys = c.keys(n, b.Keys)
 	c.frame(out.ends, 0)
 	out.names = c.table(n)
 	out.samples = c.Rest
@@ -66,10 +70,7 @@ func decode(name string, b Block, raw []byte, unread int64) (*Contents, error) {
 }
 
 // Len returns the number of series.
-func (c *Contents) Len() int { return len(c.keys) }
-
-// Key returns the key of series i.
-func (c *Contents) Key(i int) extent.Key { return c.keys[i] }
+func (c *Contents) Len() int { return len(c.ends) }
 
 // Size returns the bytes that series i takes: its samples, and an equal share of the rest of the block.
 func (c *Contents) Size(i int) int64 {
@@ -84,18 +85,12 @@ func (c *Contents) start(i int) int64 {
 	return c.ends[i-1]
 }
 
-// Search returns the first series whose key is not below key, or Len if there is none.
-func (c *Contents) Search(key extent.Key) int {
-	i, _ := slices.BinarySearchFunc(c.keys, key, extent.Key.Compare)
-	return i
-}
-
 // Is reports whether series i is s, without building its labels.
 func (c *Contents) Is(i int, s *rows.Series) (bool, error) {
 	if err := c.expandNames(); err != nil {
 		return false, err
 	}
-	return c.keys[i] == s.Key && c.names.is(i, s.Tenant, s.Labels), nil
+	return c.Key(i) == s.Key && c.names.is(i, s.Tenant, s.Labels), nil
 }
 
 // Series returns series i, which shares no memory with the block.
@@ -104,7 +99,7 @@ func (c *Contents) Series(i int) (*rows.Series, error) {
 		return nil, err
 	}
 	var buf [512]byte
-	return &rows.Series{Key: c.keys[i], Tenant: string(c.names.tenant(i)), Labels: string(c.names.appendLabels(buf[:0], i))}, nil
+	return &rows.Series{Key: c.Key(i), Tenant: string(c.names.tenant(i)), Labels: string(c.names.appendLabels(buf[:0], i))}, nil
 }
 
 // Borrower lends out one series at a time, in memory that it uses again.
@@ -120,7 +115,7 @@ func (b *Borrower) Borrow(c *Contents, i int) (*rows.Series, error) {
 	}
 	tenant := c.names.tenant(i)
 	b.text = c.names.appendLabels(append(b.text[:0], tenant...), i)
-	return b.lend(c.keys[i], len(tenant)), nil
+	return b.lend(c.Key(i), len(tenant)), nil
 }
 
 // hold lends out a copy of s.
@@ -139,15 +134,15 @@ func (c *Contents) AllSeries() ([]rows.Series, error) {
 	if err := c.expandNames(); err != nil {
 		return nil, err
 	}
-	all := make([]rows.Series, len(c.keys))
+	all := make([]rows.Series, len(c.ends))
 	var tenant string
 	var buf []byte
-	for i, key := range c.keys {
+	for i := range all {
 		if next := c.names.tenant(i); tenant != string(next) {
 			tenant = string(next)
 		}
 		buf = c.names.appendLabels(buf[:0], i)
-		all[i] = rows.Series{Key: key, Tenant: tenant, Labels: string(buf)}
+		all[i] = rows.Series{Key: c.Key(i), Tenant: tenant, Labels: string(buf)}
 	}
 	return all, nil
 }
@@ -186,8 +181,16 @@ func (l Labels) tenants() int {
 	return l.table.columns[0].entries
 }
 
+// Expanded reports whether the labels are ready. Making them so costs far more than reading a series.
+func (c *Contents) Expanded() bool { return c.expanded.Load() }
+
 func (c *Contents) expandNames() error {
-	if c.expand.Do(func() { c.expanded = c.names.expand() }); !c.expanded {
+	c.expand.Do(func() {
+		if c.expanded.Store(c.names.expand()); c.grown != nil {
+			c.grown()
+		}
+	})
+	if !c.Expanded() {
 		return corrupt(c.name, c.Block, "malformed labels")
 	}
 	return nil
@@ -200,13 +203,16 @@ func (c *Contents) Samples(i int, minT, maxT int64, into *rows.Samples) error {
 	return p.readRun(minT, maxT, math.MaxInt, into)
 }
 
-// memory estimates the bytes that c holds once its labels are expanded.
+// memory estimates the bytes that c holds.
 func (c *Contents) memory() int64 {
-	const fixedBytes, seriesBytes, entryBytes = 1024, 24, 8
+	const fixedBytes, seriesBytes, entryBytes = 1024, 8, 8
 	held := c.Block.Size
 	if u := c.unheld; u != nil {
 		const perSum = 16 // with the marks
 		held = u.from + int64(len(c.samples)+perSum*len(u.sums))
 	}
-	return held + int64(fixedBytes+seriesBytes*len(c.keys)+entryBytes*c.names.count+c.names.text.size)
+	if c.Expanded() {
+		held += int64(entryBytes*c.names.count + c.names.text.size)
+	}
+	return held + int64(fixedBytes+seriesBytes*c.Len()+c.keys.memory())
 }

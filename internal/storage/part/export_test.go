@@ -35,7 +35,7 @@ func (r *Reader) Verify(ctx context.Context) ([]*CorruptError, error) {
 
 // Find looks a series up by its identity, since different series may share a key.
 func (c *Contents) Find(s *rows.Series) (i int, found bool, err error) {
-	for i = c.Search(s.Key); i < len(c.keys) && c.keys[i] == s.Key; i++ {
+	for i = c.Search(s.Key); i < c.Len() && c.Key(i) == s.Key; i++ {
 		if found, err = c.Is(i, s); found || err != nil {
 			return i, found, err
 		}

@@ -1,6 +1,7 @@
 package part
 
 import (
+	"encoding/binary"
 	"math/bits"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
@@ -126,12 +127,20 @@ func (t *table) expand() bool {
 		return false
 	}
 	t.plain, t.entries = c.Rest, make([]span, t.count)
+	at := 0
 	for i := range t.entries {
-		size := len(c.Sized())
-		end := len(t.plain) - len(c.Rest)
-		t.entries[i] = span{uint32(end - size), uint32(end)}
+		if at >= len(t.plain) {
+			return false
+		}
+		size, n := uint64(t.plain[at]), 1
+		if size >= 0x80 {
+			if size, n = binary.Uvarint(t.plain[at:]); n <= 0 || size > uint64(len(t.plain)) {
+				return false
+			}
+		}
+		t.entries[i], at = span{uint32(at + n), uint32(at + n + int(size))}, at+n+int(size)
 	}
-	return c.Done()
+	return !c.Failed && at == len(t.plain)
 }
 
 // entryOf returns the place of a series' entry among the table's. A reference past

@@ -147,12 +147,17 @@ func Runs(blocks []Block) iter.Seq[[]Block] {
 
 // Block opens one of the footer's blocks, through the cache.
 func (r *Reader) Block(b Block) (*Contents, error) {
-	return cached(r.cache.blocks(), blockID{r.footer.ID, b.Offset}, func() (*Contents, error) {
+	cache, id := r.cache.blocks(), blockID{r.footer.ID, b.Offset}
+	return cached(cache, id, func() (*Contents, error) {
 		raw := make([]byte, b.Size)
 		if err := r.ReadRaw([]Block{b}, raw); err != nil {
 			return nil, err
 		}
-		return Decode(r.name, b, raw)
+		c, err := Decode(r.name, b, raw)
+		if err == nil {
+			c.grown = func() { keep(cache, id, c) }
+		}
+		return c, err
 	})
 }
 

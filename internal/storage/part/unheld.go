@@ -68,8 +68,8 @@ func (r *Reader) Unheld(b Block, wait func() (resume func())) (*Contents, error)
 	if err != nil {
 		return nil, err
 	}
-	own := &Contents{Block: b, name: c.name, keys: c.keys, ends: c.ends, samples: c.samples, clock: c.clock, names: c.names, expanded: true}
-	own.expand.Do(func() {})
+	own := &Contents{Block: b, name: c.name, keys: c.keys, ends: c.ends, samples: c.samples, clock: c.clock, names: c.names}
+	own.expand.Do(func() { own.expanded.Store(true) })
 	own.unheld, own.reader, own.wait = c.unheld, r, wait
 	return own, nil
 }

@@ -41,3 +41,6 @@ func flushOf(edit *index.Day, e extent.Extent, series []*rows.Handle) Flush {
 	}
 	return f
 }
+
+// RecentSeries returns a series with this key that was written lately, or nil.
+func (s *Store) RecentSeries(key extent.Key) *rows.Handle { return s.cfg.Table.WithKey(key) }

@@ -69,6 +69,7 @@ type Cluster struct {
 type Node struct {
 	Disk     *simdisk.Disk
 	Store    *store.Store
+	Table    *rows.SeriesTable
 	Endpoint *rpc.Endpoint
 	Reader   *query.Reader
 	Metrics  *prometheus.Registry
@@ -91,7 +92,7 @@ func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 	c.SetHorizon(extent.MinDay)
 	for i := range cmp.Or(options.Nodes, Size) {
 		id := fmt.Sprintf("n%d", i)
-		n := &Node{Disk: simdisk.New(uint64(i)), Metrics: prometheus.NewRegistry(), cluster: c, history: quorum.NoHistory}
+		n := &Node{Disk: simdisk.New(uint64(i)), Table: rows.NewSeriesTable(1 << 30), Metrics: prometheus.NewRegistry(), cluster: c, history: quorum.NoHistory}
 		dir := func(name string) disk.Dir {
 			if options.Dir == "" {
 				return n.Disk.Dir(rt, name)
@@ -103,7 +104,7 @@ func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 		parts, err := bucket.Local(dir("bucket"))
 		require.NoError(t, err)
 		n.Store, err = store.Open(context.Background(), store.Config{
-			Node: id, Runtime: rt, Dir: dir("data"), Bucket: parts, Table: rows.NewSeriesTable(1 << 30),
+			Node: id, Runtime: rt, Dir: dir("data"), Bucket: parts, Table: n.Table,
 			Log: slog.New(slog.DiscardHandler), BlockBytes: options.BlockBytes, MaxPartBytes: options.MaxPartBytes, FlushInterval: time.Hour, KeepLog: keepLog,
 			CacheBytes: options.CacheBytes,
 			Flushed:    func(ctx context.Context, f store.Flush) { n.builder.Flushed(ctx, f) },

@@ -116,10 +116,12 @@ func (sc *scan) gather(ctx context.Context, slice extent.Range) *gather {
 func (g *gather) takeKey(ctx context.Context) {
 	before := len(g.series)
 	for rest := g.found; len(rest) > 0; {
-		series, err := g.identifyFirst(rest)
+		series, err := g.identifyFirst(ctx, rest)
 		if !g.check(ctx, rest[0], err) {
 			rest = rest[1:]
 			continue
+		} else if series == nil {
+			break
 		}
 		same := 1
 		for i := 1; i < len(rest); i++ {
@@ -139,13 +141,23 @@ func (g *gather) takeKey(ctx context.Context) {
 	slices.SortFunc(g.series[before:], func(a, b Series) int { return rows.Compare(a.Series, b.Series) })
 }
 
-// identifyFirst returns the series of the first of the hits of one key. Expanding a
-// block's labels is most of a narrow read, so it takes a head's series if it can.
-func (g *gather) identifyFirst(hits []sourceHit) (*rows.Series, error) {
-	if last := hits[len(hits)-1]; last.block == nil && g.indexShows(hits[0], last.series) {
-		return last.series, nil
+// identifyFirst returns the series of the first of the hits of one key, or nil if that does not matter. Expanding
+// a block's labels is most of a narrow read, so it takes a series that is in memory if it can.
+func (g *gather) identifyFirst(ctx context.Context, hits []sourceHit) (series *rows.Series, err error) {
+	first, recent := hits[0], hits[len(hits)-1].series
+	// An index also lists series of other times, and most of those are in only one source.
+	if first.src.narrowed && len(hits) == 1 && !g.hasRows(ctx, hits) {
+		return series, err
 	}
-	return hits[0].identify()
+	if first.print != 0 && recent == nil && !first.block.Expanded() {
+		recent = g.store.RecentSeries(first.key)
+	}
+	if first.print != 0 && recent != nil {
+		if series = recent.Series(); g.indexShows(first, series) {
+			return series, nil
+		}
+	}
+	return first.identify()
 }
 
 func (g *gather) isSeries(h sourceHit, s *rows.Series) bool {
@@ -259,6 +271,9 @@ func (g *gather) mergeSince(ctx context.Context, hits []sourceHit, minT int64) {
 func (g *gather) hasRows(ctx context.Context, hits []sourceHit) (found bool) {
 	for _, h := range hits {
 		if h.block != nil && g.sel.MinTime <= h.block.Block.MinTime && h.block.Block.MaxTime <= g.sel.MaxTime {
+			return true
+		}
+		if h.src.head != nil && !g.sel.Windows.sparse() && h.src.head.EndsWithin(h.series, g.sel.MinTime, g.sel.MaxTime) {
 			return true
 		}
 	}

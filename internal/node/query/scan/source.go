@@ -27,7 +27,7 @@ type source struct {
 	part   *store.Part
 	reader *part.Outline // nil for a head, and for a part that did not open
 	// lent has the rows of a borrowed page, which take lentBytes.
-	lent      map[*rows.Series]*rows.Samples
+	lent      map[*rows.Handle]*rows.Samples
 	lentBytes int64
 
 	// indexed says that the finders' files list all its series with rows in range, except for a head's newest.
@@ -39,7 +39,7 @@ type source struct {
 	candidates     []labelfile.Entry
 	// blocks or series, which are sorted, are where matching rows can be.
 	blocks []part.Block
-	series []*rows.Series
+	series []*rows.Handle
 	// opened is the last block that a task has opened.
 	opened atomic.Pointer[openedBlock]
 
@@ -49,11 +49,12 @@ type source struct {
 }
 
 func borrowedSource(p *Page) *source {
-	src := &source{lent: make(map[*rows.Series]*rows.Samples, len(p.Series)), lentBytes: p.Cost().Bytes}
+	src := &source{lent: make(map[*rows.Handle]*rows.Samples, len(p.Series)), lentBytes: p.Cost().Bytes}
 	for i := range p.Series {
 		s := &p.Series[i]
-		src.series = append(src.series, s.Series)
-		src.lent[s.Series] = &s.Samples
+		handle := s.Handle()
+		src.series = append(src.series, handle)
+		src.lent[handle] = &s.Samples
 	}
 	return src
 }
@@ -61,7 +62,7 @@ func borrowedSource(p *Page) *source {
 // hit is one series of one source: series, or else the index-th of a block.
 type hit struct {
 	key    extent.Key
-	series *rows.Series
+	series *rows.Handle
 	block  *part.Contents
 	index  int
 	// print, unless it is 0, is that of the only series which can have rows in range here.
@@ -105,11 +106,11 @@ func (sc *scan) locate(ctx context.Context, src *source, reach extent.Range) {
 func (src *source) locateSeries(reach extent.Range) {
 	for _, keys := range src.keys.Intersect(extent.Ranges{reach}) {
 		if !src.narrowed {
-			src.series = append(src.series, src.head.SeriesIn(keys)...)
+			src.series = append(src.series, src.head.HandlesIn(keys)...)
 			continue
 		}
 		for _, e := range keysIn(src.candidates, keys) {
-			src.series = append(src.series, src.head.SeriesIn(extent.Range{First: e.Key, Last: e.Key})...)
+			src.series = append(src.series, src.head.HandlesIn(extent.Range{First: e.Key, Last: e.Key})...)
 		}
 	}
 }
@@ -150,7 +151,7 @@ type cursor struct {
 func (src *source) cursor(slice extent.Range) *cursor {
 	first := sort.Search(len(src.blocks), func(i int) bool { return !src.blocks[i].Keys.Last.Less(slice.First) })
 	c := &cursor{src: src, slice: slice, blocks: src.blocks[first:]}
-	for _, s := range within(src.series, slice, func(s *rows.Series) extent.Key { return s.Key }) {
+	for _, s := range within(src.series, slice, func(s *rows.Handle) extent.Key { return s.Key }) {
 		c.hits = append(c.hits, hit{key: s.Key, series: s})
 	}
 	return c
@@ -216,14 +217,14 @@ func appendHits(hits []hit, block *part.Contents, keys extent.Range) []hit {
 
 func (h *hit) identify() (*rows.Series, error) {
 	if h.block == nil {
-		return h.series, nil
+		return h.series.Series(), nil
 	}
 	return h.block.Series(h.index)
 }
 
 func (h *hit) is(s *rows.Series) (bool, error) {
 	if h.block == nil {
-		return rows.Same(h.series, s), nil
+		return s.Is(h.series), nil
 	}
 	return h.block.Is(h.index, s)
 }

@@ -26,7 +26,7 @@ func BenchmarkRefillUnderQueries(b *testing.B) {
 				batch.Add(s, 1, 1, "")
 			}
 			h.Add(batch.Pack())
-			h.SeriesIn(extent.Range{First: series[0].Key, Last: series[0].Key.Next()})
+			h.HandlesIn(extent.Range{First: series[0].Key, Last: series[0].Key.Next()})
 		}
 	}
 }

@@ -181,23 +181,6 @@ func (h *Head) HandlesSince(cursor int, keys extent.Range) (series []*rows.Handl
 	return series, next
 }
 
-// SeriesIn is HandlesIn with each series spelled out, which takes a few hundred bytes.
-func (h *Head) SeriesIn(keys extent.Range) []*rows.Series { return spell(h.HandlesIn(keys)) }
-
-// SeriesSince is the same for HandlesSince.
-func (h *Head) SeriesSince(cursor int, keys extent.Range) (series []*rows.Series, next int) {
-	handles, next := h.HandlesSince(cursor, keys)
-	return spell(handles), next
-}
-
-func spell(handles []*rows.Handle) []*rows.Series {
-	series := make([]*rows.Series, len(handles))
-	for i, h := range handles {
-		series[i] = h.Series()
-	}
-	return series
-}
-
 // Read replaces the contents of into with the normalized samples of s in
 // [minT, maxT]. The series need not be the pointer that was added.
 func (h *Head) Read(s rows.Name, minT, maxT int64, into *rows.Samples) {

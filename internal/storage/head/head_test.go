@@ -24,6 +24,14 @@ func numbered(i int) *rows.Series {
 	return &rows.Series{Key: rows.KeyOf("a", labels), Tenant: string(rune('a' + i%2)), Labels: labels}
 }
 
+func spell(handles []*rows.Handle) []*rows.Series {
+	series := make([]*rows.Series, len(handles))
+	for i, h := range handles {
+		series[i] = h.Series()
+	}
+	return series
+}
+
 func listOf(s *rows.Series, samples *rows.Samples) []rowstest.Row {
 	return rowstest.List(&rows.Batch{Series: slices.Repeat([]*rows.Handle{s.Handle()}, samples.Len()), Samples: *samples})
 }
@@ -78,7 +86,7 @@ func TestHeadMatchesAMapOfSamples(t *testing.T) {
 					}
 				}
 				slices.SortFunc(inRange, rows.Compare)
-				require.Equal(t, inRange, h.SeriesIn(keys))
+				require.Equal(t, inRange, spell(h.HandlesIn(keys)))
 				for s, samples := range h.Sorted(keys) {
 					flushed = append(flushed, s)
 					require.Equal(t, want(s, math.MinInt64, math.MaxInt64), listOf(s, samples))
@@ -88,15 +96,15 @@ func TestHeadMatchesAMapOfSamples(t *testing.T) {
 			"follow some keys": func(t *rapid.T) {
 				ends := []extent.Key{series.Draw(t, "first").Key, series.Draw(t, "last").Key}
 				keys := extent.Range{First: slices.MinFunc(ends, extent.Key.Compare), Last: slices.MaxFunc(ends, extent.Key.Compare)}
-				all, _ := h.SeriesSince(cursor, extent.All)
-				some, _ := h.SeriesSince(cursor, keys)
-				require.ElementsMatch(t, slices.DeleteFunc(all, func(s *rows.Series) bool { return !keys.Contains(s.Key) }), some)
+				all, _ := h.HandlesSince(cursor, extent.All)
+				some, _ := h.HandlesSince(cursor, keys)
+				require.ElementsMatch(t, slices.DeleteFunc(all, func(s *rows.Handle) bool { return !keys.Contains(s.Key) }), some)
 			},
 			"follow": func(t *rapid.T) {
-				var fresh []*rows.Series
-				fresh, cursor = h.SeriesSince(cursor, extent.All)
+				var fresh []*rows.Handle
+				fresh, cursor = h.HandlesSince(cursor, extent.All)
 				for _, s := range fresh {
-					announced = append(announced, *s)
+					announced = append(announced, *s.Series())
 				}
 				require.ElementsMatch(t, slices.Collect(maps.Keys(model)), announced)
 			},
@@ -122,7 +130,7 @@ func TestOrderHoldsUnderChurn(t *testing.T) {
 				}
 			})
 		}
-		require.True(t, slices.EqualFunc(slices.SortedFunc(slices.Values(all), rows.Compare), h.SeriesIn(extent.All), rows.Same))
+		require.True(t, slices.EqualFunc(slices.SortedFunc(slices.Values(all), rows.Compare), spell(h.HandlesIn(extent.All)), rows.Same))
 	}
 }
 
@@ -142,7 +150,7 @@ func TestAReaderSeesEveryEarlierAdd(t *testing.T) {
 				h.Read(numbered(worker), 0, steps, &samples)
 				missed[worker] += step + 1 - samples.Len()
 				h.Read(numbered((worker+1)%workers), 0, steps, &samples)
-				h.SeriesIn(extent.All)
+				spell(h.HandlesIn(extent.All))
 			}
 		})
 	}

@@ -18,11 +18,12 @@ import (
 // source is one copy of a series, in a head or in a block.
 type source struct {
 	key extent.Key
-	// series is set for a block only once its key is reached, since labels may expand a hundredfold.
+	// series is set only once its key is reached, since labels may expand a hundredfold.
 	series *rows.Series
 	// minT and maxT bound its rows.
 	minT, maxT int64
-	// Either head is set, or the rest.
+	// Either head and handle are set, or the rest.
+	handle   *rows.Handle
 	head     *head.Head
 	contents *part.Contents
 	part     *openPart
@@ -35,7 +36,7 @@ func (c *source) runs(minT, maxT int64, into *rows.Samples) iter.Seq2[*rows.Samp
 		return c.contents.Runs(c.index, minT, maxT, into)
 	}
 	return func(yield func(*rows.Samples, error) bool) {
-		c.head.Runs(c.series, minT, maxT, into)(func(run *rows.Samples) bool { return yield(run, nil) })
+		c.head.Runs(c.handle, minT, maxT, into)(func(run *rows.Samples) bool { return yield(run, nil) })
 	}
 }
 
@@ -89,7 +90,9 @@ func (s *scan) each(ctx context.Context, minT, maxT int64, visit func(*rows.Seri
 // nextSeries moves the copies of the least series to the front of sources, which are sorted by key, and counts them.
 func (s *scan) nextSeries(ctx context.Context, sources []source) (n int, err error) {
 	for ; n < len(sources) && sources[n].key == sources[0].key; n++ {
-		if c := &sources[n]; c.series == nil {
+		if c := &sources[n]; c.series == nil && c.head != nil {
+			c.series = c.handle.Series()
+		} else if c.series == nil {
 			if c.series, err = c.contents.Series(c.index); err != nil {
 				return 0, s.fail(ctx, c.part.Part, err)
 			}
@@ -145,8 +148,8 @@ func (s *scan) headSources() []source {
 	var sources []source
 	for _, h := range s.heads {
 		for _, keys := range s.keys.Intersect(h.Extent.Keys()) {
-			for _, series := range h.SeriesIn(keys) {
-				sources = append(sources, source{key: series.Key, series: series, minT: math.MinInt64, maxT: math.MaxInt64, head: h.Head})
+			for _, series := range h.HandlesIn(keys) {
+				sources = append(sources, source{key: series.Key, handle: series, minT: math.MinInt64, maxT: math.MaxInt64, head: h.Head})
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package rows
 
 import (
+	"slices"
 	"unsafe"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -97,11 +98,17 @@ func (h *Handle) spell(scratch *spelling) string {
 	if h.count == spelledOut {
 		return h.spelled().labels
 	}
-	return fields.View(h.page().spell(h.symbols[:h.count], scratch))
+	return fields.View(h.page().spell(h.symbols[:h.count], scratch[:]))
 }
 
-// AppendLabels appends the labels, in the canonical encoding.
-func (h *Handle) AppendLabels(buf []byte) []byte { return append(buf, h.spell(new(spelling))...) }
+// AppendLabels appends the labels, in the canonical encoding. It may overwrite the spare capacity beyond them.
+func (h *Handle) AppendLabels(buf []byte) []byte {
+	if h.count == spelledOut {
+		return append(buf, h.spelled().labels...)
+	}
+	buf = slices.Grow(buf, h.LabelBytes()+strideBytes)
+	return buf[:len(buf)+len(h.page().spell(h.symbols[:h.count], buf[len(buf):cap(buf)]))]
+}
 
 // LabelBytes returns the length of that encoding.
 func (h *Handle) LabelBytes() (n int) {
@@ -124,7 +131,7 @@ func (h *Handle) Series() *Series {
 		return &Series{h.Key, h.spelled().tenantText, h.spelled().labels}
 	}
 	tenant := h.Tenant()
-	text := fields.View(h.AppendLabels(append(make([]byte, 0, len(tenant)+h.LabelBytes()), tenant...)))
+	text := fields.View(h.AppendLabels(append(make([]byte, 0, len(tenant)+h.LabelBytes()+strideBytes), tenant...)))
 	return &Series{h.Key, text[:len(tenant)], text[len(tenant):]}
 }
 

@@ -97,15 +97,17 @@ func (p *page) text(s symbol) string {
 // spelling is room for the labels of any series in a page.
 type spelling [maxPagedBytes + strideBytes]byte
 
-// spell joins the texts of some symbols in out.
-func (p *page) spell(symbols []symbol, out *spelling) []byte {
-	type stride [strideBytes]byte
+// spell joins the texts of some symbols in out, which must have strideBytes to spare.
+func (p *page) spell(symbols []symbol, out []byte) []byte {
+	type stride [strideBytes / 16][16]byte // the compiler would call memmove for more than 16
 	n := 0
 	for _, s := range symbols {
 		from, end := int(p.starts[s+1]), int(p.starts[s])
 		for ; from < end; from, n = from+strideBytes, n+strideBytes {
-			text := *(*stride)(unsafe.Add(unsafe.Pointer(p), from))
-			*(*stride)(out[n : n+strideBytes]) = text
+			text, to := (*stride)(unsafe.Add(unsafe.Pointer(p), from)), (*stride)(unsafe.Pointer((*[strideBytes]byte)(out[n:])))
+			to[0] = text[0]
+			to[1] = text[1]
+			to[2] = text[2]
 		}
 		n -= from - end
 	}

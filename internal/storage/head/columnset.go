@@ -65,7 +65,7 @@ func (cs *columnSet) addBatch(b *rows.Batch) {
 	var prefetched int
 	var next columnID
 	for i := 0; i < b.Len(); i++ {
-		if len(b.Extras) == 0 {
+		if len(b.Extras) == 0 && (i == 0 || b.Series[i] != b.Series[i-1]) {
 			n := appendSteady(cs.columns.from(uint32(next)), cs.series.from(uint32(next)), b.Series[i:], b.Times[i:], b.Values[i:])
 			if i, next = i+n, next+columnID(n); i == b.Len() {
 				return

@@ -66,8 +66,8 @@ func (t *term) update(s *state, records []*quorum.Record, since quorum.Epoch) *U
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	u.Time, u.Braked, u.BulkBytesPerSecond, u.Heavy = t.timeNews(s), t.braked, t.bulkShare, t.heavy
-	u.Heavy.ShelfBytes, u.Reshaping = t.shelfBytes, t.reshaping
-	u.Verdicts = t.verdicts
+	u.Heavy.ShelfBytes, u.Heavy.MovingShelfBytes, u.Reshaping = t.shelfBytes, t.halveAbove, t.reshaping
+	u.Verdicts, u.Copying = t.verdicts, t.copying
 	return u
 }
 
@@ -424,8 +424,8 @@ func (t *term) overview(context.Context, *Empty) (*Overview, error) {
 		o.Absent, o.Obstacle = t.testimonies.absent(v), t.testimonies.obstacle(v)
 	}
 	o.Moves, o.StandIns = s.unsettled()
-	o.ReplaceAfter = t.Policy.ReplaceAfter
-	o.Shelves, o.Stuck = len(s.shelves), t.stuck
+	o.ReplaceAfter, o.Dealing = t.Policy.ReplaceAfter, t.halveAbove > 0
+	o.Shelves, o.Stuck, o.Undealt = len(s.shelves), t.stuck, t.undealt
 	kept, former := s.shelvesByNode()
 	for _, id := range s.ids {
 		n := t.presence(id).overview(s, id, t.Runtime.Uptime())

@@ -31,6 +31,8 @@ type keepers struct {
 	changed time.Duration
 	// rebuilding says that keepers have been replaced, and that some shelves are still short of a copy.
 	rebuilding bool
+	// advanced is when a rebuild was last seen to be getting on.
+	advanced time.Duration
 	// The mean node has had about steadyBytes since the time shifted.
 	steadyBytes int64
 	shifted     time.Duration
@@ -48,6 +50,8 @@ type keepers struct {
 	mending   map[quorum.NodeID]bool
 	stuck     map[quorum.NodeID]string
 	nodeBytes int64
+	undealt   shelving.Undealt
+	moving    bool
 }
 
 // shelfNews changes whenever a plan for shelves might, for reasons that can wait.
@@ -56,6 +60,8 @@ type shelfNews struct {
 	reports                  uint64
 	rested, steady, mendOnly bool
 	cramped                  int
+	// round is set during a rebuild, whose receivers have news at every one.
+	round time.Duration
 }
 
 // hearShelves takes a heartbeat's report on shelves. The caller holds t.mu.
@@ -84,8 +90,11 @@ func (u *upkeep) observeShelves(s *state, seats placement.Fleet, copying map[quo
 	if u.braked || len(seats.Nodes) != len(k.standings) {
 		k.changed = now
 	}
-	fleet = shelving.Fleet{Shelves: s.shelves, Shards: s.table, Rested: now - k.changed, Steady: now - k.shifted}
+	fleet = shelving.Fleet{Shelves: s.shelves, Shards: s.table, Rested: now - k.changed, Steady: now - k.shifted, Rebuilding: k.rebuilding}
 	news := shelfNews{shelved: s.Shelved, reports: u.shelfReports, rested: fleet.IsRested(u.Policy), steady: fleet.IsSteady(u.Policy)}
+	if k.rebuilding {
+		news.round = now.Truncate(tick)
+	}
 	if u.braked {
 		k.calmAt = now + afterBrakeSettles*u.Policy.Settle
 	}
@@ -95,6 +104,9 @@ func (u *upkeep) observeShelves(s *state, seats placement.Fleet, copying map[quo
 	for _, plain := range seats.Nodes {
 		p := u.presence(plain.ID)
 		n := shelving.Node{Node: plain, Report: p.shelves, SeatBytes: copying[plain.ID]}
+		if p.beat != nil {
+			n.Copying = p.beat.Copying
+		}
 		n.Wiped = n.Wiped && u.seatsDealt(seats, n.ID)
 		if n.Quiet >= u.Policy.StandInAfter {
 			k.away[n.ID] = true
@@ -132,9 +144,13 @@ func (u *upkeep) planShelves(s *state, seats placement.Fleet, copying map[quorum
 	plan := shelving.Decide(fleet, u.Policy)
 	k := &u.keepers
 	k.filling, k.mending, k.stuck, k.nodeBytes = plan.Filling, plan.Mending, plan.Stuck, plan.NodeBytes
+	k.undealt, k.moving = plan.Undealt, plan.Moving
 	// Moves by choice wait for a rebuild. They would compete with its last receivers, and with the empty disk's seats.
 	if k.rebuilding = plan.Replacing || (k.rebuilding && len(plan.Mending) > 0); k.rebuilding {
 		k.changed = u.lastRound
+	}
+	if plan.Advancing {
+		k.advanced = u.lastRound
 	}
 	if change := plan.NodeBytes - k.steadyBytes; max(change, -change) > k.steadyBytes/steadyShare {
 		k.steadyBytes, k.shifted = plan.NodeBytes, u.lastRound
@@ -145,6 +161,9 @@ func (u *upkeep) planShelves(s *state, seats placement.Fleet, copying map[quorum
 	defer u.mu.Unlock()
 	if plan.Weighed {
 		u.shelfBytes = plan.Limit
+	}
+	if u.halveAbove = 0; k.rebuilding {
+		u.halveAbove = plan.HalveAbove
 	}
 	return fleet, plan
 }
@@ -189,7 +208,9 @@ func (d *draft) takeShelves(steps []shelving.Step) map[string]int {
 	taken := map[string]int{}
 	for _, step := range steps {
 		replaced := slices.ContainsFunc(step.Old, func(old *quorum.Shelf) bool { return d.currentShelf(old.Ref()) == nil })
-		forgotten := slices.ContainsFunc(step.New[0].Owners(), func(id quorum.NodeID) bool { return d.nodes[id].Node.Forgotten })
+		forgotten := slices.ContainsFunc(step.New, func(s *quorum.Shelf) bool {
+			return slices.ContainsFunc(s.Owners(), func(id quorum.NodeID) bool { return d.nodes[id].Node.Forgotten })
+		})
 		if !replaced && !forgotten {
 			shelves = append(shelves, step.New...)
 			taken[step.Why]++

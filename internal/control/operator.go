@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/health"
+	"github.com/corvane-telemetry/stemma/internal/control/shelving"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -76,6 +77,10 @@ type Overview struct {
 	BulkBytesPerSecond      int64
 	Shards, Moves, StandIns int
 	Shelves                 int
+	// Dealing says that a lost disk is being rebuilt, so that a receiver which is late will be relieved.
+	Dealing bool `cbor:",omitempty"`
+	// Undealt is what control has yet to give any node to copy.
+	Undealt shelving.Undealt `cbor:",omitzero"`
 	// Stuck says why something that should leave a node cannot. The empty id stands for forgotten nodes.
 	Stuck Reasons
 	// Nodes is sorted by id.

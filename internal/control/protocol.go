@@ -198,10 +198,14 @@ type Heartbeat struct {
 	Shards []ShardReport
 	// Shelves is nil if control has said that it has the node's latest.
 	Shelves *ShelfReport
+	Copying Copying `cbor:",omitzero"`
 }
 
 // ShelfReport is what one node has of all shelves.
 type ShelfReport = shelving.Report
+
+// Copying is how one node is getting on with a rebuild.
+type Copying = shelving.Copying
 
 // ShardReport is one node's view of one shard.
 type ShardReport struct {
@@ -242,6 +246,8 @@ type Update struct {
 	Braked bool
 	// Reshaping says that a backfill has outgrown the shelves, so that rows should stay on their members for now.
 	Reshaping bool
+	// Copying says that some nodes are filling seats or shelves, so that each should go on counting what it has fetched.
+	Copying bool `cbor:",omitempty"`
 	// Heavy says for which shards and shelves a node should report where their load lies.
 	Heavy placement.Heavy
 	// ShelvesHeard, in the answer to a heartbeat, is the serial of the last report on shelves that control has from this start.
@@ -259,6 +265,9 @@ type Update struct {
 	// Tenants is nil if the node has the latest rules.
 	Tenants *tenant.News `cbor:",omitempty"`
 }
+
+// BulkPaused is the BulkBytesPerSecond of every node while moves wait for the rebuild of a lost disk.
+const BulkPaused = 1
 
 // ChangeKind is something that a node may do to a record.
 type ChangeKind uint8

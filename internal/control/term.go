@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/control/shelving"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -51,8 +52,13 @@ type term struct {
 	// shelfBytes is the size above which a shelf is split, and shelfReports counts the nodes' reports on them.
 	shelfBytes   int64
 	shelfReports uint64
+	// halveAbove is that of the last plan for shelves while a lost disk is being rebuilt, and otherwise 0.
+	halveAbove int64
 	// stuck says why something that should leave a node cannot. It is replaced, never changed.
 	stuck map[quorum.NodeID]string
+	// undealt is what no node has been given to copy yet, and copying says that some node has lately been filling seats or shelves.
+	undealt shelving.Undealt
+	copying bool
 	// spared is the latest result of placement.Spared.
 	spared map[quorum.NodeID]bool
 	// unsteady says that balancing waits for the rates to settle.

@@ -38,6 +38,8 @@ type upkeep struct {
 	window                 int
 	// paidUntil is when the cost of the paced moves so far will have passed.
 	paidUntil time.Duration
+	// copyingUntil is when the present spell of moves will count as over, unless there are more.
+	copyingUntil time.Duration
 	// registered is how many nodes the last round saw.
 	registered int
 	// cramped is how many nodes were short of space when that was last logged.
@@ -93,12 +95,13 @@ func (u *upkeep) run(ctx context.Context) {
 func (u *upkeep) round(ctx context.Context, s *state) {
 	fleet, due := u.observe(s)
 	fleet.Window, fleet.Ahead = u.window, max(u.paidUntil-u.lastRound, 0)
-	fleet.NodeBytes = u.keepers.nodeBytes
+	fleet.NodeBytes, fleet.Rebuilding = u.keepers.nodeBytes, u.keepers.rebuilding
 	steps, stuck := placement.Plan(fleet, u.Policy)
 	u.window = placement.NextWindow(u.window, steps)
 	copying := fleet.Copying(steps)
 	shelves, plan := u.planShelves(s, fleet, copying)
 	u.shareBulk(s, copying)
+	u.noteProgress(fleet, len(copying) > 0)
 	u.noteStuck(s, stuck)
 	u.takeSeats(ctx, s, steps, due)
 	u.takeShelves(ctx, s, shelves, plan)
@@ -159,6 +162,22 @@ func (u *upkeep) shareBulk(s *state, copying map[quorum.NodeID]int64) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.bulkShare = max(s.bulkRate()/int64(max(filling, 1)), 1)
+	// Moves would take the sources and the idle receivers that the end of a rebuild needs. They do not wait for one that is stuck.
+	if k := u.keepers; k.rebuilding && k.advanced > 0 && u.lastRound-k.advanced < routineEvery {
+		u.bulkShare = BulkPaused
+	}
+}
+
+// noteProgress publishes what status needs to tell how far the moves have come.
+func (u *upkeep) noteProgress(fleet placement.Fleet, fillingSeats bool) {
+	undealt := u.keepers.undealt
+	undealt.Moving += fleet.DrainingBytes()
+	if fillingSeats || u.keepers.moving || u.keepers.rebuilding {
+		u.copyingUntil = u.lastRound + routineEvery
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.undealt, u.copying = undealt, u.lastRound < u.copyingUntil
 }
 
 // noteStuck publishes why seats cannot move, which it then owns, along with the same for shelves.
@@ -285,7 +304,7 @@ func (u *upkeep) describe(r *quorum.Record, now time.Duration) placement.Shard {
 		current := report.Shard.Epoch == r.Epoch
 		shard.Proven[seat], shard.Lagging[seat] = current && report.Proven, report.Lagging
 		if report.Load != nil {
-			loads = append(loads, report.Load)
+			loads, shard.Held[seat] = append(loads, report.Load), report.Load.Bytes
 		}
 	}
 	shard.Load = n.load.update(loads)

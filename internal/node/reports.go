@@ -8,7 +8,7 @@ import (
 )
 
 // reports describes this node's shards and shelves to control.
-func (n *Node) reports(heavy placement.Heavy) ([]control.ShardReport, *control.ShelfReport) {
+func (n *Node) reports(heavy placement.Heavy) ([]control.ShardReport, *control.ShelfReport, control.Copying) {
 	mine := n.View.Mine()
 	shards := make([]extent.Range, len(mine))
 	for i, rec := range mine {
@@ -20,5 +20,10 @@ func (n *Node) reports(heavy placement.Heavy) ([]control.ShardReport, *control.S
 	for i, rec := range mine {
 		reports[i] = control.ShardReport{Shard: rec.Ref(), Proven: n.View.Proven(rec), Lagging: n.Repairer.Lagging(rec), Load: loads[i]}
 	}
-	return reports, n.gauge.Shelves(n.Keeper.Progress)
+	var copying control.Copying
+	if speed := n.Admin.CopySpeed(); heavy.MovingShelfBytes > 0 {
+		copying = n.Keeper.Copying()
+		copying.BytesPerSecond = speed
+	}
+	return reports, n.gauge.Shelves(n.Keeper.Progress), copying
 }

@@ -32,6 +32,8 @@ type Heavy struct {
 	Bytes, RowsPerSecond int64
 	// ShelfBytes is the same for a shelf.
 	ShelfBytes int64
+	// MovingShelfBytes, if set, is the size above which a shelf that has a former keeper may be halved.
+	MovingShelfBytes int64 `cbor:",omitempty"`
 }
 
 // Times returns how many times heavier than h a load is, in bytes and in rate.

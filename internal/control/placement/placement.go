@@ -70,6 +70,8 @@ type Fleet struct {
 	Rested time.Duration
 	// NodeBytes is what the mean node stores, closed days included.
 	NodeBytes int64
+	// Rebuilding says that the shelves of a lost disk are being copied.
+	Rebuilding bool
 	// Window is how many moves may be under way before those that can wait do. See NextWindow.
 	Window int
 	// Ahead is the Cost of earlier steps, less the time that has passed since.
@@ -120,6 +122,8 @@ type Shard struct {
 	Age time.Duration
 	// Proven and Lagging are by seat. Proven is as of the record's epoch.
 	Proven, Lagging [quorum.Replicas]bool
+	// Held is the Bytes that each member has itself.
+	Held [quorum.Replicas]int64
 	Load
 	// Failed is the joiner of the move that was just abandoned, if any.
 	Failed quorum.NodeID

@@ -30,6 +30,9 @@ func Plan(f Fleet, policy Policy) (steps []Step, stuck map[quorum.NodeID]string)
 			p.dealOut(f, n)
 		}
 	}
+	if f.Rebuilding {
+		p.spreadSeats(f)
+	}
 	// Splits come before moves, since a piece that moves after every cut is copied many times.
 	for _, s := range p.shards {
 		p.split(s)

@@ -24,8 +24,7 @@ func (f Fleet) Surplus(id quorum.NodeID) (surplus []*quorum.Record) {
 		}
 	}
 	slices.SortStableFunc(seats, func(a, b Shard) int { return cmp.Compare(b.Bytes, a.Bytes) })
-	const leastRoom = 256 << 10 // less is copied sooner than a seat is moved
-	room := max(f.NodeBytes*quorum.Replicas/int64(len(f.Nodes)), leastRoom)
+	room := max(f.receiverShare(), leastSeatBytes)
 	for i, s := range seats {
 		if len(f.Nodes) >= largeFleet || (i > 0 && s.Bytes > room) {
 			surplus = append(surplus, s.Record)
@@ -89,9 +88,24 @@ func (f Fleet) Copying(steps []Step) map[quorum.NodeID]int64 {
 			// One that has only just been seated has yet to say that it lags.
 			seated := m.Since > 0 && (s.Lagging[seat] || (!s.Proven[seat] && s.Age < RecentSpan))
 			if (seated || wiped[m.Node]) && m.For == "" && (move == nil || move.Leaving != m.Node) {
-				copying[m.Node] += s.Bytes
+				copying[m.Node] += s.Missing(seat)
 			}
 		}
 	}
 	return copying
+}
+
+// DrainingBytes returns the size of the seats that draining nodes still have.
+func (f Fleet) DrainingBytes() (bytes int64) {
+	for _, n := range f.Nodes {
+		if !n.Draining || n.Drained {
+			continue
+		}
+		for _, s := range f.Shards {
+			if m := s.Member(n.ID); m != nil && m.For == "" {
+				bytes += s.Bytes
+			}
+		}
+	}
+	return bytes
 }

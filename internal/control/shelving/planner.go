@@ -20,8 +20,8 @@ type planner struct {
 	byID    map[quorum.NodeID]*node
 	shelves []*shelf
 	layout
-	zones  placement.Zones
-	braked bool
+	zones              placement.Zones
+	braked, rebuilding bool
 	// spared has the nodes that need not keep a former copy for their zone's sake.
 	spared map[quorum.NodeID]bool
 	// manyFailed spares the shelves of nodes whose disks have failed.
@@ -48,6 +48,9 @@ type node struct {
 	// dealt counts the vacancies that the plan has given it.
 	dealt int
 	sets  []*set
+	// newest is the highest version of the shelves that it keeps, and tasks those of them that it is rebuilding.
+	newest quorum.Epoch
+	tasks  []task
 }
 
 // trio is three keepers by place. An empty place is nil.
@@ -66,6 +69,8 @@ type shelf struct {
 	unweighed bool
 	// filling says that a keeper lacks much of it, and leaving that a working former keeper has yet to delete its copy.
 	filling, leaving bool
+	// short says that a keeper is copying rows of it that have fewer than three copies.
+	short bool
 	// parked says that a former keeper stays for its zone's sake, even once the keepers have every row.
 	parked  bool
 	planned bool
@@ -80,7 +85,7 @@ type holding struct {
 }
 
 func newPlanner(f Fleet, policy placement.Policy) *planner {
-	p := &planner{policy: policy, byID: make(map[quorum.NodeID]*node, len(f.Nodes))}
+	p := &planner{policy: policy, rebuilding: f.Rebuilding, byID: make(map[quorum.NodeID]*node, len(f.Nodes))}
 	p.Weighed, p.Mending, p.Stuck = true, map[quorum.NodeID]bool{}, map[quorum.NodeID]string{}
 	plain := make([]placement.Node, len(f.Nodes))
 	for i, n := range f.Nodes {
@@ -112,11 +117,17 @@ func newPlanner(f Fleet, policy placement.Policy) *planner {
 	var total int64
 	for _, s := range p.shelves {
 		s.weigh()
-		p.count(s)
 		total += s.bytes
+	}
+	for _, n := range p.nodes {
+		p.noteShort(n)
+	}
+	for _, s := range p.shelves {
+		p.count(s)
 	}
 	p.NodeBytes = total * quorum.Replicas / int64(max(p.serving, 1))
 	p.Limit = p.limit()
+	p.HalveAbove = max(p.Limit/halvedShare, 2*policy.ShelfBytes)
 	p.measureDisks()
 	p.apportion()
 	p.findSets()
@@ -137,12 +148,12 @@ func (p *planner) count(s *shelf) {
 			s.parked = s.parked || (!p.spared[id] && s.keepers.needsZone(n.Zone))
 		}
 	}
-	var short bool
+	short := s.short && p.rebuilding
 	for _, n := range s.keepers {
 		if n == nil {
 			continue
 		}
-		n.load += s.bytes
+		n.load, n.newest = n.load+s.bytes, max(n.newest, s.Version)
 		if missing := s.missing(n); missing > 0 {
 			n.incoming += missing
 			s.filling, short = true, short || missing-spare > s.closed/2
@@ -153,6 +164,7 @@ func (p *planner) count(s *shelf) {
 			n.mending = true
 		}
 	}
+	p.Moving = p.Moving || s.leaving && !s.parked
 	// A move that waits for a backfill has copied nothing, so now is the time to change it.
 	if !s.filling && slices.ContainsFunc(s.holdings, func(h holding) bool { return h.waiting }) {
 		s.leaving = false

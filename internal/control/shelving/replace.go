@@ -14,7 +14,7 @@ const aloneAfter = 3
 
 // A wiped node counts as having 1/wipedShare of a node's bytes to copy already. It has all its seats' knowledge
 // to write again, and rows from their logs, so with an even share of shelves it would finish last.
-const wipedShare = 16
+const wipedShare = 200
 
 // The reasons to replace a keeper.
 const (

@@ -36,7 +36,7 @@ type Holding struct {
 	Lagging bool
 	// Waiting says that it is a keeper with nothing to copy until a backfill pauses.
 	Waiting bool
-	// Cuts would divide a holding that is over the limit into even pieces. See CutsFor.
+	// Cuts would divide a holding that is over the limit into even pieces, or halve one that is being rebuilt. See CutsFor.
 	Cuts []extent.Key
 }
 
@@ -52,6 +52,8 @@ type Fleet struct {
 	Steady time.Duration
 	// MendOnly leaves for a later plan all that only makes a sound layout better.
 	MendOnly bool
+	// Rebuilding says that keepers have been replaced, and that some shelves are still short of a copy.
+	Rebuilding bool
 }
 
 // Node is what the controller knows of a node.
@@ -63,6 +65,8 @@ type Node struct {
 	Returned bool
 	// SeatBytes is what it has yet to copy as a member of shards.
 	SeatBytes int64
+	// Copying is from its last heartbeat.
+	Copying Copying
 }
 
 // Plan is what to do now.
@@ -73,14 +77,21 @@ type Plan struct {
 	Improved int
 	// Limit is the size above which a shelf is split.
 	Limit int64
+	// HalveAbove is the size above which a rebuild may halve one, and so needs to know its middle.
+	HalveAbove int64
 	// NodeBytes is what the mean node keeps.
 	NodeBytes int64
 	// Weighed says that the nodes had reported their bytes. Only then are Wiped and Returned acted on.
 	Weighed bool
 	// Filling lists the keepers that are copying shelves, or will be after the steps.
 	Filling []quorum.NodeID
+	// Moving says that there are such, or some that are nearly done.
+	Moving  bool
+	Undealt Undealt
 	// Replacing says that the plan fills the places of lost keepers.
 	Replacing bool
+	// Advancing says that some receiver of a rebuild is getting on with it.
+	Advancing bool
 	// Mending has the sources and receivers of shelves that are short of a copy.
 	Mending map[quorum.NodeID]bool
 	// Stuck says, for each node with shelves that should leave it and cannot, why not.
@@ -115,6 +126,9 @@ func Decide(f Fleet, policy placement.Policy) Plan {
 	p := newPlanner(f, policy)
 	p.welcomeBack()
 	p.replace()
+	if f.Rebuilding && len(p.Steps) == 0 {
+		p.redeal()
+	}
 	if p.Weighed && !p.braked {
 		p.evict()
 	}
@@ -124,9 +138,10 @@ func Decide(f Fleet, policy placement.Policy) Plan {
 		p.improve(f)
 		p.Improved = len(p.Steps) - mending
 	}
+	p.countUndealt()
 	for _, n := range p.nodes {
 		if n.incoming > 0 {
-			p.Filling = append(p.Filling, n.ID)
+			p.Filling, p.Moving = append(p.Filling, n.ID), true
 		}
 		if n.mending {
 			p.Mending[n.ID] = true

@@ -107,8 +107,13 @@ type report struct {
 	// Surplus is the size of what it holds and does not own.
 	Surplus int64
 	BytesIn int64
-	// Healed is what it has fetched since it last had no want, and Rate how fast, in bytes a second.
+	// Healed, Rate and Speed are those of its copyPace.
 	Healed, Rate int64
+	Speed        int64 `cbor:",omitempty"`
+	// ShortOfPast and MovingOfPast add up what it has left to copy as a keeper.
+	ShortOfPast, MovingOfPast int64 `cbor:",omitempty"`
+	// Uncommitted is how much of all that it has left is written already.
+	Uncommitted int64 `cbor:",omitempty"`
 	// Tenants parallels Shards, and is filled in for those in doubt.
 	Tenants [][]string
 
@@ -138,14 +143,17 @@ func (a *Admin) serveReport(ctx context.Context, req *reportRequest) (*report, e
 	if stats.Quarantined > 0 {
 		r.Quarantined = a.quarantined()
 	}
-	wanting := check.Kept.Wants+check.Kept.Moving > 0
 	for i, s := range check.Shards {
-		wanting = wanting || s.Wants > 0
 		if len(s.Record.Doubts) > 0 {
 			r.Tenants[i] = a.cfg.Store.Tenants(s.Record.Keys)
 		}
 	}
-	r.Healed, r.Rate = a.meter.read(a.cfg.Runtime.Uptime(), check.BytesIn, wanting, a.cfg.Fetcher.Fetching())
+	for _, left := range a.cfg.Keeper.Left() {
+		r.ShortOfPast, r.MovingOfPast = r.ShortOfPast+left.Short, r.MovingOfPast+left.Moving
+	}
+	_, r.Uncommitted = a.cfg.Fetcher.Stored()
+	copying := a.readMeter()
+	r.Healed, r.Rate, r.Speed = copying.done, copying.rate, copying.speed
 	return r, nil
 }
 

@@ -204,23 +204,38 @@ func TestProgress(t *testing.T) {
 	f.lag(1, 1)
 	f.nodes[1].report.Healed, f.nodes[1].report.Rate = 800, 100
 	status := f.census().status()
-	require.Equal(t, Progress{BytesDone: 800, BytesLeft: 1200, BytesPerSecond: 100, ETASeconds: 12}, status.Progress)
+	require.Equal(t, Progress{BytesDone: 800, BytesLeft: 1200, BytesPerSecond: 100, ETASeconds: 12, BytesShort: 1200, ThreeCopiesETASeconds: 12}, status.Progress)
 	require.Equal(t, 2, status.Wants)
 	require.Contains(t, printed(status), "healing: 800 B fetched, about 1.2 kB left, at 100 B/s, ETA 13s")
 }
 
 func TestMeterFollowsTheRecentRateOfOneHeal(t *testing.T) {
 	var m meter
-	m.read(time.Minute, 5000, false, false)
-	var healed, rate int64
+	m.read(time.Minute, 5000, activity{})
+	var got copyPace
 	for second := range int64(60) {
-		healed, rate = m.read(time.Minute+time.Duration(second)*time.Second, 5000+100*second+900*max(second-30, 0), true, false)
+		got = m.read(time.Minute+time.Duration(second)*time.Second, 5000+100*second+900*max(second-25, 0), activity{wanting: true, short: true})
 	}
-	require.Equal(t, []int64{32000, 1000}, []int64{healed, rate})
-	_, rate = m.read(150*time.Second, 39000, true, false)
-	require.Zero(t, rate, "what was fetched at some time since the last look says nothing of now")
-	healed, rate = m.read(3*time.Minute, 40000, false, false)
-	require.Equal(t, []int64{0, 0}, []int64{healed, rate})
+	require.Equal(t, copyPace{done: 36500, rate: 1000, speed: 1000, proven: 1000}, got)
+	got = m.read(200*time.Second, 45000, activity{wanting: true})
+	require.Zero(t, got.rate, "what was fetched at some time since the last look says nothing of now")
+	require.EqualValues(t, 40000, m.read(201*time.Second, 45000, activity{shared: true}).done, "control may give it more")
+	require.Zero(t, m.read(4*time.Minute, 50000, activity{}))
+}
+
+func TestProgressHasMovesAndWhatControlHasYetToDeal(t *testing.T) {
+	f := newFleet(6, 6)
+	f.nodes[0].report.MovingOfPast, f.nodes[0].report.Rate = 9000, 100
+	f.nodes[1].report.MovingOfPast, f.nodes[1].report.Rate = 1000, 100
+	f.nodes[2].report.MovingOfPast = 1 // a late row
+	c := f.census()
+	c.overview.BulkBytesPerSecond = 1e6
+	require.InDelta(t, 90, c.status().Progress.ETASeconds, 0.1, "the slower node sets the time")
+	c.overview.BulkBytesPerSecond = 200
+	require.InDelta(t, 50, c.status().Progress.ETASeconds, 0.1, "it will have all of the throttle")
+	c.overview.Undealt.Moving = 30000
+	f.lag(1, 0)
+	require.Contains(t, printed(c.status()), "about 41 kB left, at 200 B/s, ETA 3m24s, three copies in 7s")
 }
 
 func TestALongListOfReasonsIsCutShort(t *testing.T) {

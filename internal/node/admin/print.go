@@ -36,7 +36,7 @@ func (s Status) Print(w io.Writer) {
 		fmt.Fprintf(w, "moving: about %s to hand over or release\n", size(s.BytesToMove))
 	}
 	if s.Progress.BytesLeft > 0 {
-		fmt.Fprintf(w, "healing: %v\n", s.Progress)
+		fmt.Fprintf(w, "%s: %v\n", s.Progress.activity(), s.Progress)
 	}
 	for _, wait := range s.Waiting {
 		fmt.Fprintln(w, printable(wait.String()))
@@ -68,7 +68,13 @@ func (s Status) Print(w io.Writer) {
 		}
 	}
 	t.flush()
+	fmt.Fprint(w, columnLegend)
 }
+
+const columnLegend = `
+SHARDS: key ranges that it takes writes for. SHELVES: key ranges whose past days it keeps. PARTS: its files of rows.
+CLAIMS: recorded flushes, merges and fetches. WANTS: ranges of rows that it has yet to fetch. FETCHED: by repair, since it started.
+`
 
 func (s Status) copiesLine() string {
 	switch {
@@ -96,7 +102,7 @@ func (n NodeStatus) state() string {
 	case n.Holes > 0:
 		return "holes"
 	case n.Progress.BytesLeft > 0:
-		return "healing"
+		return n.Progress.activity()
 	case n.Wants > 0:
 		return "behind"
 	}
@@ -128,10 +134,17 @@ func (n NodeStatus) notes(withVersion bool) string {
 func (p Progress) String() string {
 	text := fmt.Sprintf("%s fetched, about %s left, at %s/s", size(p.BytesDone), size(p.BytesLeft), size(p.BytesPerSecond))
 	if p.ETASeconds > 0 {
-		text += fmt.Sprintf(", ETA %v", (time.Duration(p.ETASeconds)+1)*time.Second)
+		text += fmt.Sprintf(", ETA %v", roundedUp(p.ETASeconds))
+	}
+	if p.ThreeCopiesETASeconds > 0 && roundedUp(p.ThreeCopiesETASeconds) != roundedUp(p.ETASeconds) {
+		text += fmt.Sprintf(", three copies in %v", roundedUp(p.ThreeCopiesETASeconds))
 	}
 	return text
 }
+
+func roundedUp(seconds float64) time.Duration { return (time.Duration(seconds) + 1) * time.Second }
+
+func (p Progress) activity() string { return choose(p.BytesShort > 0, "healing", "copying") }
 
 func (c ControlStatus) String() string {
 	if !c.Up {

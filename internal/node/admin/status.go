@@ -42,18 +42,12 @@ func (c *census) status() Status {
 	for _, n := range s.Nodes {
 		s.Wants += n.Wants
 		s.BytesToMove += n.BytesToMove
-		s.Progress.BytesDone += n.Progress.BytesDone
-		s.Progress.BytesLeft += n.Progress.BytesLeft
-		s.Progress.BytesPerSecond += n.Progress.BytesPerSecond
-		s.Progress.ETASeconds = max(s.Progress.ETASeconds, n.Progress.ETASeconds)
 	}
 
 	if c.willMove() {
 		s.BytesToMove = max(s.BytesToMove, 1)
 	}
-	if slices.ContainsFunc(s.Nodes, NodeStatus.stalled) {
-		s.Progress.ETASeconds = 0
-	}
+	c.addProgress(&s)
 	for _, w := range c.nodes {
 		if w.err == nil {
 			s.OneCopy += w.report.Kept.OneCopy
@@ -218,16 +212,11 @@ func (c *census) nodeStatuses() []NodeStatus {
 		}
 		for _, id := range holders {
 			if n := byID[id]; n != nil {
-				c.addShard(n, r)
+				n.addShard(r)
 			}
 		}
 	}
 	c.addShelves(byID)
-	for i := range nodes {
-		if p := &nodes[i].Progress; p.BytesPerSecond > 0 {
-			p.ETASeconds = float64(p.BytesLeft) / float64(p.BytesPerSecond)
-		}
-	}
 	return nodes
 }
 
@@ -255,33 +244,20 @@ func (w witness) status() NodeStatus {
 }
 
 // addShard counts a shard that involves the node toward its status.
-func (c *census) addShard(n *NodeStatus, r *quorum.Record) {
+func (n *NodeStatus) addShard(r *quorum.Record) {
 	if r.Member(n.ID) == nil && !r.Joining(n.ID) {
 		n.Former++
 		return
 	}
 	n.Shards++
-	seat := c.seat(n.ID, r)
-	// A stand-in leaves older rows where they are, until it is told to keep its seat.
-	if m := r.Member(n.ID); seat == nil || seat.Wants <= len(seat.Holes) || m == nil || m.For != "" {
-		return
-	}
-	n.Progress.BytesLeft += c.fullest(r) - seat.Bytes
 }
 
-// addShelves counts toward the nodes' status the shelves that name them, and what they lack of those.
+// addShelves counts toward the nodes' status the shelves that name them.
 func (c *census) addShelves(byID map[quorum.NodeID]*NodeStatus) {
 	for _, w := range c.nodes {
 		if n := byID[w.ID]; w.err == nil { // control's word may be missing, or older than the node's own
 			n.Shelves = choose(c.overview == nil, w.report.Shelves, n.Shelves)
 			n.FormerShelves = max(n.FormerShelves, w.report.Shelves-n.Shelves)
-		}
-	}
-	for _, r := range c.table {
-		for _, lack := range c.copiesOf(r).past.Lacking {
-			if n := byID[lack.Keeper]; n != nil && n.Up && !slices.Contains(c.unwell, n.ID) {
-				n.Progress.BytesLeft += lack.Bytes
-			}
 		}
 	}
 }

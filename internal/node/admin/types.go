@@ -62,14 +62,17 @@ type Wait struct {
 	Until time.Time `json:"until,omitzero"`
 }
 
-// Progress estimates the copying that is left, from the sizes of the replicas
-// that lack nothing and the recent rate.
+// Progress estimates the copying that is left, for heals, rebuilds, drains and other
+// moves together, from the sizes of the replicas that lack nothing and the recent rate.
 type Progress struct {
 	BytesDone      int64 `json:"bytes_done"`
 	BytesLeft      int64 `json:"bytes_left"`
 	BytesPerSecond int64 `json:"bytes_per_second"`
 	// ETASeconds is absent if nothing is left, or a node that should be copying is not.
 	ETASeconds float64 `json:"eta_seconds,omitempty"`
+	// BytesShort is the share of BytesLeft that gives rows a missing copy, which goes first. ThreeCopiesETASeconds is its ETA.
+	BytesShort            int64   `json:"bytes_short"`
+	ThreeCopiesETASeconds float64 `json:"three_copies_eta_seconds,omitempty"`
 }
 
 // ControlStatus is what the control plane said, at most a second ago.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
 // batchTime is how long a batch goes on making calls, and so about how long a more urgent want can wait for its source.
@@ -22,6 +24,10 @@ type batch struct {
 	urgency Urgency
 	jobs    []job
 	bytes   int64
+	// small is the share of bytes that the flight bounds, and beside the same for all batches when this one began.
+	small, beside int64
+	// written is how much of it has reached the disk.
+	written atomic.Int64
 	began   time.Duration
 	// window is how its calls are made.
 	window window
@@ -64,7 +70,7 @@ func (b *batch) stop() {
 func (f *Fetcher) runBatch(ctx, reading context.Context, b *batch) {
 	defer b.cancel()
 	b.errs = slices.Repeat([]error{errStopped}, len(b.jobs))
-	ctx = f.paced(ctx, b.urgency)
+	ctx = disk.Counting(f.paced(ctx, b.urgency), &b.written)
 	var err error
 	switch b.kind {
 	case copying:

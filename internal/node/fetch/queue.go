@@ -38,6 +38,9 @@ type queue struct {
 	asks    int
 	batches []*batch
 	records map[quorum.NodeID]*record
+	flight  flight
+	// stored adds up what the batches that have ended got.
+	stored int64
 
 	throttle   throttle
 	retry      sched.Backoff
@@ -119,11 +122,19 @@ func (q *queue) load() map[quorum.NodeID]int64 {
 // jobs, the most urgent first, and then those that others have not got round to.
 func (q *queue) nextBatches(now time.Duration, least Urgency) []*batch {
 	d := q.newDeal(least)
+	for _, b := range q.batches {
+		d.small[b.urgency] += b.inFlight(now)
+	}
 	d.hand(batchesPerSource, maxBatches)
 	if q.relieve(now, d) {
 		d.hand(batchesPerSource, maxBatches)
 	}
 	d.hand(minBatches, minBatches)
+	for _, b := range d.batches {
+		if b.small > 0 {
+			b.beside = d.smallUpTo(b.urgency)
+		}
+	}
 	q.throttle.charge(d.bulkBytes)
 	q.batches = append(q.batches, d.batches...)
 	return d.batches
@@ -142,6 +153,16 @@ type deal struct {
 	// commits counts the batches that have done with their sources, apart from the rest.
 	commits int
 	bytes   int64
+	// small is the bytes in the flight, by urgency.
+	small [Bulk + 1]int64
+}
+
+// smallUpTo returns the bytes in the flight that are at least so urgent. Others do not hold such work back.
+func (d *deal) smallUpTo(u Urgency) (bytes int64) {
+	for _, small := range d.small[:u+1] {
+		bytes += small
+	}
+	return bytes
 }
 
 func (q *queue) newDeal(least Urgency) *deal {
@@ -185,6 +206,7 @@ func (d *deal) hand(perSource, inAll int) {
 				return false
 			}
 			b.jobs, b.bytes = append(b.jobs, j), b.bytes+j.bytes
+			b.small, d.small[b.urgency] = b.small+j.smallBytes(), d.small[b.urgency]+j.smallBytes()
 			c.underWay++
 			if b.kind != flushing {
 				d.bytes += j.bytes
@@ -205,11 +227,14 @@ func (d *deal) batchFor(j job, perSource, inAll int) *batch {
 	}
 	for _, b := range d.batches {
 		alike := b.node == node && b.kind == kind && b.urgency == urgency
-		if alike && kind != flushing && len(b.jobs) < jobsPerBatch && b.bytes+j.bytes <= j.from.sliceBytes {
+		if alike && kind != flushing && len(b.jobs) < jobsPerBatch && b.bytes+j.bytes <= j.from.sliceBytes && b.small < d.flight.limit()/batchesInFlight {
 			return b
 		}
 	}
 	if kind == flushing && d.flushes[node] >= batchesPerSource || kind != flushing && (d.copies[node] >= perSource || d.allCopies >= inAll) {
+		return nil
+	}
+	if j.smallBytes() > 0 && d.smallUpTo(urgency) >= d.flight.limit() {
 		return nil
 	}
 	b := &batch{node: node, kind: kind, urgency: urgency, window: d.recordOf(node).speed.window()}
@@ -233,8 +258,12 @@ func (q *queue) endBatch(b *batch, now time.Duration) {
 	}
 	if b.kind != flushing {
 		r := q.recordOf(b.node)
-		r.speed.add(speed{b.got + callCostBytes, now - b.began, b.waited})
+		r.speed.add(speed{b.got + callCostBytes, now - b.began, b.waited, callCostBytes})
 		r.measuredAt = now
+		q.flight.learn(b, now)
+		if slices.Contains(b.errs, nil) || errors.Is(b.errs[0], errStopped) {
+			q.stored += b.got
+		}
 	}
 }
 

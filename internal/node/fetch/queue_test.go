@@ -145,7 +145,7 @@ func TestABatchThatIsCommittingMakesRoomForTheNext(t *testing.T) {
 }
 
 func TestASlowSourceHasFewerAndSmallerCalls(t *testing.T) {
-	at := func(bytesPerSecond int64) window { return speed{bytesPerSecond, time.Second, time.Second}.window() }
+	at := func(bytesPerSecond int64) window { return speed{bytesPerSecond, time.Second, time.Second, 0}.window() }
 	require.Equal(t, window{callBytes, smallCallsAhead}, at(100*mebibyte))
 	require.Equal(t, window{callBytes / 16, 1}, at(100<<10))
 }
@@ -186,7 +186,7 @@ func TestTwoSourcesDoNotOvertakeEachOtherForEver(t *testing.T) {
 	q := newQueue()
 	q.planned(1, TwoCopies, 1, sourceOf("b", small), sourceOf("c", small))
 	for _, node := range []quorum.NodeID{"b", "c"} {
-		q.recordOf(node).speed = speed{mebibyte, time.Millisecond, time.Millisecond}
+		q.recordOf(node).speed = speed{mebibyte, time.Millisecond, time.Millisecond, 0}
 	}
 	for now := time.Duration(0); now < cycleTime; now += reliefEvery {
 		for _, b := range q.start(now) {

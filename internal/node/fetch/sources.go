@@ -35,16 +35,19 @@ type record struct {
 type speed struct {
 	bytes        int64
 	took, waited time.Duration
+	// credit is the share of bytes that only stands for the cost of calls.
+	credit int64
 }
 
 func (p *speed) add(more speed) {
-	*p = speed{p.bytes/2 + more.bytes, p.took/2 + more.took, p.waited/2 + more.waited}
+	*p = speed{p.bytes/2 + more.bytes, p.took/2 + more.took, p.waited/2 + more.waited, p.credit/2 + more.credit}
 }
 
 // outruns reports whether whole batches at this speed take far less time than the
 // other's source alone. This node's own disk therefore never makes a source look slow.
+// A tiny batch is quick from any disk, so it does not make its source look fast.
 func (p speed) outruns(o speed) bool {
-	return p.bytes > 0 && o.waited.Seconds()*float64(p.bytes) > farSlower*p.took.Seconds()*float64(o.bytes)
+	return p.bytes > 0 && o.waited.Seconds()*float64(p.bytes-p.credit) > farSlower*p.took.Seconds()*float64(o.bytes)
 }
 
 // window is how many bytes of small slices share a call, and how many calls a batch has under way.

@@ -41,6 +41,8 @@ type inventoryRequest struct {
 	Backfilling bool `cbor:"4,keyasint,omitempty"`
 	// Stamp is the asker's. If it has changed, the asker may have lost rows.
 	Stamp uint64 `cbor:"5,keyasint"`
+	// Sized lists, by index, the questions whose answers are to have Sizes.
+	Sized []int `cbor:"6,keyasint,omitempty"`
 }
 
 type question struct {
@@ -74,6 +76,7 @@ type inventory struct {
 	Held    extent.ByDay   `cbor:"3,keyasint,omitempty"`
 	// Unflushed is sent only by a member of a shard on these keys.
 	Unflushed extent.ByDay `cbor:"4,keyasint,omitempty"`
+	Sizes     []daySize    `cbor:"5,keyasint,omitempty"`
 }
 
 // query is a question before it is sent.
@@ -177,6 +180,9 @@ func (k *Keeper) ask(ctx context.Context, node quorum.NodeID, queries []query) (
 		if q.telling {
 			next.Own = k.held(history, q.Keys).Digest()
 		}
+		if q.Keeps(k.View.Self()) && (q.wanting() || answers[i].version != q.Version || answers[i].open != req.Open) {
+			req.Sized = append(req.Sized, i)
+		}
 		req.Questions = append(req.Questions, next)
 		answers[i].failing = true
 	}
@@ -199,7 +205,7 @@ func (k *Keeper) ask(ctx context.Context, node quorum.NodeID, queries []query) (
 		answers[i] = answer{
 			node: node, held: got.Held, unflushed: got.Unflushed, newest: got.Unflushed.Subtract(answers[i].held),
 			backfilling: reply.Backfilling && len(got.Unflushed) > 0, version: queries[i].Version, open: req.Open, asked: asked,
-			stamp: reply.Stamp, inFlight: reply.InFlight,
+			stamp: reply.Stamp, inFlight: reply.InFlight, sizes: got.Sizes,
 		}
 	}
 	return answers, nil
@@ -240,6 +246,9 @@ func (k *Keeper) serveInventory(ctx context.Context, req *inventoryRequest) (*in
 			reply.Answers[i].Guessed = true
 		} else {
 			reply.Answers[i].Held = held
+		}
+		if slices.Contains(req.Sized, i) {
+			reply.Answers[i].Sizes = k.sizesOf(q.Shelf.Keys, held)
 		}
 		if len(held) > 0 && seats.Overlaps(q.Shelf.Keys) {
 			reply.Answers[i].Unflushed = k.Store.Unflushed(q.Shelf.Keys, req.Open)

@@ -48,7 +48,7 @@ func (k *Keeper) examine() (next time.Duration) {
 		wanting, unkept = wanting || len(v.wants) > 0, unkept || v.unkept
 		k.update(h.Keys, func(s *shelf) {
 			s.noteShortfall(now, v.shortfall, patienceIntervals*k.SyncInterval)
-			s.pause = max(s.pause, rest)
+			s.pause, s.surveyed = max(s.pause, rest), h.Keeps(k.View.Self()) && len(h.answers) > 0 && !h.unsure()
 			if !s.wanting() && (v.lengthy || v.unripe || backfilling && len(s.lacking) > 0) {
 				s.pause = k.SyncInterval
 			}

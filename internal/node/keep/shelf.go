@@ -13,6 +13,8 @@ import (
 type answer struct {
 	node quorum.NodeID
 	held extent.ByDay
+	// sizes is that of each day, if this node may have had some to copy. It is only for estimates.
+	sizes []daySize
 	// unflushed is the late rows that it has taken as a member, and has in no part yet.
 	// newest is those of them that its previous answer did not have.
 	unflushed, newest extent.ByDay
@@ -57,6 +59,11 @@ func (h heard) of(node quorum.NodeID) answer {
 }
 
 func (h heard) fails(node quorum.NodeID) bool { return h.of(node).failing }
+
+// unsure reports whether a holder has yet to give its first answer.
+func (h heard) unsure() bool {
+	return slices.ContainsFunc(h.pending, func(node quorum.NodeID) bool { return h.of(node).version == 0 })
+}
 
 // without returns the answers of all other nodes.
 func (h heard) without(node quorum.NodeID) []answer {
@@ -104,6 +111,8 @@ type shelf struct {
 	// backlog is that of the last verdict, and laggingSince the uptime since which it has had Wants.
 	backlog      Backlog
 	laggingSince time.Duration
+	// surveyed says that the last verdict was a keeper's, and that every holder had answered by then, or failed to.
+	surveyed bool
 	// unkept is that of the last verdict.
 	unkept bool
 	// untended says that there are answers on which the store has yet to be changed.

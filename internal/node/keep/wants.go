@@ -95,7 +95,7 @@ func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 	seated := k.seatedKeys().Overlaps(h.Keys)
 	backfill := k.View.Bulk().Reshaping || slices.ContainsFunc(h.answers, func(a answer) bool { return a.backfilling && !a.failing })
 	// Rows seem short of a copy while a holder has yet to give its first answer.
-	unsure := slices.ContainsFunc(h.pending, func(node quorum.NodeID) bool { return h.of(node).version == 0 })
+	unsure := h.unsure()
 	busy, inFlight := k.busyHolders(h, backfill), k.inFlight(h)
 	// A former keeper stays on the record until the keepers all have what any of them had, so those rows do not wait.
 	awaited := len(h.Former) > 0 && !k.View.Bulk().Reshaping

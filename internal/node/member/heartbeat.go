@@ -17,7 +17,7 @@ import (
 const (
 	// beatWait is how long control may hold a heartbeat for want of news.
 	beatWait = 4 * time.Second
-	// watchfulBeatWait takes its place while this node, or one that it watches, seems unwell.
+	// watchfulBeatWait takes its place while this node, or one that it watches, seems unwell, and while a lost disk is rebuilt.
 	watchfulBeatWait = time.Second
 	// beatGap is the least time between heartbeats, so that a run of changes makes few.
 	beatGap = 20 * time.Millisecond
@@ -47,19 +47,19 @@ func (s *Session) beatOnce(ctx context.Context) error {
 	})
 	room, answered := roomOf(s.Store.Stats()), s.View.testimonies()
 	report, amiss := s.Vitals.Report()
+	era, rules := s.eraStored.Load(), s.View.storedTenants()
+	shards, shelves, copying := s.Reports(s.heavy)
 	wait := beatWait
-	if amiss {
+	if amiss || s.heavy.MovingShelfBytes > 0 {
 		wait = watchfulBeatWait
 	}
-	era, rules := s.eraStored.Load(), s.View.storedTenants()
-	shards, shelves := s.Reports(s.heavy)
 	if shelves != nil && shelves.Serial == s.shelvesHeard {
 		shelves = nil
 	}
 	update, err := ask(ctx, s, control.Beat, &control.Heartbeat{
 		Identity: s.identity(), Serial: s.beats.Add(1), Wait: wait, Clock: s.rt.Now().UnixMilli(), Commits: s.Store.Commits(),
 		FreeBytes: room.FreeBytes, TotalBytes: room.TotalBytes, RemoteBucket: s.RemoteBucket, Refilling: len(s.Refilling()) > 0,
-		Shards: shards, Shelves: shelves, NewestShelf: s.View.newestShelf(), Time: s.timeReport(),
+		Shards: shards, Shelves: shelves, Copying: copying, NewestShelf: s.View.newestShelf(), Time: s.timeReport(),
 		VersionStored: compat.Version(s.versionStored.Load()),
 		EraStored:     era, Health: report, OrdersStored: quorum.Epoch(s.ordersStored.Load()),
 		TenantsStored: rules.Version, TenantsStoredBy: rules.Tenure, OverhearsTenants: s.View.overhearsTenants(),

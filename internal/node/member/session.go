@@ -43,7 +43,7 @@ type SessionConfig struct {
 	// RemoteBucket says that Store's parts are not on its disk.
 	RemoteBucket bool
 	// Reports describes the node's shards and shelves for a heartbeat.
-	Reports func(placement.Heavy) ([]control.ShardReport, *control.ShelfReport)
+	Reports func(placement.Heavy) ([]control.ShardReport, *control.ShelfReport, control.Copying)
 }
 
 // Session is one start's dealings with control: it registers, beats, proposes

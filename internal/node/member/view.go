@@ -70,6 +70,8 @@ type Bulk struct {
 	Braked         bool
 	// Reshaping holds back only the hand-over of closed days.
 	Reshaping bool
+	// Copying says that control is moving rows among the nodes.
+	Copying bool
 }
 
 // NewView returns the view of a node that has not registered, and so may do nothing.
@@ -287,7 +289,7 @@ func (v *View) apply(u *control.Update) {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.bulk = Bulk{u.BulkBytesPerSecond, u.Braked, u.Reshaping}
+	v.bulk = Bulk{u.BulkBytesPerSecond, u.Braked, u.Reshaping, u.Copying}
 	if u.Seal != nil && u.Seal.Generation > v.seal.Generation {
 		v.seal.Generation, v.seal.Start = u.Seal.Generation, u.Seal.Start
 		v.endpoint.SetGeneration(u.Seal.Generation)

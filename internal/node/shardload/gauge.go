@@ -92,6 +92,7 @@ func (g *Gauge) Read(layout Layout, seated func(int) bool) []*placement.Load {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	stale := !slices.Equal(shards, g.asked.Shards) || !sameHistory(layout.History, g.asked.History) || heavy.ShelfBytes != g.asked.Heavy.ShelfBytes ||
+		heavy.MovingShelfBytes > 0 && g.asked.Heavy.MovingShelfBytes == 0 ||
 		stats.Parts != g.asked.parts || stats.Claims != g.asked.claims || stats.Bytes != g.asked.bytes
 	g.asked = question{layout, stats.Parts, stats.Claims, stats.Bytes}
 

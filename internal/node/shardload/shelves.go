@@ -1,6 +1,7 @@
 package shardload
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -25,11 +26,14 @@ func (s *scales) weighShelves(ctx context.Context, q question, closed, open []*p
 			report.Seen, listed[i] = max(report.Seen, shelf.Version), closedBytes[i]+openBytes[i]
 		}
 	}
-	spots := s.locate(ctx, slices.Concat(closed, open), into, func(i int) bool { return q.Heavy.ShelfBytes > 0 && listed[i] > q.Heavy.ShelfBytes })
+	spots := s.locate(ctx, slices.Concat(closed, open), into, func(i int) bool {
+		over := func(limit int64) bool { return limit > 0 && listed[i] > limit }
+		return over(q.Heavy.ShelfBytes) || len(shelves[i].Former) > 0 && over(q.Heavy.MovingShelfBytes)
+	})
 	for _, i := range slices.Sorted(maps.Keys(listed)) {
 		h := shelving.Holding{Keys: shelves[i].Keys, Closed: closedBytes[i], Open: openBytes[i]}
 		if len(spots[i]) > 0 {
-			h.Cuts = shelving.CutsFor(spots[i], q.Heavy.ShelfBytes)
+			h.Cuts = shelving.CutsFor(spots[i], cmp.Or(q.Heavy.ShelfBytes, listed[i]))
 		}
 		report.Holdings = append(report.Holdings, h)
 	}

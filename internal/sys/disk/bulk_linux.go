@@ -146,6 +146,7 @@ func (f *bulkFile) writeBack(offset, bytes int64) error {
 		err := f.call(func(fd int) error {
 			return unix.SyncFileRange(fd, offset, bytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 		})
+		countWritten(f.ctx, bytes)
 		if done(); f.skipCache {
 			_ = f.call(func(fd int) error { return unix.Fadvise(fd, offset, bytes, unix.FADV_DONTNEED) }) // only advice
 		}

@@ -35,6 +35,12 @@ var shelvingBugs = []bug{
 	{"waits: a new address is trusted", "TestANewNodeThatNobodyReachesIsGivenNothing", []edit{
 		{"control/health.go", "if seatedEarlier ||", "if true || seatedEarlier ||"},
 	}},
+	{"rebuild: it is dealt only once", "TestAStalledReceiverIsRelievedOfItsShelves", []edit{
+		{"control/shelving/shelving.go", "if f.Rebuilding &&", "if false &&"},
+	}},
+	{"progress: moves are left out", "TestADrainCountsDown", []edit{
+		{"node/keep/left.go", "left.Moving += bytes", "left.Moving++"},
+	}},
 	{"shelves: open days are not weighed", "TestShelvesAreCutAndPlacedBeforeTheirFirstDayCloses", []edit{
 		{"node/shardload/shelves.go", "Open: openBytes[i]}", "Open: 0}"},
 	}},

@@ -1,0 +1,65 @@
+package fetch
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// flightTime is about how long this node should need to store the small parts that it has under way.
+	flightTime = 2 * time.Second
+	// firstFlightBytes stands for that until a batch has been timed, and leastFlightBytes is the least.
+	firstFlightBytes, leastFlightBytes = 512 << 10, 96 << 10
+	// batchesInFlight is how many batches share it, so that the disk has work while one waits for its source.
+	batchesInFlight = 3
+)
+
+// flight bounds the small parts that are under way, by how fast this node stores them. Their calls run far ahead of
+// the disk, so a slow one would take on all of its work at once. It would commit nothing for a long time, hold up other
+// receivers at the sources, and go on with shelves that control has given to others. A fast disk never meets the bound.
+type flight struct{ bytes int64 }
+
+func (f flight) limit() int64 { return cmp.Or(f.bytes, firstFlightBytes) }
+
+// learn takes the time of a batch that has ended. Waiting for the source does not count, so a slow one holds back no other.
+func (f *flight) learn(b *batch, now time.Duration) {
+	if b.beside == 0 || b.got == 0 {
+		return
+	}
+	took := max(now-b.began-b.waited, time.Millisecond)
+	fits := int64(float64(b.beside) * float64(b.got) / float64(b.bytes) * flightTime.Seconds() / took.Seconds())
+	switch {
+	case took > flightTime:
+		f.bytes = max(min(f.limit(), fits), leastFlightBytes)
+	case fits > 2*f.limit():
+		f.bytes = fits / 2
+	case fits > f.limit():
+		f.bytes = (3*f.limit() + fits) / 4
+	}
+}
+
+// smallBytes returns the size of a job if it is one of those that share their calls, and otherwise 0.
+func (j job) smallBytes() int64 {
+	if j.kind() != copying || j.bytes >= callBytes {
+		return 0
+	}
+	return j.bytes
+}
+
+// inFlight returns the bytes of small parts that the batch counts for. Those that a source is late with count for nothing.
+func (b *batch) inFlight(now time.Duration) int64 {
+	if b.state == waiting && now-b.waitingSince > flightTime {
+		return 0
+	}
+	return b.small
+}
+
+// Stored returns the size of all that has been fetched and written since the node started, and how much of it is not held yet.
+func (f *Fetcher) Stored() (total, uncommitted int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, b := range f.queue.batches {
+		uncommitted += min(b.written.Load(), b.got)
+	}
+	return f.queue.stored + uncommitted, uncommitted
+}

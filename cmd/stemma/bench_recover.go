@@ -46,6 +46,7 @@ type benchRecover struct {
 type lostDiskFlags struct {
 	Uneven       float64 `group:"For lost-disk" placeholder:"SHARE" help:"Let each disk's cap differ by up to this share, either way, such as 0.1."`
 	SlowReceiver float64 `group:"For lost-disk" placeholder:"SHARE" help:"Give one other disk of the lost one's zone only this share of the cap, such as 0.33."`
+	Silent       bool    `group:"For lost-disk" help:"Leave the node dead. Control gives up on it after --hold, which is then 30s by default."`
 	Fit          bool    `group:"For lost-disk" help:"Also run with a third of the series, and fit time = start + bytes / speed."`
 }
 
@@ -56,7 +57,7 @@ func (c *benchRecover) Validate() error {
 	case c.Uncapped && c.Case != "zone-return":
 		return errors.New("--uncapped is for zone-return")
 	case c.lostDiskFlags != lostDiskFlags{} && c.Case != "lost-disk":
-		return errors.New("--uneven, --slow-receiver and --fit are for lost-disk")
+		return errors.New("--uneven, --slow-receiver, --silent and --fit are for lost-disk")
 	case min(c.Uneven, c.SlowReceiver) < 0 || max(c.Uneven, c.SlowReceiver) >= 1:
 		return errors.New("--uneven and --slow-receiver are shares, at least 0 and below 1")
 	case c.Days > 90:
@@ -70,7 +71,7 @@ func (c *benchRecover) Run(ctx context.Context) error {
 	recovery := bench.Recovery{
 		Case: c.Case, Size: c.Size, SkipProof: c.SkipProof, Nodes: c.Nodes, Tenants: c.Tenants, Series: c.Series, Days: c.Days,
 		Live: c.Live, Queries: c.Queries, DiskRate: int64(c.DiskRate), Calm: c.Calm, Hold: c.Hold,
-		Uncapped: c.Uncapped, Pool: c.pooling(), Uneven: c.Uneven, SlowReceiver: c.SlowReceiver, Fit: c.Fit,
+		Uncapped: c.Uncapped, Pool: c.pooling(), Uneven: c.Uneven, SlowReceiver: c.SlowReceiver, Silent: c.Silent, Fit: c.Fit,
 	}
 	return c.print(c.save(recovery.Run(ctx, c.place(c.env()))))
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -33,6 +34,11 @@ func newRebuildTrace(lost admin.NodeStatus, before admin.Status) *rebuildTrace {
 	return t
 }
 
+// hasBegun reports whether a status shows other nodes copying the lost one's rows.
+func (t *rebuildTrace) hasBegun(status admin.Status) bool {
+	return status.Progress.BytesLeft > t.lost.Bytes/10
+}
+
 // note takes in a status from after the loss.
 func (t *rebuildTrace) note(status admin.Status, at time.Time) {
 	var total int64
@@ -40,7 +46,7 @@ func (t *rebuildTrace) note(status admin.Status, at time.Time) {
 		t.fetched[n.ID] = max(t.fetched[n.ID], n.RepairBytesIn-t.earlier[n.ID])
 		total += t.fetched[n.ID]
 	}
-	t.totals = append(t.totals, fetchedAt{at, total, status.Progress.ETASeconds})
+	t.totals = append(t.totals, fetchedAt{at, total, cmp.Or(status.Progress.ThreeCopiesETASeconds, status.Progress.ETASeconds)})
 }
 
 // addRebuild records a trace of a rebuild that began at some time and took some seconds.

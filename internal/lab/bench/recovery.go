@@ -24,6 +24,8 @@ type Recovery struct {
 	// Uneven is the share by which each disk's cap may differ from DiskRate, either way.
 	// SlowReceiver, if set, is the share of DiskRate that one other disk of the victim's zone has.
 	Uneven, SlowReceiver float64
+	// Silent leaves the victim dead, so that control has to give up on it. It does so after Hold.
+	Silent bool
 	// Fit runs the case with a third of the series first, and fits a line through the two times.
 	Fit bool
 	// Uncapped runs a case without the cap that it has on its disks.
@@ -143,6 +145,7 @@ func (rc Recovery) sized() (recoveryCase, error) {
 	tenants := cmp.Or(rc.Tenants, scale(cmp.Or(c.Tenants, 300), minTenants))
 	c.Recovery = Recovery{
 		Case: rc.Case, Size: rc.Size, SkipProof: rc.SkipProof, Pool: rc.Pool, Uneven: rc.Uneven, SlowReceiver: rc.SlowReceiver,
+		Silent:   rc.Silent,
 		Nodes:    cmp.Or(rc.Nodes, nodes),
 		Tenants:  tenants,
 		Series:   cmp.Or(rc.Series, scale(c.Series, 3*tenants)),
@@ -175,6 +178,10 @@ func (rc Recovery) Run(ctx context.Context, env Env) (*Report, error) {
 	case "s3":
 		return r, run.onS3(ctx)
 	case "lost-disk":
+		if rc.Silent {
+			run.Hold = cmp.Or(rc.Hold, 30*time.Second) // stand-ins are seated before that
+			run.env.Cluster.ControlFlags = append(run.env.Cluster.ControlFlags, fmt.Sprint("--replace-lone-after=", run.Hold))
+		}
 		if rc.Fit {
 			return r, run.besideSmaller(ctx)
 		}

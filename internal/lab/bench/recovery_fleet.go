@@ -28,18 +28,26 @@ func (r *recoveryRun) loseDisk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	trace := newRebuildTrace(r.victim.In(before), before)
+	if r.Silent {
+		if err := r.awaitReplacement(ctx); err != nil {
+			return err
+		}
+	}
 	writtenBefore, err := r.c.CappedWrites()
 	if err != nil {
 		return err
 	}
-	trace, began := newRebuildTrace(r.victim.In(before), before), time.Now()
+	began := time.Now()
 	traced := threeCopies.seenBy(func(s admin.Status) { trace.note(s, time.Now()) })
 	var started time.Time
 	seconds, _, err := r.timeUntil(ctx, "healing", traced, func() error {
 		// A disk that was slow before the rebuild would be evicted, and be no receiver.
 		r.slowed = r.SlowReceiver > 0
 		err := r.applyCaps()
-		started = time.Now()
+		if started = time.Now(); r.Silent {
+			return err
+		}
 		return errors.Join(err, r.victim.Start())
 	})
 	if err != nil {
@@ -58,8 +66,24 @@ func (r *recoveryRun) loseDisk(ctx context.Context) error {
 	if r.SlowReceiver > 0 {
 		r.report.add("slow_receiver_mb", float64(trace.fetched[quorum.NodeID(r.receivers()[0].ID)])/megabyte)
 	}
-	r.slowed = false
+	if r.slowed = false; r.Silent {
+		err = errors.Join(err, r.victim.Start())
+	}
 	return errors.Join(err, r.applyCaps())
+}
+
+// awaitReplacement waits until control has given some of the dead victim's shelves to other nodes, and records how long that took.
+func (r *recoveryRun) awaitReplacement(ctx context.Context) error {
+	died, kept := time.Now(), 0
+	err := harness.Await(ctx, "control to give up on the node", 100*time.Millisecond, func(ctx context.Context) error {
+		status, err := r.status(ctx)
+		if shelves := r.victim.In(status).Shelves; err == nil && shelves >= kept {
+			kept, err = shelves, errors.New("it keeps its shelves")
+		}
+		return err
+	})
+	r.report.add("waited_seconds", time.Since(died).Seconds())
+	return err
 }
 
 // besideSmaller runs the case with a third of the series and then as it is, and fits a line through the two.

@@ -103,7 +103,7 @@ func (c *lossClock) note(status admin.AnyStatus, call window) {
 		c.stage = unsettled
 	case c.stage == whole && i >= 0 && !down && status.Nodes[i].Bytes > c.trace.lost.Bytes/2:
 		// A write was late, and the fault is yet to come.
-	case down && c.stage != rebuilding:
+	case down && c.stage != rebuilding && !c.trace.hasBegun(status.Status):
 		c.stage, c.rebuild.from = away, call.from
 	default:
 		c.stage = rebuilding

@@ -20,6 +20,7 @@ func TestALargeSeatIsCutAndSharedInARebuild(t *testing.T) {
 	large := &f.Shards[0]
 	large.Bytes, large.Quantiles, large.Lagging[2] = seatBytes, spreadOver(large.Keys), true
 	receiver := f.node(large.Members[2].Node)
+	receiver.Refilling = true
 	steps, _ := placement.Plan(f.Fleet, policy)
 	require.Empty(t, steps, "nothing is being rebuilt")
 

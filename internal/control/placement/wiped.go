@@ -74,9 +74,9 @@ func (f Fleet) Copying(steps []Step) map[quorum.NodeID]int64 {
 			moves[step.Shard] = &step.Move
 		}
 	}
-	wiped := map[quorum.NodeID]bool{}
+	wiped, refilling := map[quorum.NodeID]bool{}, map[quorum.NodeID]bool{}
 	for _, n := range f.Nodes {
-		wiped[n.ID] = n.Wiped
+		wiped[n.ID], refilling[n.ID] = n.Wiped, n.Refilling && n.Live
 	}
 	copying := map[quorum.NodeID]int64{}
 	for _, s := range f.Shards {
@@ -87,7 +87,7 @@ func (f Fleet) Copying(steps []Step) map[quorum.NodeID]int64 {
 		for seat, m := range s.Members {
 			// One that has only just been seated has yet to say that it lags.
 			seated := m.Since > 0 && (s.Lagging[seat] || (!s.Proven[seat] && s.Age < RecentSpan))
-			if (seated || wiped[m.Node]) && m.For == "" && (move == nil || move.Leaving != m.Node) {
+			if (seated || wiped[m.Node] || refilling[m.Node] && s.Lagging[seat]) && m.For == "" && (move == nil || move.Leaving != m.Node) {
 				copying[m.Node] += s.Missing(seat)
 			}
 		}

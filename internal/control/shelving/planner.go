@@ -45,6 +45,8 @@ type node struct {
 	incoming, outgoing int64
 	// mending says that it keeps a shelf which is short of a copy, and so is a source or a receiver of a rebuild.
 	mending bool
+	// finishing says that it still lacks some of a shelf that is moving to it, however little.
+	finishing bool
 	// dealt counts the vacancies that the plan has given it.
 	dealt int
 	sets  []*set
@@ -154,6 +156,7 @@ func (p *planner) count(s *shelf) {
 			continue
 		}
 		n.load, n.newest = n.load+s.bytes, max(n.newest, s.Version)
+		n.finishing = n.finishing || s.leaving && n.Live && s.holdingOf(n).lagging
 		if missing := s.missing(n); missing > 0 {
 			n.incoming += missing
 			s.filling, short = true, short || missing-spare > s.closed/2

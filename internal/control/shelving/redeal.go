@@ -56,15 +56,13 @@ type Short struct {
 
 // noteShort gives the shelves that a node keeps its word on what it has yet to copy.
 func (p *planner) noteShort(n *node) {
-	if !n.Live {
-		return
-	}
 	for _, short := range n.Copying.Shelves {
 		i, found := slices.BinarySearchFunc(p.shelves, short.Keys.First, func(s *shelf, k extent.Key) int { return s.Keys.First.Compare(k) })
 		if found && p.shelves[i].Keys == short.Keys && p.shelves[i].keepers.has(n) && short.Share*slightShortShare > 1 {
 			s := p.shelves[i]
-			p.Advancing = p.Advancing || n.Copying.BytesPerSecond != Stalled
-			s.short, n.tasks = true, append(n.tasks, task{s, float64(short.Share) * float64(s.closed)})
+			p.Advancing = p.Advancing || n.Works() && n.Copying.BytesPerSecond != Stalled
+			s.short = s.short || !n.standing.Away
+			n.tasks = append(n.tasks, task{s, float64(short.Share) * float64(s.closed)})
 		}
 	}
 }
@@ -94,13 +92,13 @@ func (p *planner) receivers() (all []*receiver) {
 			speeds = append(speeds, n.Copying.BytesPerSecond)
 		}
 	}
-	if len(speeds) == 0 && !slices.ContainsFunc(p.nodes, func(n *node) bool { return n.Copying.BytesPerSecond == Stalled }) {
+	if len(speeds) == 0 && !slices.ContainsFunc(p.nodes, p.hasStalled) {
 		return nil
 	}
 	const anySpeed = 1 << 20 // beside a node that has stalled, it does not matter which
 	usual := cmp.Or(median(speeds), anySpeed)
 	for _, n := range p.nodes {
-		if !n.Works() || n.Copying.Seen < max(n.newest, 1) {
+		if !n.Works() || n.Copying.BytesPerSecond == Stalled || n.Copying.Seen < max(n.newest, 1) {
 			continue
 		}
 		r := &receiver{node: n, left: float64(n.SeatBytes), speed: float64(cmp.Or(n.Copying.BytesPerSecond, usual))}
@@ -119,12 +117,35 @@ func (p *planner) receivers() (all []*receiver) {
 // redeal moves work from the receivers that would finish late to those that would finish early.
 func (p *planner) redeal() {
 	receivers := p.receivers()
+	for _, n := range p.nodes {
+		if p.hasStalled(n) {
+			p.dismiss(n, receivers)
+		}
+	}
 	soonest := soonestEnd(receivers)
 	for _, late := range receivers {
 		for len(late.tasks) > 0 && late.ends(0) > soonest*(1+lateBy) {
 			if !p.lighten(late, receivers) {
 				break
 			}
+		}
+	}
+}
+
+// hasStalled reports whether a node has some of the rebuild to do, and is not doing it.
+func (p *planner) hasStalled(n *node) bool {
+	return len(n.tasks) > 0 && (n.Copying.BytesPerSecond == Stalled || n.Evicted || n.Quiet >= p.policy.StandInAfter && !p.braked)
+}
+
+// dismiss gives all of a node's tasks to others.
+func (p *planner) dismiss(n *node, receivers []*receiver) {
+	for _, t := range n.tasks {
+		if t.planned {
+			continue
+		}
+		if to := taker(t, n, receivers); to != nil {
+			to.left += t.left
+			p.move(t.shelf, t.keepers.with(slices.Index(t.keepers[:], n), to.node), "its receiver has stalled")
 		}
 	}
 }
@@ -183,13 +204,13 @@ func (p *planner) lighten(late *receiver, receivers []*receiver) bool {
 	best := handover{ends: min(late.ends(0)*(1-leastSavedShare), late.ends(0)-leastSaving)}
 	unbegun := max(1-underWaySeconds/late.ends(0), 0)
 	consider := func(t task, halved bool, betterBy float64) {
-		if to := taker(t, late, receivers); to != nil {
+		if to := taker(t, late.node, receivers); to != nil {
 			if ends := max(late.ends(-t.left*unbegun), max(to.ends(0), startSeconds)+t.left/to.speed); ends < best.ends*(1-betterBy) {
 				best = handover{t, to, halved, ends}
 			}
 		}
 	}
-	tasks := slices.DeleteFunc(slices.Clone(late.tasks), func(t task) bool { return t.planned || len(t.Former) >= maxFormer && late.speed > Stalled })
+	tasks := slices.DeleteFunc(slices.Clone(late.tasks), func(t task) bool { return t.planned || len(t.Former) >= maxFormer })
 	for _, t := range tasks {
 		consider(t, false, 0)
 	}
@@ -212,8 +233,8 @@ func (p *planner) lighten(late *receiver, receivers []*receiver) bool {
 }
 
 // taker returns the receiver that would be done soonest if it took a task from another, or nil.
-func taker(t task, from *receiver, receivers []*receiver) (best *receiver) {
-	place := slices.Index(t.keepers[:], from.node)
+func taker(t task, from *node, receivers []*receiver) (best *receiver) {
+	place := slices.Index(t.keepers[:], from)
 	for _, r := range receivers {
 		if best != nil && r.ends(t.left) >= best.ends(t.left) {
 			continue

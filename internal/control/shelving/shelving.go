@@ -140,7 +140,7 @@ func Decide(f Fleet, policy placement.Policy) Plan {
 	}
 	p.countUndealt()
 	for _, n := range p.nodes {
-		if n.incoming > 0 {
+		if n.incoming > 0 || n.finishing {
 			p.Filling, p.Moving = append(p.Filling, n.ID), true
 		}
 		if n.mending {

@@ -26,14 +26,13 @@ func (s *spread) restoredBy(hosts []*sim.Host) bool {
 func TestAStalledReceiverIsRelievedOfItsShelves(t *testing.T) {
 	playSpread(t, func(s *spread) {
 		zone, _ := s.zoneOf(s.x)
-		stalled := zone[(slices.Index(zone, s.x)+1)%len(zone)]
-		s.drop(fetches(stalled))
-		for _, h := range zone {
-			s.delay(time.Second, fetches(h))
-		}
-		s.x.Wipe()
-		s.x.AwaitServing()
+		zone = slices.DeleteFunc(zone, func(h *sim.Host) bool { return h == s.x })
+		s.drop(fetches(zone[0]))
+		s.x.Kill()
+		s.Await("its shelves have other keepers", func() bool { return !s.keepsShelves(s.x) })
+		s.Sleep(5 * time.Second)
 		s.False(s.restoredBy(zone))
-		s.soon(30*time.Second, "the zone has its copy again", func() bool { return s.restoredBy(zone) })
+		s.soon(15*time.Second, "the zone has its copy again", func() bool { return s.restoredBy(zone) })
+		s.x.Start()
 	})
 }

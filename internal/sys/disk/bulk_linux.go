@@ -100,6 +100,7 @@ func (f *bulkFile) writeDirectly() error {
 	f.pieces.Go(func() error {
 		defer stages.give(stage)
 		defer done()
+		defer countWritten(f.ctx, int64(len(stage)))
 		_, err := direct.WriteAt(stage, offset)
 		if errors.Is(err, unix.EINVAL) || errors.Is(err, fs.ErrInvalid) {
 			f.indirect.Store(true)

@@ -33,6 +33,11 @@ func (s *story) dismiss() {
 // dismissNow is dismiss without healing the network.
 func (s *story) dismissNow() {
 	s.awaitAllProven()
+	s.dismissAll()
+}
+
+// dismissAll is dismissNow without starting any node.
+func (s *story) dismissAll() {
 	s.Sleep(5 * time.Second) // for the other shards
 	result, err := s.tryDismiss(admin.DismissRequest{All: true})
 	s.NoError(err)

@@ -60,6 +60,17 @@ func (s *story) salvage(image *simdisk.Disk) salvage.Report {
 	return report
 }
 
+// settleBy salvages a disk that must settle the doubt. Without seals it must leave one to dismiss, since c has restarted and may be an old copy.
+func (s *story) settleBy(image *simdisk.Disk) {
+	report := s.salvage(image)
+	if s.Seals {
+		s.Empty(report.Open)
+		return
+	}
+	s.Contains(report.Open[0], "stemma holes dismiss")
+	s.dismissAll()
+}
+
 func TestSalvageSettlesADoubt(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(s.a)
@@ -168,7 +179,7 @@ func TestADamagedDiskGivesItsRowsAndLeavesTheDoubt(t *testing.T) {
 				s.Zero(report.Settled)
 				s.refused(s.Hosts...)
 
-				s.salvage(lost[s.b])
+				s.settleBy(lost[s.b])
 				s.unaided()
 			}, partsOnly, idleCompactor)
 		})
@@ -231,12 +242,7 @@ func TestTheDiskOfAForgottenNodeSettlesItsDoubt(t *testing.T) {
 		s.AddHost()
 		s.Sleep(time.Minute)
 		s.refused(s.c)
-		if report := s.salvage(lost[s.a]); s.Seals {
-			s.Empty(report.Open)
-		} else { // c has restarted, so its disk cannot be told from an old copy
-			s.Contains(report.Open[0], "stemma holes dismiss")
-			s.dismiss()
-		}
+		s.settleBy(lost[s.a])
 		s.unaided()
 	})
 }

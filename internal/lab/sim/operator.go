@@ -18,6 +18,7 @@ func (c *Cluster) Operate(command func(context.Context, *node.Node) error) (err 
 	c.Await("control answers an operator", func() bool {
 		if err = pick(c.rand, c.Hosts...).operate(command); err != nil {
 			c.Sleep(time.Second)
+			c.Control.identifyIfNeeded()
 		}
 		refusal, ok := errors.AsType[*admin.Error](err)
 		return err == nil || (ok && refusal.Code == http.StatusConflict)

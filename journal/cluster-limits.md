@@ -40,3 +40,6 @@ With a million series, `BenchmarkJudge` gives 38 bytes for each and 142 ns to ch
 Reading back a million series takes longer than a write waits. At first each write that gave up voided the reading under way, so such a tenant was never counted.
 The write now tells the counter what it admits. A counter whose readings are slow also renews them in the
 background from nine tenths of the limit on. A cache of recent verdicts on the receiving node could save the round trip in a small cluster, and was not tried.
+
+In one run after that fix, a tenant of a million series had a limit of 1,020,000. One sender offered 1.9 million more, and the counter was killed halfway.
+The tenant ended with exactly its limit, and no write of established series was refused.

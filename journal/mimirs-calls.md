@@ -29,3 +29,5 @@ The scan is most of the large figures: 43% of the CPU went to spelling out the h
 
 To bound its memory, the count for `stemma tenants` now takes 65,536 series at a time. At first each pass spelled out all the series that were left, and the command took 18 to 21 s.
 With handles it takes 4.9 to 5.9 s, and 5.4 to 6.4 s with 12,000 small tenants beside the large one. `/metrics/tenants` then takes 4.2 s to count, and 60 to 160 ms while a count is repeated.
+
+Metadata on every series of a remote write 2.0 request, with ten series to a metric, made parsing take 277, 319 and 268 ns a row, where it took 271, 258 and 246 without.

@@ -19,6 +19,8 @@ const (
 	followGap = 200 * time.Millisecond
 	// mergedSegments of like size are made into one, unless that would have more than maxSegmentSeries.
 	mergedSegments, maxSegmentSeries = 8, 1 << 18
+	// With backlogSeries waiting, each query costs so much more that to let requests go first would only starve the work that cures it.
+	backlogSeries = 1 << 18
 	// partBytesPerSeries turns BuilderConfig.MinBytes into the fewest new series of a head that are worth indexing.
 	partBytesPerSeries = 64
 )
@@ -55,7 +57,6 @@ type segment struct {
 
 // RunHeads indexes the series that come to the store's heads, until ctx ends.
 func (b *Builder) RunHeads(ctx context.Context) {
-	ctx = b.cfg.Budget.For(ctx, pace.Blocking) // queries are slow until it is done
 	for st := b.cfg.Store; ctx.Err() == nil; sched.Sleep(ctx, b.rt, followGap) {
 		grown, replayed := st.Changes(), st.Replayed(extent.All, extent.MinDay, extent.MaxDay)
 		if b.Follow(ctx); replayed {
@@ -66,31 +67,56 @@ func (b *Builder) RunHeads(ctx context.Context) {
 
 // Follow brings the index of each head up to date, but for a few series. Calls must not overlap.
 func (b *Builder) Follow(ctx context.Context) {
-	x, before := b.cfg.Index, b.heads
+	x, paced := b.cfg.Index, b.cfg.Budget.For(ctx, pace.Blocking)
+	b.listHeads(paced)
+	var waiting int64
+	for _, f := range b.heads {
+		waiting += f.waiting()
+	}
+	work, width := paced, 1
+	if waiting > backlogSeries {
+		work, width = ctx, pace.Width(paced)
+	}
+	for some := range slices.Chunk(slices.DeleteFunc(slices.Clone(b.heads), func(f *followed) bool { return f.waiting() < b.fewSeries() }), width) {
+		if x.HeadBytes() < x.cfg.HeadBytes {
+			_ = sched.Each(b.rt, len(some), width, func(i int) error { return some[i].advance(work) }) // fails only when ctx ends
+			x.setHeads(b.heads)
+		}
+	}
+	// One merge at a time, since new series wait meanwhile.
+	if waiting <= backlogSeries && slices.ContainsFunc(b.heads, func(f *followed) bool { return f.merge(paced) }) {
+		x.setHeads(b.heads)
+	}
+}
+
+// listHeads begins to follow the heads that have enough series, and forgets those that are gone. One that has lost a file begins anew.
+func (b *Builder) listHeads(ctx context.Context) {
+	before := b.heads
 	b.heads = nil
 	for _, day := range b.cfg.Store.Heads() {
 		for _, h := range day.Heads {
 			i := slices.IndexFunc(before, func(f *followed) bool { return f.Head == h.Head })
-			if h.Tidy(func() { pace.Yield(ctx) }); i >= 0 && !before[i].hasLostAFile() {
+			var cursor int64
+			if i >= 0 {
+				cursor = int64(before[i].cursor)
+			}
+			h.Tidy(func() {
+				if (h.SeriesCount()-cursor)*int64(len(day.Heads)) <= backlogSeries {
+					pace.Yield(ctx)
+				}
+			})
+			if i >= 0 && !before[i].hasLostAFile() {
 				b.heads = append(b.heads, before[i])
 			} else if h.SeriesCount() >= b.fewSeries() {
 				b.heads = append(b.heads, b.beginToFollow(ctx, day.Day, h, before))
 			}
 		}
 	}
-	x.setHeads(b.heads)
-	for _, f := range b.heads {
-		if f.SeriesCount()-int64(f.cursor) >= b.fewSeries() && x.HeadBytes() < x.cfg.HeadBytes && f.advance(ctx) == nil {
-			x.setHeads(b.heads)
-		}
-	}
-	for _, f := range b.heads {
-		if f.merge(ctx) { // one at a time, since new series wait meanwhile
-			x.setHeads(b.heads)
-			return
-		}
-	}
+	b.cfg.Index.setHeads(b.heads)
 }
+
+// waiting counts the series that are not indexed, but for any in batches that the head has only queued.
+func (f *followed) waiting() int64 { return f.SeriesCount() - int64(f.cursor) }
 
 func (b *Builder) fewSeries() int64 { return max(b.cfg.MinBytes/partBytesPerSeries, 1) }
 

@@ -16,8 +16,12 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// coldSeries take longer to check one by one than another replica takes to answer.
-const coldSeries = 16 << 10
+const (
+	// coldSeries take longer to check one by one than another replica takes to answer.
+	coldSeries = 16 << 10
+	// manyNewSeries of a head take about a millisecond.
+	manyNewSeries = 4 << 10
+)
 
 // errCold sends a read on to another replica while this one lacks the label index for it.
 var errCold = errors.New("the rows have no label index yet")
@@ -97,11 +101,7 @@ func (sc *scan) findFiles(ctx context.Context) {
 // filesOf returns the files that list a source's series with rows in range, and which of them are sure. It marks the source if there are such.
 func (sc *scan) filesOf(ctx context.Context, src *source) (files []*labelindex.Stored, sure []bool) {
 	if src.head != nil {
-		listing := sc.index.OfHead(src.head)
-		if src.indexed = listing.Cursor > 0 || len(sc.quickMatchers()) > 0; src.indexed {
-			src.newest, _ = src.head.HandlesSince(listing.Cursor, src.keys.Hull())
-		}
-		return listing.Files, nil
+		return sc.filesOfHead(ctx, src), nil
 	}
 	var distinctIn []int // for each file, how many distinct listings have it
 	var listings int
@@ -124,6 +124,34 @@ func (sc *scan) filesOf(ctx context.Context, src *source) (files []*labelindex.S
 		sure = append(sure, n == listings)
 	}
 	return files, sure
+}
+
+// filesOfHead is filesOf for a head, and also checks the series that those files do not list yet.
+//
+// In a flood of new series that can take all of a node's processors, and leave none to index them. So only one scan at a time checks many.
+func (sc *scan) filesOfHead(ctx context.Context, src *source) []*labelindex.Stored {
+	listing := sc.index.OfHead(src.head)
+	if sc.abandoned(ctx) || (listing.Cursor == 0 && len(sc.quickMatchers()) == 0) {
+		return nil
+	}
+	newest, _ := src.head.HandlesSince(listing.Cursor, src.keys.Hull())
+	if len(newest) > coldSeries && sc.optional {
+		sc.abandon(errCold)
+		return nil
+	}
+	if len(newest) > manyNewSeries {
+		turn, err := sc.checking.Take(ctx, sc.sel.Tenant)
+		if err != nil {
+			return nil // ctx has ended
+		}
+		defer turn.Leave()
+		if later := sc.index.OfHead(src.head); later.Cursor > listing.Cursor {
+			listing = later
+			newest, _ = src.head.HandlesSince(listing.Cursor, src.keys.Hull())
+		}
+	}
+	src.indexed, src.newest = true, sc.keysMatching(newest)
+	return listing.Files
 }
 
 // leadIn returns how long before the selection's times a row may be read.
@@ -153,7 +181,7 @@ func (sc *scan) narrow(ctx context.Context, find func(*search, *labelindex.Reade
 		src.indexed = src.indexed && !slices.ContainsFunc(src.finders, func(f finder) bool { return f.failed })
 		if src.narrowed, src.candidates = src.indexed, nil; src.indexed {
 			src.candidates, src.sure = candidatesOf(src.finders, src.keys.Hull())
-			src.candidates = mergeEntries(src.candidates, sc.keysMatching(src.newest), src.sure, false)
+			src.candidates = mergeEntries(src.candidates, src.newest, src.sure, false)
 		}
 	}
 }
@@ -218,7 +246,7 @@ func (sc *scan) declineIfCold(ctx context.Context) {
 	sc.open(ctx)
 	var series int64
 	for _, src := range sc.sources {
-		if series += int64(len(src.newest)); !src.indexed && len(src.finders) == 0 {
+		if !src.indexed && len(src.finders) == 0 {
 			series += sc.seriesIn(src, coldSeries-series)
 		}
 		if series > coldSeries {

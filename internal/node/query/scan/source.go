@@ -30,10 +30,10 @@ type source struct {
 	lent      map[*rows.Handle]*rows.Samples
 	lentBytes int64
 
-	// indexed says that the finders' files list all its series with rows in range, except for a head's newest.
+	// indexed says that the finders' files list all its series with rows in range, except for a head's latest. Those of them that may match are in newest.
 	indexed bool
 	finders []finder
-	newest  []*rows.Handle
+	newest  []labelfile.Entry
 	// If narrowed is set, only these keys can match. They are sorted, and their prints count only if sure is set.
 	narrowed, sure bool
 	candidates     []labelfile.Entry

@@ -78,7 +78,7 @@ func newUpkeep(t *term) *upkeep {
 
 func (u *upkeep) run(ctx context.Context) {
 	for {
-		u.Runtime.Wait(ctx, u.replan, tick)
+		u.Runtime.Wait(ctx, u.replan, placement.NextPaced(u.paidUntil-u.Runtime.Uptime(), tick))
 		if ctx.Err() != nil {
 			return
 		}

@@ -22,7 +22,7 @@ func (p *planner) mend(s *shard) {
 		}
 		return
 	}
-	for _, try := range [...]func(*shard, int){p.reseat, p.moveBack, p.cover, p.keep} {
+	for _, try := range [...]func(*shard, int){p.reseat, p.relieveStandIn, p.cover, p.keep} {
 		for seat := range s.Members {
 			if !s.planned {
 				try(s, seat)
@@ -69,6 +69,22 @@ func (p *planner) reseat(s *shard, seat int) {
 	if to := p.bestFor(s, seat, func(n *node) bool { return n.accepts(s, s.Bytes, standsInAbove) }); to != nil {
 		p.shift(s, s.members[seat], to)
 		p.add(s, Step{Action: Reseat, Move: quorum.Move{Leaving: s.Members[seat].Node, Joining: to.ID}, Why: "two members are forgotten"})
+	}
+}
+
+// relieveStandIn is moveBack for a stand-in that does not work, which cannot wait.
+func (p *planner) relieveStandIn(s *shard, seat int) {
+	if !s.members[seat].Works() {
+		p.moveBack(s, seat)
+	}
+}
+
+// moveAllBack returns seats in the order of their keys. That mixes busy shards with light ones, and so spreads the copying evenly.
+func (p *planner) moveAllBack() {
+	for _, s := range p.shards {
+		for seat := range s.Members {
+			p.moveBack(s, seat)
+		}
 	}
 }
 

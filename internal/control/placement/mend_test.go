@@ -150,9 +150,10 @@ func TestZoneMovesBackAtOnceUnlessMovesTimeOut(t *testing.T) {
 	require.Equal(t, f.Window/2, placement.NextWindow(f.Window, steps))
 }
 
-// paced takes the steps of a plan every second until there are none, and returns how many each had.
+// paced takes the steps of a plan as often as control would until there are none, and returns how many each second had.
 func (f *fleet) paced(t *testing.T) (waves []int) {
-	for f.Ahead = 0; ; f.Ahead = max(f.Ahead-time.Second, 0) {
+	f.Ahead = 0
+	for now := time.Duration(0); ; {
 		steps := f.plan()
 		if len(steps) == 0 && f.Ahead == 0 {
 			return waves
@@ -160,10 +161,13 @@ func (f *fleet) paced(t *testing.T) (waves []int) {
 		for _, step := range steps {
 			f.take(t, step)
 			f.Ahead += step.Cost
+			for len(waves) <= int(now.Seconds()) {
+				waves = append(waves, 0)
+			}
+			waves[len(waves)-1]++
 		}
-		if len(steps) > 0 {
-			waves = append(waves, len(steps))
-		}
+		pause := placement.NextPaced(f.Ahead, time.Second)
+		now, f.Ahead = now+pause, max(f.Ahead-pause, 0)
 	}
 }
 

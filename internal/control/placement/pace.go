@@ -18,7 +18,7 @@ const (
 	// is over some shards cannot outlive another failure, and until the second is, some rows are in only two zones.
 	standInSpread, returnSpread = 15 * time.Second, 8 * time.Second
 	// paceBurst is how far ahead the clock may be, and so what moves at once.
-	paceBurst = time.Second
+	paceBurst = 250 * time.Millisecond
 	// A fleet with fewer rows a second on each node is paced that much less.
 	pacedRowsPerSecond = 7500
 )
@@ -40,6 +40,15 @@ func (f Fleet) pacer() pacer {
 		strain: strain, ahead: f.Ahead,
 		perSeat: strain / 2 / float64(max(len(f.Shards), 1)), perRow: strain / 2 / float64(max(rate, 1)),
 	}
+}
+
+// NextPaced returns how soon a fleet whose clock is so far Ahead should be planned again, at the latest, for
+// its paced moves to go evenly. It returns most if nothing is being paced.
+func NextPaced(ahead, most time.Duration) time.Duration {
+	if ahead <= 0 {
+		return most
+	}
+	return min(max(ahead-paceBurst/2, paceBurst/2), most)
 }
 
 // admits reports whether another paced move may begin.

@@ -25,6 +25,7 @@ func Plan(f Fleet, policy Policy) (steps []Step, stuck map[quorum.NodeID]string)
 	for _, s := range slices.SortedStableFunc(slices.Values(p.shards), func(a, b *shard) int { return cmp.Compare(b.Steady, a.Steady) }) {
 		p.mend(s)
 	}
+	p.moveAllBack()
 	for _, n := range p.nodes {
 		if n.Wiped {
 			p.dealOut(f, n)

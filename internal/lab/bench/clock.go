@@ -21,6 +21,8 @@ type goal struct {
 	name    string
 	reached func(admin.AnyStatus) bool
 	see     func(admin.Status) // may be nil
+	// leastPause is the shortest time between two looks.
+	leastPause time.Duration
 }
 
 var (
@@ -43,6 +45,12 @@ func (g goal) seenBy(see func(admin.Status)) goal {
 	return g
 }
 
+// everySecond returns the goal with no more looks than an operator's `watch` would take, so that they are not most of what clients feel.
+func (g goal) everySecond() goal {
+	g.leastPause = time.Second
+	return g
+}
+
 // await asks for the status until the goal is reached, and returns that status. Each call costs every node
 // some work, so the pause grows with the cluster and with the wait, of which it stays a small share.
 func (g goal) await(ctx context.Context, client *admin.Client) (status admin.AnyStatus, err error) {
@@ -55,7 +63,7 @@ func (g goal) await(ctx context.Context, client *admin.Client) (status admin.Any
 		if err == nil && g.reached(status) {
 			return nil
 		}
-		loadgen.Sleep(ctx, max(time.Since(began)/pausesInWait, time.Duration(max(1, len(status.Nodes)))*pausePerNode))
+		loadgen.Sleep(ctx, max(g.leastPause, time.Since(began)/pausesInWait, time.Duration(max(1, len(status.Nodes)))*pausePerNode))
 		return errors.Join(err, fmt.Errorf("%d moves; %s", status.Moves, strings.Join(status.Reasons, "; ")))
 	})
 	return status, err

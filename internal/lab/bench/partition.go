@@ -70,7 +70,7 @@ func (f *fleetRun) cutZone(ctx context.Context) error {
 	err := f.cutOff(ctx, false, func(ctx context.Context) error {
 		cut.to = time.Now()
 		admitted := admit(ctx, f.c, f.d.Client, f.c.InZone(islandZone), "ready")
-		if _, err := threeCopies.await(ctx, f.c.Nodes[0].Admin); err != nil {
+		if _, err := threeCopies.everySecond().await(ctx, f.c.Nodes[0].Admin); err != nil {
 			return err
 		}
 		f.report.atMost("three_copies_seconds", time.Since(cut.to).Seconds(), maxSeconds)

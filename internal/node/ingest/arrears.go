@@ -50,7 +50,7 @@ func (r *Router) refused(by quorum.NodeID, p *parcel, newer []*quorum.Record) {
 
 // committedTwice waits for a write's outcome, and reports whether this node and a peer have committed it.
 func (r *Router) committedTwice(ctx context.Context, c *coordination) bool {
-	if !r.rt.Wait(ctx, c.decided, sched.Forever) || r.committed(ctx, c.own) != nil {
+	if !r.rt.Wait(ctx, c.decided, sched.Forever) || r.committed(ctx, c.own, c.write.Keys) != nil {
 		return false
 	}
 	c.mu.Lock()

@@ -131,7 +131,7 @@ func (c *coordination) nameStream() {
 
 // saved waits for the write's outcome.
 func (r *Router) saved(ctx context.Context, c *coordination) error {
-	if err := r.committed(ctx, c.own); err != nil {
+	if err := r.committed(ctx, c.own, c.write.Keys); err != nil {
 		c.store.Abandon(c.write) // rule 12: a peer may have it
 		return fmt.Errorf("%s: %w", r.view.Self(), err)
 	}
@@ -166,8 +166,9 @@ func (r *Router) awaitPeers(ctx context.Context, c *coordination) error {
 	return nil
 }
 
-func (r *Router) committed(ctx context.Context, c *store.Commit) error {
-	if !r.rt.Wait(ctx, c.Done(), sched.Forever) || (c.Err() == nil && r.view.AwaitStored(ctx) != nil) {
+// committed waits until a commit, and the record of its keys, are on the disk.
+func (r *Router) committed(ctx context.Context, c *store.Commit, keys extent.Range) error {
+	if !r.rt.Wait(ctx, c.Done(), sched.Forever) || (c.Err() == nil && r.view.AwaitStoredOn(ctx, keys) != nil) {
 		return errors.New("the disk did not commit in time")
 	}
 	return c.Err()
@@ -226,7 +227,7 @@ func (r *Router) serveReplicate(ctx context.Context, msg *shipment) (*receipt, e
 	answer := &receipt{}
 	for i, err := range errs {
 		if err == nil {
-			err = r.committed(ctx, commits[i])
+			err = r.committed(ctx, commits[i], parcels[i].write.Keys)
 		}
 		answer.fail(i, err)
 	}

@@ -209,17 +209,6 @@ func (s *Session) storeMemo(ctx context.Context, meta []byte, notice calendar.No
 	return err
 }
 
-// AwaitStored returns once the records adopted so far are on the node's disk.
-// Acks and moves wait for it, so that a rebuilt control cannot go back to an
-// epoch before the one at which a write was saved.
-func (v *View) AwaitStored(ctx context.Context) error {
-	revision := v.revision.Load()
-	if v.stored.Load() >= revision {
-		return nil
-	}
-	return v.storedChanged.Until(ctx, v.rt, func() bool { return v.stored.Load() >= revision })
-}
-
 // mirror keeps the proofs and the count in the mirror current. It may lag: a missing proof
 // costs a catch-up, and one that has lapsed names a stay that no record has.
 func (s *Session) mirror(ctx context.Context) {

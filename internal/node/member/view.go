@@ -56,6 +56,8 @@ type View struct {
 	orders   control.Orders
 	tenure   control.Tenure // of the last reply from control
 	admitted uint64         // the ID of the first
+	// unstored has the changes to mine that may not be on the disk yet, in order.
+	unstored []recordChange
 	// refilling is the keys whose rows were lost with a disk, and are not restored yet.
 	refilling extent.Ranges
 	// fence is the highest that has kept this start from adopting a record.
@@ -267,9 +269,8 @@ func (v *View) adoptLocked(records []*quorum.Record) {
 		if slices.ContainsFunc(mine, v.rebuiltUnprovenLocked) {
 			v.refilling = extent.Ranges{extent.All}
 		}
-		v.mine = mine
+		v.reviseLocked(mine)
 		v.standing.Settle(mine)
-		v.revision.Add(1)
 		v.changed.Notify()
 	}
 }

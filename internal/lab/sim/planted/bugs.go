@@ -35,8 +35,8 @@ var promiseBugs = []bug{
 	{"rule 4: two peers' acks save a write", "TestRule4TwoPeersDoNotSaveAWrite", []edit{
 		{"node/ingest/coordinate.go", "type coordination struct {", "type coordination struct {\nacks int"},
 		{"node/ingest/coordinate.go", "if c.acked {", "if err == nil {\nc.acks++\n}\nif c.acked {"},
-		{"node/ingest/coordinate.go", "if err := r.committed(ctx, c.own); err != nil {", `
-			if err := r.committed(ctx, c.own); err != nil {
+		{"node/ingest/coordinate.go", "if err := r.committed(ctx, c.own, c.write.Keys); err != nil {", `
+			if err := r.committed(ctx, c.own, c.write.Keys); err != nil {
 				if sched.Sleep(ctx, r.rt, replicateTimeout/2); c.acks == 2 {
 					return nil
 				}`},

@@ -34,6 +34,6 @@ var repairBugs = []bug{
 		{"node/repair/survey.go", "table = r.view.Table()", ""},
 	}},
 	{"repair: an ack does not wait for the record to be stored", "TestARecordIsStoredBeforeAnAck", []edit{
-		{"node/member/memory.go", "if v.stored.Load() >= revision {", "if true {"},
+		{"node/member/revisions.go", "if v.stored.Load() >= revision {", "if true {"},
 	}},
 }

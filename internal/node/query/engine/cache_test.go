@@ -28,6 +28,7 @@ import (
 
 // TestCachedAnswersAreThoseOfTheRows repeats queries through any node, while their range moves, rows arrive at any time, and retention changes.
 func TestCachedAnswersAreThoseOfTheRows(t *testing.T) {
+	t.Parallel()
 	var spared int64
 	rapid.Check(t, func(t *rapid.T) {
 		cluster := querytest.New(t, sched.Real, querytest.Options{BlockBytes: 256, PageRows: pick[int64](t, "page", 0, 0, 10)})

@@ -23,6 +23,7 @@ import (
 // TestPushdownOfTwinsAgreesWithTheEngine has twins together in one metric, and in two shards in the other.
 // Often the first day is with a keeper, or a page is too short for all of them.
 func TestPushdownOfTwinsAgreesWithTheEngine(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		cluster := querytest.New(t, sched.Real, querytest.Options{BlockBytes: 256, PageRows: pick[int64](t, "page", 0, 0, 10)})
 		defer cluster.Close()

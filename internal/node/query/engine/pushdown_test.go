@@ -103,6 +103,7 @@ func drawQuery(t *rapid.T) string {
 // TestPushdownAgreesWithTheEngine spreads rows over shards, parts, heads and replicas,
 // so that some keys are covered by one replica and others by none alone. Often the first day is with a keeper.
 func TestPushdownAgreesWithTheEngine(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		cluster := querytest.New(t, sched.Real, querytest.Options{BlockBytes: 256, PageRows: pick[int64](t, "page", 0, 0, 10)})
 		defer cluster.Close()

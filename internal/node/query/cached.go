@@ -103,7 +103,7 @@ func keyOf(req Request, plan *pushdown.Plan) results.Key {
 	shape := *plan
 	shape.Start, shape.Steps, shape.Sliced = (plan.Start%plan.Step+plan.Step)%plan.Step, bits.Len(uint(plan.Steps)), false
 	encoded, _ := cbor.Marshal([]any{ // cannot fail
-		&scan.Selection{Tenant: req.Tenant, Matchers: req.Matchers, Subset: req.Subset, Plan: &shape}, req.skip,
+		&scan.Selection{Tenant: req.Tenant, Matchers: req.Matchers, Subset: req.Subset, Plan: &shape}, req.skip, req.Piece,
 	})
 	return sha256.Sum256(encoded)
 }

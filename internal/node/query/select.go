@@ -41,6 +41,8 @@ type Request struct {
 	Charge func(scan.Cost) error
 	// NoCache has a plan evaluated from the rows, and its result not kept.
 	NoCache bool
+	// Piece keeps apart the cached results of one query's pieces.
+	Piece int64
 
 	// onPage, if set, sees each page before it is delivered. owed, if set, is filled in place of reading any.
 	onPage func(*scan.Page)

@@ -34,6 +34,10 @@ type piece struct {
 	// pieceRows, if set, is the most rows that it may hold.
 	pieceRows int64
 	subset    *scan.Subset
+	// sinceStart is how many milliseconds after the query it begins.
+	sinceStart int64
+	// mostRows is the most that it has held.
+	mostRows int64
 	// computed has the operands that were computed before it, by the first matchers of the selectors in their places.
 	computed map[*labels.Matcher]*selected
 	// keptApart has the first matchers of the selectors whose twins an aggregation outside the piece keeps apart.
@@ -47,10 +51,16 @@ func (c *Call) withinPiece(charge func(query.Cost) error) func(query.Cost) error
 	most := c.pieceRows
 	return func(cost query.Cost) error {
 		err := charge(cost)
-		if err == nil && most > 0 && cost.Samples > 0 && c.add(query.Cost{}).Samples > most {
+		if err != nil || cost.Samples <= 0 {
+			return err
+		}
+		held := c.add(query.Cost{}).Samples
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.mostRows = max(c.mostRows, held); most > 0 && held > most {
 			return errLargePiece
 		}
-		return err
+		return nil
 	}
 }
 
@@ -64,6 +74,8 @@ type cutter struct {
 	*Call
 	query promql.Query
 	stmt  *parser.EvalStmt
+	// start is that of the whole query.
+	start int64
 	// wasSmall says that a much larger piece than the last would have fitted.
 	wasSmall bool
 }
@@ -77,6 +89,7 @@ func (c *Call) execInPieces(ctx context.Context, q promql.Query) *promql.Result 
 		return result
 	}
 	k.dropSince(before)
+	k.start = all.start
 	k.computed = map[*labels.Matcher]*selected{}
 	answer := &gathered{share: c.newShare()}
 	err := k.cut(ctx, expr, all, answer, result.Err)
@@ -96,7 +109,7 @@ func (k *cutter) isUnfit(err error) bool {
 func (k *cutter) dropSince(before query.Cost) {
 	k.forgetRows(k.stmt)
 	now := k.add(query.Cost{})
-	k.wasSmall = max(now.Samples, now.Points) < min(k.pieceRows, k.limits.MaxSamples)/(2*cutInto) && now.Bytes < k.usage.maxBytes/(2*cutInto)
+	k.wasSmall = max(k.mostRows, now.Points) < min(k.pieceRows, k.limits.MaxSamples)/(2*cutInto) && now.Bytes < k.usage.maxBytes/(2*cutInto)
 	k.add(query.Cost{Samples: before.Samples - now.Samples, Series: before.Series - now.Series, Points: before.Points - now.Points, Bytes: before.Bytes - now.Bytes})
 }
 
@@ -105,6 +118,7 @@ func (k *cutter) try(ctx context.Context, expr parser.Expr, g grid, into *gather
 	before := k.add(query.Cost{})
 	k.stmt.Expr, k.stmt.Interval = clone(expr), time.Duration(g.step)*time.Millisecond
 	k.stmt.Start, k.stmt.End = time.UnixMilli(g.start), time.UnixMilli(g.last())
+	k.sinceStart, k.mostRows = g.start-k.start, 0
 	result := k.exec(ctx, k.query)
 	switch {
 	case k.isUnfit(result.Err):
@@ -184,7 +198,8 @@ func (k *cutter) byTime(ctx context.Context, expr parser.Expr, g grid, into *gat
 		if err != nil {
 			return err
 		}
-		if g = g.after(some.count); k.wasSmall {
+		// A piece that came from the cache says nothing of its rows, and the next is cached at this size.
+		if g = g.after(some.count); k.wasSmall && k.mostRows > 0 {
 			count = 2 * some.count
 		}
 	}

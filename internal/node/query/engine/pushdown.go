@@ -137,7 +137,7 @@ func (c *Call) push(ctx context.Context, p *pushedQuery) error {
 	share := c.newShare()
 	req := c.Request(0, 0)
 	req.Matchers, req.Charge = selectors[0], c.withinPiece(share.charge)
-	req.Subset = c.subset
+	req.Subset, req.Piece = c.subset, c.sinceStart
 	p.plan.ReplicaLabel = c.replicaLabelOf(p.selector.LabelMatchers)
 	table, gaps, err := c.reader.Rollup(ctx, req, p.sent())
 	if errors.Is(err, pushdown.ErrPaired) {

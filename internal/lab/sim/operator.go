@@ -16,13 +16,24 @@ import (
 // Operate repeats an operator's command, through any node, until control carries it out or refuses it.
 func (c *Cluster) Operate(command func(context.Context, *node.Node) error) (err error) {
 	c.Await("control answers an operator", func() bool {
-		if err = pick(c.rand, c.Hosts...).operate(command); err != nil {
+		if err = c.tryCommand(pick(c.rand, c.Hosts...), command); err != nil {
 			c.Sleep(time.Second)
 			c.Control.identifyIfNeeded()
 		}
 		refusal, ok := errors.AsType[*admin.Error](err)
 		return err == nil || (ok && refusal.Code == http.StatusConflict)
 	})
+	return err
+}
+
+// tryCommand gives up on a node that freezes meanwhile, whose own time limit then never comes.
+func (c *Cluster) tryCommand(via *Host, command func(context.Context, *node.Node) error) error {
+	err, done := errGone, make(chan struct{})
+	c.main.Go(func() {
+		err = via.operate(command)
+		close(done)
+	})
+	c.main.Wait(context.Background(), done, 2*requestTimeout)
 	return err
 }
 

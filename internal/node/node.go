@@ -272,7 +272,6 @@ func (n *Node) Start(ctx context.Context) error {
 	if err := n.Session.Join(ctx); err != nil {
 		return err
 	}
-	n.tasks.Go(func() { n.Budget.Run(n.life) })
 	n.tasks.Go(func() { n.Fetcher.Run(n.life, n.Repairer, n.Keeper, n.Admin.Spares) })
 	n.tasks.Go(func() { n.Keeper.Run(n.life) })
 	n.tasks.Go(func() { n.Repairer.Run(n.life) })

@@ -76,9 +76,11 @@ func (n *node) use(bytes int64) {
 }
 
 // commit has requests arrive a hundred times a second, however slow the last was.
-func (n *node) commit() {
+func (n *node) commit() { n.commitEvery(10 * time.Millisecond) }
+
+func (n *node) commitEvery(gap time.Duration) {
 	n.tasks.Go(func() {
-		for n.sleep(sched.Jitter(n.rt, 10*time.Millisecond)) {
+		for n.sleep(sched.Jitter(n.rt, gap)) {
 			n.tasks.Go(func() {
 				began := n.rt.Uptime()
 				n.use(4 << 10)

@@ -12,24 +12,10 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// crowded is a runtime whose timers fire late, as when every processor is taken.
-type crowded struct {
-	sched.Runtime
-	by *time.Duration
-}
-
-func (c crowded) Wait(ctx context.Context, ch <-chan struct{}, limit time.Duration) bool {
-	if limit > 0 {
-		limit += *c.by
-	}
-	return c.Runtime.Wait(ctx, ch, limit)
-}
-
 // machine is a budget of eight processors, in virtual time.
 type machine struct {
 	node
-	lateness time.Duration
-	running  [pace.Balance + 1]int
+	running [pace.Balance + 1]int
 }
 
 func onMachine(t *testing.T, test func(m *machine)) {
@@ -37,8 +23,7 @@ func onMachine(t *testing.T, test func(m *machine)) {
 	require.NoError(t, simsched.New(1).Run(func(p *simsched.Process) {
 		ctx, stop := context.WithCancel(t.Context())
 		m := &machine{node: node{rt: p, ctx: ctx, tasks: sched.NewGroup(p), disk: cappedDisk}}
-		m.Budget = pace.New(pace.Config{Runtime: crowded{p, &m.lateness}, Processors: 8})
-		m.tasks.Go(func() { m.Run(ctx) })
+		m.Budget = pace.New(pace.Config{Runtime: p, Processors: 8})
 		test(m)
 		stop()
 		m.tasks.Wait()
@@ -89,34 +74,14 @@ func TestWorkGetsEveryProcessorUntilRequestsCome(t *testing.T) {
 		m.compute(pace.Merge)
 		require.Equal(t, 8, m.runningAfter(time.Second, pace.Merge))
 		m.Queried()
-		require.Equal(t, 1, m.runningAfter(100*time.Millisecond, pace.Merge))
+		require.Equal(t, 4, m.runningAfter(100*time.Millisecond, pace.Merge))
 		require.Equal(t, 8, m.runningAfter(3*time.Second, pace.Merge))
 	})
 }
 
-func TestRoutineWorkGrowsWideOnlyWhileTasksWakeInTime(t *testing.T) {
-	onMachine(t, func(m *machine) {
-		m.commit()
-		m.sleep(time.Second)
-		stop := m.compute(pace.Merge)
-		require.Equal(t, 1, m.runningAfter(100*time.Millisecond, pace.Merge))
-		require.Equal(t, 4, m.runningAfter(time.Second, pace.Merge))
-		m.lateness = 10 * time.Millisecond
-		require.Equal(t, 1, m.runningAfter(100*time.Millisecond, pace.Merge))
-		m.lateness = 0
-		require.Equal(t, 4, m.runningAfter(time.Second, pace.Merge))
-
-		stop()
-		m.sleep(time.Second)
-		m.compute(pace.Merge)
-		require.Equal(t, 1, m.runningAfter(100*time.Millisecond, pace.Merge), "the next job starts narrow")
-	})
-}
-
-func TestUrgentWorkKeepsItsProcessorsOnACrowdedMachineAndTheRestKeepsOne(t *testing.T) {
-	for class, least := range map[pace.Class]int{pace.Blocking: 7, pace.OneCopy: 3, pace.TwoCopies: 3} {
+func TestUrgentWorkGetsEveryProcessorAndTheRestKeepsOne(t *testing.T) {
+	for class, least := range map[pace.Class]int{pace.Blocking: 7, pace.OneCopy: 7, pace.TwoCopies: 7} {
 		onMachine(t, func(m *machine) {
-			m.lateness = 10 * time.Millisecond
 			m.commit()
 			m.compute(class)
 			m.compute(pace.Scrub)

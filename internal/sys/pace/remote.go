@@ -105,18 +105,3 @@ func remoteReader(ctx context.Context, object io.ReaderAt) io.ReaderAt {
 		return object.ReadAt(p, offset)
 	})
 }
-
-// Watch returns a part's file for the reader with ctx. If that is a query and the file is on S3, the budget feels its reads.
-func (b *Budget) Watch(ctx context.Context, object io.ReaderAt) io.ReaderAt {
-	if !b.cfg.RemoteBucket || labelOf(ctx) != nil {
-		return object
-	}
-	return readFunc(func(p []byte, offset int64) (int, error) {
-		began := b.cfg.Runtime.Uptime()
-		n, err := object.ReadAt(p, offset)
-		if err == nil {
-			b.remote.queried(b.cfg.Runtime.Uptime() - began)
-		}
-		return n, err
-	})
-}

@@ -9,13 +9,6 @@ import (
 )
 
 const (
-	// While background work computes, a task sleeps for nap again and again. How late it wakes is how long a
-	// request would wait for a processor, whether this process or another has them.
-	nap = 5 * time.Millisecond
-	// lateWake halves the width, and calmNaps in a row without one add a processor.
-	lateWake = 3 * time.Millisecond
-	calmNaps = 40
-
 	// Most repairs are over within headStart, and their copying needs processors without ever calling Compute.
 	// So for that long, routine work has one processor, and each step first waits yieldTime, up to maxYields times
 	// unless it becomes urgent. A repair is a new one after repairGap without any.
@@ -35,26 +28,21 @@ type processors struct {
 	count int
 	// affordable is how many of them there is memory to keep busy.
 	affordable int
-	// width is how many of them routine work may have beside requests.
-	width int
 	// These are the uptimes until which the latest repair has its head start, and until which it counts as going on.
 	headStartTill, repairTill time.Duration
-	// stepped is set by each step that begins beside requests.
-	stepped sched.Signal
 	// busy counts the steps under way, for those who do not hold mu.
 	busy atomic.Int32
 }
 
 func newProcessors(rt sched.Runtime, count int, memoryBytes int64) *processors {
-	p := &processors{gate: gate{rt: rt}, count: count, affordable: count, width: 1, stepped: sched.NewSignal()}
+	p := &processors{gate: gate{rt: rt}, count: count, affordable: count}
 	if memoryBytes > 0 {
 		p.affordable = min(count, max(int(memoryBytes/stepBytes), 1))
 	}
 	return p
 }
 
-// half is the most that work gets beside requests, unless it blocks them. With no processor
-// idle, a request waits for the end of a time slice, which is far longer than it takes.
+// half is the most that routine work gets beside requests, which then seldom wait even for the end of a slice.
 func (p *processors) half() int { return min((p.count+1)/2, p.affordable) }
 
 func (p *processors) noteRepair() (isNew bool) {
@@ -83,15 +71,12 @@ func (p *processors) widthFor(class Class, requests bool) int {
 	case class < Flush || !requests:
 		return p.affordable
 	default:
-		return p.width
+		return p.half()
 	}
 }
 
 func (p *processors) enter(ctx context.Context, class Class, requests bool) (done func(), err error) {
 	s := &step{class: class, cost: 1, room: int64(p.widthFor(class, requests)), alone: true}
-	if requests {
-		p.stepped.Notify()
-	}
 	if err := p.pass(ctx, s); err != nil {
 		return nil, err
 	}
@@ -102,30 +87,4 @@ func (p *processors) enter(ctx context.Context, class Class, requests bool) (don
 		defer p.mu.Unlock()
 		p.release(s)
 	}, nil
-}
-
-// steer watches each spell of work. The next starts narrow again, so only long work grows wide.
-func (p *processors) steer(ctx context.Context) {
-	for p.half() > 1 && ctx.Err() == nil && p.rt.Wait(ctx, p.stepped, sched.Forever) {
-		for calm, idle := 0, 0; idle < calmNaps && ctx.Err() == nil; {
-			due := p.rt.Uptime() + nap
-			sched.Sleep(ctx, p.rt, nap)
-			late, stepped := p.rt.Uptime()-due > lateWake, p.rt.Wait(ctx, p.stepped, 0)
-			p.mu.Lock()
-			switch {
-			case p.underWay == 0 && !stepped:
-				idle++
-			case late:
-				p.width, calm, idle = (p.width+1)/2, 0, 0
-			case calm == calmNaps:
-				p.width, calm, idle = min(p.width+1, p.half()), 0, 0
-			default:
-				calm, idle = calm+1, 0
-			}
-			if idle == calmNaps {
-				p.width = 1
-			}
-			p.mu.Unlock()
-		}
-	}
 }

@@ -53,12 +53,14 @@ type Server struct {
 	reader *query.Reader
 	store  *store.Store
 	budget *pace.Budget
-	copies pace.Copies
+	// reading bounds the slices in memory.
+	reading *sched.Semaphore
 }
 
 // NewServer returns a Server that already answers those of other nodes.
 func NewServer(peers ask.Peers, receiver *salvage.Receiver, reader *query.Reader, st *store.Store, budget *pace.Budget) *Server {
 	s := &Server{Receiver: receiver, peers: peers, reader: reader, store: st, budget: budget}
+	s.reading = sched.NewSemaphore(peers.Runtime, readsAtOnce)
 	read.Handle(peers.Endpoint, s.serveRead)
 	return s
 }
@@ -181,17 +183,19 @@ func (s *Server) readFrom(ctx context.Context, holder quorum.NodeID, need *query
 	}
 }
 
+// readsAtOnce is how many reads a node serves side by side.
+const readsAtOnce = 4
+
 // serveRead returns no slices if this node has none of the writes.
-func (s *Server) serveRead(ctx context.Context, req *readRequest) (reply *Slices, err error) {
+func (s *Server) serveRead(ctx context.Context, req *readRequest) (*Slices, error) {
 	if req.Need == nil {
 		return nil, errNoWrite
 	}
-	ctx = s.budget.For(ctx, pace.Balance)
-	err = s.copies.Do(ctx, s.peers.Runtime, func() (err error) {
-		reply, err = s.readOwn(ctx, req.Need, req.Room)
-		return err
-	})
-	return reply, err
+	if err := s.reading.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	defer s.reading.Release()
+	return s.readOwn(s.budget.For(ctx, pace.Balance), req.Need, req.Room)
 }
 
 func (s *Server) readOwn(ctx context.Context, need *query.Need, room int64) (*Slices, error) {

@@ -30,7 +30,6 @@ type Receiver struct {
 	session  *member.Session
 	store    *store.Store
 	budget   *pace.Budget
-	copies   pace.Copies
 	turns    turns
 	laggards laggards
 }
@@ -242,9 +241,8 @@ func (r *Receiver) install(ctx context.Context, rows *Rows) error {
 	}
 	raw := func(yield func([]byte, error) bool) { yield(rows.Bytes, nil) }
 	slice := store.Slice{Source: rows.Part, Raw: raw, Origin: origin, Within: rows.Within}
-	if !rows.Restoring {
-		return r.store.Install(ctx, slice)
+	if rows.Restoring {
+		ctx = r.budget.For(ctx, pace.Balance)
 	}
-	ctx = r.budget.For(ctx, pace.Balance)
-	return r.copies.Do(ctx, r.peers.Runtime, func() error { return r.store.Install(ctx, slice) })
+	return r.store.Install(ctx, slice)
 }

@@ -9,7 +9,7 @@ const (
 	// Two measurements are of one capacity if each is above alikeShare of the other.
 	alikeShare = 0.8
 	// minCapacity, in bytes a second, keeps work moving after a disk has hung.
-	minCapacity = 256 << 10
+	minCapacity = 32 << 10
 
 	// The limit climbs each period by a step that grows by stepGrowth. From a capacity that has been met only once
 	// it starts at boldStep. Otherwise it starts at shyStep, and so comes back to the capacity after about
@@ -34,7 +34,9 @@ const (
 	// than fastDisk bytes a second, or on which no piece takes longStall.
 	fullPeriods, fastFullPeriods = 2, 10
 	fastDisk                     = 250 << 20
-	longStall                    = 15 * time.Millisecond
+	// On a disk that does under slowDisk, commits alone may take most of it.
+	slowDisk  = 1 << 20
+	longStall = 15 * time.Millisecond
 )
 
 // shares are of what a disk can do.
@@ -114,6 +116,11 @@ func (r *rate) steer(o observation, s shares) {
 		r.limit, r.draining = s.usual*r.capacity, drainPeriods
 		r.interrupt()
 	case r.limit == 0:
+	case r.draining == 1 && r.limit < slowDisk && r.futileCuts < maxFutileCuts && o.felt && o.stalled >= o.length*9/10:
+		// The queue has not drained. The measure counted room that belongs to the requests which were piling up.
+		r.futileCuts++
+		r.capacity = max(r.limit, minCapacity)
+		r.limit, r.draining, r.step = s.usual*r.capacity, drainPeriods, shyStep
 	case r.draining > 0 && !calm:
 		r.draining--
 	case calm && o.hurt() && r.noisy == 0 && r.limit > s.near*r.capacity:

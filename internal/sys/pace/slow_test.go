@@ -20,6 +20,8 @@ func TestAHealSharesAVerySlowDiskWithCommits(t *testing.T) {
 				speeds, p99 := n.watch(30 * time.Second)
 				share := speeds[pace.TwoCopies] / limit / (1 - taken)
 				t.Logf("%.0f B/s, %.0f%% taken: %.0f%% of the rest, a p90 of %v and a p99 of %v", limit, 100*taken, 100*share, n.commits[len(n.commits)*9/10], p99)
+				require.InDelta(t, 0.75, share, 0.15)
+				require.Less(t, p99, 500*time.Millisecond)
 			})
 		}
 	}
@@ -27,6 +29,7 @@ func TestAHealSharesAVerySlowDiskWithCommits(t *testing.T) {
 
 func TestWritesLeaveRoomForQueriesThatReadFromTheDisk(t *testing.T) {
 	simulate(t, cappedDisk, func(n *node) {
+		n.Queried()
 		n.tasks.Go(func() {
 			for part := n.Watch(n.ctx, diskFile{n}); n.sleep(sched.Jitter(n.rt, 10*time.Millisecond)); {
 				n.Queried()

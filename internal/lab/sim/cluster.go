@@ -210,6 +210,7 @@ func (c *Cluster) onPacket(p simnet.Packet) (delay time.Duration, drop bool) {
 func (c *Cluster) newProcess(addr string) *simsched.Process {
 	p := c.World.NewProcess(addr)
 	p.SetSkew(c.skew(addr))
+	p.SetBusy(c.Busy)
 	return p
 }
 

@@ -43,6 +43,8 @@ type Settings struct {
 	Network simnet.Faults
 	// StallChance is how often a task that could run is made to wait first.
 	StallChance float64
+	// Busy leaves no processor idle, so that background work has only what its patience gets it.
+	Busy bool
 
 	Tenants, SeriesPerTenant int
 	// Namesakes makes the first two tenants Doomed and Namesake, and has storms delete the first.
@@ -103,6 +105,7 @@ func randomSettings(r *rand.Rand) Settings {
 	set.Policy.ShelfBytes = pick[int64](r, 300, 2000, 0) // so that shelves split, move and join
 	set.Tuning.ReserveBytes = pick[int64](r, 0, 8<<10)   // with none, the index and flushes meet a full disk sooner
 	set.Policy.ReplaceLoneAfter = set.Policy.ReplaceAfter / 2
+	set.Busy = set.Tuning.Workers == 1
 	// Runs cost what their rows do, and far more when repair moves one block at a time.
 	rowsPerSecond := 100
 	if set.Tuning.RepairCycleBytes == 1 {

@@ -21,6 +21,7 @@ type Process struct {
 	skew    time.Duration
 	paused  bool
 	busy    bool
+	gaveWay int
 	dead    bool
 	tasks   []*task
 	held    []*task  // ready, but paused
@@ -102,10 +103,13 @@ func (p *Process) SetBusy(busy bool) { p.busy = busy }
 // GiveWay implements sched.Runtime. Computing takes no time here, so on busy processors every few calls use up a slice.
 func (p *Process) GiveWay(patience time.Duration) {
 	const callsPerSlice = 8
-	if p.busy && p.Uint64()%callsPerSlice == 0 {
+	if p.gaveWay++; p.busy && p.Uint64()%callsPerSlice == 0 {
 		p.Wait(context.Background(), nil, patience)
 	}
 }
+
+// GaveWay counts the calls of GiveWay.
+func (p *Process) GaveWay() int { return p.gaveWay }
 
 // Poke wakes the tasks whose channel is ready or whose context has ended. The
 // scheduler does this after each step of the process; whoever else closes one

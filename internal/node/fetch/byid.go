@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -110,13 +112,23 @@ func (f *Fetcher) readWrites(ctx context.Context, from quorum.NodeID, req *write
 
 // CopyLogged fetches wants by write id, from the log of the first holder of each, and returns once all are held.
 func (f *Fetcher) CopyLogged(ctx context.Context, wants []Want) error {
-	return sched.Each(f.rt, len(wants), maxBatches, func(i int) error {
-		for w := wants[i]; ; {
-			lacking := w.Extent.Subtract(f.store.Held(w.Within, w.Day, w.Day).On(w.Day))
-			if lacking.IsEmpty() {
+	byHolder := map[quorum.NodeID][]Want{}
+	for _, w := range wants {
+		byHolder[w.Holders[0]] = append(byHolder[w.Holders[0]], w)
+	}
+	holders := slices.Sorted(maps.Keys(byHolder))
+	return sched.Each(f.rt, len(holders), maxBatches, func(i int) error {
+		for {
+			req := &writesRequest{MaxBytes: f.store.LogReadBytes()}
+			for _, w := range byHolder[holders[i]] {
+				if lacking := w.Extent.Subtract(f.store.Held(w.Within, w.Day, w.Day).On(w.Day)); !lacking.IsEmpty() {
+					req.Wants = append(req.Wants, cellWant{Day: w.Day, Extent: lacking})
+				}
+			}
+			if len(req.Wants) == 0 {
 				return nil
 			}
-			writes, _, err := f.readWrites(ctx, w.Holders[0], &writesRequest{[]cellWant{{Day: w.Day, Extent: lacking}}, f.store.LogReadBytes()})
+			writes, _, err := f.readWrites(ctx, holders[i], req)
 			if err == nil {
 				err = f.store.Commit(ctx, writes)
 			}

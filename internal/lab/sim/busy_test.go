@@ -42,8 +42,8 @@ func TestOnlyBackgroundWorkGivesWay(t *testing.T) {
 				}
 			}
 		}
-		s.GreaterOrEqual(gaveWay(s.a, func() { s.NoError(s.a.Flush()) }), len(s.Series), "a flush")
+		s.GreaterOrEqual(gaveWay(s.a, func() { s.NoError(s.a.Flush()) }), 2*len(s.Series), "a flush, which encodes and indexes each series")
 		s.GreaterOrEqual(gaveWay(s.b, often(func() { s.Status(s.a) })), times, "a peer's status")
 		s.Less(gaveWay(s.a, often(func() { s.NoError(s.QueryAll(s.a, false)) })), times, "queries")
-	}, busy)
+	}, busy, func(s *sim.Settings) { s.SeriesPerTenant = 1000 })
 }

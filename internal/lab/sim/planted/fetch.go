@@ -37,7 +37,7 @@ var fetchBugs = []bug{
 		{"node/fetch/fetch.go", "e := c.want.Extent.Clip(keys); !e.IsEmpty()", "e := c.want.Extent.Clip(keys); false"},
 	}},
 	{"fetch: a copy from the log ends before the writes are held", "TestRule12AnUndecidedWriteIsInheritedWithItsRows", []edit{
-		{"node/fetch/byid.go", "if lacking.IsEmpty() {", "if true {"},
+		{"node/fetch/byid.go", "if len(req.Wants) == 0 {", "if true {"},
 	}},
 	{"fetch: a failed copy from the log counts as done", "TestRule12NothingIsInheritedFromAPeerThatDiesBeforeItsRowsCome", []edit{
 		{"node/fetch/byid.go", "if err != nil {\n\t\t\t\treturn err", "if err != nil {\nreturn nil"},

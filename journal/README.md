@@ -83,6 +83,8 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [The label index](label-index.md) |
 | | [Label files](label-files.md) |
 | | [Evaluating on the replica](pushdown.md) |
+| | [Panels of ninety days](long-panels.md) |
+| | [A result cache that is never stale](result-cache.md) |
 | | [Counting a pair of agents once](pairs.md) |
 | | [A cut export must not look whole](cut-exports.md) |
 | Rules | [Rule groups are rows on a day that never ends](rule-groups-as-rows.md) |

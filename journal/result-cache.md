@@ -41,13 +41,13 @@ rounds alike. A mean of fractions cannot be summarized, because the engine divid
 |---|---|---|
 | A refresh with no cache | 414 | 1,166 |
 | With the cache, polling for the time bounds of every day | 17 | 33 |
-| Asking for them only on days with new writes | 18 | 21 |
+| Asking for them only on days with new writes, in two runs | 18, 7 | 21, 9 |
 | VictoriaMetrics 1.151, one process | 6 to 9 | 8 to 11 |
 
-The time bounds were half of the profile at 88 days; leaving them out showed no gain at 30. What is left is probably mostly the calls: one for the result, and
-for each shard a poll of members and keepers and another for today's bounds. That has not been profiled.
+The time bounds were half of the profile at 88 days. What is left of a simple panel is a few calls: one for the result, and
+for each shard a poll of members and keepers and another for today's bounds. Why the two runs differ so much is not known. Over all eleven panels, Prometheus's engine takes 38% of the refreshes.
 
-Only the parts that replicas evaluate are cached, so the engine computes a join or an outer subquery again each time. A join's refresh spent 57% there, and a subquery's costs 20 times
+Only the parts that replicas evaluate are cached, so the engine computes a join or an outer subquery again each time. A join's refresh spent 57% there, and a subquery's costs 10 to 20 times
 the peer's, which caches its outer result. Caching whole expressions would need the stale steps of all operands together, and was not tried.
 
 With the planted bug "cache: a late row changes no step", the history checker reported 60 violations in a run of 10 seconds.

@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // surveySilence is how long a peer may take to begin its answer to a survey, or pause in it. The answer can be megabytes.
@@ -171,6 +172,7 @@ func (r *Repairer) put(ctx context.Context, peer quorum.NodeID, questions []ques
 	records := make([]*quorum.Record, len(questions))
 	own, closed := make([]*summary, len(questions)), make([]*closedSummary, len(questions))
 	for i := range questions {
+		sched.Yield(r.rt)
 		q := &questions[i]
 		records[i], own[i] = q.record, r.summarizeOpen(q.record.Keys, req.From, req.Open)
 		closed[i] = r.summarizeClosed(days, q.record.Keys)
@@ -188,6 +190,7 @@ func (r *Repairer) put(ctx context.Context, peer quorum.NodeID, questions []ques
 	}
 	r.view.AdoptHistory(reply.Open)
 	for i, shard := range reply.Shards {
+		sched.Yield(r.rt)
 		q := questions[i]
 		if r.view.Adopt(shard.Newer...); !shard.Current {
 			continue
@@ -269,6 +272,7 @@ func (r *Repairer) serveSurvey(ctx context.Context, req *surveyRequest) (*survey
 		if !reply.Shards[i].Current {
 			continue
 		}
+		sched.Yield(r.rt)
 		if err := r.describeShard(&reply.Shards[i], req, closed, query, table.At(query.Shard.Keys.First)); err != nil {
 			return nil, err
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // Terms says what a Check is to look at, and whose copies count.
@@ -76,6 +77,7 @@ type share struct {
 
 // count tallies the copies of some writes that count. safe is those that have three, in enough zones.
 func (r *Repairer) count(t *Terms, writes extent.Extent, shares []share) (copies extent.Tally, safe extent.Extent) {
+	sched.Yield(r.rt)
 	var zones []string
 	var inZone []extent.Extent
 	for _, s := range shares {

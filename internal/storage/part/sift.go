@@ -2,15 +2,19 @@ package part
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
 // Sift returns new blocks, and their bytes, that answer for those of some keys which adjacent blocks answer for, and
 // have only their rows of some periods. raw is the verified bytes of those blocks. Other rows are not decoded.
-func (r *Reader) Sift(blocks []Block, raw []byte, keys extent.Range, periods extent.Periods, blockBytes int64) ([]Block, []byte, error) {
+func (r *Reader) Sift(
+	ctx context.Context, blocks []Block, raw []byte, keys extent.Range, periods extent.Periods, blockBytes int64,
+) ([]Block, []byte, error) {
 	keys, ok := keys.Intersect(KeysOf(blocks))
 	if !ok {
 		return nil, nil, fmt.Errorf("sift part %s: the blocks have none of the keys", r.name)
@@ -25,6 +29,7 @@ func (r *Reader) Sift(blocks []Block, raw []byte, keys extent.Range, periods ext
 			return nil, nil, err
 		}
 		for i := contents.Search(keys.First); i < contents.Len() && keys.Contains(contents.Key(i)); i++ {
+			pace.Yield(ctx)
 			series, err := names.Borrow(contents, i)
 			if err == nil {
 				err = s.add(series, contents, i)

@@ -80,7 +80,7 @@ func (s *Store) ReadSifted(ctx context.Context, day extent.Day, sieve *Sieve, bl
 			return err
 		}
 		return pace.Compute(ctx, func() error {
-			sifted, raw, err := r.Sift(blocks, buf, sieve.Keys, sieve.Periods, s.cfg.BlockBytes)
+			sifted, raw, err := r.Sift(ctx, blocks, buf, sieve.Keys, sieve.Periods, s.cfg.BlockBytes)
 			if err == nil && int64(len(raw)) < part.Bytes(blocks) { // or the stored blocks, which have those rows too, are cheaper
 				blocks = sifted
 				copy(buf, raw)

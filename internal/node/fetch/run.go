@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A node counts as healing while repairs of healingBytes are under way, and for healingFor
+	// A node counts as healing while repairs of healingBytes are under way or planned, and for healingFor
 	// after that. Others then send it no request that they can send elsewhere.
 	healingBytes = 512 << 10
 	healingFor   = 2 * time.Second
@@ -76,6 +76,11 @@ func (q *queue) isHealing() bool {
 	for _, b := range q.batches {
 		if b.urgency != Bulk {
 			bytes += max(b.bytes, int64(len(b.jobs))*jobCostBytes)
+		}
+	}
+	for _, c := range q.cycles { // a slow disk has little under way, however much it has to do
+		if bytes > 0 && bytes < healingBytes && c.want.Urgency != Bulk {
+			bytes += bytesOf(c.jobs)
 		}
 	}
 	return bytes >= healingBytes

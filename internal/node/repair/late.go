@@ -23,6 +23,7 @@ func (r *Repairer) fetchMissedLate(ctx context.Context, holdings []*holding) {
 			continue
 		}
 		inFlight := sync.OnceValue(func() extent.IDs { return h.inFlight.Union(r.sending(h.record)) })
+		arriving := sync.OnceValue(func() extent.ByDay { return r.cfg.Fetcher.Arriving(h.record.Keys) }) // it may be a keeper too
 		for _, c := range h.differing {
 			if c.Day >= h.open {
 				continue
@@ -32,7 +33,7 @@ func (r *Repairer) fetchMissedLate(ctx context.Context, holdings []*holding) {
 			if missed.IsEmpty() {
 				continue
 			}
-			if missed = missed.WithoutIDs(inFlight()); !missed.IsEmpty() {
+			if missed = missed.WithoutIDs(inFlight()).Subtract(arriving().On(c.Day)); !missed.IsEmpty() {
 				wants = append(wants, fetch.Want{Day: c.Day, Extent: missed, Within: h.record.Keys, Holders: []quorum.NodeID{h.node}})
 			}
 			if writes += missed.IDs().Count(); writes > maxMissedLate {

@@ -11,6 +11,9 @@ import (
 // throttledAbove is the share of the throttle from which it, and no node's disk, is taken to set the rate of moves.
 const throttledAbove = 0.7
 
+// lastStepsSeconds is about how long a rebuild takes beyond its bytes, since work that has begun cannot be shared out again.
+const lastStepsSeconds = 2
+
 // readMeter returns how this node's copying goes.
 func (a *Admin) readMeter() copyPace {
 	kept, bulk := a.cfg.Keeper.Backlog(), a.cfg.View.Bulk()
@@ -101,11 +104,14 @@ func (c *census) addProgress(s *Status) {
 
 	// Nodes share a rebuild, and the throttle, so those that are done help the others. Otherwise the slowest sets the time.
 	short, all := secondsFor(total.BytesShort, total.BytesPerSecond), secondsFor(total.BytesLeft, total.BytesPerSecond)
+	pooled := short
 	for _, load := range loads {
 		if load.all() <= total.BytesPerSecond/int64(len(loads)) {
 			continue // it has only a few late rows to fetch, so its speed means nothing
 		}
 		if dealing {
+			short = max(short, min(pooled+lastStepsSeconds, 2*secondsFor(load.short, load.speed)))
+			all = max(all, short)
 			continue
 		}
 		if load.speed == 0 {

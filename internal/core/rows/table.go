@@ -322,7 +322,7 @@ func (t *SeriesTable) add(w *pageWriter, key extent.Key, tenant, labels string) 
 		long := new(longSeries)
 		h = long.set(key, strings.Clone(tenant), strings.Clone(labels))
 		h.index = 0
-		long.header.count.Store(1)
+		long.count.Store(1)
 		long.bytes.Store(int32(h.OwnBytes()))
 		t.open(&long.header)
 		return h, long.memory()

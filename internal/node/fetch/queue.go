@@ -129,6 +129,7 @@ func (q *queue) nextBatches(now time.Duration, least Urgency) []*batch {
 	if q.relieve(now, d) {
 		d.hand(batchesPerSource, maxBatches)
 	}
+	q.shareFlushes(now, d)
 	d.hand(minBatches, minBatches)
 	for _, b := range d.batches {
 		if b.small > 0 {

@@ -41,6 +41,28 @@ func (q *queue) relieve(now time.Duration, d *deal) (gave bool) {
 	return q.overtake(now, d) || len(taken) > 0
 }
 
+// shareFlushes gives a source that has no flush to do the largest that waits for another.
+// A plan can only guess at their cost, which for a head of a million series is seconds.
+func (q *queue) shareFlushes(now time.Duration, d *deal) {
+	var largest *job
+	var idle *source
+	for _, c := range q.cycles {
+		for i, j := range c.jobs {
+			if j.kind() != flushing || !d.allows(c) || largest != nil && j.bytes <= largest.bytes {
+				continue
+			}
+			for _, s := range c.sources {
+				if d.flushes[s.node] == 0 && d.flushes[j.from.node] > 0 && s.mayFlush && q.mayRelieve(s, now) && s.Unflushed.Contains(j.flush) {
+					largest, idle = &c.jobs[i], s
+				}
+			}
+		}
+	}
+	if largest != nil {
+		largest.from = idle
+	}
+}
+
 func (q *queue) mayRelieve(s *source, now time.Duration) bool {
 	return !s.slow && q.recordOf(s.node).shunned <= now
 }

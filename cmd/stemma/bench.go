@@ -111,19 +111,20 @@ type benchHeal struct {
 	disorderFlags
 	clickHouseFlags
 	poolFlags
-	Dense     denseFlag     `help:"Run --pooled on nodes of 7.5 million series, 375,000 rows a second and 16 GiB, with uneven tenants and churn."`
-	Fault     bench.Fault   `help:"One of ${enum}." enum:"kill,pause,wipe,flip" default:"kill"`
-	Series    int           `help:"Active series." default:"300000"`
-	Before    int           `help:"15-second steps that all replicas get first." default:"40"`
-	Backlog   int           `help:"Steps that the replica misses, or has on the disk that is wiped or damaged. 1000 is the reference." default:"100"`
-	Span      int           `help:"Steps in one request of the backlog." default:"1"`
-	Midnight  bool          `help:"Lay the backlog across a UTC midnight."`
-	Live      float64       `help:"Rows a second that keep arriving." default:"100000"`
-	Queries   *float64      `help:"Checked queries a second. Default: 200, or 1000 with --pooled."`
-	Window    time.Duration `help:"How long to watch the calm, and then the absence." default:"5s"`
-	RoundTrip time.Duration `help:"Delay to add to each round trip between nodes."`
-	Mbit      int64         `help:"Cap on the Mbit/s that a node gets from the others."`
-	SkipProof bool          `help:"Read every row back without first wiping the other two replicas."`
+	Dense      denseFlag     `help:"Run --pooled on nodes of 7.5 million series, 375,000 rows a second and 16 GiB, with uneven tenants and churn."`
+	Fault      bench.Fault   `help:"One of ${enum}." enum:"kill,pause,wipe,flip" default:"kill"`
+	Series     int           `help:"Active series." default:"300000"`
+	Before     int           `help:"15-second steps that all replicas get first." default:"40"`
+	Backlog    int           `help:"Steps that the replica misses, or has on the disk that is wiped or damaged. 1000 is the reference." default:"100"`
+	Span       int           `help:"Steps in one request of the backlog." default:"1"`
+	FlushFirst bool          `help:"Have the nodes flush the first steps, so that they have parts. --dense does."`
+	Midnight   bool          `help:"Lay the backlog across a UTC midnight."`
+	Live       float64       `help:"Rows a second that keep arriving." default:"100000"`
+	Queries    *float64      `help:"Checked queries a second. Default: 200, or 1000 with --pooled."`
+	Window     time.Duration `help:"How long to watch the calm, and then the absence." default:"5s"`
+	RoundTrip  time.Duration `help:"Delay to add to each round trip between nodes."`
+	Mbit       int64         `help:"Cap on the Mbit/s that a node gets from the others."`
+	SkipProof  bool          `help:"Read every row back without first wiping the other two replicas."`
 }
 
 func (c *benchHeal) Validate() error {
@@ -155,7 +156,7 @@ func (c *benchHeal) Run(ctx context.Context) error {
 	env.Cluster.Link = harness.Link{RoundTrip: c.RoundTrip, BytesPerSecond: c.Mbit * 1e6 / 8}
 	heal := bench.Heal{
 		Fault: c.Fault, Workload: c.config(c.Series), Disorder: loadgen.Disorder(c.disorderFlags),
-		Before: c.Before, Backlog: c.Backlog, Span: c.Span, Midnight: c.Midnight,
+		Before: c.Before, Backlog: c.Backlog, Span: c.Span, Midnight: c.Midnight, FlushFirst: c.FlushFirst,
 		Live: c.Live, Queries: c.queries(), Window: c.Window, SkipProof: c.SkipProof, Pool: c.pooling(),
 	}
 	if c.ClickHouse != "" {

@@ -57,7 +57,7 @@ type denseFlag bool
 
 func (denseFlag) BeforeResolve(ctx *kong.Context, given *kong.Path) error {
 	return preset(ctx, given, map[string]any{
-		"pooled": "true", "series": "7500000", "tenants": "200", "lifetime": "720", "live": "375000",
+		"pooled": "true", "series": "7500000", "tenants": "200", "lifetime": "720", "live": "375000", "flush-first": "true",
 		"before": "4", "backlog": "40", "span": "10", "window": "20s", "after": "40s", "check-rows": "20000000",
 	})
 }

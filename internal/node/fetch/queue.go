@@ -125,11 +125,11 @@ func (q *queue) nextBatches(now time.Duration, least Urgency) []*batch {
 	for _, b := range q.batches {
 		d.small[b.urgency] += b.inFlight(now)
 	}
+	d.handFlushes(now)
 	d.hand(batchesPerSource, maxBatches)
 	if q.relieve(now, d) {
 		d.hand(batchesPerSource, maxBatches)
 	}
-	q.shareFlushes(now, d)
 	d.hand(minBatches, minBatches)
 	for _, b := range d.batches {
 		if b.small > 0 {
@@ -150,6 +150,7 @@ type deal struct {
 	bulkBytes int64
 	// These count the running batches too. A flush is only waited for, and so is counted apart.
 	copies, flushes map[quorum.NodeID]int
+	flushBytes      map[quorum.NodeID]int64
 	allCopies       int
 	// commits counts the batches that have done with their sources, apart from the rest.
 	commits int
@@ -167,7 +168,7 @@ func (d *deal) smallUpTo(u Urgency) (bytes int64) {
 }
 
 func (q *queue) newDeal(least Urgency) *deal {
-	d := &deal{queue: q, least: least, copies: map[quorum.NodeID]int{}, flushes: map[quorum.NodeID]int{}}
+	d := &deal{queue: q, least: least, copies: map[quorum.NodeID]int{}, flushes: map[quorum.NodeID]int{}, flushBytes: map[quorum.NodeID]int64{}}
 	for _, b := range q.batches {
 		d.count(b)
 		if b.kind != flushing {
@@ -180,6 +181,7 @@ func (q *queue) newDeal(least Urgency) *deal {
 func (d *deal) count(b *batch) {
 	if b.kind == flushing {
 		d.flushes[b.node]++
+		d.flushBytes[b.node] += b.bytes
 		return
 	}
 	if b.state == committing && d.commits < overlappedCommits {
@@ -195,29 +197,34 @@ func (d *deal) allows(c *cycle) bool {
 	return c.want.Urgency <= d.least && (c.want.Urgency != Bulk || d.bulkBytes <= d.throttle.burst()) && d.bytes < d.budget
 }
 
-// hand gives jobs to their sources, within limits on the batches of one source and of all.
+// hand gives jobs other than flushes to their sources, within limits on the batches of one source and of all.
 func (d *deal) hand(perSource, inAll int) {
 	for _, c := range d.cycles {
-		c.jobs = slices.DeleteFunc(c.jobs, func(j job) bool {
-			if !d.allows(c) {
-				return false
-			}
-			b := d.batchFor(j, perSource, inAll)
-			if b == nil {
-				return false
-			}
-			b.jobs, b.bytes = append(b.jobs, j), b.bytes+j.bytes
-			b.small, d.small[b.urgency] = b.small+j.smallBytes(), d.small[b.urgency]+j.smallBytes()
-			c.underWay++
-			if b.kind != flushing {
-				d.bytes += j.bytes
-			}
-			if c.want.Urgency == Bulk && b.kind != flushing {
-				d.bulkBytes += j.bytes
-			}
-			return true
-		})
+		c.jobs = slices.DeleteFunc(c.jobs, func(j job) bool { return j.kind() != flushing && d.give(j, perSource, inAll) })
 	}
+}
+
+// give starts a job, and reports whether it could.
+func (d *deal) give(j job, perSource, inAll int) bool {
+	if !d.allows(j.cycle) {
+		return false
+	}
+	b := d.batchFor(j, perSource, inAll)
+	if b == nil {
+		return false
+	}
+	b.jobs, b.bytes = append(b.jobs, j), b.bytes+j.bytes
+	b.small, d.small[b.urgency] = b.small+j.smallBytes(), d.small[b.urgency]+j.smallBytes()
+	j.cycle.underWay++
+	if b.kind == flushing {
+		d.flushBytes[b.node] += j.bytes
+		return true
+	}
+	d.bytes += j.bytes
+	if j.cycle.want.Urgency == Bulk {
+		d.bulkBytes += j.bytes
+	}
+	return true
 }
 
 // batchFor returns a new batch that can take j, if there is or may be one.

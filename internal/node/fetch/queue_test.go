@@ -83,15 +83,15 @@ func TestASourceWithNothingToFlushTakesOverAFlush(t *testing.T) {
 	busy.Unflushed, idle.Unflushed, lacking.Unflushed = writes(1, 9), writes(1, 9), writes(1, 8)
 	for day := range extent.Day(5) {
 		c := &cycle{want: Want{Day: day, Urgency: TwoCopies}, sources: []*source{busy, idle, lacking}, ends: cycleTime}
-		c.add([]job{{from: busy, flush: busy.Unflushed, bytes: int64(1 + day)}}, math.MaxInt64)
+		c.add([]job{{from: busy, flush: busy.Unflushed, bytes: longFlushBytes + int64(day)}}, math.MaxInt64)
 		q.cycles = append(q.cycles, c)
 	}
 	batches := q.start(0)
-	require.Equal(t, []extent.Day{0, 1, 4}, daysOf(batches))
-	require.Equal(t, idle.node, batches[2].node)
+	require.Equal(t, []extent.Day{4, 3}, daysOf(batches))
+	require.Equal(t, idle.node, batches[1].node)
 	require.Empty(t, q.start(0))
-	q.endBatch(batches[2], 0)
-	require.Equal(t, []extent.Day{3}, daysOf(q.start(0)))
+	q.endBatch(batches[1], 0)
+	require.Equal(t, []extent.Day{2}, daysOf(q.start(0)))
 }
 
 func TestAnUrgentWantIsAskedForHoweverMuchElseIsPlanned(t *testing.T) {

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	reliefEvery = 50 * time.Millisecond
 	// slowCost is how many times the bytes it is worth fetching to get round a source that is far slower.
 	slowCost = 3
+	// longFlushBytes of parts take a source about a tenth of a second.
+	longFlushBytes = 4 << 20
 )
 
 // relieve gives sources that have room up to a batch of others' jobs each, and reports whether it gave any.
@@ -41,25 +44,32 @@ func (q *queue) relieve(now time.Duration, d *deal) (gave bool) {
 	return q.overtake(now, d) || len(taken) > 0
 }
 
-// shareFlushes gives a source that has no flush to do the largest that waits for another.
-// A plan can only guess at their cost, which for a head of a million series is seconds.
-func (q *queue) shareFlushes(now time.Duration, d *deal) {
-	var largest *job
-	var idle *source
-	for _, c := range q.cycles {
-		for i, j := range c.jobs {
-			if j.kind() != flushing || !d.allows(c) || largest != nil && j.bytes <= largest.bytes {
-				continue
+// handFlushes starts the waiting flushes, the largest first, and gives a source that has none those of one that is busy.
+// A head of a million series takes seconds, so one that began last would be most of a heal.
+func (d *deal) handFlushes(now time.Duration) {
+	var waiting []job
+	for _, c := range d.cycles {
+		c.jobs = slices.DeleteFunc(c.jobs, func(j job) bool {
+			if j.kind() == flushing {
+				waiting = append(waiting, j)
 			}
-			for _, s := range c.sources {
-				if d.flushes[s.node] == 0 && d.flushes[j.from.node] > 0 && s.mayFlush && q.mayRelieve(s, now) && s.Unflushed.Contains(j.flush) {
-					largest, idle = &c.jobs[i], s
-				}
+			return j.kind() == flushing
+		})
+	}
+	slices.SortStableFunc(waiting, func(a, b job) int {
+		return cmp.Or(cmp.Compare(a.cycle.want.Urgency, b.cycle.want.Urgency), cmp.Compare(b.bytes, a.bytes))
+	})
+	for _, j := range waiting {
+		taken := j
+		for _, s := range j.cycle.sources {
+			if d.flushes[taken.from.node] > 0 && d.flushes[s.node] == 0 && s.mayFlush && d.mayRelieve(s, now) && s.Unflushed.Contains(j.flush) {
+				taken.from = s
 			}
 		}
-	}
-	if largest != nil {
-		largest.from = idle
+		// A source does one flush at a time, so another may be free sooner than one that has a long flush.
+		if d.flushBytes[taken.from.node] >= longFlushBytes || !d.give(taken, batchesPerSource, maxBatches) {
+			j.cycle.jobs = append(j.cycle.jobs, j)
+		}
 	}
 }
 

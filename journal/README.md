@@ -49,6 +49,8 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [The head's layout](head-layout.md) |
 | | [The cost of a row](cost-per-row.md) |
 | | [One memory budget](memory-budget.md) |
+| | [One pool of memory](memory-pool.md) |
+| | [Series in pages that share their labels](series-pages.md) |
 | | [Making a commit cost one short fsync](log-commit.md) |
 | | [When to flush, and how long a segment lives](segments-and-flushes.md) |
 | | [Relays for a large tenant's writes](relays.md) |

@@ -74,7 +74,7 @@ func (a Aged) Run(ctx context.Context, env Env) (*Report, error) {
 		return inOrder(ctx, r.fill, r.describe, r.shrink, r.restart, r.idle,
 			r.measured("scrub", r.victim.Admin.Scrub), r.measured("heal", r.heal),
 			r.measured("early_look_ups", r.lookUp("early_")), r.askHeavily,
-			r.measured("label_files", labelled{r.c}.awaitLabelFiles), r.c.Chill, r.measured("look_ups", r.lookUp("")))
+			r.measured("label_files", labelled{r.c}.awaitLabelFiles), r.countCopied, r.c.Chill, r.measured("look_ups", r.lookUp("")))
 	})
 }
 
@@ -190,6 +190,14 @@ func (r *agedRun) heal(ctx context.Context) error {
 		return err
 	}
 	_, err := converged.await(ctx, r.c.Nodes[0].Admin)
+	return err
+}
+
+// countCopied records how much of its label files the healed node has copied from its peers.
+func (r *agedRun) countCopied(ctx context.Context) error {
+	metrics, err := r.victim.Admin.Metrics(ctx)
+	r.report.add("label_files_mb", metrics["stemma_label_files_bytes"]/megabyte)
+	r.report.add("label_files_copied_mb", metrics["stemma_label_files_copied_bytes_total"]/megabyte)
 	return err
 }
 

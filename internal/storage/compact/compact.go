@@ -215,6 +215,7 @@ func (c *Compactor) findTasks(p policy, eligible func(store.PartStatus) bool) (t
 	now, parts := c.cfg.Calendar.Age(), c.cfg.Store.Parts()
 	notes := make(map[lineage.PartID]*note, len(parts))
 	for _, s := range parts {
+		c.cfg.Budget.Yield(pace.Merge)
 		if notes[s.ID] = c.notes[s.ID]; notes[s.ID] == nil {
 			notes[s.ID] = &note{seen: now}
 		}
@@ -234,6 +235,7 @@ func (c *Compactor) findTasks(p policy, eligible func(store.PartStatus) bool) (t
 		if i > 0 && parts[i-1].Day == s.Day {
 			continue
 		}
+		c.cfg.Budget.Yield(pace.Merge)
 		p.shards = c.cfg.Shards(s.Day)
 		p.pastDay = c.cfg.Calendar.Committed().Add(-lateRows).UnixMilli() > s.Day.End()
 		for _, j := range c.planDay(p, s.Day, day) {

@@ -136,13 +136,19 @@ func TestAFileOfVersion1IsSearchedAndCopied(t *testing.T) {
 	}
 }
 
-// BenchmarkDelta lists a million series, and then finds each of them in that list.
+// BenchmarkDelta lists a million series, copies that list, and finds each of them in it.
 func BenchmarkDelta(b *testing.B) {
 	series := sorted(parttest.Workload(1_000_000, 0, 1))
 	file := writeDelta(1<<16, series)
 	b.Run("write", func(b *testing.B) {
 		for b.Loop() {
 			b.ReportMetric(float64(len(writeDelta(1<<16, series)))/float64(len(series)), "bytes/series")
+		}
+	})
+	b.Run("copy", func(b *testing.B) {
+		for b.Loop() {
+			_, err := copyOf(b, file, extent.All)
+			require.NoError(b, err)
 		}
 	})
 	b.Run("find", func(b *testing.B) {

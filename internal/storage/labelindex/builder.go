@@ -133,6 +133,7 @@ func (b *Builder) survey(ctx context.Context) (due []extent.Day) {
 	before := b.days
 	b.days = map[extent.Day]*dayState{}
 	for _, day := range slices.Compact(days) {
+		pace.Yield(ctx)
 		state := cmp.Or(before[day], &dayState{})
 		b.days[day] = state
 		changed := b.look(ctx, day, parts[day], state)

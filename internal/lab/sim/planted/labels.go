@@ -29,6 +29,9 @@ var labelBugs = []bug{
 	{"labels: a refilled node makes its files anew", "TestARefilledNodeCopiesItsLabelFiles", []edit{
 		{"node/labels.go", "Peers: n.labelPeers,", ""},
 	}},
+	{"labels: deltas keep a purged tenant", "TestAPurgeErasesATenantsLabelsFromTheOpenDay", []edit{
+		{"storage/labelindex/purge.go", "if p.Before <= section.MaxTime {", "if p.Before <= section.MaxTime || file.Delta != nil {"},
+	}},
 	{"labels: damage is copied from a peer", "TestANodeMakesTheLabelFilesThatItsPeersHaveDamaged", []edit{
 		{"storage/labelfile/copy.go", "check(page.keys)", "_ = page"},
 	}},

@@ -24,6 +24,9 @@ type section struct {
 	err  error
 
 	run keyRun
+	// page is that of postings which was loaded last, from pageAt. Neighbouring terms share it.
+	page   []byte
+	pageAt piece
 	// sets are the words of the sets that close gives back.
 	sets []*setWords
 }
@@ -207,9 +210,12 @@ func (s *section) add(set *bitset.BitSet, lists ...postings) {
 }
 
 func (s *section) eachWord(at postings, f func(i uint, bits uint64) bool) {
-	if page := s.load(at.piece); at.to > len(page) {
+	if s.page == nil || s.pageAt != at.piece {
+		s.page, s.pageAt = s.load(at.piece), at.piece
+	}
+	if at.to > len(s.page) {
 		s.fail(damaged("postings lie outside their page"))
 	} else {
-		s.fail(eachWord(page[at.from:at.to], s.Series, f))
+		s.fail(eachWord(s.page[at.from:at.to], s.Series, f))
 	}
 }

@@ -9,6 +9,9 @@ func NewMemoryWriter() *Writer {
 	return w
 }
 
+// Size returns the bytes that have been encoded so far.
+func (w *Writer) Size() int64 { return w.taken + int64(len(w.pending)) }
+
 // File ends what NewMemoryWriter began. The result is searched with a nil reader.
 func (w *Writer) File() *File {
 	w.endSection()

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxSectionBytes ends a section whose series have many labels or long ones. It is the writer's memory.
-	maxSectionBytes = 12 << 20
+	// MaxSectionBytes is the default of Writer.SectionBytes.
+	MaxSectionBytes = 12 << 20
 	// pageBytes ends a page of terms, counting their postings.
 	pageBytes = 8 << 10
 	// fewSeries are not worth a section of their own.
@@ -26,6 +26,8 @@ type Writer struct {
 	Footer Footer
 	// Yield is called between short stretches of work.
 	Yield func()
+	// SectionBytes ends a section whose series have many labels or long ones. It is the writer's memory.
+	SectionBytes int
 
 	// pending is the end of the file so far, which begins at the offset taken.
 	pending []byte
@@ -41,7 +43,7 @@ type Writer struct {
 // NewWriter begins a file. The caller must add the series that the footer promises.
 func NewWriter(f Footer) *Writer {
 	f.Sections = nil
-	return &Writer{Footer: f, Yield: func() {}, sectionSeries: maxSectionSeries}
+	return &Writer{Footer: f, Yield: func() {}, SectionBytes: MaxSectionBytes, sectionSeries: maxSectionSeries}
 }
 
 // Take returns the bytes that have been encoded since the last call.
@@ -118,10 +120,16 @@ func (w *Writer) Break() {
 	}
 }
 
+// Rest ends the section, and gives up the memory that it took.
+func (w *Writer) Rest() {
+	w.endSection()
+	w.draft = draft{}
+}
+
 // makeRoom readies the draft for a series with this key, whose rows lie between two times.
 func (w *Writer) makeRoom(key extent.Key, minTime, maxTime int64) {
 	d := &w.draft
-	if n := len(d.entries); n > 0 && (n == w.sectionSeries || d.bytes() >= maxSectionBytes || key.Less(d.entries[n-1].Key)) {
+	if n := len(d.entries); n > 0 && (n == w.sectionSeries || d.bytes() >= w.SectionBytes || key.Less(d.entries[n-1].Key)) {
 		w.endSection()
 	}
 	if len(d.entries) == 0 {

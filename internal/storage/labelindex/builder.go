@@ -14,6 +14,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
@@ -55,6 +56,9 @@ type Builder struct {
 	days    map[extent.Day]*dayState
 	purging purging
 	heads   []*followed
+	// drafting has a place for each of the drafts of deltas that there is memory for, at draftBytes each.
+	drafting           *sched.Semaphore
+	drafts, draftBytes int
 
 	written, failed, copiedBytes prometheus.Counter
 	unindexed                    prometheus.Gauge
@@ -79,7 +83,11 @@ func NewBuilder(cfg BuilderConfig) *Builder {
 		cfg.Peers = func(extent.Day) []Peer { return nil }
 	}
 	metrics := promauto.With(cfg.Index.cfg.Metrics)
+	const leastDraftBytes = 1 << 20
+	room := max(int(cfg.Index.cfg.HeadBytes/2), leastDraftBytes)
+	draftBytes := min(room, labelfile.MaxSectionBytes)
 	return &Builder{
+		drafting: sched.NewSemaphore(cfg.Index.cfg.Runtime, room/draftBytes), drafts: room / draftBytes, draftBytes: draftBytes,
 		cfg: cfg, rt: cfg.Index.cfg.Runtime, days: map[extent.Day]*dayState{},
 		written:     metrics.NewCounter(prometheus.CounterOpts{Name: "stemma_label_files_written_total", Help: "Label files that were written."}),
 		failed:      metrics.NewCounter(prometheus.CounterOpts{Name: "stemma_label_files_failures_total", Help: "Label files that could not be written."}),

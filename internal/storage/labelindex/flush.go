@@ -3,6 +3,7 @@ package labelindex
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
@@ -71,13 +72,20 @@ func (b *Builder) writeDelta(ctx context.Context, f store.Flush) error {
 			fresh = append(fresh, s)
 		}
 	}
+	if err := b.drafting.Acquire(ctx); err != nil {
+		return err
+	}
+	release := sync.OnceFunc(b.drafting.Release)
+	defer release()
 	return b.create(ctx, labelfile.Footer{Day: f.Day, Extent: f.Extent, Delta: delta}, int64(len(fresh)), func(o *output) error {
+		defer release() // before the sync
+		o.writer.SectionBytes = b.draftBytes
 		for some := range slices.Chunk(fresh, stepSeries) {
 			if err := o.step(ctx, func() error { o.writer.Add(some); return nil }); err != nil {
 				return err
 			}
 		}
-		return nil
+		return o.step(ctx, func() error { o.writer.Rest(); return nil })
 	})
 }
 

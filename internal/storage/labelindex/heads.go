@@ -2,6 +2,8 @@ package labelindex
 
 import (
 	"context"
+	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -47,6 +49,8 @@ type followed struct {
 	used  []bool
 	// own has the other series.
 	own []segment
+	// full says that a segment did not fit in memory, and that the head is indexed no further.
+	full bool
 }
 
 // segment is a delta in memory. Until it is too large to be merged again, it keeps its series, in order.
@@ -74,17 +78,17 @@ func (b *Builder) Follow(ctx context.Context) {
 		waiting += f.waiting()
 	}
 	work, width := paced, 1
-	if waiting > backlogSeries {
-		work, width = ctx, pace.Width(paced)
+	if waiting > backlogSeries && b.drafts > 1 { // with less memory it must heed the budget's brake
+		work, width = ctx, min(pace.Width(paced), b.drafts)
 	}
 	for some := range slices.Chunk(slices.DeleteFunc(slices.Clone(b.heads), func(f *followed) bool { return f.waiting() < b.fewSeries() }), width) {
 		if x.HeadBytes() < x.cfg.HeadBytes {
-			_ = sched.Each(b.rt, len(some), width, func(i int) error { return some[i].advance(work) }) // fails only when ctx ends
+			_ = sched.Each(b.rt, len(some), width, func(i int) error { return b.advance(work, some[i]) }) // queries check what is left
 			x.setHeads(b.heads)
 		}
 	}
 	// One merge at a time, since new series wait meanwhile.
-	if waiting <= backlogSeries && slices.ContainsFunc(b.heads, func(f *followed) bool { return f.merge(paced) }) {
+	if waiting <= backlogSeries && slices.ContainsFunc(b.heads, func(f *followed) bool { return b.merge(paced, f) }) {
 		x.setHeads(b.heads)
 	}
 }
@@ -115,8 +119,13 @@ func (b *Builder) listHeads(ctx context.Context) {
 	b.cfg.Index.setHeads(b.heads)
 }
 
-// waiting counts the series that are not indexed, but for any in batches that the head has only queued.
-func (f *followed) waiting() int64 { return f.SeriesCount() - int64(f.cursor) }
+// waiting counts the series that are yet to be indexed, but for any in batches that the head has only queued.
+func (f *followed) waiting() int64 {
+	if f.full {
+		return 0
+	}
+	return f.SeriesCount() - int64(f.cursor)
+}
 
 func (b *Builder) fewSeries() int64 { return max(b.cfg.MinBytes/partBytesPerSeries, 1) }
 
@@ -147,7 +156,7 @@ func (f *followed) hasLostAFile() bool {
 }
 
 // advance indexes the series that have come since the last call.
-func (f *followed) advance(ctx context.Context) error {
+func (b *Builder) advance(ctx context.Context, f *followed) error {
 	series, next := f.HandlesSince(f.cursor, extent.All)
 	sortSeries(ctx, series)
 	places, _, err := locate(ctx, f.bases, series)
@@ -163,8 +172,8 @@ func (f *followed) advance(ctx context.Context) error {
 		}
 	}
 	if len(fresh) > 0 {
-		s, err := newSegment(ctx, fresh)
-		if err != nil {
+		s, err := b.newSegment(ctx, fresh, b.cfg.Index.cfg.HeadBytes-b.cfg.Index.HeadBytes())
+		if f.full = errors.Is(err, errFull); err != nil {
 			return err
 		}
 		f.own = append(f.own, s)
@@ -174,7 +183,7 @@ func (f *followed) advance(ctx context.Context) error {
 }
 
 // merge makes one of the newest segments, if there are enough of like size, and reports whether it did.
-func (f *followed) merge(ctx context.Context) bool {
+func (b *Builder) merge(ctx context.Context, f *followed) bool {
 	from, total, largest := len(f.own), 0, 0
 	for i, s := range slices.Backward(f.own) {
 		if total, largest = total+len(s.series), max(largest, len(s.series)); s.series == nil || total > maxSegmentSeries {
@@ -192,19 +201,27 @@ func (f *followed) merge(ctx context.Context) bool {
 		series = append(series, s.series...)
 	}
 	sortSeries(ctx, series)
-	merged, err := newSegment(ctx, series)
+	merged, err := b.newSegment(ctx, series, math.MaxInt64) // it is smaller than those that it replaces
 	if err == nil {
 		f.own = append(slices.Delete(f.own, from, len(f.own)), merged)
 	}
 	return err == nil
 }
 
-func newSegment(ctx context.Context, sorted []*rows.Handle) (segment, error) {
+var errFull = errors.New("the indexes of heads have used their memory")
+
+func (b *Builder) newSegment(ctx context.Context, sorted []*rows.Handle, maxBytes int64) (segment, error) {
+	if err := b.drafting.Acquire(ctx); err != nil {
+		return segment{}, err
+	}
+	defer b.drafting.Release()
 	w := labelfile.NewMemoryWriter()
-	w.Yield = func() { pace.Yield(ctx) }
+	w.SectionBytes, w.Yield = b.draftBytes, func() { pace.Yield(ctx) }
 	for some := range slices.Chunk(sorted, stepSeries) {
 		if err := pace.Compute(ctx, func() error { w.Add(some); return nil }); err != nil {
 			return segment{}, err
+		} else if w.Size() > maxBytes {
+			return segment{}, errFull
 		}
 	}
 	s := segment{Stored: &Stored{}}

@@ -154,6 +154,7 @@ func TestSeriesThatCannotBeCountedAreAdmitted(t *testing.T) {
 		s := newSite(t, 10)
 		s.unreadable = errors.New("no quorum")
 		require.Equal(t, 100, s.write(many("first", 100)))
+		synctest.Wait()
 		s.unreadable = nil
 		time.Sleep(2 * time.Second)
 		s.write(many("first", 100)) // which sets off a reading

@@ -31,6 +31,9 @@ func growthPercent(live, extra, budget int64) int64 {
 // PutOff avoids collections for a while, as far as there is memory to spare.
 // It is for a short burst of work, beside which one would leave requests no processor.
 func (g *Guard) PutOff(d time.Duration) {
+	if g.budget/100*roomyPercent < putOffBytes {
+		return // a small budget has none
+	}
 	g.putOffTill.Store(int64(sched.Real.Uptime() + d))
 	g.pace()
 	time.AfterFunc(d, g.pace)

@@ -27,6 +27,7 @@ type Head struct {
 	// added counts all batches, and indexed those whose rows are in columns.
 	added, indexed atomic.Int64
 
+	merging atomic.Bool
 	sorting sync.Mutex   // taken before mu
 	mu      sync.RWMutex // taken before queueMu
 	columns columnSet
@@ -114,8 +115,12 @@ func (h *Head) sortArrivals(least int) {
 	h.columns.order = keyOrder{runs, append([]entry(nil), h.columns.order.arrivals[len(before.arrivals):]...)}
 }
 
-// mergeRuns merges long runs of like lengths. It holds no lock meanwhile, so another call may get there first.
+// mergeRuns merges runs of like lengths, unless another call is at it. It holds no lock meanwhile, so a reader may merge short ones first.
 func (h *Head) mergeRuns(yield func()) {
+	if !h.merging.CompareAndSwap(false, true) {
+		return
+	}
+	defer h.merging.Store(false)
 	for range len(h.order().runs) {
 		runs := h.order().runs
 		i := nextMerge(runs)
@@ -245,8 +250,6 @@ func (h *Head) readGroup(entries []entry, into []readSeries) (n int) {
 // entriesIn returns the columns whose key is in keys, sorted by series.
 func (h *Head) entriesIn(keys extent.Range) []entry {
 	h.Index()
-	if h.sortArrivals(1); len(h.order().runs) > maxRuns {
-		h.mergeRuns(func() {})
-	}
+	h.sortArrivals(1)
 	return h.order().within(h.series, keys)
 }

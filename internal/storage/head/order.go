@@ -13,8 +13,8 @@ import (
 const (
 	// runRatio is how many times longer each sorted run is than the next, at least, once a head is tidy.
 	runRatio = 4
-	// A reader merges only runs of under shortRun entries, unless there are over maxRuns.
-	shortRun, maxRuns = 4096, 32
+	// A reader merges only runs of under shortRun entries.
+	shortRun = 4096
 )
 
 // entry places one column. It carries the first 96 bits of the key, so sorting
@@ -69,11 +69,19 @@ func nextMerge(runs [][]entry) int {
 
 // within returns the sorted columns with a key in keys, leaving out arrivals.
 // The caller must not change the result.
-func (o keyOrder) within(series seriesOf, keys extent.Range) (found []entry) {
-	for _, run := range slices.Backward(o.runs) {
-		found = series.merge(found, series.clip(run, keys))
+func (o keyOrder) within(series seriesOf, keys extent.Range) []entry {
+	switch len(o.runs) {
+	case 0:
+		return nil
+	case 1:
+		return series.clip(o.runs[0], keys)
 	}
-	return found
+	// In a tidy head the first run outweighs the rest. Otherwise, merging them one by one could take the square of their number.
+	cut := len(o.runs) / 2
+	if len(o.runs[0]) >= runRatio*len(o.runs[1]) {
+		cut = 1
+	}
+	return series.merge(keyOrder{runs: o.runs[:cut]}.within(series, keys), keyOrder{runs: o.runs[cut:]}.within(series, keys))
 }
 
 // since returns the columns from first on that have a key in keys, in no order.

@@ -16,7 +16,7 @@ import (
 const (
 	// Replay decodes a wave of writes side by side, and then adds them to the heads in order. A wave has at most waveBytes
 	// of log, and waveShare of the heads' bound, by its denominator, since new series take many times more in a head.
-	waveBytes, waveShare = 4 << 20, 256
+	waveBytes, waveShare = 4 << 20, 1024
 	// A worker takes stepWrites of a wave at a time.
 	stepWrites = 16
 )
@@ -171,14 +171,13 @@ func (s *Store) decodeWave(ctx context.Context, seg *logSegment, wave []replayed
 // addWave adds the decoded writes to their heads.
 func (s *Store) addWave(ctx context.Context, seg *logSegment, wave []replayed) {
 	var grown []*dayHead
-	stale := seg.Stale()
 	for step := range slices.Chunk(wave, stepWrites) {
 		s.locked(func() {
 			for _, r := range step {
 				if r.batch == nil {
 					continue
 				}
-				if h := s.addToHead(seg.Number, r.Entry, r.batch); h != nil && (r.Defines || stale) && !slices.Contains(grown, h) {
+				if h := s.addToHead(seg.Number, r.Entry, r.batch); h != nil && !slices.Contains(grown, h) {
 					grown = append(grown, h)
 				}
 			}

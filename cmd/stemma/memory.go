@@ -12,6 +12,8 @@ const (
 	minMemoryBytes = 256 << 20
 	// programBytes of the budget go to the program's own file, which the collector does not count.
 	programBytes = 40 << 20
+	// fixedBytes go to the program, to buffers and to garbage however small the node. The series table has its share of the rest.
+	fixedBytes = 160 << 20
 	// usualMemoryBytes is the budget of a node that no cgroup limits.
 	usualMemoryBytes = 4 << 30
 	// A cgroup's limit is a hard one, and counts the kernel's memory too.
@@ -34,8 +36,7 @@ func memoryBudget(flag, limit byteSize) (byteSize, error) {
 // share is a fraction of --memory-bytes, by its denominator.
 type share byteSize
 
-// The shares add up to more than the whole, because they are rarely full together
-// and heads hold the same labels as the series table. The guard covers the rest.
+// The shares add up to more than the whole, because they are rarely full together. The pool and the guard cover the rest.
 const (
 	headShare       share = 3
 	seriesShare     share = 4

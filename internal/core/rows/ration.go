@@ -7,7 +7,7 @@ const (
 	// and one tenant's may take tenantShare of that. So one tenant's flood does not shut out the others' new pods.
 	rationShare, tenantShare = 32, 8
 	// storedSeriesBytes is about what a new series takes, in the table and in a head.
-	storedSeriesBytes = 1 << 10
+	storedSeriesBytes = 512
 )
 
 // ration counts the new series that have been welcomed since memory was last rationed.

@@ -14,7 +14,9 @@ func (s *story) counted(hosts ...*sim.Host) {
 	now := s.World.Now()
 	req := query.Request{Tenant: s.Series[0].Tenant, MinTime: now.AddDate(0, 0, -4).UnixMilli(), MaxTime: now.UnixMilli()}
 	for _, h := range hosts {
-		s.NoError(s.Count(h, req))
+		for _, req.NoCache = range []bool{true, false} {
+			s.NoError(s.Count(h, req))
+		}
 	}
 }
 

@@ -18,8 +18,8 @@ func (c *Cluster) Operate(command func(context.Context, *node.Node) error) (err 
 	c.Await("control answers an operator", func() bool {
 		if err = c.tryCommand(pick(c.rand, c.Hosts...), command); err != nil {
 			c.Sleep(time.Second)
-			c.Control.identifyIfNeeded()
 		}
+		c.Control.identifyIfNeeded()
 		refusal, ok := errors.AsType[*admin.Error](err)
 		return err == nil || (ok && refusal.Code == http.StatusConflict)
 	})

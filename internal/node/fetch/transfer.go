@@ -33,8 +33,13 @@ type (
 	offerRequest struct {
 		Wants []cellWant
 		Terms store.Terms // for each want
+		// Packed asks for the offers as the reply's payload. Release 0.6 neither asks for nor gives that.
+		Packed bool `cbor:",omitempty"`
 	}
-	offerReply struct{ Offers []store.Offer }
+	offerReply struct {
+		rpc.Payload `cbor:"-"`
+		Offers      []store.Offer
+	}
 
 	blocksRequest struct {
 		Reads   []read

@@ -16,7 +16,11 @@ type Blocks []Block
 
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (list Blocks) MarshalBinary() ([]byte, error) {
-	data := make([]byte, 0, len(list)*blockWireBytes)
+	return list.Append(make([]byte, 0, len(list)*blockWireBytes)), nil
+}
+
+// Append appends the list's encoding to data.
+func (list Blocks) Append(data []byte) []byte {
 	for _, b := range list {
 		for _, word := range [...]uint64{
 			b.Keys.First.Hi, b.Keys.First.Lo, b.Keys.Last.Hi, b.Keys.Last.Lo, uint64(b.Offset), uint64(b.Size), b.Checksum,
@@ -25,7 +29,7 @@ func (list Blocks) MarshalBinary() ([]byte, error) {
 			data = binary.LittleEndian.AppendUint64(data, word)
 		}
 	}
-	return data, nil
+	return data
 }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.

@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/keep"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // Counting the copies of closed days, for Check. A node's shards lie on hundreds of shelves, so it
@@ -20,6 +21,9 @@ import (
 
 // stuckFor is how long a shortage that only a new keeper can end is reported without counting again.
 const stuckFor = time.Minute
+
+// countedAtOnce is how many pieces are counted side by side.
+const countedAtOnce = 4
 
 // sightings has what was last seen of the closed days of each of this node's shards.
 type sightings struct {
@@ -217,9 +221,13 @@ func (r *Repairer) countPast(ctx context.Context, t *Terms, findings []*finding)
 	// So a new shortage is counted again, this time with sizes.
 	for len(pieces) > 0 {
 		var again []keep.Piece
-		for i, copies := range r.cfg.Keeper.Census(ctx, findings[0].history.Open, pieces, t.absent) {
-			p, pt := pieces[i], owners[pieces[i].Shard.Keys]
-			if c := r.countPiece(t, pt, p, copies); p.Sized || !c.Short {
+		copies, counts := r.cfg.Keeper.Census(ctx, findings[0].history.Open, pieces, t.absent), make([]pieceCount, len(pieces))
+		_ = sched.Each(r.rt, len(pieces), countedAtOnce, func(i int) error {
+			counts[i] = r.countPiece(t, owners[pieces[i].Shard.Keys], pieces[i], copies[i])
+			return nil
+		})
+		for i, c := range counts {
+			if p, pt := pieces[i], owners[pieces[i].Shard.Keys]; p.Sized || !c.Short {
 				r.fileCount(t, pt, p, c)
 			} else {
 				again = append(again, r.recut(pt, p)...)
@@ -326,6 +334,8 @@ type pieceCount struct {
 	owed, unmet extent.ByDay
 	// hopeless says that a keeper is away, and that some rows cannot have three copies until it is back or replaced.
 	hopeless bool
+	// unheard says that some rows were not shown, and that a holder has not answered.
+	unheard bool
 }
 
 func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []keep.Copy) (c pieceCount) {
@@ -414,7 +424,7 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 		}
 	}
 	if len(copies) < len(p.Holders()) {
-		pt.unheard = pt.unheard || p.Sized && len(c.unheld) > 0
+		c.unheard = p.Sized && len(c.unheld) > 0
 		c.unheld = nil // silence is never absence
 	}
 	// A holder that should have answered and did not may do so next time.
@@ -469,6 +479,7 @@ func keptBy(shelf *quorum.Shelf, copies []keep.Copy) (kept extent.ByDay) {
 
 // fileCount adds a piece's count to its shard's, and notes what later checks can rely on.
 func (r *Repairer) fileCount(t *Terms, pt *pastTally, p keep.Piece, c pieceCount) {
+	pt.unheard = pt.unheard || c.unheard
 	if pt.add(c.Past); len(c.owed) > 0 {
 		pt.owed = append(pt.owed, c.owed)
 		pt.unmet = append(pt.unmet, c.unmet)

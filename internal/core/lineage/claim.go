@@ -1,6 +1,8 @@
 package lineage
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strconv"
@@ -22,7 +24,9 @@ func ParsePartID(s string) (PartID, error) {
 }
 
 // String returns 16 hex digits.
-func (id PartID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+func (id PartID) String() string {
+	return hex.EncodeToString(binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(id)))
+}
 
 // MarshalText implements encoding.TextMarshaler.
 func (id PartID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }

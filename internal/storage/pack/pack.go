@@ -51,7 +51,11 @@ func (id ID) Name() string { return lineage.PartID(id).String() + Suffix }
 
 // ParseName is the inverse of ID.Name. It reports false for any other string.
 func ParseName(name string) (ID, bool) {
-	first, err := lineage.ParsePartID(strings.TrimSuffix(name, Suffix))
+	hex, isPack := strings.CutSuffix(name, Suffix)
+	if !isPack {
+		return 0, false
+	}
+	first, err := lineage.ParsePartID(hex)
 	return Of(first), err == nil && name == Of(first).Name()
 }
 

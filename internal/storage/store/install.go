@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -134,7 +135,7 @@ func (in *Intake) draft(
 		return j.draft(ctx, id, as(id))
 	}
 	if len(in.packs) == 0 || !in.packs[len(in.packs)-1].hasRoom() {
-		p, err := in.store.newPack(ctx)
+		p, err := in.store.newPack(ctx, bytes*pack.Slots)
 		if err != nil {
 			return nil, err
 		}

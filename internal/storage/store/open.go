@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -139,9 +140,8 @@ func (s *Store) readDir(ctx context.Context) error {
 		if loaded.Damaged {
 			keepOnlyKnown(e)
 		}
-		s.noteTimeless(e)
-		s.apply(e)
 	}
+	s.applyLoaded(loaded.Edits)
 	if s.boot.Damaged = loaded.Damaged; loaded.Damaged {
 		s.cfg.Log.Error("the index is damaged, and will be rebuilt from the parts' footers", "err", loaded.Unreadable)
 	}
@@ -153,6 +153,54 @@ func (s *Store) readDir(ctx context.Context) error {
 		s.days[i].settle(extent.All)
 		return nil
 	})
+}
+
+// applyLoaded applies the edits of the index. Adding up each day's known takes longest,
+// so that is done beside the rest, for the days whose known has only grown.
+func (s *Store) applyLoaded(edits []*index.Edit) {
+	byDay := map[extent.Day][]*index.Day{}
+	for _, e := range edits {
+		for i, d := range e.Days {
+			byDay[d.Day] = append(byDay[d.Day], &e.Days[i])
+		}
+	}
+	type sum struct {
+		day      extent.Day
+		terms    []*extent.Known
+		known    extent.Known
+		timeless extent.Extent
+	}
+	var sums []*sum
+	for _, day := range slices.Sorted(maps.Keys(byDay)) {
+		if slices.ContainsFunc(byDay[day], func(d *index.Day) bool { return d.Forget != nil }) {
+			continue
+		}
+		next := &sum{day: day}
+		for _, d := range byDay[day] {
+			if d.Known != nil {
+				next.terms, d.Known = append(next.terms, d.Known), nil
+			}
+		}
+		sums = append(sums, next)
+	}
+	rest := sched.NewGroup(s.rt)
+	rest.Go(func() {
+		for _, e := range edits {
+			s.noteTimeless(e)
+			s.apply(e)
+		}
+	})
+	_ = sched.Each(s.rt, len(sums), s.cfg.Workers, func(i int) error {
+		all := sums[i]
+		for _, more := range all.terms {
+			all.timeless, all.known = stillTimeless(all.timeless, all.known.Extent, more), all.known.Union(*more)
+		}
+		return nil
+	})
+	rest.Wait()
+	for _, all := range sums {
+		s.dayIfAny(all.day).known, s.found.timeless[all.day] = all.known, all.timeless
+	}
 }
 
 // keepOnlyKnown strips an edit of a damaged index to what holds whichever

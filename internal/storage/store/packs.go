@@ -26,14 +26,17 @@ type packDraft struct {
 	used int
 }
 
-func (s *Store) newPack(ctx context.Context) (*packDraft, error) {
+// newPack begins a pack of about so many bytes.
+func (s *Store) newPack(ctx context.Context, bytes int64) (*packDraft, error) {
 	id := pack.Of(max(s.newID(), pack.Slots))
 	upload, err := s.cfg.Bucket.Create(ctx, id.Name())
 	if err != nil {
 		s.noteDisk(bucketTrouble, err)
 		return nil, fmt.Errorf("create pack: %w", err)
 	}
-	upload.SkipCache()
+	if bytes > MaxPackedBytes {
+		upload.SkipCache()
+	}
 	return &packDraft{Upload: upload, out: meteredWriter{Writer: upload}, table: pack.Table{ID: id}}, nil
 }
 

@@ -21,15 +21,16 @@ func (t timeless) drop(day extent.Day, writes extent.Extent) {
 func (s *Store) noteTimeless(e *index.Edit) {
 	t := s.found.timeless
 	for _, d := range e.Days {
-		if d.Known == nil {
-			continue
-		}
-		unbounded := d.Known.Unbounded()
-		t.drop(d.Day, d.Known.Extent.Subtract(unbounded))
-		if first := unbounded.Subtract(s.dayIfAny(d.Day).known.Extent); !first.IsEmpty() {
-			t[d.Day] = t[d.Day].Union(first)
+		if d.Known != nil {
+			t[d.Day] = stillTimeless(t[d.Day], s.dayIfAny(d.Day).known.Extent, d.Known)
 		}
 	}
+}
+
+// stillTimeless returns a day's timeless writes once more has been added to those that were known.
+func stillTimeless(before, known extent.Extent, more *extent.Known) extent.Extent {
+	unbounded := more.Unbounded()
+	return before.Subtract(more.Extent.Subtract(unbounded)).Union(unbounded.Subtract(known))
 }
 
 // boundTimeless gives those writes the whole day. That needs no edit, since the next start finds them again.

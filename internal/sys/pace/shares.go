@@ -52,6 +52,8 @@ type Shares struct {
 	// background is how many processors background work has now.
 	background *atomic.Int32
 	turns      *Places
+	// expectedTill is the uptime until which more requests of tenants are expected.
+	expectedTill atomic.Int64
 
 	mu       sync.Mutex // also guards all Places
 	accounts map[string]*account
@@ -104,6 +106,7 @@ func (s *Shares) turnRule(standing Standing, own, counted int) verdict {
 
 // see returns a tenant's account, and notes that it is present. The caller holds mu.
 func (s *Shares) see(tenant string, now time.Duration) *account {
+	s.expectedTill.Store(int64(now + period))
 	if now >= s.sweepAt {
 		s.sweepAt = now + presentFor
 		maps.DeleteFunc(s.accounts, func(_ string, a *account) bool { return a.lines == 0 && now-a.seen > presentFor })

@@ -26,9 +26,16 @@ func Yield(ctx context.Context) {
 
 // Yield is the same for work that has no context.
 func (b *Budget) Yield(class Class) {
-	if b != nil && b.Serving() {
+	if b != nil && b.Serving() && !b.leftAlone() {
 		b.cfg.Runtime.GiveWay(patience[class])
 	}
+}
+
+// leftAlone reports whether the node is spared and has no client, like one that is not ready. Its commits are then
+// only third copies, for which nobody waits, and giving way to them would make its heal a fifth longer.
+func (b *Budget) leftAlone() bool {
+	now := int64(b.cfg.Runtime.Uptime())
+	return now < b.sparedTill.Load() && now >= b.Shares.expectedTill.Load()
 }
 
 // beginStep yields, and returns the class of the step that follows.

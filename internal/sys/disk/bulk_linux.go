@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -161,6 +162,17 @@ func (f *bulkFile) writeBack(offset, bytes int64) error {
 
 // Sync also fails if a piece did: the kernel reports a failed write once, to whoever waits first.
 func (f *bulkFile) Sync() error {
+	if whole := len(f.stage) / pageBytes * pageBytes; whole > maxRestBytes {
+		rest := slices.Clone(f.stage[whole:])
+		f.stage, f.length = f.stage[:whole], f.handed+int64(whole)
+		if err := f.writeDirectly(); err != nil {
+			return err
+		}
+		f.handed = f.length
+		if _, err := f.WriteAt(rest, f.length); err != nil {
+			return err
+		}
+	}
 	if err := f.unstage(); err != nil {
 		return err
 	}

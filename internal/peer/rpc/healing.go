@@ -10,7 +10,7 @@ import (
 )
 
 // healingHeardFor is how long a node counts as healing after the last message that said so.
-const healingHeardFor = 10 * time.Second
+const healingHeardFor = 3 * time.Second
 
 // healers tracks which nodes are busy catching up. Every message says that of its sender.
 type healers struct {

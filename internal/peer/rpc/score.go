@@ -19,6 +19,8 @@ const (
 	Outrun
 	// Cold is one that has just started or come back, or is replaying its log or catching up.
 	Cold
+	// coldAndOutrun is both. Just after a start of the whole cluster, that is all that tells nodes apart.
+	coldAndOutrun
 	// Sick is one that is known to have a slow or failed disk or network.
 	Sick
 	// Silent is one that does not answer.
@@ -34,12 +36,15 @@ func (e *Endpoint) ScoreWithin(n quorum.NodeID, patience time.Duration) Score {
 	now, healing := h.rt.Uptime(), e.Healing(n)
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	cold := healing || now < h.back[n] || h.zones.recovering(n, now)
 	switch silence, failed := h.silence(n, now); {
 	case failed || silence > patience || h.zones.cutOff(n, now):
 		return Silent
 	case slices.Contains(h.slow, n):
 		return Sick
-	case healing || now < h.back[n] || h.zones.recovering(n, now):
+	case cold && h.isOutrun(n, now):
+		return coldAndOutrun
+	case cold:
 		return Cold
 	case h.isOutrun(n, now):
 		return Outrun

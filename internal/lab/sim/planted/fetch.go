@@ -18,7 +18,7 @@ var fetchBugs = []bug{
 		{"node/fetch/run.go", "return bytes >= healingBytes", "return false"},
 	}},
 	{"fetch: a healing node is still asked to coordinate", "TestRequestsGoRoundAHealingMember", []edit{
-		{"peer/rpc/score.go", "case healing ||", "case healing && false ||"},
+		{"peer/rpc/score.go", "cold := healing ||", "cold := healing && false ||"},
 	}},
 	{"fetch: a node that has just started does not say so", "TestANodeThatHasJustStartedIsChosenLast", []edit{
 		{"node/cold.go", "SayHealing(coldFor)", "SayHealing(0)"},

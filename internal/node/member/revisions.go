@@ -14,6 +14,26 @@ type recordChange struct {
 	keys     extent.Ranges
 }
 
+// mineAfterLocked returns the records of the table that involve this node, when mine is still those of an older table.
+// It reads only the stretch that has changed: every node of a large fleet adopts thousands of records when a zone moves.
+func (v *View) mineAfterLocked(old quorum.Table) quorum.Table {
+	changed := v.table
+	for len(old) > 0 && len(changed) > 0 && old[0] == changed[0] {
+		old, changed = old[1:], changed[1:]
+	}
+	for len(old) > 0 && len(changed) > 0 && old[len(old)-1] == changed[len(changed)-1] {
+		old, changed = old[:len(old)-1], changed[:len(changed)-1]
+	}
+	mine := slices.DeleteFunc(slices.Clone(v.mine), func(r *quorum.Record) bool { return old.At(r.Keys.First) == r })
+	for _, r := range changed {
+		if r.Involves(v.Self()) {
+			mine = append(mine, r)
+		}
+	}
+	slices.SortFunc(mine, func(a, b *quorum.Record) int { return a.Keys.First.Compare(b.Keys.First) })
+	return mine
+}
+
 // reviseLocked replaces the records that involve this node, as a revision of its own.
 func (v *View) reviseLocked(mine quorum.Table) {
 	var changed []extent.Range

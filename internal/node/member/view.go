@@ -255,16 +255,11 @@ func (v *View) admissibleLocked(records []*quorum.Record, told bool) []*quorum.R
 }
 
 func (v *View) adoptLocked(records []*quorum.Record) {
-	v.table = v.table.Adopt(records...)
-	var mine quorum.Table
-	for _, r := range v.table {
-		if r.IsHint() {
-			v.outdated.Notify()
-		}
-		if r.Involves(v.Self()) {
-			mine = append(mine, r)
-		}
+	old := v.table
+	if v.table = old.Adopt(records...); slices.ContainsFunc(v.table, (*quorum.Record).IsHint) {
+		v.outdated.Notify()
 	}
+	mine := v.mineAfterLocked(old)
 	if !slices.Equal(mine, v.mine) {
 		if slices.ContainsFunc(mine, v.rebuiltUnprovenLocked) {
 			v.refilling = extent.Ranges{extent.All}

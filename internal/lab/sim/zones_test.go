@@ -270,15 +270,21 @@ func TestAZoneKeepsClientsAwayFromItsCutUntilItHasCaughtUp(t *testing.T) {
 
 func TestNodesThatWereAllCutOffServeAsSoonAsTheyAreBack(t *testing.T) {
 	play(t, func(s *story) {
-		s.drop(fetches(s.c))
-		s.saveOnTwo()
+		for i, h := range s.Hosts { // whichever has missed a write cannot catch up
+			s.drop(fetches(h))
+			lift := s.drop(func(p simnet.Packet) bool { return p.To == h.Addr && p.Method == "ingest.replicate" && !p.Reply })
+			s.save(s.Hosts[(i+1)%len(s.Hosts)])
+			s.Sleep(5 * time.Second)
+			lift()
+			s.Sleep(5 * time.Second)
+		}
 		for _, h := range s.Hosts {
 			h.Isolate()
 		}
 		s.Sleep(30 * time.Second)
 		s.Net.Heal()
-		s.soon(5*time.Second, "all serve", func() bool {
-			return !slices.ContainsFunc(s.Hosts, func(h *sim.Host) bool { return h.Node.NotServing() != nil })
+		s.soon(5*time.Second, "clients have a node", func() bool {
+			return slices.ContainsFunc(s.Hosts, func(h *sim.Host) bool { return h.Node.NotServing() == nil })
 		})
 	})
 }

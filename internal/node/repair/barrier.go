@@ -50,7 +50,7 @@ func (r *Repairer) cutOnSilence(p *partner) {
 		gap = nextCutGap(gap, r.rt.Uptime()-cutAt)
 		cutAt = r.rt.Uptime()
 		for _, rec := range shared {
-			r.store.BeginOutage(rec.Keys)
+			r.store.BeginOutage(rec.Keys, r.flushDelay(p.id))
 		}
 		cut := r.openCells(extent.All)
 		r.mu.Lock()
@@ -58,6 +58,16 @@ func (r *Repairer) cutOnSilence(p *partner) {
 		r.mu.Unlock()
 		sched.Sleep(p.life, r.rt, gap)
 	}
+}
+
+// flushDelay returns how long a head that is cut for a silent partner may wait for its flush. When a zone is lost
+// every head of every node is cut, just as that zone's clients arrive. Those are flushed before the stand-ins come.
+func (r *Repairer) flushDelay(silent quorum.NodeID) time.Duration {
+	const least, spread = 2 * time.Second, 9 * time.Second
+	if !r.cfg.Endpoint.CutOff(silent) {
+		return 0
+	}
+	return least + time.Duration(r.rt.Uint64()%uint64(spread))
 }
 
 // Lacking sorts extents for the merge barrier. It has a bit for each seat whose

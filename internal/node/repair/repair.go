@@ -70,6 +70,8 @@ type Repairer struct {
 	phase time.Duration
 	// untidy wakes the loop that disowns and releases.
 	untidy sched.Signal
+	// trickleTill is the uptime until which copies are released one at a time. Only that loop uses it.
+	trickleTill time.Duration
 	// work is the Fetcher's signal that there may be new wants.
 	work      sched.Signal
 	surveyed  sched.Broadcast

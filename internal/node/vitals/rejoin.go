@@ -14,12 +14,15 @@ import (
 // straight back would wait for all that, so it stays unready until it is done, while others can serve them.
 
 const (
-	// greetGap is the pause between its first calls to each node, so that a zone's handshakes do not come all at once.
-	greetGap = 10 * time.Millisecond
+	// Its first calls to the nodes are spread over greetSpread, and at most maxGreetGap apart,
+	// so that a zone's handshakes do not come all at once. Its seats take longer to return.
+	greetSpread, maxGreetGap = 6 * time.Second, 200 * time.Millisecond
 	// greetTimeout outlasts a dial that began while the node was cut off.
 	greetTimeout = 4 * time.Second
 	// maxRejoin is the longest that it stays unready for want of its seats or rows. It looks every rejoinLook.
 	maxRejoin, rejoinLook = 30 * time.Second, 250 * time.Millisecond
+	// steadyLooks in a row must find it caught up. By then its partners have said what it lacks, and it has the newest routes.
+	steadyLooks = 4
 )
 
 var errRejoining = errors.New("the node was cut off, and is reconnecting and catching up")
@@ -43,9 +46,12 @@ func (m *Monitor) Rejoin(ctx context.Context, caughtUp func() bool, refresh func
 			m.greet(ctx)
 			close(greeted)
 		})
-		for done := false; !done && pause(); {
-			done = (m.rt.Wait(ctx, greeted, 0) && caughtUp()) || m.rt.Uptime() > deadline
-			refresh()
+		for looks := 0; looks < steadyLooks && pause(); {
+			if looks++; m.rt.Uptime() < deadline && (!m.rt.Wait(ctx, greeted, 0) || !caughtUp()) {
+				looks = 0
+			} else if looks == 1 {
+				refresh()
+			}
 		}
 		m.mu.Lock()
 		m.rejoining = m.stranded()
@@ -57,17 +63,18 @@ func (m *Monitor) Rejoin(ctx context.Context, caughtUp func() bool, refresh func
 func (m *Monitor) greet(ctx context.Context) {
 	calls := sched.NewGroup(m.rt)
 	defer calls.Wait()
-	for _, n := range new(ring).of(m.cfg.Nodes(), m.cfg.Endpoint.Self()) {
+	others := new(ring).of(m.cfg.Nodes(), m.cfg.Endpoint.Self())
+	for _, n := range others {
+		if !sched.Sleep(ctx, m.rt, min(greetSpread/time.Duration(len(others)), maxGreetGap)) {
+			return
+		}
 		calls.Go(func() {
 			ctx, cancel := m.rt.WithTimeout(ctx, greetTimeout)
 			defer cancel()
-			for _, lane := range []rpc.Lane{rpc.Rows, rpc.Small, rpc.Small} {
-				_, _ = ping.On(lane).Call(ctx, m.cfg.Endpoint, rpc.Address(*n), &struct{}{}) // the endpoint notes the last outcome
+			for _, lane := range []rpc.Lane{rpc.Small, rpc.Rows} {
+				_, _ = ping.On(lane).Call(ctx, m.cfg.Endpoint, rpc.Address(*n), &struct{}{}) // the endpoint notes the outcome
 			}
 		})
-		if !sched.Sleep(ctx, m.rt, greetGap) {
-			return
-		}
 	}
 }
 

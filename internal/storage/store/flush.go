@@ -176,7 +176,7 @@ func (s *Store) dueHeads() (due []*dayHead, next time.Duration) {
 	var restBytes int64
 	next, now := sched.Forever, s.rt.Uptime()
 	for _, h := range s.allHeads() {
-		if h.frozen || h.due <= now || h.segment <= urgent {
+		if (h.frozen && !h.unhurried) || h.due <= now || h.segment <= urgent {
 			due = append(due, h)
 		} else {
 			rest, next = append(rest, sized{h, h.Bytes()}), sooner(next, h.due-now)

@@ -18,8 +18,8 @@ const (
 )
 
 // BeginOutage says that a peer has begun to miss the writes on keys. It cuts their
-// heads, so that what the peer will fetch holds little that it has.
-func (s *Store) BeginOutage(keys extent.Range) {
+// heads, so that what the peer will fetch holds little that it has. Their flush may wait for a delay.
+func (s *Store) BeginOutage(keys extent.Range, delay time.Duration) {
 	s.locked(func() {
 		// Only the first outage counts, or a flapping peer would keep a segment from ending.
 		if last := len(s.segments) - 1; last >= 0 && s.segments[last].stage == active && !s.segments[last].sawOutage() {
@@ -27,7 +27,13 @@ func (s *Store) BeginOutage(keys extent.Range) {
 			seg.rowsBeforeOutage, seg.startAt = seg.rows, s.rt.Uptime()
 		}
 	})
-	s.cut(func(h *dayHead) bool { return h.keys.Overlaps(keys) && paysToCut(h) })
+	s.cut(func(h *dayHead) bool {
+		chosen := !h.frozen && h.keys.Overlaps(keys) && paysToCut(h)
+		if chosen {
+			h.due, h.unhurried = min(h.due, s.rt.Uptime()+delay), true
+		}
+		return chosen
+	})
 }
 
 // paysToCut is false for a head of many series with few rows each. A peer would be spared little, as it needs

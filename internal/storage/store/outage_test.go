@@ -25,7 +25,7 @@ func TestAShortOutageIsOnePart(t *testing.T) {
 					}
 				}
 				eachSecond(5)
-				n.BeginOutage(extent.All)
+				n.BeginOutage(extent.All, 0)
 				eachSecond(11)
 				n.flush()
 				require.Len(t, n.Parts(), 2)
@@ -39,12 +39,27 @@ func TestAShortOutageIsOnePart(t *testing.T) {
 	}
 }
 
+func TestACutHeadMayWaitForItsFlush(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{})
+		n.write(1)
+		n.BeginOutage(extent.All, 5*time.Second)
+		n.write(1)
+		w.sleep(4 * time.Second)
+		require.Empty(t, n.Parts())
+		w.sleep(2 * time.Second)
+		require.Len(t, n.Parts(), 1)
+		requireExtent(t, ids(1, 1), n.Parts()[0].Extent)
+		n.checkWhole()
+	})
+}
+
 func TestAFlappingPeerDoesNotKeepASegmentFromEnding(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		n := w.started(store.Config{SegmentRows: 400})
 		for range 20 {
 			n.write(1)
-			n.BeginOutage(extent.All)
+			n.BeginOutage(extent.All, 0)
 		}
 		require.Len(t, n.files("data", ".log"), 2)
 	})
@@ -58,7 +73,7 @@ func TestAnOutageCutsAHeadOfManySeriesOnlyOnceEachHasSomeRows(t *testing.T) {
 				require.NoError(t, n.append(n.newWrite(today, extent.All, 5000)))
 			}
 			n.checkWhole() // indexes the head
-			n.BeginOutage(extent.All)
+			n.BeginOutage(extent.All, 0)
 			w.sleep(time.Second)
 		}
 		outageAfter(3)

@@ -18,7 +18,7 @@ var floodBugs = []bug{
 		{"node/vitals/alone.go", "m.cfg.Endpoint.Islanded()", "false"},
 	}},
 	{"floods: clients come back to a zone before its rows", "TestAZoneKeepsClientsAwayFromItsCutUntilItHasCaughtUp", []edit{
-		{"node/vitals/rejoin.go", " && caughtUp()", ""},
+		{"node/vitals/rejoin.go", " || !caughtUp()", ""},
 	}},
 	{"floods: no node serves after an outage of the network", "TestNodesThatWereAllCutOffServeAsSoonAsTheyAreBack", []edit{
 		{"node/vitals/vitals.go", " && !m.othersAreCold()", ""},

@@ -1,0 +1,61 @@
+# Serving through the loss of a zone
+
+## The problem
+
+When a zone of 414 nodes was cut off, [13% of the largest tenant's writes failed](zone-outage.md#on-414-nodes) in the worst ten seconds, and the others waited 15 to 30 times as long as usual.
+The benchmark for it took seven minutes. This short form takes a minute and a half, and shows the same miss:
+
+```sh
+short="bench fleet zone-cut --sticky --calm 10s --hold 32s --days 3 --verify 0.002 --timeline seconds.csv"
+stemma $short --node-cores 1 --live 360000 --queries 540
+taskset -c 24-31 stemma $short --nodes 100 --cpus 0-23 --live 300000 --queries 300 --dir /dev/shm
+```
+
+A cut of 32 s is just long enough for all stand-ins to be seated. The timeline showed four events: the lost zone's clients arriving, the flush of every head three seconds later,
+the stand-ins, and the return. The return was by far the worst, and had all the failures.
+
+## What was found, and what each change gave
+
+The figures in this table are from 12 nodes that shared four cores of a busy machine, at 90,000 rows and 150 queries a second, with their data in memory. Each is one run, and gives the
+small tenants' write p99 in the worst second, whose calm is about 4 ms. Each row includes those above it, so they are leads and not each change's gain alone.
+
+| Found | Change | Then |
+|---|---|---|
+| | None, at 120,000 rows a second | 789 ms, and 33 requests failed |
+| A zone that is cut off still reaches itself, so its nodes said that they served. Clients came back at once, to nodes whose dials were backing off, and which gave up on a write after half a second because their peers still seemed unreachable. | A node that reaches neither control nor another zone is not ready. It stays so until it has connected to every node and has its seats and rows. | |
+| A third of all coordinators and relays changed at the cut, and each change spells every series out again. | Both are in the router's zone. | |
+| Seats were paced only in fleets of about 100 nodes or more, though a node's share of the work is the same in any. | Any busy fleet is paced: 15 s out, and 8 s back. | 381 ms with these three, and no failure from here on |
+| The returning nodes fetched all their shards at once, and then kept fetching the newest writes from the logs until they had the seats. | A node waits up to 10 s for a seat before it fetches, and without a seat never fetches rows that have three copies. | 129 ms |
+| Flushes and surveys kept requests waiting. | [Background work gives way](giving-way.md). | 143 ms at the return. The flush after the cut fell from 39 to 11 ms. |
+| Seats moved in lumps, a second's worth at a time, and came back with the busiest first. | Control plans eight times a second while it paces, and returns seats in the order of their keys. | 139 ms in the first second, and 12 in the next, from 32 |
+| Each change of a record held up all of a node's commits until the index was synced. | An ack waits only for its own shard's record. | Not measured alone, since it needs a real disk |
+| A stand-in flushes its rows in order to delete them. That was a quarter of the survivors' extra CPU in the return, and each release is a third change of the record. | Releases wait until the zone has been back for 15 s, and then go one a second. | See below |
+| Adopting any record read all of the table: 3.5% of the CPU of 48 nodes in a return, and growing with the fleet. | Only the stretch that changed is read. | Not measured alone |
+| Every head was flushed three seconds after the cut, while the new clients' series were being learnt. | The heads are cut at once, and flushed over the next eleven seconds. | See below |
+
+A relay holds a call for up to 80 ms, and a node counted as silent after 15 to 30. So writes and queries went round healthy relays. The test that writes stay in their zone found that, and the time that a relay lingers no longer counts.
+
+RESULTS
+
+## Three copies and the seats
+
+`three_copies` needs every row in three zones, and the newest rows reach the third only once it has its seats. There were three ways to have it soon.
+
+| Option | Why, or why not |
+|---|---|
+| Return the seats over minutes, and send the returning node an uncounted fourth copy meanwhile | The node must still be sent every series once, which is most of what a seat costs. Status would also have to excuse writes in flight to a node that is no member. Not built. |
+| Count three copies in two zones | Operators rely on that word before they take the next node away. |
+| **Return the seats over 8 s, and let that pace the fetching** | One clock spreads the moves, the flushes and the copying, and each shard is fetched once. It costs a small cluster 5 s: it had three copies after 3 s, and now has them after 8. |
+
+A small, busy cluster now also takes up to 15 s longer to seat the stand-ins for one lost node, since that node has a large share of all seats.
+
+## Relays and shards of a large tenant
+
+A tenant was cut into pieces of 0.3 of the mean node's load, so its shards, and the calls of its queries, grew with the fleet. The pieces now grow with the square root of the fleet's size
+above 50 nodes. In the planner's model of a tenant with a third of the load, 399 nodes give it 77 shards, where they gave about 197, and rates stay within 15% of even. On 99 nodes it has 43.
+Larger pieces everywhere were rejected: a stand-in for a piece of 0.85 nearly doubles its node's load, and small fleets have few shards anyway. Pieces that exist are not joined, since a join could undo
+the halving of a piece that fitted nowhere, over and over. **The CPU for a row on 400 nodes, and wide queries there, have not been measured.**
+
+Each zone now has a relay for every six shards, where the whole fleet had one for every 24. Requests go direct from 64 rows for each shard, not 512. Both numbers come from estimates, not from a sweep: a relay costs about 3 µs a row, and a write about 250 µs.
+
+RELAYS

@@ -41,12 +41,14 @@ type finding struct {
 // evidence is the reports of one moment, sorted by whom they are about.
 type evidence struct {
 	sightings map[quorum.NodeID][]Sighting
+	// answered counts the watchers that each node answers, credible or not: a slow answer is still one.
+	answered map[quorum.NodeID]int
 	// usualSync and usualRoundTrip are those of the median node.
 	usualSync, usualRoundTrip time.Duration
 }
 
 func gather(nodes []Node) evidence {
-	e := evidence{sightings: map[quorum.NodeID][]Sighting{}}
+	e := evidence{sightings: map[quorum.NodeID][]Sighting{}, answered: map[quorum.NodeID]int{}}
 	var syncs, roundTrips []time.Duration
 	for _, n := range nodes {
 		if n.Report == nil {
@@ -56,6 +58,9 @@ func gather(nodes []Node) evidence {
 			syncs = append(syncs, n.Report.Disk.Sync)
 		}
 		for _, s := range n.Report.Sightings {
+			if !s.Silent {
+				e.answered[s.Node]++
+			}
 			if credible(s, n.Report.Sightings) {
 				e.sightings[s.Node] = append(e.sightings[s.Node], s)
 			}
@@ -104,8 +109,7 @@ func (e evidence) unanswered(id quorum.NodeID) (count int) {
 
 // answers reports whether a node has watchers, and answers at least half of them.
 func (e evidence) answers(id quorum.NodeID) bool {
-	watchers := len(e.sightings[id])
-	return watchers > 0 && 2*e.unanswered(id) <= watchers
+	return e.answered[id] >= max(e.unanswered(id), 1)
 }
 
 // weigh returns what is wrong with a node that has been in touch for some time.

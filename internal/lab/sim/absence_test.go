@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 )
 
 // These stories are of how long control waits for a node before others copy its rows, and before it gives a new one any.
@@ -114,5 +115,17 @@ func TestANewNodeThatNobodyReachesIsGivenNothing(t *testing.T) {
 		s.True(given(sound))
 		s.heal()
 		s.Await("they are given their share", func() bool { return slices.ContainsFunc(hidden, given) })
+	})
+}
+
+func TestANewNodeIsGivenItsShareAlthoughAllLinksAreSlow(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.delay(30*time.Millisecond, func(simnet.Packet) bool { return true })
+		s.Sleep(20 * time.Second)
+		s.a.Destroy()
+		s.Forget(s.a.ID)
+		joiner := s.AddHost()
+		s.soon(30*time.Second, "it has the seat", func() bool { return s.seated(joiner) })
 	})
 }

@@ -41,6 +41,9 @@ var shelvingBugs = []bug{
 	{"progress: moves are left out", "TestADrainCountsDown", []edit{
 		{"node/keep/left.go", "left.Moving += bytes", "left.Moving++"},
 	}},
+	{"waits: a slow answer is none", "TestANewNodeIsGivenItsShareAlthoughAllLinksAreSlow", []edit{
+		{"control/health/evidence.go", "if !s.Silent {\n\t\t\t\te.answered", "if !s.Silent && s.RoundTrip < slowRoundTrip {\ne.answered"},
+	}},
 	{"shelves: open days are not weighed", "TestShelvesAreCutAndPlacedBeforeTheirFirstDayCloses", []edit{
 		{"node/shardload/shelves.go", "Open: openBytes[i]}", "Open: 0}"},
 	}},

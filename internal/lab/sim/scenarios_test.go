@@ -171,6 +171,7 @@ func TestStaleRouting(t *testing.T) {
 	play(t, func(s *story) {
 		stale := s.zoneMate(s.c) // the drain of a or b would wait for an outsider in its own zone
 		s.drop(calls(stale, "control."))
+		mayAskPeers := s.drop(calls(stale, "member.records")) // as it does every few seconds
 		s.Sleep(5 * time.Second)
 		s.NoError(s.Drain(s.a.ID, false))
 		s.Await("a has left", func() bool { return !s.seated(s.a) })
@@ -181,6 +182,7 @@ func TestStaleRouting(t *testing.T) {
 			return len(s.Table()) > s.Nodes+1
 		})
 		s.Len(stale.Node.View.Table(), s.Nodes, "it has heard of no split")
+		mayAskPeers()
 		s.whole(stale)
 		s.save(stale)
 		s.whole(s.Hosts...)

@@ -35,7 +35,20 @@ small tenants' write p99 in the worst second, whose calm is about 4 ms. Each row
 
 A relay holds a call for up to 80 ms, and a node counted as silent after 15 to 30. So writes and queries went round healthy relays. The test that writes stay in their zone found that, and the time that a relay lingers no longer counts.
 
-RESULTS
+## On an idle machine
+
+These are single runs of the short form, on 32 AMD EPYC cores that ran nothing else. Each cell has the p99 of the worst ten seconds ÷ the calm's, and the calm's p99 in ms.
+Other work on [background tasks](giving-way.md), the store and the label index lies between the builds. f16fad78's driver also asked for the status many times a second during the return, and the later ones once.
+
+| Nodes | Build | Busy | Failed | Largest tenant's writes | Others' writes | Queries | Three copies |
+|---|---|---|---|---|---|---|---|
+| 12, a core each | f16fad78 | 31% | 20 | 7.7 × 63 | 10.8 × 40 | 12.9 × 39 | 3.1 s |
+| | Without the table's last three changes | 27% | 0 | 5.6 × 7.2 | 3.6 × 5.6 | 4.4 × 5.8 | 8.0 s |
+| 100 on 24 cores | f16fad78 | 31% | 6 | 3.3 × 95 | 9.8 × 7.1 | 13.2 × 12.5 | 22.2 s |
+| | Without those three | 33% | 0 | 6.9 × 86 | 37 × 3.4 | 32 × 6.2 | 8.1 s |
+
+The first calm on 12 nodes had a spike in it, which flatters its ratios: most of its seconds had p99s of 5 to 10 ms. The 100 nodes' baseline is of f16fad78's parent, which has the same product.
+On 100 nodes the first two seconds of the return became worse than before, since the seats now moved three times as fast, and every returning node connected to every other within a second.
 
 ## Three copies and the seats
 
@@ -58,4 +71,4 @@ the halving of a piece that fitted nowhere, over and over. **The CPU for a row o
 
 Each zone now has a relay for every six shards, where the whole fleet had one for every 24. Requests go direct from 64 rows for each shard, not 512. Both numbers come from estimates, not from a sweep: a relay costs about 3 µs a row, and a write about 250 µs.
 
-RELAYS
+That is what cured [a large new tenant's 503s](bugs/large-new-tenant.md).

@@ -275,9 +275,13 @@ func (p *ControlPlane) Identify() (err error) {
 	return err
 }
 
-// identifyIfNeeded does so if control has lost its data, and at most one host has not.
+// identifyIfNeeded does so if control has lost its data, and at most one host remembers the cluster.
 func (p *ControlPlane) identifyIfNeeded() {
-	if c := p.cluster; c.harm.controlLost && (setOf(c.Hosts)&^c.harm.forgetful).len() <= 1 && control.ClusterOf(p.Backup()) == 0 {
+	c := p.cluster
+	joined := slices.DeleteFunc(slices.Clone(c.Hosts), func(h *Host) bool {
+		return h.number >= c.Nodes && h.opened != nil && h.opened.Endpoint.Cluster() == 0
+	})
+	if c.harm.controlLost && (setOf(joined)&^c.harm.forgetful).len() <= 1 && control.ClusterOf(p.Backup()) == 0 {
 		_ = p.Identify() // it fails until that disk has called
 	}
 }

@@ -74,6 +74,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [A short outage is one part a day](fetched-bytes.md) |
 | | [Copying at the disk's speed](heal-pipeline.md) |
 | | [Repair as a stream](heal-stream.md) |
+| | [Moving files, and readers without a lock](moving-files.md) |
 | | [Small parts share a file](packs.md) |
 | | [Fetching and writing only what was lost](only-what-was-lost.md) |
 | | [One budget for background work](background-budget.md) |

@@ -5,7 +5,8 @@
 In release 0.6.0 a wiped node with 8,400 small parts refilled at 28% of a plain copy's rate, and 18 MB that a node had missed in 2,160 cells took 0.8 s.
 The goals were 60% and half of that time. Offers, sizes and snapshots also walked parts, and decoded claims, under the lock that commits need.
 
-RESULTS
+**Neither goal is met.** On 32 idle cores `parts` took 0.97, 0.95 and 1.02 s, which is 41% of a plain copy's rate, before [the last change](#what-limits-it-now).
+`cells` took 0.48 and 0.62 s, under a profiler. Queries, offers and sizes now choose their parts with no lock.
 
 ## The roofline
 

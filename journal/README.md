@@ -1,7 +1,7 @@
 # Journal
 
 Each page records one decision: the problem, the options with their numbers, why one won, and what went wrong on the way. Its figures
-are those of the code at the time. The [manual](../README.md#manual) states the present.
+are those of the code at the time. The [manual](../docs/README.md) states the present.
 
 *The design study* is the set of prototypes and measurements made before the first commit. Only its model of who may vouch is in this
 repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).

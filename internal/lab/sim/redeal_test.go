@@ -36,3 +36,26 @@ func TestAStalledReceiverIsRelievedOfItsShelves(t *testing.T) {
 		s.x.Start()
 	})
 }
+
+func TestTheSeatsOfADeadNodeDoNotWaitForItsShelves(t *testing.T) {
+	playSpread(t, func(s *spread) {
+		s.saveParts(5, s.a, s.b, s.c)
+		zone, _ := s.zoneOf(s.a)
+		s.setBulkRate(100)
+		s.a.Kill()
+		s.Await("a stand-in has its seat", func() bool { return !s.seated(s.a) })
+		standIn := zone[slices.IndexFunc(zone, s.seated)]
+		for _, h := range zone {
+			if h != standIn {
+				s.drop(fetches(h))
+			}
+		}
+		s.Await("its shelves have other keepers", func() bool { return !s.keepsShelves(s.a) })
+		s.Sleep(7 * time.Second)
+		s.True(standIn.Node.View.Bulk().Paused())
+		open := func(h *sim.Host) extent.ByDay { return h.Node.Store.Held(extent.All, s.History().Open, extent.MaxDay) }
+		s.Empty(open(s.b).Subtract(open(standIn)))
+		s.setBulkRate(0)
+		s.a.Start()
+	}, idleCompactor, func(s *sim.Settings) { s.Tuning.RepairCycleBytes = 1 })
+}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -17,8 +16,7 @@ const lastStepsSeconds = 2
 // readMeter returns how this node's copying goes.
 func (a *Admin) readMeter() copyPace {
 	kept, bulk := a.cfg.Keeper.Backlog(), a.cfg.View.Bulk()
-	paused := bulk.BytesPerSecond == control.BulkPaused
-	wanting := kept.Wants > 0 || kept.Moving > 0 && !paused || slices.ContainsFunc(a.cfg.View.Mine(), a.cfg.Repairer.Lagging)
+	wanting := kept.Wants > 0 || kept.Moving > 0 && !bulk.Paused() || slices.ContainsFunc(a.cfg.View.Mine(), a.cfg.Repairer.Lagging)
 	stored, _ := a.cfg.Fetcher.Stored()
 	return a.meter.read(a.cfg.Runtime.Uptime(), stored, activity{wanting: wanting, fetching: a.cfg.Fetcher.Fetching(), short: kept.Wants > 0, shared: bulk.Copying})
 }

@@ -76,6 +76,9 @@ type Bulk struct {
 	Copying bool
 }
 
+// Paused reports whether moves wait for the rebuild of a lost disk.
+func (b Bulk) Paused() bool { return b.BytesPerSecond == control.BulkPaused }
+
 // NewView returns the view of a node that has not registered, and so may do nothing.
 func NewView(rt sched.Runtime, endpoint *rpc.Endpoint) *View {
 	v := newView(rt, endpoint, endpoint.Self())

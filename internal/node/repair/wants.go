@@ -89,7 +89,8 @@ func (r *Repairer) Wants(ctx context.Context) []fetch.Want {
 		r.mu.Lock()
 		copies := r.copies(rec)
 		r.mu.Unlock()
-		wants, l := wantsOf(rec, self, r.openCells(rec.Keys), copies, max(r.view.PurgeLine(), r.view.History().Open), lapses{refilling, r.returned(rec)})
+		why := lapses{refilling, r.returned(rec), r.view.Bulk().Paused()}
+		wants, l := wantsOf(rec, self, r.openCells(rec.Keys), copies, max(r.view.PurgeLine(), r.view.History().Open), why)
 		if lags[rec.Keys] = l; len(wants) > 0 {
 			all, still = append(all, wants...), append(still, rec.Keys)
 		}
@@ -131,6 +132,8 @@ type lapses struct {
 	refilling bool
 	// returned says that it has the seat back from a stand-in. All that it lacks, it has missed.
 	returned bool
+	// rebuilding says that a lost disk is being rebuilt, so that a holder which is away is not counted on.
+	rebuilding bool
 }
 
 // wantsOf compares a node's cells with its partners', from a day on.
@@ -171,7 +174,7 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 		}
 		if seat != nil && seat.Since != 0 && !why.returned && (seat.For == "" || !why.refilling) {
 			safe := live.Twice
-			if seat.For == "" && (why.refilling || allPresent(rec, copies)) {
+			if seat.For == "" && (why.refilling || why.rebuilding || allPresent(rec, copies)) {
 				safe = live.Thrice // a former holder that has them may have left another seat
 			}
 			history = historyIn(supply.Intersect(safe), rec, seat, mine, copies)

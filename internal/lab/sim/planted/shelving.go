@@ -44,6 +44,9 @@ var shelvingBugs = []bug{
 	{"waits: a slow answer is none", "TestANewNodeIsGivenItsShareAlthoughAllLinksAreSlow", []edit{
 		{"control/health/evidence.go", "if !s.Silent {\n\t\t\t\te.answered", "if !s.Silent && s.RoundTrip < slowRoundTrip {\ne.answered"},
 	}},
+	{"rebuild: seats wait with other moves", "TestTheSeatsOfADeadNodeDoNotWaitForItsShelves", []edit{
+		{"node/repair/wants.go", " || why.rebuilding", ""},
+	}},
 	{"shelves: open days are not weighed", "TestShelvesAreCutAndPlacedBeforeTheirFirstDayCloses", []edit{
 		{"node/shardload/shelves.go", "Open: openBytes[i]}", "Open: 0}"},
 	}},

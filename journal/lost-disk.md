@@ -35,6 +35,8 @@ stemma bench load --seed 2 --tenants 200 --series 18000 --request-rows 120 --noi
 
 ## Still open
 
+This was the list at the time. The rebuild is now [dealt again while it runs](dealing-a-rebuild-again.md).
+
 - **Balance handed seats to a wiped node** ([since fixed](bugs/balance-fills-a-refilling-node.md)). It began 60 such moves in the last run, and most timed out. A rebuild now resets the fleet's rest, but under so light a load the fleet counts as idle, and balance does not wait.
   Query p99 was 28 to 31 times the calm's in that run, and under 1.8 in the one before. The moves are the first suspect.
 - In that run 5% had come after 7 s and 95% after 34, and the last 17 s went to a few receivers of seats. With 45 days stored, a seat is twice the share of a node that it is with 90.

@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
@@ -54,8 +55,11 @@ var errLabelRead = errors.New("malformed read of a label file")
 // openLabels sets up the node's label index, and returns the memory that is left for what scans take from it.
 func (n *Node) openLabels(cfg Config, log *slog.Logger) (keyBytes int64) {
 	eighth := cmp.Or(cfg.IndexBytes, defaultIndexBytes) / 8
+	// A head's index takes up to a third as much as the head. Large heads cannot do without it, since checking their series takes too long.
+	const smallHeadBytes = 128 << 20
+	headBytes := max(3*eighth, (cmp.Or(cfg.MaxHeadBytes, store.DefaultMaxHeadBytes)-smallHeadBytes)/2)
 	n.labels = labelindex.New(labelindex.Config{
-		Runtime: n.rt, Dir: cfg.Dir, Log: log, Metrics: cfg.Metrics, CacheBytes: 3 * eighth, HeadBytes: 3 * eighth, Memory: n.Memory,
+		Runtime: n.rt, Dir: cfg.Dir, Log: log, Metrics: cfg.Metrics, CacheBytes: 3 * eighth, HeadBytes: headBytes, Memory: n.Memory,
 	})
 	n.labeller = labelindex.NewBuilder(labelindex.BuilderConfig{
 		Index: n.labels, Store: n.Store, Budget: n.Budget, Interval: cfg.CompactInterval, MinBytes: cfg.BlockBytes,

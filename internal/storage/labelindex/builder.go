@@ -84,7 +84,7 @@ func NewBuilder(cfg BuilderConfig) *Builder {
 	}
 	metrics := promauto.With(cfg.Index.cfg.Metrics)
 	const leastDraftBytes = 1 << 20
-	room := max(int(cfg.Index.cfg.HeadBytes/2), leastDraftBytes)
+	room := max(int(cfg.Index.cfg.CacheBytes/2), leastDraftBytes)
 	draftBytes := min(room, labelfile.MaxSectionBytes)
 	return &Builder{
 		drafting: sched.NewSemaphore(cfg.Index.cfg.Runtime, room/draftBytes), drafts: room / draftBytes, draftBytes: draftBytes,

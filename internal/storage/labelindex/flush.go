@@ -4,11 +4,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
@@ -43,7 +45,7 @@ func (b *Builder) writeDelta(ctx context.Context, f store.Flush) error {
 	if last == nil {
 		last = &Listing{}
 	}
-	places, clash, err := locate(ctx, last.Files, f.Series)
+	places, clash, err := b.locate(ctx, last.Files, f.Series, pace.Width(ctx))
 	if err != nil {
 		return err
 	}
@@ -121,24 +123,26 @@ const nowhere = -1
 
 // locate returns, for each of some sorted series, the position of a delta that lists it. It also reports
 // whether any delta has another series on one of their keys. A file that cannot be read lists nothing more, and may have such a one.
-func locate(ctx context.Context, files []*Stored, series []*rows.Handle) (places []int16, clash bool, err error) {
-	places = slices.Repeat([]int16{nowhere}, len(series))
-	var entries []labelfile.Entry
-	for first := 0; first < len(series) && len(files) > 0; first += stepSeries {
+func (b *Builder) locate(ctx context.Context, files []*Stored, series []*rows.Handle, width int) (places []int16, clash bool, err error) {
+	if places = slices.Repeat([]int16{nowhere}, len(series)); len(files) == 0 {
+		return places, false, nil
+	}
+	var anyClash atomic.Bool
+	err = sched.Each(b.rt, (len(series)+stepSeries-1)/stepSeries, width, func(step int) error {
+		first, entries := step*stepSeries, make([]labelfile.Entry, 0, min(stepSeries, len(series)))
 		err := pace.Compute(ctx, func() error {
-			entries = labelfile.AppendEntriesOf(entries[:0], series[first:min(first+stepSeries, len(series))])
+			entries = labelfile.AppendEntriesOf(entries, series[first:min(first+stepSeries, len(series))])
 			return nil
 		})
-		if err != nil {
-			return nil, false, err
-		}
 		for place, s := range slices.Backward(files) {
 			pace.Yield(ctx)
 			from := s.Reader()
 			clashed, err := s.File().Find(from, entries, func(i int) { places[first+i] = int16(place) })
-			from.Close(err)
-			clash = clash || clashed || err != nil
+			if from.Close(err); clashed || err != nil {
+				anyClash.Store(true)
+			}
 		}
-	}
-	return places, clash, nil
+		return err
+	})
+	return places, anyClash.Load(), err
 }

@@ -18,7 +18,9 @@ import (
 
 const (
 	// followGap is the least time between two looks at the heads.
-	followGap = 200 * time.Millisecond
+	followGap = 100 * time.Millisecond
+	// Most live series come to a new head within returnTime.
+	returnTime = 30 * time.Second
 	// mergedSegments of like size are made into one, unless that would have more than maxSegmentSeries.
 	mergedSegments, maxSegmentSeries = 8, 1 << 18
 	// With backlogSeries waiting, each query costs so much more that to let requests go first would only starve the work that cures it.
@@ -43,6 +45,7 @@ func (x *Index) OfHead(h *head.Head) HeadListing {
 // followed is the index of one head. Only Follow uses it.
 type followed struct {
 	store.HeadView
+	began  time.Duration
 	cursor int
 	// bases are the files in which a new series is looked for, and used says which have had one.
 	bases []*Stored
@@ -116,7 +119,21 @@ func (b *Builder) listHeads(ctx context.Context) {
 			}
 		}
 	}
+	for _, f := range b.heads {
+		if b.rt.Uptime()-f.began >= returnTime {
+			f.dropUnusedSegments()
+		}
+	}
 	b.cfg.Index.setHeads(b.heads)
+}
+
+// dropUnusedSegments frees those segments of an earlier head in which none of this one's series was found.
+func (f *followed) dropUnusedSegments() {
+	for i, s := range slices.Backward(f.bases) {
+		if s.index == nil && !f.used[i] {
+			f.bases, f.used = slices.Delete(f.bases, i, i+1), slices.Delete(f.used, i, i+1)
+		}
+	}
 }
 
 // waiting counts the series that are yet to be indexed, but for any in batches that the head has only queued.
@@ -132,7 +149,7 @@ func (b *Builder) fewSeries() int64 { return max(b.cfg.MinBytes/partBytesPerSeri
 // beginToFollow finds where a new head's series are likely to be listed already:
 // in the files of the last flush on its keys, and in the segments of a head that is being flushed now.
 func (b *Builder) beginToFollow(ctx context.Context, day extent.Day, h store.HeadView, others []*followed) *followed {
-	f := &followed{HeadView: h}
+	f := &followed{HeadView: h, began: b.rt.Uptime()}
 	for _, day := range []extent.Day{day, day - 1} {
 		if last := b.cfg.Index.latest(ctx, day, h.Keys); last != nil {
 			f.bases = slices.Clone(last.Files)
@@ -159,7 +176,7 @@ func (f *followed) hasLostAFile() bool {
 func (b *Builder) advance(ctx context.Context, f *followed) error {
 	series, next := f.HandlesSince(f.cursor, extent.All)
 	sortSeries(ctx, series)
-	places, _, err := locate(ctx, f.bases, series)
+	places, _, err := b.locate(ctx, f.bases, series, 1)
 	if err != nil {
 		return err
 	}

@@ -56,7 +56,9 @@ type Builder struct {
 	days    map[extent.Day]*dayState
 	purging purging
 	heads   []*followed
-	// drafting has a place for each of the drafts of deltas that there is memory for, at draftBytes each.
+	// yield is that of the running Follow.
+	yield func()
+	// drafting has a place for each of the flushes' drafts that there is memory for, at draftBytes each.
 	drafting           *sched.Semaphore
 	drafts, draftBytes int
 

@@ -22,9 +22,9 @@ const (
 	// Most live series come to a new head within returnTime.
 	returnTime = 30 * time.Second
 	// mergedSegments of like size are made into one, unless that would have more than maxSegmentSeries.
-	mergedSegments, maxSegmentSeries = 8, 1 << 18
+	mergedSegments, maxSegmentSeries = 8, 1 << 17
 	// With backlogSeries waiting, each query costs so much more that to let requests go first would only starve the work that cures it.
-	backlogSeries = 1 << 18
+	backlogSeries = 1 << 15
 	// partBytesPerSeries turns BuilderConfig.MinBytes into the fewest new series of a head that are worth indexing.
 	partBytesPerSeries = 64
 )
@@ -76,13 +76,18 @@ func (b *Builder) RunHeads(ctx context.Context) {
 func (b *Builder) Follow(ctx context.Context) {
 	x, paced := b.cfg.Index, b.cfg.Budget.For(ctx, pace.Blocking)
 	b.listHeads(paced)
-	var waiting int64
-	for _, f := range b.heads {
-		waiting += f.waiting()
+	waiting, arrived := b.waiting(), b.arrived()
+	b.yield = func() {
+		if waiting+b.arrived()-arrived <= backlogSeries/2 {
+			pace.Yield(paced)
+		}
 	}
-	work, width := paced, 1
-	if waiting > backlogSeries && b.drafts > 1 { // with less memory it must heed the budget's brake
-		work, width = ctx, min(pace.Width(paced), b.drafts)
+	// It takes no turn among background work, where it would wait behind flushes, and gives way to requests only while it keeps up.
+	work, width := ctx, 1
+	if b.drafts == 1 { // with so little memory it must heed the budget's brake
+		work = paced
+	} else if waiting > backlogSeries {
+		width = min(pace.Width(paced), b.drafts)
 	}
 	for some := range slices.Chunk(slices.DeleteFunc(slices.Clone(b.heads), func(f *followed) bool { return f.waiting() < b.fewSeries() }), width) {
 		if x.HeadBytes() < x.cfg.HeadBytes {
@@ -91,9 +96,23 @@ func (b *Builder) Follow(ctx context.Context) {
 		}
 	}
 	// One merge at a time, since new series wait meanwhile.
-	if waiting <= backlogSeries && slices.ContainsFunc(b.heads, func(f *followed) bool { return b.merge(paced, f) }) {
+	if waiting <= backlogSeries && slices.ContainsFunc(b.heads, func(f *followed) bool { return b.merge(work, f) }) {
 		x.setHeads(b.heads)
 	}
+}
+
+func (b *Builder) waiting() (series int64) {
+	for _, f := range b.heads {
+		series += f.waiting()
+	}
+	return series
+}
+
+func (b *Builder) arrived() (series int64) {
+	for _, f := range b.heads {
+		series += f.SeriesCount()
+	}
+	return series
 }
 
 // listHeads begins to follow the heads that have enough series, and forgets those that are gone. One that has lost a file begins anew.
@@ -175,7 +194,7 @@ func (f *followed) hasLostAFile() bool {
 // advance indexes the series that have come since the last call.
 func (b *Builder) advance(ctx context.Context, f *followed) error {
 	series, next := f.HandlesSince(f.cursor, extent.All)
-	sortSeries(ctx, series)
+	sortSeries(series, b.yield)
 	places, _, err := b.locate(ctx, f.bases, series, 1)
 	if err != nil {
 		return err
@@ -217,7 +236,7 @@ func (b *Builder) merge(ctx context.Context, f *followed) bool {
 	for _, s := range f.own[from:] {
 		series = append(series, s.series...)
 	}
-	sortSeries(ctx, series)
+	sortSeries(series, b.yield)
 	merged, err := b.newSegment(ctx, series, math.MaxInt64) // it is smaller than those that it replaces
 	if err == nil {
 		f.own = append(slices.Delete(f.own, from, len(f.own)), merged)
@@ -228,12 +247,8 @@ func (b *Builder) merge(ctx context.Context, f *followed) bool {
 var errFull = errors.New("the indexes of heads have used their memory")
 
 func (b *Builder) newSegment(ctx context.Context, sorted []*rows.Handle, maxBytes int64) (segment, error) {
-	if err := b.drafting.Acquire(ctx); err != nil {
-		return segment{}, err
-	}
-	defer b.drafting.Release()
 	w := labelfile.NewMemoryWriter()
-	w.SectionBytes, w.Yield = b.draftBytes, func() { pace.Yield(ctx) }
+	w.SectionBytes, w.Yield = b.draftBytes, b.yield
 	for some := range slices.Chunk(sorted, stepSeries) {
 		if err := pace.Compute(ctx, func() error { w.Add(some); return nil }); err != nil {
 			return segment{}, err
@@ -249,7 +264,7 @@ func (b *Builder) newSegment(ctx context.Context, sorted []*rows.Handle, maxByte
 }
 
 // sortSeries puts series in key order. It sorts copies of the keys, since the series lie all over memory.
-func sortSeries(ctx context.Context, series []*rows.Handle) {
+func sortSeries(series []*rows.Handle, yield func()) {
 	type keyed struct {
 		key    extent.Key
 		series *rows.Handle
@@ -258,7 +273,7 @@ func sortSeries(ctx context.Context, series []*rows.Handle) {
 	var steps int
 	step := func() {
 		if steps++; steps%stepSeries == 0 {
-			pace.Yield(ctx)
+			yield()
 		}
 	}
 	for i, s := range series {

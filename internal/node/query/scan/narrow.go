@@ -19,8 +19,8 @@ import (
 const (
 	// coldSeries take longer to check one by one than another replica takes to answer.
 	coldSeries = 16 << 10
-	// manyNewSeries of a head take about a millisecond.
-	manyNewSeries = 4 << 10
+	// manyNewSeries of a head take a few milliseconds.
+	manyNewSeries = 8 << 10
 )
 
 // errCold sends a read on to another replica while this one lacks the label index for it.
@@ -240,7 +240,7 @@ func (sc *scan) keysMatching(series []*rows.Handle) (entries []labelfile.Entry) 
 
 // declineIfCold abandons an optional scan that would have to check many series which another replica has probably indexed.
 func (sc *scan) declineIfCold(ctx context.Context) {
-	if !sc.optional {
+	if !sc.optional || sc.abandoned(ctx) {
 		return
 	}
 	sc.open(ctx)

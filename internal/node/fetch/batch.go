@@ -143,7 +143,10 @@ func (f *Fetcher) flushFor(ctx context.Context, b *batch) error {
 	j := b.jobs[0]
 	want := f.asked(j.from.want)
 	want.Extent = j.flush
-	flushed, err := call(ctx, f, flush, b.node, &flushRequest{want, j.from.terms(f.cfg.CycleBytes), b.urgency})
+	// The source says nothing until it is done, and a call that is given up throws its work away.
+	const leastBytesPerSecond, longestFlush = 2 << 20, 2 * time.Minute
+	patient := flush.UntilSilentFor(transferSilence + min(time.Duration(j.bytes/leastBytesPerSecond)*time.Second, longestFlush))
+	flushed, err := patient.Call(ctx, f.cfg.Endpoint, f.view.Addr(b.node), &flushRequest{want, j.from.terms(f.cfg.CycleBytes), b.urgency})
 	if err != nil && ctx.Err() != nil {
 		return errStopped
 	} else if err != nil {

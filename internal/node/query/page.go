@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -14,6 +15,8 @@ import (
 const (
 	// maxRecounts is how often the holders are asked again for one page's remainder.
 	maxRecounts = 4
+	// maxDetours is how often a read goes round a node that is replaying its log, before it waits for that.
+	maxDetours = 4
 	// recountPause, times the number of recounts so far, comes before each.
 	recountPause = 10 * time.Millisecond
 )
@@ -34,7 +37,7 @@ func (s *shardRead) nextPage(ctx context.Context) (*scan.Page, error) {
 			if len(rest) == 0 {
 				return got, nil
 			}
-			sources := s.untried(rest, tried)
+			sources := s.readable(ctx, rest, tried)
 			if len(sources) == 0 {
 				break
 			}
@@ -113,6 +116,33 @@ func (s *shardRead) untried(want extent.ByDay, tried []quorum.NodeID) sourceList
 		dir.history.Shelves = nil // every keeper has been asked, so nothing is presumed
 	}
 	return dir.sources(want).without(tried)
+}
+
+// readable is untried, unless the best of those would wait for its replay, which can take seconds. It then returns the other nodes
+// a few times, tried or not: one may have lacked only writes that were in flight, or not have answered yet.
+func (s *shardRead) readable(ctx context.Context, want extent.ByDay, tried []quorum.NodeID) sourceList {
+	sources := s.untried(want, tried)
+	if len(sources) == 0 || sources[0].current || s.detours == maxDetours {
+		return sources
+	}
+	heard := s.poll.answers()
+	isReplayed := func(a answer) bool { return a.reply != nil && !a.reply.Replaying }
+	if best := heard.of(sources[0].node); best == nil || best.reply == nil || !best.reply.Replaying || !slices.ContainsFunc(heard, isReplayed) {
+		return sources
+	}
+	s.poll.ask(ctx, true)
+	sched.Sleep(ctx, s.rt, time.Duration(s.detours)*recountPause)
+	s.detours++
+	var others sourceList
+	for _, a := range s.poll.answers() {
+		if isReplayed(a) {
+			others = append(others, source{node: a.node})
+		}
+	}
+	slices.SortStableFunc(others, func(a, b source) int {
+		return falseFirst(slices.Contains(tried, a.node), slices.Contains(tried, b.node))
+	})
+	return append(others, sources.without(others.nodes())...)
 }
 
 // missing returns what a page lacks on its keys. An answer that has come in

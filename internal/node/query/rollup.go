@@ -139,7 +139,7 @@ func (ru *rollup) chargeGrowth() error {
 func (s *shardRead) nextRolledPage(ctx context.Context) (*scan.Page, error) {
 	var tried []quorum.NodeID
 	for {
-		sources := s.untried(s.want, tried)
+		sources := s.readable(ctx, s.want, tried)
 		sources = slices.DeleteFunc(sources, func(src source) bool { return src.lacks > maxBorrowedShare })
 		if len(sources) == 0 {
 			return nil, nil

@@ -39,6 +39,8 @@ type shardRead struct {
 	room pace.Place
 	// needsRoom says that a page has been too large to do without.
 	needsRoom bool
+	// detours counts the times that the read has gone round a node that is replaying.
+	detours int
 }
 
 // read delivers the pages. With thrifty set it saves calls, at the price of some milliseconds if a member has just frozen.

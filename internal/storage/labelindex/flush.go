@@ -128,6 +128,7 @@ func (b *Builder) locate(ctx context.Context, files []*Stored, series []*rows.Ha
 		return places, false, nil
 	}
 	var anyClash atomic.Bool
+	failed := make([]atomic.Bool, len(files))
 	err = sched.Each(b.rt, (len(series)+stepSeries-1)/stepSeries, width, func(step int) error {
 		first, entries := step*stepSeries, make([]labelfile.Entry, 0, min(stepSeries, len(series)))
 		err := pace.Compute(ctx, func() error {
@@ -135,11 +136,14 @@ func (b *Builder) locate(ctx context.Context, files []*Stored, series []*rows.Ha
 			return nil
 		})
 		for place, s := range slices.Backward(files) {
-			pace.Yield(ctx)
+			if pace.Yield(ctx); failed[place].Load() {
+				continue
+			}
 			from := s.Reader()
 			clashed, err := s.File().Find(from, entries, func(i int) { places[first+i] = int16(place) })
 			if from.Close(err); clashed || err != nil {
 				anyClash.Store(true)
+				failed[place].CompareAndSwap(false, err != nil)
 			}
 		}
 		return err

@@ -51,6 +51,8 @@ type Index struct {
 	cfg     Config
 	cache   *labelfile.Cache
 	damaged prometheus.Counter
+	// reading is the directory, with reads that fail if they hang. A flush reads earlier files, and must not wait for ever.
+	reading disk.Dir
 	// listing is held while the directory is read, which is done once.
 	listing *sched.Semaphore
 	listed  atomic.Bool
@@ -84,7 +86,7 @@ func New(cfg Config) *Index {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	x := &Index{
 		cfg: cfg, cache: labelfile.NewCache(cfg.CacheBytes), listing: sched.NewSemaphore(cfg.Runtime, 1),
-		days: map[extent.Day]*dayFiles{},
+		reading: disk.Impatient(cfg.Dir, cfg.Runtime), days: map[extent.Day]*dayFiles{},
 	}
 	cfg.Memory.Cache("label_files", cfg.CacheBytes, x.cache.Bytes, x.cache.Resize)
 	cfg.Memory.Count("head_indexes", cfg.HeadBytes, x.HeadBytes)
@@ -181,7 +183,7 @@ func (s *Stored) Reader() *Reader { return &Reader{stored: s} }
 // ReadAt implements io.ReaderAt.
 func (r *Reader) ReadAt(p []byte, offset int64) (n int, err error) {
 	if r.opened == nil {
-		if r.opened, err = r.stored.index.cfg.Dir.Open(r.stored.name); err != nil {
+		if r.opened, err = r.stored.index.reading.Open(r.stored.name); err != nil {
 			return 0, err
 		}
 	}

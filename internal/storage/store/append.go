@@ -154,14 +154,16 @@ func (s *Store) addToHead(segment uint64, e *segment.Entry, batch *rows.Packed) 
 		if frozen := slices.IndexFunc(d.heads, func(h *dayHead) bool { return h.keys == e.Keys }); frozen >= 0 {
 			fresh = d.heads[frozen].Next()
 		}
-		i, d.heads = len(d.heads), append(d.heads, &dayHead{Head: fresh, day: e.Day, keys: e.Keys, segment: segment, due: due})
+		i, d.heads = len(d.heads), append(d.heads, &dayHead{
+			Head: fresh, day: e.Day, keys: e.Keys, segment: segment, due: due, minTime: e.MinTime, maxTime: e.MaxTime,
+		})
 		s.wakeFlusher.Notify()
 	}
 	h := d.heads[i]
 	h.Add(batch)
 	h.ids, h.dirty, h.segment = h.ids.Add(e.ID), true, min(h.segment, segment)
 	h.times.Add(e.ID, e.MinTime, e.MaxTime)
-	h.idle = false
+	h.minTime, h.maxTime, h.idle = min(h.minTime, e.MinTime), max(h.maxTime, e.MaxTime), false
 	if h.shown.Swap(new(h.ids)) == nil {
 		d.show()
 	}

@@ -84,7 +84,8 @@ type Config struct {
 	BucketAway func() error
 	// Changed, if set, is called when damage is found or a part is adopted. It must not block.
 	Changed func()
-	// Flushed, if set, is called as a part of each flush, just before parts take the head's place.
+	// Flushed, if set, is called as a part of each flush, before parts take the head's place.
+	// For a head with many series it runs while they are written, so the flush may still fail.
 	Flushed func(context.Context, Flush)
 }
 

@@ -20,6 +20,9 @@ import (
 // the flush looks again at the part's size and at how many workers it should use.
 const workerSeries, workerBytes = 1 << 14, 8 << 20
 
+// leastSeriesBytes is a low guess at what one series takes in a part.
+const leastSeriesBytes = 8
+
 // Flush returns once every write that overlaps keys, and was committed before the call, is in parts.
 func (s *Store) Flush(ctx context.Context, keys extent.Range) error {
 	if err := s.awaitReplay(ctx, keys, extent.MinDay, extent.MaxDay); err != nil {
@@ -222,22 +225,15 @@ func (s *Store) flushHead(ctx context.Context, h *dayHead) error {
 
 	var claims []lineage.Claim
 	series := h.HandlesIn(h.keys)
-	w := headWriter{store: s, head: h, keys: h.keys, series: series}
-	w.seriesBytes = h.Bytes()/int64(len(w.series)+1) + 1
-	for !w.done {
-		id := s.newID()
-		err := job.write(ctx, id, func(out *part.Writer, written func() int64) (part.Footer, error) {
-			keys, err := w.fill(ctx, out, written)
-			e := known.Extent.Clip(keys)
-			claims = append(claims, s.rootClaim(lineage.Flush, id, e))
-			return part.Footer{Info: part.Info{Keys: keys, Extent: e}, Claim: claims[len(claims)-1]}, err
-		})
-		if err != nil {
-			return err
-		}
+	write := func() (err error) {
+		claims, err = s.writeHead(ctx, job, h, known.Extent, series)
+		return err
 	}
-	if s.cfg.Flushed != nil {
-		s.cfg.Flushed(ctx, flushOf(&job.edit, known.Extent, series))
+	guess := Flush{
+		Day: h.day, Extent: known.Extent, Series: series, MinTime: h.minTime, MaxTime: h.maxTime, Bytes: leastSeriesBytes * int64(len(series)),
+	}
+	if err := s.announce(ctx, guess, &job.edit, write); err != nil {
+		return err
 	}
 	job.edit.Known, job.edit.Claims = &known, index.EncodeClaims(claims...)
 	err := s.edit(&pendingEdit{Edit: &index.Edit{Days: []index.Day{job.edit}}, then: func() {
@@ -251,6 +247,46 @@ func (s *Store) flushHead(ctx context.Context, h *dayHead) error {
 	s.metrics.flushSeconds.Observe((s.rt.Uptime() - start).Seconds())
 	s.dropCovered(h.day, known.Extent)
 	return nil
+}
+
+// announce runs write, which adds a flush's parts to edit, and Config.Flushed. A repair may be waiting for both,
+// so they run side by side unless the parts are so small that their exact size matters.
+func (s *Store) announce(ctx context.Context, guess Flush, edit *index.Day, write func() error) error {
+	if s.cfg.Flushed == nil {
+		return write()
+	}
+	if guess.Bytes >= s.BlockBytes() {
+		var err error
+		group := sched.NewGroup(s.rt)
+		group.Go(func() { s.cfg.Flushed(ctx, guess) })
+		group.Join(func() { err = write() })
+		return err
+	}
+	if err := write(); err != nil {
+		return err
+	}
+	s.cfg.Flushed(ctx, flushOf(edit, guess.Extent, guess.Series))
+	return nil
+}
+
+// writeHead writes the parts of a frozen head that has these writes and series, and returns their claims.
+func (s *Store) writeHead(ctx context.Context, job *job, h *dayHead, writes extent.Extent, series []*rows.Handle) ([]lineage.Claim, error) {
+	var claims []lineage.Claim
+	w := headWriter{store: s, head: h, keys: h.keys, series: series}
+	w.seriesBytes = h.Bytes()/int64(len(w.series)+1) + 1
+	for !w.done {
+		id := s.newID()
+		err := job.write(ctx, id, func(out *part.Writer, written func() int64) (part.Footer, error) {
+			keys, err := w.fill(ctx, out, written)
+			e := writes.Clip(keys)
+			claims = append(claims, s.rootClaim(lineage.Flush, id, e))
+			return part.Footer{Info: part.Info{Keys: keys, Extent: e}, Claim: claims[len(claims)-1]}, err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return claims, nil
 }
 
 // headWriter cuts a frozen head into parts that tile its keys. It writes waves

@@ -24,13 +24,13 @@ func (s *Store) Heads() (days []DayView) {
 	return days
 }
 
-// Flush describes a head that has been written into parts.
+// Flush describes a head that is being written into parts.
 type Flush struct {
 	Day    extent.Day
 	Extent extent.Extent
 	// Series is in key order.
 	Series []*rows.Handle
-	// MinTime and MaxTime bound the rows, and Bytes is the size of the parts.
+	// MinTime and MaxTime bound the rows, and Bytes is the size of the parts, or a low guess if they are not written yet.
 	MinTime, MaxTime, Bytes int64
 }
 

@@ -1,6 +1,7 @@
 package keep
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/control/shelving"
@@ -79,19 +80,26 @@ func (h heard) fullest() (most int64) {
 
 // sizeOf estimates a want as the holders' copies that have it, less this node's share of those. It is at least 1.
 func (k *Keeper) sizeOf(w fetch.Want, answers []answer, own extent.Extent) (bytes int64) {
+	// The largest goes first: a holder whose parts are far wider than the shelf may put it at nothing.
+	answers = slices.SortedStableFunc(slices.Values(answers), func(a, b answer) int { return cmp.Compare(b.sizeOn(w.Day), a.sizeOn(w.Day)) })
 	for _, a := range answers {
-		theirs := a.held.On(w.Day)
-		i := slices.IndexFunc(a.sizes, func(s daySize) bool { return s.Day == w.Day })
-		if i < 0 || !theirs.Overlaps(w.Extent) {
+		theirs, size := a.held.On(w.Day), a.sizeOn(w.Day)
+		if !theirs.Overlaps(w.Extent) {
 			continue
 		}
-		size := a.sizes[i].Bytes
 		if both := theirs.Intersect(own); !both.IsEmpty() {
 			size -= k.Store.SizeOn(both.Hull(), w.Day, w.Day)
 		}
 		bytes, w.Extent = bytes+max(size, 0), w.Extent.Subtract(theirs)
 	}
 	return max(bytes, 1)
+}
+
+func (a answer) sizeOn(day extent.Day) int64 {
+	if i := slices.IndexFunc(a.sizes, func(s daySize) bool { return s.Day == day }); i >= 0 {
+		return a.sizes[i].Bytes
+	}
+	return 0
 }
 
 // sizesOf returns the size of each day of what this node holds on keys.

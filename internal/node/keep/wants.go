@@ -109,7 +109,7 @@ func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 		settled := h.delivered.On(d.Day)
 		for i, a := range h.answers {
 			theirs := surplus[i].On(d.Day)
-			if theirs.IsEmpty() || (a.failing && now-a.asked > liveFor) {
+			if theirs.IsEmpty() || a.failing && (now-a.asked > liveFor || h.replaced(a)) {
 				continue
 			}
 			if copies.Add(theirs); !zoned || k.View.Zone(a.node) == zone {
@@ -149,6 +149,11 @@ func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 	}
 	s.lengthy = s.waiting && (backfill || !seemsUnsafe)
 	return s
+}
+
+// replaced reports whether an answer is from a former keeper that has given none since the shelf last changed hands.
+func (h heard) replaced(a answer) bool {
+	return a.version < h.Version && slices.Contains(h.Former, a.node)
 }
 
 // busyHolders returns the nodes whose parts are left alone, because they are taking a backfill or control is reshaping the shelves.

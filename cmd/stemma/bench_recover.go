@@ -60,6 +60,8 @@ func (c *benchRecover) Validate() error {
 		return errors.New("--uneven, --slow-receiver, --silent and --fit are for lost-disk")
 	case min(c.Uneven, c.SlowReceiver) < 0 || max(c.Uneven, c.SlowReceiver) >= 1:
 		return errors.New("--uneven and --slow-receiver are shares, at least 0 and below 1")
+	case c.Silent && c.pooling() != nil:
+		return errors.New("--silent cannot be pooled")
 	case c.Days > 90:
 		return errors.New("--days must be at most 90, the default retention")
 	}

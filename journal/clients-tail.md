@@ -84,6 +84,6 @@ These are medians. Bold ones differ from the baseline's by more than its range.
 2. Measure the full size, `cells`, `zone-return`, a kill, busy cores, and a disk for each node. None was run here. The walks that Lock moved grow with the number of parts, and the full size has over twice as many.
 3. Keep requests from queueing behind offers, supply, surveys and flushes, with threads of idle priority or a separate process. In a prototype, that was the step which halved the tail after the locks and routing,
    and more room for the heap then cut it to about a third again. It had lost the time limit on hung reads, and did not run under the simulator.
-4. Let readers take no store lock at all, and pin a batch of parts once.
+4. Let readers take no store lock at all, and pin a batch of parts once. This and the next [have since been built](moving-files.md).
 5. Supply whole files by `sendfile`, without parsing their footers, which made a quarter of a source's garbage.
 6. Rank peers by one score for writes, queries and repair, with a healing or cold node last.

@@ -90,4 +90,4 @@ Damage, a release and the comparison with a listing of the bucket still walk par
 1. Both holders make an offer for every cell, and one is thrown away. Asking one would halve that, but a source that has room could no longer take over another's jobs without asking again.
 2. Time bounds are two fifths of the decoding of offers, and a node that has caught up has them already. Using its own was not tried, since a part may bring writes that it does not know.
 3. A returning node needs about 0.16 s to serve in `cells`, of which the packages' initialisation is 0.02, and 0.1 s more for its first offers, while its sources decode their claims.
-4. In the reference heal the source's flush is still the long pole, and its label file is written in one task after the parts.
+4. In the reference heal the source's flush is still the long pole. On four busy cores, the label file took 0.48 s of a first flush's 1.2 s, so it is now written beside the parts.

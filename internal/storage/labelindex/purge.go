@@ -53,11 +53,15 @@ func (s *Stored) hasPurged(purges tenant.Purges) (has bool, err error) {
 // hasPurged reports whether a section has a tenant whose rows are purged for all its times. The file is known to be clean of some earlier purges.
 func hasPurged(file *labelfile.File, from io.ReaderAt, purges, cleanOf tenant.Purges) (has bool, err error) {
 	for _, section := range file.Sections {
+		last := section.MaxTime
+		if file.Delta != nil { // its times are those of all tenants, and it is not written again, so any purged time counts
+			last = section.MinTime
+		}
 		for _, p := range purges.In(section.Keys) {
-			if p.Before <= section.MaxTime {
+			if p.Before <= last {
 				continue
 			}
-			if earlier, ok := cleanOf.Of(p.Tenant); ok && earlier.Before > section.MaxTime {
+			if earlier, ok := cleanOf.Of(p.Tenant); ok && earlier.Before > last {
 				continue
 			}
 			if has, err = file.HasTenant(from, section, p.Tenant); has || err != nil {

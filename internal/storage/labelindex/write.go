@@ -22,6 +22,8 @@ const (
 	freePercent = 5
 )
 
+var errUnerased = errors.New("a part has purged rows that are yet to be erased")
+
 var errNoRoom = fmt.Errorf("label files leave the last %d%% of the disk free: %w", freePercent, syscall.ENOSPC)
 
 // write adds a whole file for some parts. It copies what it can from peers, and reads the other parts.
@@ -136,6 +138,16 @@ func (o *output) addPart(ctx context.Context, p *store.Part) error {
 	reader, err := p.Reader(ctx)
 	if err != nil {
 		return unreadable(err)
+	}
+	for _, purge := range o.builder.purging.purges.In(p.Extent.Hull()) {
+		if purge.Before <= p.MinTime || purge.Before > p.Day.End() { // discardPurged sees to the latter
+			continue
+		}
+		if has, err := reader.HasRows(purge.Tenant, p.MinTime, purge.Before-1); err != nil {
+			return unreadable(err)
+		} else if has {
+			return errUnerased
+		}
 	}
 	for _, keys := range p.Extent.Keys() {
 		for block, err := range reader.ScanSeries(reader.Footer().BlocksIn(keys)) {

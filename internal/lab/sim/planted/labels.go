@@ -30,7 +30,7 @@ var labelBugs = []bug{
 		{"node/labels.go", "Peers: n.labelPeers,", ""},
 	}},
 	{"labels: deltas keep a purged tenant", "TestAPurgeErasesATenantsLabelsFromTheOpenDay", []edit{
-		{"storage/labelindex/purge.go", "if p.Before <= section.MaxTime {", "if p.Before <= section.MaxTime || file.Delta != nil {"},
+		{"storage/labelindex/purge.go", "if p.Before <= last {", "if p.Before <= last || file.Delta != nil {"},
 	}},
 	{"labels: damage is copied from a peer", "TestANodeMakesTheLabelFilesThatItsPeersHaveDamaged", []edit{
 		{"storage/labelfile/copy.go", "check(page.keys)", "_ = page"},

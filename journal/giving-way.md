@@ -1,0 +1,101 @@
+# Background work gives way
+
+## The problem
+
+During a heal, clients' p99s were [four to ten times the calm's](pooled-heals.md), and [slowing the heal did not help](clients-tail.md). Traces put most of the wait in Go's scheduler.
+Go has no priorities, lets a task run for 10 ms, and looks at the network only when a processor has nothing to run. A request crosses the network several times, and can wait 10 ms at each crossing.
+
+**The roofline.** Requests use about a third of a node's processors in the pooled benchmarks. With perfect priorities their p99 would be the calm's, and the heal would get the other two thirds.
+With slices of 0.4 ms and about six crossings, the worst case adds 2.4 ms to a calm p99 of 4 ms.
+
+## Five ways, on one small server
+
+`internal/lab/lanes` at 7aeacb43 has the rivals, and 63f53388 removed it. It is a server on four cores that answers 3,000 small requests a second, while four tasks compute, leave garbage, and
+hold a lock that requests need for a hundredth of their time. The neighbour is another process of ordinary priority that wants the same four cores.
+These are three rounds on a shared virtual machine. Only the chosen way was built into the node, so this is a comparison of mechanisms and not of heals.
+
+| Way | p99, ms | Work, thousands of steps a second | p99 beside a neighbour | Work beside it |
+|---|---|---|---|---|
+| No background work | 0.48, 0.56, 0.49 | | 5.9, 6.1, 5.7 | |
+| Plain goroutines | 21, 20, 21 | 139, 136, 134 | | |
+| Twice as many Go processors as cores | 7.1, 8.0, 7.7 | 145, 145, 136 | | |
+| The same, with kernel slices of 0.1 ms | 4.1, 4.7, 4.4 | 148, 146, 142 | | |
+| `SCHED_IDLE` threads, with Go processors of their own | 0.89, 2.3, 3.1 | 140, 135, 134 | **78, 59, 80** | **5, 6, 6** |
+| A second process under `SCHED_IDLE` | 0.57, 2.4, 1.8 | 138, 132, 141 | 7.1, 6.5, 6.2 | **6, 11, 10** |
+| **Giving way** | 0.69, 1.1, 0.73 | 144, 137, 139 | 12, 10, 12 | 57, 57, 61 |
+
+- **Idle threads** do well until another process wants the cores. One that is then descheduled holds up whoever needs its lock, and every stop of the collector. Without privileges it cannot take its priority back.
+- **A second process** has no such inversion, but it starves in the same way. It could also only move bytes, while most of the long steps in the traces were flushes, replay, surveys and status, which need the node's heap.
+- **Giving way** was chosen. Its weakness is that it is cooperative: a loop that never calls it is as bad as before.
+
+## How a task gives way
+
+`runtime.Gosched` is not enough, because it leaves the processor a task, and so the network is not polled. The task instead sets an `eventfd` and waits for it. Go finds that event only by polling the network, and finds the waiting requests with it.
+The runtime's count of runnable goroutines then says whether to go on or to wait again. These are single runs of the same server, where plain goroutines did 150 to 160 thousand steps.
+
+| Attempt | p99, ms | Work | Lesson |
+|---|---|---|---|
+| All tasks queue for one `timerfd` | 2.0 | 63 | The queue left processors idle. |
+| An `eventfd` each, and the queue only if others are runnable | 0.44 to 0.53 | 84 to 111 | The tasks took each other for requests. |
+| Ignore as many runnable tasks as may be giving way too | 0.49 | 166 | Kept. |
+| Only `Gosched` while a processor is idle | 2.7 | 162 | The kernel probably queues a woken thread behind the busy one. |
+| The same, counting tasks in system calls as busy, and with `sched_yield` | 0.53 | 151 | Kept. It spares a lone task the move to another core. |
+
+It is not free. A lone task loses about a tenth of its speed, and sixteen tasks on four cores about a quarter.
+
+## In the node
+
+These are single runs with one core for each node, a fifth of the pooled load, tmpfs, and tracing on. They rest on a few hundred requests, and other changes landed between the rows, so they are only leads.
+Each figure is the write p99 in ms during the heal, where the calm had 3 to 6.
+
+| After | Kill | `parts` | `cells` |
+|---|---|---|---|
+| Nothing | 173 | | |
+| Paced steps and each encoded series give way, and a cold node ranks last | 39 | 63 | 119 |
+| Repair's and status's tasks and calls give way, and collections are put off | | 10 | 113 |
+| Cheaper surveys, and supply by `sendfile` | | | 17 |
+| Replay in waves and background indexing of labels, at a5546fb7 | 120, 127 | | |
+
+A node that had just started made three to eight collections during its heal, and none once they were put off.
+
+**The last row is a step back.** All of that wait is on the node that has returned, for its own clients. Its label index is `blocking` work, as is replay that anyone waits for. That class has little patience, and their steps last up to 19 ms.
+That heal also took 1.1 and 1.3 s, against 1.0 s with giving way switched off and 0.7 s before any of this work. Each is a run's first heal.
+
+## Beside a bad customer
+
+A heavy tenant's parsing and scans now give way too, its writes are cut by their estimated cost, and a burst makes a tenant heavy after 25 ms. On one core a node, these together took the others' write p99
+from 142 to 37 ms beside `series`, and from 80 to 19 ms beside `burst`. They were not measured apart.
+
+The table has one run of `stemma bench fair CUSTOMER --calm 3s --duration 7s` for each build, with four cores a node. Two clusters ran at once on a 32-core virtual machine, the readers' on tmpfs.
+Its CPUs waited for their host for 4 to 5% of the time. Each cell is the p99 in ms, the calm's, and their ratio.
+
+| Customer | 0.6.0: writes | Queries | a5546fb7: writes | Queries | The customer's speed ÷ 0.6.0's |
+|---|---|---|---|---|---|
+| `series` | 234, 2.4, 96 | 218, 3.5, 63 | 16, 2.5, 6.3 | 28, 3.2, 8.7 | 0.81 |
+| `answers` | 68, 2.3, 30 | 71, 3.3, 22 | 18, 3.0, 6.1 | 19, 4.3, 4.4 | |
+| `exports` | 60, 3.4, 18 | 53, 4.7, 11 | 26, 3.2, 8.4 | 29, 4.1, 7.0 | |
+| `burst` | 37, 5.0, 7.3 | 26, 4.7, 5.5 | 19, 4.7, 4.1 | 16, 3.8, 4.1 | 0.83 |
+| `dashboards` | 20, 2.5, 8.0 | 24, 3.5, 6.8 | 20, 3.4, 6.0 | 22, 4.4, 5.1 | 1.01 |
+| `backfill` | 75, 3.9, 19 | 44, 3.3, 13 | 54, 5.4, 10.1 | 33, 3.4, 9.6 | 0.90 |
+
+`quantiles` ran only on an earlier build, with ratios of 3.8 and 1.7: 6.5 and 6.4 ms, from 1.7 and 3.7.
+
+## One budget
+
+| Pacer | Now |
+|---|---|
+| The steering of processors by late timers | Removed. Giving way does its job. |
+| `pace.Copies`, which rested between a backup's copies | Removed for the same reason. The p99 beside a backup was not measured again. |
+| The disk's limits | They now feel queries' reads too. Before, a merge could fill a disk that only queries were using. |
+| The operator's throttle on moves | Left in `fetch`. It must act before a batch starts, or a throttled move would hold a source's place and outlast its calls' time limits. |
+| Each source's window | Left. It sizes calls to a link, which the node's budget cannot see. |
+
+On a modelled disk of 400 kB/s, of which commits take 20, 35 and 60%, their p99 beside a heal was 404, 491 and 632 ms. Smaller pieces and a lower floor alone changed none of that, because the damage is done while the disk is being learnt.
+Starting from 4 KiB gave 58, 302 and 275 ms, and a second cut when the queue does not drain took the middle one to 149. That start made a noisy disk look slow, until a piece that is overtaken counted as proof that the delay is no queue.
+
+## What is left to try
+
+1. Let a cold node's replay and label index be as patient as a repair, since its peers are serving for it, and shorten their steps.
+2. Let replicas give way with a heavy tenant's writes. Today only the router holds those back.
+3. Grow the disk's reserve outside the commit. On tmpfs that stalled the log for up to 18 ms.
+4. Cap pieces at 256 KiB on a shared disk. One noisy pair of runs of `parts` had a write p99 of 9 ms against 15, with calms of 5 and 8, and a heal that was a quarter slower. It was not kept.

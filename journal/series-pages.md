@@ -44,7 +44,7 @@ An eighth of a dense run, with all nodes and the load on four shared cores, one 
 
 **Finding a series is slower while all series fit in the cache.** The first version compared label by label, and spent 100 ns of each lookup in `memequal`. The second copies each
 label in strides of 48 bytes into a buffer, and compares once. That gained little, 251 to 228 ns on a busy machine, where most of both is fetching the request's own bytes.
-`BenchmarkRowPath` then gave 110 ns a row for parsing against 97 before, and 411 against 324 under churn. Three smaller changes followed, and are in the last table.
+`BenchmarkRowPath` then gave 110 ns a row for parsing against 97 before, and 411 against 324 under churn. Later changes to cursors, prefetching and copying were not timed by themselves.
 
 **A page lives as long as any of its series.** The table therefore drops a page of which only an eighth is in use, and the rest are interned again. A peer's dictionary keeps the old page for
 up to an hour.
@@ -71,8 +71,41 @@ and a story said so.
 
 ## Why the dense benchmark did not end
 
-A round of the release was estimated at 100 s for the backlog, 40 s of watching, and up to 160 s of waiting for requests to become as fast as in the calm. It took two or three rounds, and printed nothing while
+A round of the release was estimated at 100 s for the backlog, 40 s of watching, and up to 160 s of waiting for requests to become as fast as in the calm. It would take two or three rounds, and printed nothing while
 it waited. The watch now ends once its figure is settled, an overloaded build gets no second round, and both are said.
 
 The first full run to end, at dd82cb4a, took 338 s and showed 277 live bytes a series. It also showed two faults that no smaller run had. Queries that checked millions of unindexed series
 starved the task that indexes them, for a calm query p99 of 14.6 s. And the heal took 54 s.
+
+## At full size
+
+`stemma bench heal --dense --node-cores 4`, on 32 idle cores, one run of each build. The release was not run beside them. Earlier runs of it, with a fifth of the queries, healed in about 3 s
+with calm write p99s of 49 ms or more.
+
+| Build | Live bytes a series | Calm p99: writes, queries | Heal | Its p99s | Useful after |
+|---|---|---|---|---|---|
+| dd82cb4a, with nothing flushed before the calm | 277 | 52 ms, 14.6 s | 54 s | 102 ms, 870 ms | Void, given that calm |
+| 90303f5b | 318 | 9.0, 8.4 ms | 37 s | 629 ms, 3.1 s | 24 s |
+| 77a690c3 | 322 | 4.4, 5.6 ms | 13.8 s | 76 ms, 266 ms | 15.5 s |
+
+The heap is measured with a few rows in each head. A head at the end of its life adds about 70 to 140 bytes a series.
+
+The quarter-size model had hidden two bugs, which a run on overloaded cores then showed. Both were fixed before the last row, together with changes to the label index, so their gains are not known apart.
+
+- **A source's flush was cancelled after ten seconds,** as a silent call. The other source then began it again. The wait now grows with the flush's size.
+- **Reads waited five seconds for a replaying node.** By reading the code, they got there when the first replica lacked a write that was in flight. They now ask the others again first.
+
+Neither has a test of its own yet.
+
+What is left of the heal is the sources' flush, which took half of their 3.3 busy cores and has a flat profile. The returned node's own clients saw p99s of 190 and 421 ms meanwhile, and why is not known.
+The next things to try are splitting the largest head between the two sources, and having them flush in turns during an outage.
+
+## Beside VictoriaMetrics
+
+`stemma bench ingest dense --scale 0.2`, with the load and the servers on four cores of a busy machine. The figure is rows a CPU-second for each copy.
+
+| | First round | Second |
+|---|---|---|
+| 310a9746 | 222,000 | 173,000 |
+| A single VictoriaMetrics 1.151 | 107,000 | 127,000 |
+| 0.6.0 | 122,000 | Stopped for time |

@@ -28,17 +28,17 @@ Those marked ‡ are medians of three runs of bfa643cf, in turn with 0.6.0. The 
 
 ### Dense nodes
 
-The target is 50 M rows a second of a billion series on 400 nodes, shown first on three nodes of four cores and 16 GiB. The one full-size run of `bench heal --dense` was stopped before it reported.
+The target is 50 M rows a second of a billion series on 400 nodes, shown first on three nodes of four cores and 16 GiB. The figures are [single runs of 77a690c3](series-pages.md#at-full-size), and 0.6.0 was not run beside them.
 
 | Measure | Must | Aim | Figure |
 |---|---|---|---|
-| Calm p99 of writes, and of queries | 10 ms | 5 ms | Not measured |
-| Those ÷ calm in a heal, after a kill and after a wipe | 2 | 1.3 | Not measured |
-| The heal of four missed hours, or 5.4 billion rows | 30 s | 70% of a plain copy's rate | Not measured |
-| From a node's start to serving its own clients at twice the calm p99 | 10 s | 3 s | Not measured |
-| Live heap for an active series | 450 bytes | 300 bytes | Not measured |
-| Query p99 with 9 M series in a day of churn | 50 ms | 15 ms | Not measured |
-| Rows per CPU-second for each copy ÷ a single VictoriaMetrics' | 2 | 4 | Not measured |
+| Calm p99 of writes, and of queries | 10 ms | 5 ms | 4.4 and 5.6 ms. Met |
+| Those ÷ calm in a heal, after a kill and after a wipe | 2 | 1.3 | **Missed:** 17 (76 ms) and 48 (266 ms) after a kill. A wipe was not run on this build |
+| The heal of four missed hours, or 5.4 billion rows | 30 s | 70% of a plain copy's rate | Not measured. 300 M rows took 13.8 s |
+| From a node's start to serving its own clients at twice the calm p99 | 10 s | 3 s | **Missed:** 15.5 s |
+| Live heap for an active series | 450 bytes | 300 bytes | 322 bytes. Met, but not the aim |
+| Query p99 with 9 M series in a day of churn | 50 ms | 15 ms | **Missed:** 1.3 s |
+| Rows per CPU-second for each copy ÷ a single VictoriaMetrics' | 2 | 4 | 2.1 and 1.4, at a fifth of the size on shared cores. Not shown |
 | Cost for a row on 24 to 48 dense machines, with a kill and a zone cut | Level | | Not measured |
 
 ### A lost 5 TB disk

@@ -72,6 +72,7 @@ func limitedFront(t *testing.T, file string) *front {
 type loneCounter struct{ client *quota.Client }
 
 func (loneCounter) Settings() map[quota.Setting]uint32 { return nil }
+func (loneCounter) LimitsChanged()                     {}
 func (c loneCounter) Client() *quota.Client            { return c.client }
 
 func (f *front) readActive(_ context.Context, tenant string, each func(*rows.Series) error) (err error) {

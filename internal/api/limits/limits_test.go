@@ -90,6 +90,7 @@ func TestEditsTakeEffectAndBadOnesDoNot(t *testing.T) {
 type settings map[quota.Setting]uint32
 
 func (s settings) Settings() map[quota.Setting]uint32 { return s }
+func (settings) LimitsChanged()                       {}
 func (settings) Client() *quota.Client                { return nil }
 
 func TestATenantsOwnLimitGoesBeforeADefaultAndTheClustersBeforeTheFiles(t *testing.T) {

@@ -44,6 +44,7 @@ type Registry struct {
 type Cluster interface {
 	Settings() map[quota.Setting]uint32
 	Client() *quota.Client
+	LimitsChanged()
 }
 
 // usage is what a tenant has used of its rate on this node.
@@ -79,6 +80,9 @@ func (r *Registry) Reload() error {
 		if c, err = parse(text); err == nil {
 			r.config.Store(c)
 			r.loaded = text
+			if r.Cluster != nil {
+				r.Cluster.LimitsChanged()
+			}
 			r.log.Info("loaded limits", "file", r.path, "tenants", len(c.tenants))
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -199,6 +200,21 @@ func (c *Counter) forward(req Request, call func(*Request) (*Verdict, error)) (*
 		a.missed(c.rt.Uptime())
 	}
 	return v, err
+}
+
+// LimitsChanged has the tenants that were full read again. One may have had no limit for a while, and its series then went uncounted.
+func (c *Counter) LimitsChanged() {
+	c.mu.Lock()
+	accounts := slices.Collect(maps.Values(c.accounts))
+	c.mu.Unlock()
+	now := c.rt.Uptime()
+	for _, a := range accounts {
+		a.mu.Lock()
+		if a.wasFull {
+			a.missed(now)
+		}
+		a.mu.Unlock()
+	}
 }
 
 // missed notes that series may have been admitted without this counter, up to a time.

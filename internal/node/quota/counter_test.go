@@ -157,11 +157,28 @@ func TestSeriesThatCannotBeCountedAreAdmitted(t *testing.T) {
 		synctest.Wait()
 		s.unreadable = nil
 		time.Sleep(2 * time.Second)
-		s.write(many("first", 100)) // which sets off a reading
+		s.write(many("first", 101)) // its new series sets off a reading
+		synctest.Wait()
 		require.Zero(t, s.write(many("second", 100)))
 
 		s.start("a", 1000)
 		require.Equal(t, 100, s.write(many("third", 100)), "the counter has no memory")
+	})
+}
+
+func TestSeriesThatWereSavedWhileThereWasNoLimitAreEstablished(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, 10)
+		require.Equal(t, 10, s.write(many("first", 20)))
+		time.Sleep(time.Second)
+		s.mu.Lock()
+		for _, series := range many("unlimited", 10) {
+			s.saved[series] = time.Now()
+		}
+		s.mu.Unlock()
+		s.counters["a"].LimitsChanged()
+		require.Equal(t, 10, s.write(many("unlimited", 10)))
+		require.Zero(t, s.write(many("new", 10)))
 	})
 }
 

@@ -61,6 +61,9 @@ type Settings struct {
 // Settings returns the latest that this node has read.
 func (s *Service) Settings() map[Setting]uint32 { return s.settings.Load().Values }
 
+// LimitsChanged tells this node's counter that some limit has changed.
+func (s *Service) LimitsChanged() { s.counter.LimitsChanged() }
+
 // AwaitStart holds a write for a moment if the node has just started, and has yet to read the settings.
 func (s *Service) AwaitStart(ctx context.Context) {
 	select {
@@ -106,7 +109,9 @@ func (s *Service) Load(ctx context.Context) (*Settings, error) {
 			settings.Values[setting] = uint32(value)
 		}
 	}
-	s.settings.Store(settings)
+	if s.settings.Swap(settings).version != settings.version {
+		s.LimitsChanged()
+	}
 	return settings, nil
 }
 

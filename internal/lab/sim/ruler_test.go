@@ -137,6 +137,30 @@ func TestATakeoverJustAfterAChangeOfScheduleKeepsTheAlerts(t *testing.T) {
 	}
 }
 
+func TestAReportDuringTheTakeoverOfAnEditedGroupHasItsAlertOrIsRefused(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		r.Flip()
+		r.Sleep(sim.RuleFor + 15*time.Second)
+		lost := r.evaluator()
+		via := r.othersThan(lost)[0]
+		for _, group := range r.groups {
+			r.NoError(r.Load(via, group))
+		}
+		lost.Kill()
+		r.Await("a report is whole", func() (whole bool) {
+			r.Sleep(200 * time.Millisecond)
+			r.NoError(r.Do(via, func(ctx context.Context, own *ruler.Ruler) error {
+				groups, doubts, err := own.Report(ctx, sim.Ruled)
+				if whole = doubts.Refusal == nil; whole {
+					r.Len(groups[0].Rules[1].Alerts, 1)
+				}
+				return err
+			}))
+			return whole
+		})
+	})
+}
+
 func TestNoSlotIsLeftOutWhenGroupsChangeHandsAgainAndAgain(t *testing.T) {
 	playRuled(t, func(r *ruled) {
 		for i := range 12 {

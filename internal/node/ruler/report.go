@@ -136,26 +136,43 @@ func (r *Ruler) Report(ctx context.Context, tenant string) ([]GroupState, Doubts
 			return !found || heads[i].version.deleted()
 		})
 	}
-	unheard, err := r.readGroups(ctx, slices.DeleteFunc(heads, func(h head) bool { return states[h.ID].Node != "" }), &doubts)
+	unknown, err := r.readGroups(ctx, slices.DeleteFunc(heads, func(h head) bool { return states[h.ID].Known }), &doubts)
 	if err != nil {
 		return nil, doubts, err
 	}
-	for _, stored := range unheard {
+	isNew := map[ID]bool{}
+	for _, stored := range unknown {
 		compiled, err := compile(stored.Group)
 		if err != nil {
 			return nil, doubts, err
 		}
-		states[stored.ID] = describe(stored, compiled)
+		if isNew[stored.ID] = r.isNew(ctx, stored, compiled); states[stored.ID].Node == "" {
+			states[stored.ID] = describe(stored, compiled)
+		}
 	}
 	var list []GroupState
 	for _, id := range slices.SortedFunc(maps.Keys(states), ID.compare) {
 		s := states[id]
-		isNew := r.wallTime().Sub(time.UnixMilli(version(s.Version).time())).Abs() < newFor
-		if list = append(list, s); !s.Known && !isNew && doubts.Refusal == nil {
+		if list = append(list, s); !s.Known && !isNew[id] && doubts.Refusal == nil {
 			doubts.Refusal = fmt.Errorf("no node has the state of %v: its evaluator is away, and another has yet to take over", id)
 		}
 	}
 	return list, doubts, nil
+}
+
+// isNew reports whether a group has just been loaded and has recorded no alert, so that it has no state to lack.
+func (r *Ruler) isNew(ctx context.Context, stored Stored, compiled []*rule) bool {
+	now := r.wallTime()
+	if now.Sub(time.UnixMilli(stored.version.time())).Abs() >= newFor {
+		return false
+	}
+	g := &group{ID: stored.ID, r: r, key: stored.series().Key, stored: stored, rules: compiled}
+	_, alerted := g.names()
+	if len(alerted) == 0 {
+		return true
+	}
+	t, err := g.readAlerts(ctx, now.UnixMilli(), alerted)
+	return err == nil && t.Refusal == nil && t.latest() == 0
 }
 
 // askEvaluators asks the members of a tenant's shards, and returns the latest state of each group.

@@ -182,9 +182,10 @@ func TestAnExportSendsALongSeriesAsItIsRendered(t *testing.T) {
 func TestALongSeriesDoesNotOutlastItsTimeout(t *testing.T) {
 	f := newFixture(t, querytest.Options{}, engine.Config{})
 	f.grid(1, 200_000)
-	for _, window := range []string{"m[2d]", "m[2d:1s]"} {
+	// A replica evaluates the first, and the engine the others.
+	for _, query := range []string{"stddev_over_time(m[2d])", "stddev_over_time(m[2d:1s])", "quantile_over_time(time()/4e5,m[2d])"} {
 		began := time.Now()
-		f.fails("query_range?timeout=1&start=190000&end=200000&step=1&query=stddev_over_time("+window+")", http.StatusServiceUnavailable, "timed out")
+		f.fails("query_range?timeout=1&start=190000&end=200000&step=1&query="+query, http.StatusServiceUnavailable, "timed out")
 		require.Less(t, time.Since(began), 15*time.Second, "all its steps take much longer")
 	}
 }

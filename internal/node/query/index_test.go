@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
@@ -180,4 +182,53 @@ func TestSeriesThatShareAKeyAreNotTakenForEachOther(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAFlushEndsThoughAnEarlierLabelFileHangs(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(scrape("up", 500, noon))
+		s.a.Flush()
+		hung := labelFiles(s.a)[0]
+		s.a.Disk.SetHook(func(op simdisk.Op) error {
+			if op.Name == hung && op.Kind == simdisk.Read {
+				sched.Sleep(context.Background(), s.rt, 10*time.Minute)
+			}
+			return nil
+		})
+		s.save(scrape("up", 600, noon+1))
+		began := s.rt.Uptime()
+		s.a.Flush()
+		require.Less(t, s.rt.Uptime()-began, time.Minute)
+		require.Len(t, s.whole(s.a, onePod("1")), 2)
+		sched.Sleep(context.Background(), s.rt, 10*time.Minute)
+	})
+}
+
+// Two parts on different keys share a file, whose first series with a word are dead and lie at the keys of a part that has lost its own file.
+func TestALabelIsFoundThoughItsFirstWitnessesLieInAPartThatIsReadWhole(t *testing.T) {
+	play(t, func(s *story) {
+		var rare []*rows.Series
+		first := scrape("up", 200, noon)
+		for pod := range 100 {
+			rare = append(rare, rows.NewSeries(tenant, rows.EncodeLabels(labels.FromStrings("__name__", "up", "pod", fmt.Sprint(pod), "rare", "yes"))))
+			first.Add(rare[pod], noon, 1, "")
+		}
+		s.Write(first)
+		s.a.Flush()
+		slices.SortFunc(rare, rows.Compare)
+		live, members := rare[50], s.Nodes[:3]
+		s.Publish(members, querytest.Record(extent.UpTo(live.Key.Prev()), members...), querytest.Record(extent.Range{First: live.Key, Last: extent.All.Last}, members...))
+		second := scrape("up", 230, noon+hour)
+		second.Add(live, noon+hour, 1, "")
+		s.Write(second)
+		require.NoError(t, s.a.Store.Flush(context.Background(), extent.UpTo(live.Key.Prev())))
+		s.a.Flush()
+		s.Publish(members, querytest.Record(extent.All, members...))
+		req, lower := only("up", noon+hour, noon+hour), labelFiles(s.a)[1]
+		s.checkRequest(s.a, req, []*rows.Batch{second})
+		s.a.Disk.Delete("data", lower)
+		names, _, err := s.a.Reader.LabelNames(context.Background(), req)
+		require.NoError(t, err)
+		require.Contains(t, names, "rare")
+	})
 }

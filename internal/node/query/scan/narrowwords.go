@@ -31,7 +31,7 @@ func (sc *scan) readWords(ctx context.Context, keys extent.Range) *Page {
 		}
 		if p == nil {
 			sc.declineIfCold(ctx)
-		} else if !slices.ContainsFunc(sc.sources, func(src *source) bool { return src.mayMatch(extent.All) }) {
+		} else if !sc.hasWitnesses() {
 			break
 		}
 		if sc.open(ctx); p == nil {
@@ -44,6 +44,13 @@ func (sc *scan) readWords(ctx context.Context, keys extent.Range) *Page {
 		}
 	}
 	return p
+}
+
+// hasWitnesses reports whether any word is still in question. A file may name only series of a source that has
+// been read whole, and have more with that word at the keys of another.
+func (sc *scan) hasWitnesses() bool {
+	return slices.ContainsFunc(sc.searches, func(s *search) bool { return !s.failed && len(s.found) > 0 }) ||
+		slices.ContainsFunc(sc.sources, func(src *source) bool { return !src.narrowed })
 }
 
 // takeSettled takes the words of every section that answers for itself. That is one of a whole file, whose rows

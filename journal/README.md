@@ -88,6 +88,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Reading closed days from keepers](reading-keepers.md) |
 | | [The label index](label-index.md) |
 | | [Label files](label-files.md) |
+| | [One label index for heads, open days and closed days](label-deltas.md) |
 | | [Evaluating on the replica](pushdown.md) |
 | | [Panels of ninety days](long-panels.md) |
 | | [A result cache that is never stale](result-cache.md) |

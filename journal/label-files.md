@@ -1,5 +1,7 @@
 # Label files
 
+Label files have since been [extended to open days](label-deltas.md), and are now copied between nodes.
+
 **Problem.** The [label index](label-index.md) lived in memory, one for each day that was queried twice. Over 89 days the first call
 read the whole store, twice if it was hedged, and so did every later one once the indexes did not fit. In `stemma bench ingest cold-churn
 --scale 0.3`, with 2.4 M series, a10462f took 1.0 to 2.5 s for label names on every call, and 7 to 9 s for one pod's series.

@@ -1,5 +1,7 @@
 # The label index
 
+The index in memory that this page describes has been [replaced by deltas](label-deltas.md). What it says of extents and of label calls still holds.
+
 **Problem.** Keys are hashes, so a selector narrows a read only to its metric. Picking one series out of 51,000 by checking labels
 took 27 ms and 199 ms of CPU, and picking 969 took 47 ms. With the index, in the same sitting on a busy 32-core machine, they took
 1.3 ms and 11 ms.

@@ -37,7 +37,7 @@ The target is 50 M rows a second of a billion series on 400 nodes, shown first o
 | The heal of four missed hours, or 5.4 billion rows | 30 s | 70% of a plain copy's rate | Not measured. 300 M rows took 13.8 s |
 | From a node's start to serving its own clients at twice the calm p99 | 10 s | 3 s | **Missed:** 15.5 s |
 | Live heap for an active series | 450 bytes | 300 bytes | 322 bytes. Met, but not the aim |
-| Query p99 with 9 M series in a day of churn | 50 ms | 15 ms | **Missed:** 1.3 s |
+| Query p99 with 9 M series in a day of churn | 50 ms | 15 ms | **[Missed](label-deltas.md):** 1.3 s |
 | Rows per CPU-second for each copy ÷ a single VictoriaMetrics' | 2 | 4 | 2.1 and 1.4, at a fifth of the size on shared cores. Not shown |
 | Cost for a row on 24 to 48 dense machines, with a kill and a zone cut | Level | | Not measured |
 
@@ -50,8 +50,8 @@ The target is 50 M rows a second of a billion series on 400 nodes, shown first o
 | Share of the roofline on 30 and on 60 nodes | 85% | 95% | 67% and 62%, in earlier runs that were not pooled; the first is 4.0 disk speeds of 6, at 0.6.0 | **Missed** |
 | Write and query p99 ÷ calm meanwhile | 2 | 1.3 | Writes up to 9, and 13 on 24 nodes; queries 1.3 to 31 | **[Missed](lost-disk.md#still-open)** |
 | From a lone node's death to three copies of 5 TB | 25 minutes | | Not measured. The copy alone extrapolates to 13 or 14 minutes, after the wait of `--replace-after` | |
-| A full-size node: proven after a reboot | 5 s | 2 s | Not measured. At 7% of the size, 1.1 s | |
-| Its idle CPU | 5% of a core | | Not measured. With 200,000 small parts, 9% at 0.2.0 | |
+| A full-size node: proven after a reboot | 5 s | 2 s | 0.36 s with all its parts and 1% of its blocks and series. At 7% of the size, 1.1 s | [Met at that size](label-deltas.md#the-parts-of-5-tb) |
+| Its idle CPU | 5% of a core | | 0.9% in the same run | Met at that size |
 | The ETA's error, from a fifth of the way on | 30% | 15% | A median of 1.6 and at worst 52, where 0.3 is the must, in that disturbed run | **Missed** |
 | A run of 60 nodes or more that ends with the proof by wiping | One | | None | **Missed** |
 

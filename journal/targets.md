@@ -57,15 +57,15 @@ The target is 50 M rows a second of a billion series on 400 nodes, shown first o
 
 ### A zone lost at full load
 
-These are for the worst ten seconds of a two-minute cut and the return, with default settings and cores a third busy, on 12, 100 and 400 nodes. That has not been measured.
-The first four figures are of 7dbf5d4 on 414 nodes, with no stand-ins seated.
+These are for the worst ten seconds of a two-minute cut and the return, with default settings and cores a third busy, on 12, 100 and 400 nodes.
+The first four figures are single runs of [a cut of 32 s](zone-cut-at-load.md#on-an-idle-machine): of 6b09068b on 12 nodes, and of a slightly earlier build on 100. Nothing has been run on 400 since 7dbf5d4.
 
 | Measure | Must | Aim | Figure | Verdict |
 |---|---|---|---|---|
-| Writes and queries served, for every tenant | 99.9% | 100% | 87% of the largest tenant's writes | **[Missed](zone-outage.md#on-414-nodes)** |
-| The largest tenant's write p99 ÷ calm | 3 | 1.5 | 20 to 40: 12 s, from 0.3 to 0.6 | **Missed** |
-| Other tenants' p99 ÷ calm | 3 | 1.5 | 15 to 30: 0.8 to 1.7 s, from 55 ms | **Missed** |
-| From the return to `three_copies` | 15 s | 10 s | Not measured. `converged` took 17 and 21 s | |
+| Writes and queries served, for every tenant | 99.9% | 100% | 100% on 12 and on 100 | Met there |
+| The largest tenant's write p99 ÷ calm | 3 | 1.5 | 5.7 from 13 ms, and 6.9 from 86 ms | **[Missed](zone-cut-at-load.md#what-is-left)** |
+| Other tenants' p99 ÷ calm | 3 | 1.5 | Writes 4.2 from 8.3 ms, and 37 from 3.4 ms. Queries 5.3 and 32 | **Missed** |
+| From the return to `three_copies` | 15 s | 10 s | 9.0 and 8.1 s | Met there |
 | CPU for a row on 400 nodes ÷ on 25 | 1.25 | 1.1 | 1.47 at 0.2.0 | **[Missed](fleet-at-400.md#cpu-for-a-row-still-grows)** |
 | 1,000 nodes converge after a partition | A minute | | 32 s at 0.2.0 | Met then |
 | A zone of 24 nodes heals four missed hours | 10 minutes | | Not measured | |

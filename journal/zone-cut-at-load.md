@@ -44,11 +44,29 @@ Other work on [background tasks](giving-way.md), the store and the label index l
 |---|---|---|---|---|---|---|---|
 | 12, a core each | f16fad78 | 31% | 20 | 7.7 × 63 | 10.8 × 40 | 12.9 × 39 | 3.1 s |
 | | Without the table's last three changes | 27% | 0 | 5.6 × 7.2 | 3.6 × 5.6 | 4.4 × 5.8 | 8.0 s |
+| | 6b09068b | 32% | 0 | 5.7 × 13.0 | 4.2 × 8.3 | 5.3 × 8.3 | 9.0 s |
+| The same at 720,000 rows a second | 6b09068b | 52% | 0 | 4.2 × 26 | 3.8 × 14.5 | 7.8 × 16.5 | 8.2 s |
+| The same at 1.1 M | 6b09068b | 71% | 7,000 | 57 × 67 | 3.4 × 23 | 279 × 61 | 10.7 s |
 | 100 on 24 cores | f16fad78 | 31% | 6 | 3.3 × 95 | 9.8 × 7.1 | 13.2 × 12.5 | 22.2 s |
 | | Without those three | 33% | 0 | 6.9 × 86 | 37 × 3.4 | 32 × 6.2 | 8.1 s |
 
 The first calm on 12 nodes had a spike in it, which flatters its ratios: most of its seconds had p99s of 5 to 10 ms. The 100 nodes' baseline is of f16fad78's parent, which has the same product.
 On 100 nodes the first two seconds of the return became worse than before, since the seats now moved three times as fast, and every returning node connected to every other within a second.
+
+**The target of three times the calm is missed in every run, and the last three changes show no gain here.** On the four shared cores they took the worst second from 139 to 56 ms. But the host of 6b09068b's runs was at times short of CPU:
+the virtual cores waited 39 s in all in the run at 32%, against under 4 s in the other runs of the table. Its run on 100 nodes waited 583 s, and was stopped by its time limit before it printed its figures.
+Its timeline had no failure, and p99s of 0.8 to 1.4 s in the first two seconds of the return, which is worse again. That needs repeating.
+
+At 71% busy, two zones would need more than all of their cores. Queries queued for up to 17 s, and the queue had not drained when the load ended. Those that were never sent are nearly all of the failures, and 12 writes failed.
+
+The full two minutes, with 90 days stored, were run once on the four shared cores. No request failed, and three copies took 8.7 s. Its calm was disturbed, so its ratios mean nothing.
+
+## What is left
+
+- On 12 nodes the worst seconds are now the arrival of the lost zone's clients and the first stand-ins, not the return. In both, a node learns many series at once.
+- A move costs roughly 25 ms of CPU over all nodes, in surveys, heartbeats and stored records, with no large part. Where nodes share cores, one cannot give way to another's requests. That is the likely cause on 100 nodes.
+- A stand-in could drop its unflushed rows, where it now flushes them first.
+- `bench rules` is not cured: one run on the shared cores missed 2.4% of its evaluations through a lost zone. From the code, a seat's return moves its groups to the other two members, and four seconds later moves some again.
 
 ## Three copies and the seats
 

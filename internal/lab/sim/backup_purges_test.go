@@ -108,15 +108,17 @@ func TestAHolderThatFetchedErasedBlocksNamesTheirPurge(t *testing.T) {
 }
 
 // unaware is a cluster that purges a tenant before a backup's first read, and whose holders name no purge, like those of 0.6.0.
-// It answers only so many looks after that read.
+// It answers only so many looks after that read, and none while a read is under way, since that one would leave its file unchecked.
 type unaware struct {
 	backup.Cluster
-	purge func()
-	read  bool
-	looks int
+	purge          func()
+	read           bool
+	looks, reading int
 }
 
 func (u *unaware) Read(ctx context.Context, need *query.Need) (*backup.Slices, error) {
+	u.reading++
+	defer func() { u.reading-- }()
 	u.purge()
 	u.read = true
 	reply, err := u.Cluster.Read(ctx, need)
@@ -127,6 +129,9 @@ func (u *unaware) Read(ctx context.Context, need *query.Need) (*backup.Slices, e
 }
 
 func (u *unaware) Outline(ctx context.Context, req *backup.Inquiry) (*backup.Outline, error) {
+	if u.reading > 0 {
+		return nil, errors.New("the members are slow")
+	}
 	if u.read {
 		if u.looks--; u.looks < 0 {
 			return nil, errors.New("the command is killed")

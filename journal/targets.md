@@ -79,9 +79,20 @@ These have musts and no aims. Besides the figures, rules must give the same seri
 | Evaluations a second, of 12,000 tenants on one machine | 3,000 | 3,005 and 3,006, with no rows being sent | Met |
 | Missed in the calm | Under 0.1% | None of 180,000, twice | Met |
 | Missed through a killed node | Under 1% | 0.12% and 0.015% | Met |
-| Missed through a lost zone | Under 1% | 1.18% and 1.26% | **[Missed](evaluating-rules.md#what-went-wrong)** |
+| Missed through a lost zone | Under 1% | 1.18% and 1.26%. A later build missed 2.4% in one shorter run on busy cores | **[Missed](evaluating-rules.md#what-went-wrong)** |
 | CPU for an evaluation ÷ vmalert's, the store's included | 0.5 | 0.41, at a quarter of the rate | Met at that rate |
 | Until another node takes a group over | Two intervals, or 30 s if that is longer | Not measured by itself | |
+
+### Ninety-day dashboards
+
+These are ratios of CPU time to a single VictoriaMetrics', from [two runs](../docs/performance.md#dashboards) on shared cores, at a fifth of the intended series.
+
+| Measure | Must | Aim | Figure | Verdict |
+|---|---|---|---|---|
+| A panel's first run: the worst, and the median | 1; 0.5 | 0.25 | 0.75 and 0.55; 0.48 and 0.42 | Met at that size |
+| A refresh | 2 | 1 | Within 2 for 7 and for 16 of 22 panels. Subqueries 10 to 23 | **Missed** |
+| A rule over 30 days ÷ its own first run | 0.1 | | 0.14 and 0.11 | **Missed** |
+| The five alerts | 2 | 1 | Ratio and quantile 0.7 to 1.3, join 2.3 to 2.7, threshold and `absent` 19 to 35 | **Missed for three** |
 
 ## Earlier targets
 

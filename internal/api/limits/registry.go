@@ -80,9 +80,6 @@ func (r *Registry) Reload() error {
 		if c, err = parse(text); err == nil {
 			r.config.Store(c)
 			r.loaded = text
-			if r.Cluster != nil {
-				r.Cluster.LimitsChanged()
-			}
 			r.log.Info("loaded limits", "file", r.path, "tenants", len(c.tenants))
 		}
 	}
@@ -108,11 +105,15 @@ func (r *Registry) Run(ctx context.Context) {
 		case now := <-sweep:
 			r.sweep(now)
 		case <-reload:
+			before := r.config.Load()
 			if err := r.Reload(); err == nil {
 				reported = ""
 			} else if err.Error() != reported {
 				reported = err.Error()
 				r.log.Error("keeping the previous limits", "error", err)
+			}
+			if r.config.Load() != before && r.Cluster != nil {
+				r.Cluster.LimitsChanged()
 			}
 		}
 	}

@@ -48,6 +48,18 @@ and the changes within one row were not timed apart.
 - **Sources overtook each other at the start.** A batch of 2 kB was credited with 128 kB for its call, so its source seemed many times as fast as a busy one. The reads that were cancelled had used the disks.
 - Without a limit on a healing node's writes, other tenants' write p99 was 153 ms, against 94.
 
+## The benchmark's own case
+
+**It has not shown a gain.** One run finished, of `bench recover lost-disk --size 0.5 --series 4000 --skip-proof`, on the same four busy cores. It rebuilt 53 MB in 43 s. That is 3.1 disks' speed
+and 51% of the roofline, where 0.6.0 had 67% at the full 6,000 series on 32 idle cores. The ETA's error was 46% at the median and 70% at worst. Small tenants' write p99 was 659 ms against 37, and queries' 1,216 against 397.
+
+The live load alone took 47% of the caps, where the roofline allows it a third, and the disks wrote 1.4 times the lost bytes. That explains the miss, but not whether this build is slower there than 0.6.0.
+Smaller batches do mean more edits of the index. **Run the two in turn on an idle machine before trusting either figure.** Two attempts on a 32-core machine, each with three clusters at once and a host short of CPU,
+timed out before the fault. In the second, this build took 157 s to write the history, and 0.6.0 took 102.
+
+A run of 60 nodes did end with the proof by wiping, of 10.7 M rows. It was of f16fad78, before these changes, with `--size 1 --series 1800 --days 30 --live 2000`, which is only 4 MB on a node.
+With these changes, the 30 nodes above passed it after eight lost disks.
+
 ## Still open
 
 - Clients' p99 is far above twice the calm's. In the worst ten seconds, small tenants' writes took 84 to 110 ms against 12 to 19, and queries 69 to 127 ms against 4 to 8.

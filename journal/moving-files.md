@@ -8,6 +8,14 @@ The goals were 60% and half of that time. Offers, sizes and snapshots also walke
 **Neither goal is met.** On 32 idle cores `parts` took 0.97, 0.95 and 1.02 s, which is 41% of a plain copy's rate, before [the last change](#what-limits-it-now).
 `cells` took 0.48 and 0.62 s, under a profiler. Queries, offers and sizes now choose their parts with no lock.
 
+The final code, 80c7110a, had one run, on a disturbed host: its virtual cores waited 410 s for the 2,334 s that they ran, and the calm p99s were 24 to 45 ms. It ran out of time before `cells`, and needs repeating.
+
+| Case | Heals, s | Beside it |
+|---|---|---|
+| `parts`, size 0.34 | 0.95, 2.08 | A plain copy took 0.47 s, so 49% and 22% |
+| The same with TLS | 2.12 | A plain copy took 0.59 s, so 28% |
+| The reference heal | 0.63, 0.59 | Release 0.6.0 took 0.63 and 0.54 s, in turn with them |
+
 ## The roofline
 
 | | `parts`, size 0.34 | `cells`, size 0.4 |

@@ -61,6 +61,40 @@ A node that had just started made three to eight collections during its heal, an
 **The last row is a step back.** All of that wait is on the node that has returned, for its own clients. Its label index is `blocking` work, as is replay that anyone waits for. That class has little patience, and their steps last up to 19 ms.
 That heal also took 1.1 and 1.3 s, against 1.0 s with giving way switched off and 0.7 s before any of this work. Each is a run's first heal.
 
+## Beside the release
+
+**After a kill, clients usually wait less than in 0.6.0, but the heal takes 2.4 times as long by the medians.** That misses the goal of a heal that is no slower, and a longer heal also dilutes its own p99.
+How much of the loss comes from giving way, and how much from the new label files and replay, was not measured at this size.
+
+```sh
+stemma bench heal --fault kill --backlog 150 --before 10 --span 10 --window 3s --requests 400 --pooled --node-cores 4 --skip-proof --check-rows 200000 --binary BUILD
+```
+
+The builds took turns on a quiet 32-core virtual machine with one disk. Each run is one heal, with only 487 to 3,516 requests of a kind. No request failed. Latencies are the p99 in ms, the calm's, and their ratio.
+
+| Build | Heal, s | Writes | Queries | Calm rows per CPU-second |
+|---|---|---|---|---|
+| 0.6.0 | 0.67 | 19, 4.9, 3.9 | 20, 6.2, 3.1 | 23,278 |
+| | 0.55 | 19, 4.3, 4.5 | 888, 4.9, 182 | 23,533 |
+| | 0.49 | 20, 4.1, 4.8 | 27, 4.4, 6.1 | 23,647 |
+| 03bab921 | 1.33 | 30, 5.2, 5.7 | 36, 5.3, 6.8 | 22,364 |
+| | 1.76 | 7.4, 4.8, 1.5 | 7.9, 5.1, 1.6 | 23,267 |
+| | 0.91 | 7.3, 4.4, 1.6 | 12, 5.2, 2.4 | 23,364 |
+
+The other cases have only single runs on a machine whose CPUs waited for their host for 6 to 35% of the time, with two clusters at once. They settle nothing. The runs with cores 80% busy did not end in the time allowed.
+
+| Case | Build | Heal, s | Write p99, calm | Query p99, calm |
+|---|---|---|---|---|
+| `parts` at 0.34, tmpfs | Two early builds | 0.98; 0.98 | 4.6, 5.2; 4.7, 3.1 | 5.8, 6.4; 5.0, 4.4 |
+| The same on one disk | Those two | 1.4; 1.7 | 15, 8.5; 9.0, 5.0 | 11, 5.8; 5.0, 4.1 |
+| | a5546fb7 | 1.4 | 26, 10 | 17, 7.1 |
+| `cells` at 0.3, tmpfs | 0.6.0; a5546fb7 | 4.2; 1.6 | 1,456, 233; 157, 13 | 407, 291; 153, 13 |
+| Pause, tmpfs | 0.6.0; a5546fb7 | 0.98; 2.7 | 56, 28; 21, 7.4 | 50, 38; 19, 9.4 |
+| Wipe | a5546fb7 | 4.2 | 39, 10 | 51, 8.5 |
+| Kill | 0.6.0; a5546fb7 | 13; 5.0 | 1,391, 85; 40, 25 | 716, 76; 63, 21 |
+| | The two early builds | 7.5; 3.1 | 41, 12; 13, 11 | 31, 11; 13, 10 |
+| Kill, tmpfs | Those two | 5.2; 2.2 | 22, 6.0; 9.9, 6.9 | 28, 7.6; 14, 9.7 |
+
 ## Beside a bad customer
 
 A heavy tenant's parsing and scans now give way too, its writes are cut by their estimated cost, and a burst makes a tenant heavy after 25 ms. On one core a node, these together took the others' write p99
@@ -95,7 +129,8 @@ Starting from 4 KiB gave 58, 302 and 275 ms, and a second cut when the queue doe
 
 ## What is left to try
 
-1. Let a cold node's replay and label index be as patient as a repair, since its peers are serving for it, and shorten their steps.
-2. Let replicas give way with a heavy tenant's writes. Today only the router holds those back.
-3. Grow the disk's reserve outside the commit. On tmpfs that stalled the log for up to 18 ms.
-4. Cap pieces at 256 KiB on a shared disk. One noisy pair of runs of `parts` had a write p99 of 9 ms against 15, with calms of 5 and 8, and a heal that was a quarter slower. It was not kept.
+1. Find why the heal after a kill is slower, by timing it with giving way switched off.
+2. Let a cold node's replay and label index be as patient as a repair, since its peers are serving for it, and shorten their steps.
+3. Let replicas give way with a heavy tenant's writes. Today only the router holds those back.
+4. Grow the disk's reserve outside the commit. On tmpfs that stalled the log for up to 18 ms.
+5. Cap pieces at 256 KiB on a shared disk. One noisy pair of runs of `parts` had a write p99 of 9 ms against 15, with calms of 5 and 8, and a heal that was a quarter slower. It was not kept.

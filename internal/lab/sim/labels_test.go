@@ -241,31 +241,3 @@ func TestANodeMakesTheLabelFilesThatItsPeersHaveDamaged(t *testing.T) {
 		s.Equal(want, labelBytes(s.a))
 	})
 }
-
-// deltasListing counts the sections of a host's deltas that list a tenant.
-func (s *story) deltasListing(h *sim.Host, tenant string) (sections int) {
-	for _, text := range labelBytes(h) {
-		file, err := labelfile.Open(strings.NewReader(text), int64(len(text)), nil)
-		s.NoError(err)
-		for _, section := range file.Sections {
-			has, err := file.HasTenant(strings.NewReader(text), section, tenant)
-			if s.NoError(err); has && file.Delta != nil {
-				sections++
-			}
-		}
-	}
-	return sections
-}
-
-func TestAPurgeErasesATenantsLabelsFromTheOpenDay(t *testing.T) {
-	playTenants(t, func(s *story) {
-		s.saveParts(2, s.Hosts...)
-		s.Positive(s.deltasListing(s.a, sim.Doomed))
-		s.NoError(s.DeleteTenant(deleteNow))
-		s.erasedInAMinute()
-		for _, h := range s.Hosts {
-			s.Zero(s.deltasListing(h, sim.Doomed))
-		}
-		s.lookUpEach(s.a)
-	})
-}

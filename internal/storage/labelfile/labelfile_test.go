@@ -45,7 +45,7 @@ func write(t require.TestingT, sectionSeries int, parts ...*part.Reader) (file [
 	for _, r := range parts {
 		for block, err := range r.Scan(r.Footer().Blocks) {
 			require.NoError(t, err)
-			require.NoError(t, w.AddBlock(block, everywhere))
+			require.NoError(t, w.AddBlock(block, labelfile.Choice{Keys: everywhere}))
 			file = append(file, w.Take()...)
 		}
 	}

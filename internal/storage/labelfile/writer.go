@@ -36,8 +36,10 @@ type Writer struct {
 	sectionSeries int
 	// inMemory says that nothing is to be compressed.
 	inMemory bool
-	draft    draft
-	scratch  []byte
+	// since is that of the last Choice.
+	since   int64
+	draft   draft
+	scratch []byte
 }
 
 // NewWriter begins a file. The caller must add the series that the footer promises.
@@ -72,12 +74,24 @@ func (w *Writer) Add(series []*rows.Handle) {
 	})
 }
 
-// AddBlock adds the series that a block has in keys, to a file that is no delta. A key below the last one
+// Choice is some of a part's series: those at Keys, but for the tenants that Skip, if set, reports.
+type Choice struct {
+	Keys extent.Ranges
+	Skip func(tenant string) bool
+	// Since is a time before which they have no rows. A section has only series that were added with the same, and begins no earlier.
+	Since int64
+}
+
+// AddBlock adds the chosen series of a block to a file that is no delta. A key below the last one
 // begins a new section, so blocks in key order make the best file.
-func (w *Writer) AddBlock(block *part.Contents, keys extent.Ranges) error {
+func (w *Writer) AddBlock(block *part.Contents, choice Choice) error {
 	table, err := block.Labels()
 	if err != nil {
 		return err
+	}
+	if choice.Since != w.since {
+		w.endSection()
+		w.since = choice.Since
 	}
 	var (
 		d       = &w.draft
@@ -90,13 +104,13 @@ func (w *Writer) AddBlock(block *part.Contents, keys extent.Ranges) error {
 		}, table.Len())
 	)
 	for i := range block.Len() {
-		if !keys.Contains(block.Key(i)) {
+		if !choice.Keys.Contains(block.Key(i)) || (choice.Skip != nil && choice.Skip(table.Tenant(i))) {
 			continue
 		}
 		if i%keysPerPage == 0 {
 			w.Yield()
 		}
-		w.makeRoom(block.Key(i), block.Block.MinTime, block.Block.MaxTime)
+		w.makeRoom(block.Key(i), max(block.Block.MinTime, choice.Since), block.Block.MaxTime)
 		t := d.tenant(table.Tenant(i))
 		d.posted, entries = append(d.posted, t.all), table.AppendEntriesOf(entries[:0], i)
 		for _, n := range entries {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"strconv"
 	"time"
@@ -227,7 +228,9 @@ func (b *Builder) build(ctx context.Context, day extent.Day, state *dayState) {
 		b.discard(p.drop)
 		*state = dayState{}
 	case ctx.Err() == nil:
-		b.noteFailure(day, err)
+		if !errors.Is(err, errUnerased) {
+			b.noteFailure(day, err)
+		}
 		state.retry = b.rt.Uptime() + state.backoff.Next(b.cfg.Interval, maxBackoff)
 	}
 }

@@ -1,13 +1,21 @@
 package labelindex
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
+	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
+
+// One rule keeps purged labels off the disk: no section may list a tenant and begin before the line of its purge. It asks only what
+// a file says, not who wrote it or when. So it holds for a peer's files too, and every file is judged again after a start.
 
 // purging is the purges of one version of the tenants' rules.
 type purging struct {
@@ -50,18 +58,14 @@ func (s *Stored) hasPurged(purges tenant.Purges) (has bool, err error) {
 	return hasPurged(s.File(), from, purges, s.cleanOf.purges)
 }
 
-// hasPurged reports whether a section has a tenant whose rows are purged for all its times. The file is known to be clean of some earlier purges.
+// hasPurged reports whether a section lists a tenant and begins before its purge's line. The file is known to be clean of some earlier purges.
 func hasPurged(file *labelfile.File, from io.ReaderAt, purges, cleanOf tenant.Purges) (has bool, err error) {
 	for _, section := range file.Sections {
-		last := section.MaxTime
-		if file.Delta != nil { // its times are those of all tenants, and it is not written again, so any purged time counts
-			last = section.MinTime
-		}
 		for _, p := range purges.In(section.Keys) {
-			if p.Before <= last {
+			if p.Before <= section.MinTime {
 				continue
 			}
-			if earlier, ok := cleanOf.Of(p.Tenant); ok && earlier.Before > last {
+			if earlier, ok := cleanOf.Of(p.Tenant); ok && earlier.Before > section.MinTime {
 				continue
 			}
 			if has, err = file.HasTenant(from, section, p.Tenant); has || err != nil {
@@ -70,4 +74,20 @@ func hasPurged(file *labelfile.File, from io.ReaderAt, purges, cleanOf tenant.Pu
 		}
 	}
 	return false, nil
+}
+
+var errUnerased = errors.New("a part has purged rows that are yet to be erased")
+
+// survivors returns the purges that reach into a part's day, and of whose tenants it has later rows. It fails if it has earlier ones.
+func survivors(p *store.Part, reader *part.Reader, purges tenant.Purges) (found tenant.Purges, err error) {
+	for _, purge := range purges.In(p.Extent.Hull()) {
+		if purge.Before <= p.Day.Start() || !slices.Contains(reader.Footer().Tenants, purge.Tenant) {
+			continue
+		}
+		if has, err := reader.HasRows(purge.Tenant, p.Day.Start(), purge.Before-1); has || err != nil {
+			return nil, cmp.Or(err, errUnerased)
+		}
+		found = append(found, purge)
+	}
+	return found, nil
 }

@@ -22,8 +22,6 @@ const (
 	freePercent = 5
 )
 
-var errUnerased = errors.New("a part has purged rows that are yet to be erased")
-
 var errNoRoom = fmt.Errorf("label files leave the last %d%% of the disk free: %w", freePercent, syscall.ENOSPC)
 
 // write adds a whole file for some parts. It copies what it can from peers, and reads the other parts.
@@ -127,36 +125,47 @@ func (o *output) complete(ctx context.Context, fill func(*output) error) error {
 	return o.file.Sync()
 }
 
-// addPart reads only the keys of the part's extent, which leaves out its damaged blocks.
+// addPart lists a part's series. A tenant that was purged and has come back gets sections of its own, which begin at the purge's line.
 func (o *output) addPart(ctx context.Context, p *store.Part) error {
-	unreadable := func(err error) error {
-		if ctx.Err() == nil {
-			o.builder.cfg.Store.Fail(ctx, p, err)
-		}
-		return err
-	}
 	reader, err := p.Reader(ctx)
 	if err != nil {
-		return unreadable(err)
+		return o.unreadable(ctx, p, err)
 	}
-	for _, purge := range o.builder.purging.purges.In(p.Extent.Hull()) {
-		if purge.Before <= p.MinTime || purge.Before > p.Day.End() { // discardPurged sees to the latter
-			continue
-		}
-		if has, err := reader.HasRows(purge.Tenant, p.MinTime, purge.Before-1); err != nil {
-			return unreadable(err)
-		} else if has {
-			return errUnerased
+	back, err := survivors(p, reader, o.builder.purging.purges)
+	if errors.Is(err, errUnerased) {
+		return err
+	} else if err != nil {
+		return o.unreadable(ctx, p, err)
+	}
+	choices := []labelfile.Choice{{Keys: p.Extent.Keys(), Since: p.Day.Start(), Skip: func(name string) bool {
+		_, apart := back.Of(name)
+		return apart
+	}}}
+	for _, purge := range back {
+		choices = append(choices, labelfile.Choice{
+			Keys: p.Extent.Keys().Intersect(extent.Ranges{purge.Keys}), Since: purge.Before, Skip: func(name string) bool { return name != purge.Tenant },
+		})
+	}
+	for _, choice := range choices {
+		if err := o.addChosen(ctx, p, reader, choice); err != nil {
+			return err
 		}
 	}
-	for _, keys := range p.Extent.Keys() {
+	return nil
+}
+
+// addChosen reads only the blocks at the chosen keys. Those of a part's extent leave out its damaged blocks.
+func (o *output) addChosen(ctx context.Context, p *store.Part, reader *part.Reader, choice labelfile.Choice) error {
+	for _, keys := range choice.Keys {
+		some := choice
+		some.Keys = extent.Ranges{keys}
 		for block, err := range reader.ScanSeries(reader.Footer().BlocksIn(keys)) {
 			if err != nil {
-				return unreadable(err)
+				return o.unreadable(ctx, p, err)
 			}
-			err = o.step(ctx, func() error { return o.writer.AddBlock(block, extent.Ranges{keys}) })
+			err = o.step(ctx, func() error { return o.writer.AddBlock(block, some) })
 			if _, corrupt := errors.AsType[*part.CorruptError](err); corrupt {
-				return unreadable(err)
+				return o.unreadable(ctx, p, err)
 			}
 			if err != nil {
 				return err
@@ -164,6 +173,13 @@ func (o *output) addPart(ctx context.Context, p *store.Part) error {
 		}
 	}
 	return nil
+}
+
+func (o *output) unreadable(ctx context.Context, p *store.Part, err error) error {
+	if ctx.Err() == nil {
+		o.builder.cfg.Store.Fail(ctx, p, err)
+	}
+	return err
 }
 
 // step does a little encoding, and writes out whatever that completes.

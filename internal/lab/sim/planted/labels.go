@@ -30,7 +30,13 @@ var labelBugs = []bug{
 		{"node/labels.go", "Peers: n.labelPeers,", ""},
 	}},
 	{"labels: deltas keep a purged tenant", "TestAPurgeErasesATenantsLabelsFromTheOpenDay", []edit{
-		{"storage/labelindex/purge.go", "if p.Before <= last {", "if p.Before <= last || file.Delta != nil {"},
+		{"storage/labelindex/purge.go", "if p.Before <= section.MinTime {", "if p.Before <= section.MinTime || file.Delta != nil {"},
+	}},
+	{"labels: a section that spans a purge is kept", "TestALabelFileWrittenInIgnoranceOfAPurgeIsReplaced", []edit{
+		{"storage/labelindex/purge.go", "if p.Before <= section.MinTime {", "if p.Before <= section.MaxTime {"},
+	}},
+	{"labels: a reopened tenant's file is written again and again", "TestAReopenedTenantIsIndexedOnceWithoutItsPurgedSeries", []edit{
+		{"storage/labelindex/write.go", "Since: purge.Before,", "Since: p.Day.Start(),"},
 	}},
 	{"labels: damage is copied from a peer", "TestANodeMakesTheLabelFilesThatItsPeersHaveDamaged", []edit{
 		{"storage/labelfile/copy.go", "check(page.keys)", "_ = page"},

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -50,6 +51,28 @@ func TestASourceThatFallsSilentAfterItsFlushIsLeft(t *testing.T) {
 		s.True(holdsAll(s.c, s.a))
 	}, idleCompactor, func(s *sim.Settings) {
 		s.SeriesPerTenant, s.Tuning.MaxPartBytes, s.Tuning.RepairFlushRows = 400, 1500, 5
+	})
+}
+
+// A source says nothing while it flushes, for longer than any other call may be silent.
+func TestALargeFlushIsWaitedFor(t *testing.T) {
+	play(t, func(s *story) {
+		s.c.Kill()
+		for range 55 { // over a million rows in the log, which are cheap to check because they repeat
+			s.NoError(s.Write(s.a, slices.Repeat(s.Scrape(), 500)))
+		}
+		var flushes int
+		s.delay(10500*time.Millisecond, func(p simnet.Packet) bool {
+			if calls(s.c, "repair.flush")(p) {
+				flushes++
+				return true
+			}
+			return false
+		})
+		s.c.AwaitServing()
+		s.Sleep(15 * time.Second)
+		s.Equal(1, flushes)
+		s.True(holdsAll(s.c, s.a))
 	})
 }
 

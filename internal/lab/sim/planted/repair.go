@@ -2,6 +2,9 @@ package main
 
 // repairBugs each remove one condition under which repair may inherit, disown or release writes.
 var repairBugs = []bug{
+	{"repair: a large flush is given no more time than a small one", "TestALargeFlushIsWaitedFor", []edit{
+		{"node/fetch/batch.go", "2 << 20, 2 * time.Minute", "2 << 20, 0"},
+	}},
 	{"repair: an undecided write is inherited without its rows", "TestRule12AnUndecidedWriteIsInheritedWithItsRows", []edit{
 		{"node/repair/catchup.go", "if len(wants) == 0 {", "if true {"},
 	}},

@@ -1,0 +1,11 @@
+package main
+
+// replayBugs lose writes at a start, or make reads wait for it.
+var replayBugs = []bug{
+	{"replay: a write that overtakes its labels is taken for damage", "TestReplaySideBySideLosesNoWrite", []edit{
+		{"storage/store/replay.go", "r.done = !errors.Is(r.err, rows.ErrUnknownSeries)", "r.done = true"},
+	}},
+	{"replay: a read waits for it, though another member has the rows", "TestAReadGoesRoundANodeThatIsReplaying", []edit{
+		{"node/query/page.go", "maxDetours = 4", "maxDetours = 0"},
+	}},
+}

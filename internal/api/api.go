@@ -48,6 +48,8 @@ type Config struct {
 	Tenant func(name string) *tenant.Rule
 	// RenewRule, if set, returns once that rule is new enough to judge a batch by.
 	RenewRule func(context.Context, *rows.Batch) error
+	// RenewDeletion, if set, returns once it is new enough to refuse all of a tenant's rows by.
+	RenewDeletion func(ctx context.Context, name string) error
 	// Now returns the time that rows may be at most ten minutes ahead of. With an error that is
 	// in doubt, and a later row gets a 503, since a client that gets a 400 drops its rows.
 	Now func() (time.Time, error)

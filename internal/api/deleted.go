@@ -2,14 +2,20 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"net/http"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
-// checkDeleted refuses the rows of a tenant that is deleted. Senders do not retry a 403.
-func (s *server) checkDeleted(name string) error {
+// checkDeleted refuses the rows of a tenant that is deleted. Senders do not retry a 403, so it takes recent news.
+func (s *server) checkDeleted(ctx context.Context, name string) error {
+	if s.Tenant(name).Deletion != nil && s.RenewDeletion != nil {
+		if err := s.RenewDeletion(ctx, name); err != nil {
+			return unavailable("%v", err)
+		}
+	}
 	if s.Tenant(name).Deletion != nil {
 		return fail(http.StatusForbidden, "tenant %q is deleted, and takes no rows", name)
 	}
@@ -23,7 +29,7 @@ func (s *server) checkBatch(q *request, batch *rows.Batch) error {
 			return unavailable("%v", err)
 		}
 	}
-	return cmp.Or(s.checkDeleted(q.lease.tenant), s.checkRule(q.lease.tenant, batch))
+	return cmp.Or(s.checkDeleted(q.writeContext(), q.lease.tenant), s.checkRule(q.lease.tenant, batch))
 }
 
 // checkRule fails a batch of which the tenant's rule now hides any row. It is also called once the batch is saved, since the members

@@ -55,3 +55,20 @@ func TestRowsAreJudgedAgainOnceTheyAreSaved(t *testing.T) {
 		})
 	}
 }
+
+func TestRowsAreRefusedOnlyByARenewedDeletion(t *testing.T) {
+	rule := tenant.Rule{Deletion: &tenant.Deletion{Stage: tenant.InGrace}}
+	silence := errors.New("nobody answers")
+	f := newFront(api.Config{
+		Tenant: func(string) *tenant.Rule { return &rule },
+		RenewDeletion: func(context.Context, string) error {
+			if silence == nil {
+				rule.Deletion = nil
+			}
+			return silence
+		},
+	})
+	requireReply(t, f.write(v1(t, one(now, "up"))), http.StatusServiceUnavailable, "nobody answers")
+	silence = nil
+	requireReply(t, f.write(v1(t, one(now, "up"))), http.StatusNoContent, "")
+}

@@ -14,7 +14,7 @@ func (s *server) oldest(name string) int64 { return max(s.Horizon().Start(), s.T
 func (s *server) retentionStatus(w http.ResponseWriter, r *http.Request) {
 	s.AwaitStart(r.Context())
 	name := tenant.From(r.Context())
-	err := s.checkDeleted(name)
+	err := s.checkDeleted(r.Context(), name)
 	if cause := s.Serving(); cause != nil {
 		err = unavailable("%v", cause)
 	}

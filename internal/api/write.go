@@ -98,7 +98,7 @@ func (s *server) writeHandler(p protocol) http.Handler {
 		s.AwaitStart(r.Context())
 		q.quota = s.Limits.Quota(name, began)
 
-		err := cmp.Or(s.checkDeleted(name), q.readExtraLabels())
+		err := cmp.Or(s.checkDeleted(r.Context(), name), q.readExtraLabels())
 		if r.Method != http.MethodPost {
 			w.Header().Set("Allow", http.MethodPost)
 			err = fail(http.StatusMethodNotAllowed, "write with POST")

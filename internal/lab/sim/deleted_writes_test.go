@@ -140,3 +140,34 @@ func TestAWriteBringsTheRuleThroughARelay(t *testing.T) {
 		s.NoError(s.DeleteTenant(hide))
 	}, namesakes, wide, patientControl)
 }
+
+// refusesForGood reports whether the HTTP front would give a write of the doomed tenant a 403.
+func (s *story) refusesForGood(via *sim.Host) (refuses bool) {
+	s.NoError(via.Do(func(ctx context.Context, n *node.Node) error {
+		refuses = n.View.RenewDeletion(ctx, sim.Doomed) == nil && n.View.Tenant(sim.Doomed).Deletion != nil
+		return nil
+	}))
+	return refuses
+}
+
+func TestANodeThatMissedAnUndoRefusesNoRowForGood(t *testing.T) {
+	playTenants(t, func(s *story) {
+		away := s.outsiders()[0]
+		s.NoError(s.DeleteTenant(hide))
+		s.keepFromControl(away)
+		s.drop(func(p simnet.Packet) bool { return p.From == away.Addr && p.Method == "member.tenants" })
+		s.Sleep(10 * time.Second)
+		s.True(s.refusesForGood(away), "the members say so")
+		s.NoError(try(s.a, undo))
+		s.NotNil(away.Node.View.Tenant(sim.Doomed).Deletion, "it has heard already")
+
+		hear := s.drop(calls(away, "member.tenants.shard"))
+		s.False(s.refusesForGood(away))
+		hear()
+		s.Sleep(5 * time.Second)
+		s.False(s.refusesForGood(away))
+		s.Nil(away.Node.View.Tenant(sim.Doomed).Deletion)
+		s.heal()
+		s.NoError(s.DeleteTenant(undo))
+	}, nodes(4), patientControl)
+}

@@ -175,7 +175,11 @@ func (a *Admin) endDeletion(ctx context.Context, change control.TenantChange) (T
 			return Tenants{}, err
 		}
 	}
-	return a.changeTenants(ctx, change)
+	ended, err := a.changeTenants(ctx, change)
+	if err == nil && !change.DryRun && !sched.Sleep(ctx, a.cfg.Runtime, member.DeletionLease) {
+		err = ctx.Err()
+	}
+	return ended, err
 }
 
 // awaitErased fails unless every node has searched for a deleted tenant's rows, and found none. Any that are later than its

@@ -23,7 +23,11 @@ import (
 // ruleReach is how far ahead that is: the ten minutes that any row may be, and half of the purge's margin.
 const ruleReach = 10*time.Minute + 30*time.Second
 
-var errOldRules = errors.New("this node has long heard neither from control nor from two members, so the tenant may have been deleted")
+// DeletionLease is how long a node goes on saying that a tenant is deleted, from the moment for which it knows that.
+// A command that ends a deletion outwaits it.
+const DeletionLease = 2 * time.Second
+
+var errOldRules = errors.New("this node has heard neither from control nor from two members, so the tenant may have been deleted or brought back")
 
 // tellShardRules asks a member for the tenants' rules, and for the records of a shard, that are newer than the asker's.
 var tellShardRules = rpc.NewMethod[ruleQuestion, ruleAnswer]("member.tenants.shard")
@@ -62,24 +66,33 @@ func (w *memberWord) note(shard extent.Range, asked time.Duration) {
 }
 
 // RenewRule returns once Tenant is new enough to judge a batch of one tenant's rows by: any deletion that it misses will purge them.
-// If control has been silent for too long, it asks the members of one of the batch's shards. Two of those have stored any deletion.
 func (v *View) RenewRule(ctx context.Context, batch *rows.Batch) error {
 	if batch.Len() == 0 {
 		return nil
 	}
 	now, _ := v.Clock.Now() // a time that is in doubt has passed, which only asks sooner
-	uptime := v.rt.Uptime()
 	_, newest := batch.Bounds()
-	reaches := func(asked time.Duration) bool { return newest < now.Add(asked-uptime+ruleReach).UnixMilli() }
-	if reaches(v.Clock.lastAsked()) {
+	return v.renewRules(ctx, batch.Series[0].Key, func(age time.Duration) bool { return newest < now.Add(ruleReach-age).UnixMilli() })
+}
+
+// RenewDeletion returns once Tenant is new enough to refuse a tenant's rows for good: it has any undo or reopening that has succeeded.
+func (v *View) RenewDeletion(ctx context.Context, name string) error {
+	return v.renewRules(ctx, rows.TenantRange(name).First, func(age time.Duration) bool { return age < DeletionLease })
+}
+
+// renewRules asks the members of a key's shard for the rules, unless the last word from them or from control is recent.
+// Two of those have stored any change to the rule of the key's tenant.
+func (v *View) renewRules(ctx context.Context, key extent.Key, recent func(age time.Duration) bool) error {
+	uptime := v.rt.Uptime()
+	if recent(uptime - v.Clock.lastAsked()) {
 		return nil
 	}
 	ctx, cancel := v.rt.WithTimeout(ctx, borrowTimeout)
 	defer cancel()
 	for tried := (quorum.Ref{}); ; {
-		rec := v.Table().At(batch.Series[0].Key)
+		rec := v.Table().At(key)
 		switch {
-		case rec == nil || reaches(v.tenancy.members.of(rec.Keys)): // without routes, the write fails by itself
+		case rec == nil || recent(uptime-v.tenancy.members.of(rec.Keys)): // without routes, the write fails by itself
 			return nil
 		case rec.Ref() == tried:
 			v.Refresh()

@@ -139,6 +139,9 @@ var tenantBugs = []bug{
 	{"tenants: a relay brings no rules", "TestAWriteBringsTheRuleThroughARelay", []edit{
 		{"node/ingest/relay.go", "r.view.OverhearTenants(answer.Tenants)", "_ = answer"},
 	}},
+	{"tenants: an undo does not outwait the old word", "TestANodeThatMissedAnUndoRefusesNoRowForGood", []edit{
+		{"node/admin/tenants.go", "a.cfg.Runtime, member.DeletionLease)", "a.cfg.Runtime, member.DeletionLease/100)"},
+	}},
 	{"tenants: a name is reopened past a silent node", "TestANameIsReopenedOnlyOnceEveryNodeHasErasedItsRows", []edit{
 		{"node/admin/usage/remnants.go", "return silent, ", "return silent[:0], "},
 	}},

@@ -12,11 +12,17 @@ import (
 // coldFor is how long a node counts as cold once it has replayed its log. By then it knows whether it has rows to fetch.
 const coldFor = 2 * time.Second
 
-// sayCold has requests go round the node, its own clients' too, until it has replayed its log.
+// sayCold has requests go round the node for a while, its own clients' too.
 func (n *Node) sayCold() {
+	n.Endpoint.SayHealing(coldFor)
+	n.Budget.Cold(coldFor)
+}
+
+// stayCold repeats that until the node has replayed its log.
+func (n *Node) stayCold() {
 	for replayed := false; !replayed; {
 		replayed = n.Store.Replayed(extent.All, extent.MinDay, extent.MaxDay)
-		if n.Endpoint.SayHealing(coldFor); !replayed && !sched.Sleep(n.life, n.rt, coldFor/4) {
+		if n.sayCold(); !replayed && !sched.Sleep(n.life, n.rt, coldFor/4) {
 			return
 		}
 	}

@@ -269,6 +269,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 func (n *Node) Start(ctx context.Context) error {
 	// An old disk waits for its bucket in Join, and in a stop only the watch ends the reads of one that has fallen silent.
 	n.rt.Go(func() { n.Session.Places.WatchBucket(n.open) })
+	n.sayCold() // before replay begins
 	if err := n.Session.Join(ctx); err != nil {
 		return err
 	}

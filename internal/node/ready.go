@@ -52,7 +52,7 @@ func (n *Node) mayHaveLostRows() bool { return n.Session.Unlisted() || n.refilli
 
 // awaitRefill makes the node ready once the rows that it lost with its disk are restored.
 func (n *Node) awaitRefill() {
-	n.tasks.Go(n.sayCold)
+	n.tasks.Go(n.stayCold)
 	n.tasks.Go(n.rejoin)
 	for changed := n.View.Changed(); !n.View.Ready(); changed = n.View.Changed() {
 		if n.rt.Wait(n.life, changed, formationLook); n.life.Err() != nil {

@@ -77,11 +77,7 @@ func (b *Builder) Follow(ctx context.Context) {
 	x, paced := b.cfg.Index, b.cfg.Budget.For(ctx, pace.Blocking)
 	b.listHeads(paced)
 	waiting, arrived := b.waiting(), b.arrived()
-	b.yield = func() {
-		if waiting+b.arrived()-arrived <= backlogSeries/2 {
-			pace.Yield(paced)
-		}
-	}
+	b.yield = func() { b.giveWay(waiting+b.arrived()-arrived <= backlogSeries/2) }
 	// It takes no turn among background work, where it would wait behind flushes, and gives way to requests only while it keeps up.
 	work, width := ctx, 1
 	if b.drafts == 1 { // with so little memory it must heed the budget's brake
@@ -98,6 +94,15 @@ func (b *Builder) Follow(ctx context.Context) {
 	// One merge at a time, since new series wait meanwhile.
 	if waiting <= backlogSeries && slices.ContainsFunc(b.heads, func(f *followed) bool { return b.merge(work, f) }) {
 		x.setHeads(b.heads)
+	}
+}
+
+// giveWay lets requests go first while the index keeps up, or while queries go to other nodes and so cannot miss it.
+func (b *Builder) giveWay(keepsUp bool) {
+	if budget := b.cfg.Budget; budget.Bypassed() {
+		budget.Yield(pace.Flush)
+	} else if keepsUp {
+		budget.Yield(pace.Blocking)
 	}
 }
 
@@ -126,11 +131,7 @@ func (b *Builder) listHeads(ctx context.Context) {
 			if i >= 0 {
 				cursor = int64(before[i].cursor)
 			}
-			h.Tidy(func() {
-				if (h.SeriesCount()-cursor)*int64(len(day.Heads)) <= backlogSeries {
-					pace.Yield(ctx)
-				}
-			})
+			h.Tidy(func() { b.giveWay((h.SeriesCount()-cursor)*int64(len(day.Heads)) <= backlogSeries) })
 			if i >= 0 && !before[i].hasLostAFile() {
 				b.heads = append(b.heads, before[i])
 			} else if h.SeriesCount() >= b.fewSeries() {

@@ -41,3 +41,27 @@ func TestASparedNodeGivesWayOnlyWhileItHasClients(t *testing.T) {
 		require.True(t, givesWay())
 	}))
 }
+
+// A node that has just started only passes its clients' requests on, and so has neither commits nor queries.
+func TestAColdNodeGivesWayBeforeItsFirstCommit(t *testing.T) {
+	require.NoError(t, simsched.New(1).Run(func(p *simsched.Process) {
+		rt := &watchedWay{Runtime: p}
+		budget := pace.New(pace.Config{Runtime: rt})
+		givesWay := func(class pace.Class) bool {
+			rt.gave = false
+			budget.Yield(class)
+			return rt.gave
+		}
+		require.False(t, givesWay(pace.Flush))
+		budget.Cold(2 * time.Second)
+		require.True(t, givesWay(pace.Flush), "replay must not hold up the heal")
+		require.False(t, givesWay(pace.TwoCopies))
+		budget.Shares.Standing("acme")
+		require.True(t, givesWay(pace.TwoCopies))
+		require.True(t, givesWay(pace.Blocking))
+
+		require.True(t, budget.Bypassed())
+		budget.Queried()
+		require.False(t, budget.Bypassed())
+	}))
+}

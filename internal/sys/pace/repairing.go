@@ -1,11 +1,21 @@
 package pace
 
+import "time"
+
 // Repairing reports whether the node has lately fetched or supplied rows that were short of a copy.
 func (b *Budget) Repairing() bool {
 	p := b.processors
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.rt.Uptime() < p.repairTill
+}
+
+// Cold notes that the node has just started, and that for so long requests will go to others if they can.
+func (b *Budget) Cold(d time.Duration) { b.coldTill.Store(int64(b.cfg.Runtime.Uptime() + d)) }
+
+// Bypassed reports whether the node is cold or spared, and no query has lately read its rows all the same.
+func (b *Budget) Bypassed() bool {
+	return b != nil && int64(b.cfg.Runtime.Uptime()) < max(b.coldTill.Load(), b.sparedTill.Load()) && !b.demand().queries
 }
 
 // Serving reports whether the node has lately had requests.

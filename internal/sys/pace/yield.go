@@ -26,16 +26,24 @@ func Yield(ctx context.Context) {
 
 // Yield is the same for work that has no context.
 func (b *Budget) Yield(class Class) {
-	if b != nil && b.Serving() && !b.leftAlone() {
+	if b != nil && b.givesWay(class) {
 		b.cfg.Runtime.GiveWay(patience[class])
 	}
 }
 
-// leftAlone reports whether the node is spared and has no client, like one that is not ready. Its commits are then
-// only third copies, for which nobody waits, and giving way to them would make its heal a fifth longer.
-func (b *Budget) leftAlone() bool {
-	now := int64(b.cfg.Runtime.Uptime())
-	return now < b.sparedTill.Load() && now >= b.Shares.expectedTill.Load()
+// givesWay reports whether anything may be waiting that should go before a class.
+//
+// A cold node's routine work always gives way: to its heal, and to the first clients to come.
+// The commits of a spared node are only third copies, and giving way to them would make its heal a fifth longer.
+func (b *Budget) givesWay(class Class) bool {
+	switch now := int64(b.cfg.Runtime.Uptime()); {
+	case now < b.Shares.expectedTill.Load(), class >= Flush && now < b.coldTill.Load():
+		return true
+	case now < b.sparedTill.Load():
+		return false
+	default:
+		return now < max(b.commitsTill.Load(), b.queriesTill.Load())
+	}
 }
 
 // beginStep yields, and returns the class of the step that follows.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/pprof"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,7 +17,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
 
-// serveHTTP serves a control process's metrics and probes.
+// serveHTTP serves a control process's metrics, profiles and probes.
 func (c *controlCmd) serveHTTP(ctx context.Context, credentials *creds.Credentials, metrics *prometheus.Registry, ready func() error) error {
 	exportMembership(metrics, len(c.Control), ready)
 	listener, err := credentials.Listen(c.MetricsListen)
@@ -27,16 +28,9 @@ func (c *controlCmd) serveHTTP(ctx context.Context, credentials *creds.Credentia
 		listener = tls.NewListener(listener, credentials.ServerTLS())
 	}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
-		if credentials != nil {
-			if _, ok := credentials.Check(creds.TokenOf(r)); !ok {
-				w.Header().Set("WWW-Authenticate", `Basic realm="Stemma"`)
-				http.Error(w, "a valid token is needed, as a bearer token or a basic-auth password", http.StatusUnauthorized)
-				return
-			}
-		}
-		promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}).ServeHTTP(w, r)
-	})
+	mux.Handle("GET /metrics", withToken(credentials, false, promhttp.HandlerFor(metrics, promhttp.HandlerOpts{})))
+	mux.Handle("GET /debug/pprof/", withToken(credentials, true, http.HandlerFunc(pprof.Index)))
+	mux.Handle("GET /debug/pprof/profile", withToken(credentials, true, http.HandlerFunc(pprof.Profile)))
 	mux.Handle("GET /-/healthy", api.Probe("healthy", func() error { return nil }))
 	mux.Handle("GET /-/ready", api.Probe("ready", ready))
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 32 << 10}
@@ -45,6 +39,24 @@ func (c *controlCmd) serveHTTP(ctx context.Context, credentials *creds.Credentia
 		return err
 	}
 	return nil
+}
+
+// withToken admits only requests that have a token, or only those that have an admin's, if the cluster has credentials.
+func withToken(credentials *creds.Credentials, adminOnly bool, next http.Handler) http.Handler {
+	if credentials == nil {
+		return next
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch grant, valid := credentials.Check(creds.TokenOf(r)); {
+		case !valid:
+			w.Header().Set("WWW-Authenticate", `Basic realm="Stemma"`)
+			http.Error(w, "a valid token is needed, as a bearer token or a basic-auth password", http.StatusUnauthorized)
+		case adminOnly && grant.Access != creds.Admin:
+			http.Error(w, "this call needs admin access", http.StatusForbidden)
+		default:
+			next.ServeHTTP(w, r)
+		}
+	})
 }
 
 // exportMembership lets an alert see that a process is missing, even if it has left service discovery.

@@ -233,7 +233,8 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	})
 	n.Repairer = repair.New(repair.Config{
 		Runtime: background, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Fetcher: n.Fetcher, Keeper: n.Keeper, Log: log, Metrics: cfg.Metrics,
-		Writes: n.Router, Refilling: n.mayHaveLostRows, Propose: n.Session.Propose, StoreChanged: changed, SyncInterval: cfg.SyncInterval,
+		Writes: n.Router, Refilling: n.mayHaveLostRows, TakesWork: n.Vitals.TakesWork,
+		Propose: n.Session.Propose, StoreChanged: changed, SyncInterval: cfg.SyncInterval,
 	})
 	n.Compactor = compact.New(compact.Config{
 		Runtime: background, Store: n.Store, Log: log, Metrics: cfg.Metrics,

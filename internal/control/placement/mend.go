@@ -79,11 +79,27 @@ func (p *planner) relieveStandIn(s *shard, seat int) {
 	}
 }
 
-// moveAllBack returns seats in the order of their keys. That mixes busy shards with light ones, and so spreads the copying evenly.
+// moveAllBack returns seats to one node after another. A node is ready once it has them all, so a zone's clients come back gradually too.
 func (p *planner) moveAllBack() {
+	type place struct {
+		*shard
+		seat int
+	}
+	kept := map[quorum.NodeID][]place{}
 	for _, s := range p.shards {
-		for seat := range s.Members {
-			p.moveBack(s, seat)
+		for seat, m := range s.Members {
+			if m.For != "" {
+				kept[m.For] = append(kept[m.For], place{s, seat})
+			}
+		}
+	}
+	for _, owner := range p.nodes {
+		if owner.Returned && owner.BackFor.Seconds() < p.pace.strain*returnLead.Seconds()-paceBurst.Seconds() {
+			p.pace.held = p.pace.held || owner.Live && len(kept[owner.ID]) > 0
+			continue
+		}
+		for _, at := range kept[owner.ID] {
+			p.moveBack(at.shard, at.seat)
 		}
 	}
 }

@@ -177,10 +177,10 @@ func TestOnlyABusyFleetPacesAZone(t *testing.T) {
 		rowsPerShard    int64
 		out, back       int // seconds
 	}{
-		"a zone of a large, busy fleet": {201, 3, 900, 14, 8},
+		"a zone of a large, busy fleet": {201, 3, 900, 14, 34},
 		"one of its nodes":              {201, 201, 900, 1, 1},
 		"a zone of a quiet fleet":       {201, 3, 10, 1, 1},
-		"a zone of a small, busy fleet": {6, 3, 20_000, 14, 8},
+		"a zone of a small, busy fleet": {6, 3, 20_000, 14, 34},
 	} {
 		f := newFleet(c.nodes)
 		for i := range f.Shards {

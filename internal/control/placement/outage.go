@@ -14,6 +14,8 @@ import (
 type Outages struct {
 	// out has the time at which each zone was last seen to be away.
 	out map[string]time.Duration
+	// absent has the time at which each node was last seen to be away with its zone.
+	absent map[quorum.NodeID]time.Duration
 	// starts has the last start of each node.
 	starts map[quorum.NodeID]start
 }
@@ -24,10 +26,10 @@ type start struct {
 	worriesUntil time.Duration
 }
 
-// Spare sets Spared for those of the nodes whose seats may wait for them.
+// Spare sets Spared for those of the nodes whose seats may wait for them, and Returned for those that were in an outage.
 func (o *Outages) Spare(nodes []Node, now time.Duration, p Policy) {
 	if o.out == nil {
-		o.out, o.starts = map[string]time.Duration{}, map[quorum.NodeID]start{}
+		o.out, o.absent, o.starts = map[string]time.Duration{}, map[quorum.NodeID]time.Duration{}, map[quorum.NodeID]start{}
 	}
 	for _, zone := range zonesAway(nodes) {
 		o.out[zone] = now
@@ -45,6 +47,12 @@ func (o *Outages) Spare(nodes []Node, now time.Duration, p Policy) {
 	}
 	for i, n := range nodes {
 		nodes[i].Spared = !troubled && inOutage(n)
+		if inOutage(n) && n.Quiet >= p.StandInAfter {
+			o.absent[n.ID] = now
+		}
+		if at, ok := o.absent[n.ID]; ok {
+			nodes[i].Returned, nodes[i].BackFor = true, now-at
+		}
 	}
 }
 

@@ -15,12 +15,12 @@ import (
 // fleet's work. So such moves are paced, by a clock that each of them winds forward.
 const (
 	// standInSpread and returnSpread are how long a seat of every shard takes to move. Until the first
-	// is over some shards cannot outlive another failure, and until the second is, some rows are in only two zones.
-	standInSpread, returnSpread = 15 * time.Second, 8 * time.Second
+	// is over some shards cannot outlive another failure. Nothing but the zone's clients waits for the second.
+	standInSpread, returnSpread = 15 * time.Second, 35 * time.Second
+	// returnLead is how long a zone that is back has to follow its shards, and fetch what it missed, before any seat moves.
+	returnLead = 12 * time.Second
 	// paceBurst is how far ahead the clock may be, and so what moves at once.
 	paceBurst = 250 * time.Millisecond
-	// A fleet with fewer rows a second on each node is paced that much less.
-	pacedRowsPerSecond = 7500
 )
 
 // pacer charges moves for their shares of the fleet's seats and rate. The rate counts three times as much, since it goes with the series.
@@ -33,9 +33,9 @@ type pacer struct {
 	held bool
 }
 
-func (f Fleet) pacer() pacer {
+func (f Fleet) pacer(p Policy) pacer {
 	rate := f.total().Steady
-	strain := min(f.perNode(rate)/pacedRowsPerSecond, 1)
+	strain := min(f.perNode(rate)/float64(p.PacedRowsPerSecond), 1)
 	return pacer{
 		strain: strain, ahead: f.Ahead,
 		perSeat: strain / 4 / float64(max(len(f.Shards), 1)), perRow: strain * 3 / 4 / float64(max(rate, 1)),

@@ -39,6 +39,8 @@ type Policy struct {
 	JoinAbove int
 	// JoinedShare, of the mean node's rate and bytes, is the most that two shards may have and be joined.
 	JoinedShare float64
+	// PacedRowsPerSecond is the mean node's rate from which moves are fully paced. A fleet with less is paced that much less.
+	PacedRowsPerSecond int64
 }
 
 // WithDefaults returns p with every zero field set to its default.
@@ -58,6 +60,7 @@ func (p Policy) WithDefaults() Policy {
 		ShardsPerNode:      cmp.Or(p.ShardsPerNode, 8),
 		JoinAbove:          cmp.Or(p.JoinAbove, 10),
 		JoinedShare:        cmp.Or(p.JoinedShare, joinedShare),
+		PacedRowsPerSecond: cmp.Or(p.PacedRowsPerSecond, 7500),
 	}
 }
 
@@ -94,6 +97,9 @@ type Node struct {
 	// Start counts its starts. Spared says that its zone is away, and that its seats may wait for it.
 	Start  uint64
 	Spared bool
+	// Returned says that it has been away with its zone, until BackFor ago.
+	Returned bool
+	BackFor  time.Duration
 	// A draining or forgotten node gives up its seats and takes no others.
 	Draining, Forgotten   bool
 	FreeBytes, TotalBytes int64

@@ -92,7 +92,7 @@ type shard struct {
 }
 
 func newPlanner(f Fleet, policy Policy) *planner {
-	p := &planner{Policy: policy, heavy: f.Heavy(policy), pace: f.pacer(), window: f.Window, stalled: f.Stalled, byID: make(map[quorum.NodeID]*node, len(f.Nodes))}
+	p := &planner{Policy: policy, heavy: f.Heavy(policy), pace: f.pacer(policy), window: f.Window, stalled: f.Stalled, byID: make(map[quorum.NodeID]*node, len(f.Nodes))}
 	for _, n := range f.Nodes {
 		p.byID[n.ID] = &node{Node: n}
 		p.nodes = append(p.nodes, p.byID[n.ID])

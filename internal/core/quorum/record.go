@@ -4,6 +4,7 @@
 package quorum
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -211,6 +212,20 @@ func (r *Record) Involves(n NodeID) bool {
 // Awaits reports whether a stand-in is keeping a seat for n.
 func (r *Record) Awaits(n NodeID) bool {
 	return slices.ContainsFunc(r.Members[:], func(m Member) bool { return m.For == n })
+}
+
+// MayFollow reports whether n is a former holder that has no seat, and for which one is kept.
+func (r *Record) MayFollow(n NodeID) bool {
+	return r.Awaits(n) && r.Member(n) == nil && slices.Contains(r.Former, n)
+}
+
+// Owners returns the members, with the node that it awaits in the place of each stand-in.
+func (r *Record) Owners() []NodeID {
+	owners := make([]NodeID, Replicas)
+	for i, m := range r.Members {
+		owners[i] = cmp.Or(m.For, m.Node)
+	}
+	return owners
 }
 
 // Unaccepted returns those of the writes whose loss has not been accepted.

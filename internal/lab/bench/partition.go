@@ -74,9 +74,10 @@ func (f *fleetRun) cutZone(ctx context.Context) error {
 			return err
 		}
 		f.report.atMost("three_copies_seconds", time.Since(cut.to).Seconds(), maxSeconds)
-		if err := f.convergeSince(ctx, cut.to); err != nil {
+		if _, err := converged.everySecond().await(ctx, f.c.Nodes[0].Admin); err != nil {
 			return err
 		}
+		f.report.atMost("converge_seconds", time.Since(cut.to).Seconds(), maxConvergeSeconds)
 		_, err := admitted()
 		return err
 	})

@@ -37,8 +37,11 @@ func (n *Node) AwaitReady(ctx context.Context) error { return n.AwaitProbe(ctx, 
 
 // AwaitProbe waits until the node passes the probe "ready" or "serving". It fails if the node exits.
 func (n *Node) AwaitProbe(ctx context.Context, probe string) error {
+	const pausesInWait = 40
+	began := time.Now()
 	return n.Watch(ctx, func(ctx context.Context) error {
 		return Await(ctx, n.ID+" to be "+probe, 10*time.Millisecond, func(ctx context.Context) error {
+			time.Sleep(time.Since(began) / pausesInWait) // or a zone's probes would outnumber its clients' requests
 			return n.Admin.Request(ctx, http.MethodGet, "/-/"+probe)
 		})
 	})

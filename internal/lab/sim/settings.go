@@ -106,6 +106,9 @@ func randomSettings(r *rand.Rand) Settings {
 	set.Tuning.ReserveBytes = pick[int64](r, 0, 8<<10)   // with none, the index and flushes meet a full disk sooner
 	set.Policy.ReplaceLoneAfter = set.Policy.ReplaceAfter / 2
 	set.Busy = set.Tuning.Workers == 1
+	if set.Tuning.Workers == 2 {
+		set.Policy.PacedRowsPerSecond = 1 // so that seats come back slowly, and their owners follow meanwhile
+	}
 	// Runs cost what their rows do, and far more when repair moves one block at a time.
 	rowsPerSecond := 100
 	if set.Tuning.RepairCycleBytes == 1 {

@@ -40,11 +40,19 @@ func (c *census) copiesOf(r *quorum.Record) (all copies) {
 			content++
 		}
 	}
-	all.three = (all.three || content == quorum.Replicas) && len(r.Doubts) == 0
+	all.three = (all.three || content == quorum.Replicas || c.followed(r)) && len(r.Doubts) == 0
 	if all.three {
 		return copies{counted: true, three: true}
 	}
 	return all
+}
+
+// followed reports whether a shard's follower and its two lasting members each have all that they should.
+func (c *census) followed(r *quorum.Record) bool {
+	return !slices.ContainsFunc(r.Owners(), func(n quorum.NodeID) bool {
+		seat := c.seat(n, r)
+		return seat == nil || seat.Record.Epoch != r.Epoch || seat.Copies != repair.Followed
+	})
 }
 
 // fullest returns the size of the largest copy of a shard's open days.

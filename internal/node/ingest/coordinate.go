@@ -49,6 +49,7 @@ func (r *Router) coordinate(rec *quorum.Record, day extent.Day, batch *rows.Pack
 	}
 	c.waiting = len(replicas)
 	var write rows.Write
+	open := !r.view.History().Closed(day)
 	err := r.view.Admit(rec, func() {
 		r.streams.Lock()
 		defer r.streams.Unlock()
@@ -60,6 +61,9 @@ func (r *Router) coordinate(rec *quorum.Record, day extent.Day, batch *rows.Pack
 		if !ended(c.own) || c.own.Err() == nil {
 			p := &parcel{record: rec, write: write, coordination: c, done: c.answered}
 			r.spread(p, replicas)
+			if open {
+				r.sendToFollowers(p)
+			}
 			if rec.Move != nil {
 				r.owe(p, rec.Voters())
 			}
@@ -219,7 +223,11 @@ func (r *Router) serveReplicate(ctx context.Context, msg *shipment) (*receipt, e
 	commits := make([]*store.Commit, len(parcels))
 	errs := make([]error, len(parcels))
 	for i, p := range parcels {
-		errs[i] = r.view.Admit(p.record, func() { commits[i] = r.cfg.Store.Append([]rows.Write{p.write}) })
+		admit := r.view.Admit
+		if p.record.MayFollow(r.view.Self()) {
+			admit = r.view.AdmitFollowed
+		}
+		errs[i] = admit(p.record, func() { commits[i] = r.cfg.Store.Append([]rows.Write{p.write}) })
 		if errs[i] == nil {
 			r.noteCommit(p.write)
 		}

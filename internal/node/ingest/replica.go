@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -18,13 +20,15 @@ const (
 
 var errStopped = errors.New("not answering")
 
-// replica is the link to another member. When a call fails or the queue
+// replica is the link to another member, or to a follower. When a call fails or the queue
 // overflows it stops, and it resumes only once a probe gets through with the
 // queue drained. The peer then has one gap to repair, and the probe tells it so.
 type replica struct {
 	*link
 	cfg  Config
 	wake sched.Signal
+	// followed has the keys on which the peer has asked to follow.
+	followed atomic.Pointer[extent.Ranges]
 }
 
 // newReplica returns the link to a member. refused is told of each write that the member refuses for its epoch.
@@ -77,7 +81,7 @@ func (r *replica) probe() {
 		if r.rt.Wait(r.life, r.wake, sched.Jitter(r.rt, pause.Next(firstProbe, lastProbe))) {
 			pause = sched.Backoff(firstProbe)
 		}
-		if !slices.ContainsFunc(r.view.Mine(), func(rec *quorum.Record) bool { return rec.Member(r.peer) != nil }) {
+		if !slices.ContainsFunc(r.view.Mine(), func(rec *quorum.Record) bool { return rec.Member(r.peer) != nil || r.follows(rec) }) {
 			r.resume()
 			return
 		}

@@ -14,6 +14,16 @@ func (v *View) Admit(rec *quorum.Record, commit func()) error {
 	return v.gate(rec, (*quorum.Standing).MayCommit, commit)
 }
 
+// AdmitFollowed is Admit for a write that was sent to this node as a follower of rec. Its commit counts for nothing,
+// so any later epoch will do in which the node is still to have the shard's rows.
+func (v *View) AdmitFollowed(rec *quorum.Record, commit func()) error {
+	v.Adopt(rec)
+	if current := v.Table().At(rec.Keys.First); current != nil && current.Keys == rec.Keys && current.Era == rec.Era && !current.IsHint() {
+		rec = current
+	}
+	return v.gate(rec, func(s *quorum.Standing, r *quorum.Record) bool { return r.MayFollow(v.self) || s.MayCommit(r) }, commit)
+}
+
 // Vouch runs read, which must not block, if this node is a proven member that
 // counts at exactly rec's epoch. It adopts rec if that is newer, and otherwise
 // fails with a *quorum.StaleError or quorum.ErrUnproven.

@@ -31,7 +31,10 @@ func (r *Repairer) Check(ctx context.Context, t *Terms) Report {
 		switch last, short := r.shortages.standing(t, rec, r.rt.Uptime()); {
 		case inOrder[rec.Ref()]:
 			status.Proven, status.Converged, status.Copies = true, true, Shared
-		case short:
+			if hasGuest(rec) {
+				status.Copies = Followed
+			}
+		case short && !r.followed(t, rec):
 			*status = last
 		case rec.Member(r.view.Self()) != nil:
 			seats, seated = append(seats, status), append(seated, rec)
@@ -53,8 +56,9 @@ func (r *Repairer) Check(ctx context.Context, t *Terms) Report {
 	r.awaitArrival(ctx, t, findings, due)
 	for i, past := range r.countPast(ctx, t, findings) {
 		r.judge(ctx, t, seats[i], past, due[i])
-		r.shortages.note(t, *seats[i], past.stuck(), r.rt.Uptime())
+		r.shortages.note(t, *seats[i], past.stuck(), !r.sound(&Terms{Zones: t.Zones}, past.record.Voters()), r.rt.Uptime())
 	}
+	r.checkFollowed(ctx, t, report.Shards)
 	report.BytesIn = r.cfg.Fetcher.BytesIn() // last, so that it counts what has come meanwhile
 	return report
 }
@@ -166,13 +170,14 @@ func (r *Repairer) judge(ctx context.Context, t *Terms, status *ShardStatus, pas
 // It reports whether any of the open ones are short of a copy.
 func (r *Repairer) countOpen(t *Terms, status *ShardStatus, past *pastTally, due extent.ByDay) (exposed bool) {
 	f := past.finding
+	followed := r.followed(t, f.record)
 	var total, onTwo, onOne float64
 	for _, day := range f.days(max(r.view.PurgeLine(), f.history.Open)) {
 		required := f.required(day)
 		status.Unrecovered = status.Unrecovered || !required.Contains(f.record.Accepted(day))
 		total += weight(required)
 		writes := required
-		if past.shared {
+		if past.shared || followed {
 			writes = required.Intersect(due.On(day))
 		}
 		if writes.IsEmpty() {
@@ -202,6 +207,8 @@ func (r *Repairer) countOpen(t *Terms, status *ShardStatus, past *pastTally, due
 		status.Copies = Uncounted
 	case exposed || past.Short:
 		status.Copies = Short
+	case followed:
+		status.Copies = Followed
 	case past.shared, past.skipped:
 		status.Copies = Shared
 	default:

@@ -5,8 +5,8 @@ import "time"
 // liveFor is how long a failing partner's copy still counts as live, so that a restart starts no bulk copy.
 const liveFor = time.Minute
 
-// seatPatience is how long a node that is back waits for a seat before it fetches what it has missed there. Control spreads the
-// seats' return over a little less, and so spreads the sources' work. Fetching ahead would only have to be done again for the newest rows.
+// seatPatience is how long a node that is back waits to follow a shard, or for its seat, before it fetches what it has missed there.
+// It outlasts followSpread. Fetching ahead would only have to be done again for the newest rows.
 const seatPatience = 10 * time.Second
 
 // contactState is the outcome of the last survey of a partner.

@@ -153,6 +153,9 @@ func (r *Repairer) surveyPartner(p *partner, shared []*quorum.Record) ([]*holdin
 	r.mu.Unlock()
 
 	holdings, err := r.ask(p.life, p.id, shared, func(rec *quorum.Record) purpose { return r.purposeOf(rec, p.id) }, tell)
+	if err != nil && r.cfg.Endpoint.Unreachable(p.id) {
+		r.cfg.Writes.SetFollowed(p.id, nil) // it asks again, shard by shard, when it is back
+	}
 	r.file(p, holdings, err, tell)
 	r.cfg.Keeper.Survey(r.closedNews(holdings))
 	return holdings, err
@@ -215,7 +218,7 @@ func (r *Repairer) file(p *partner, holdings []*holding, err error, told news) {
 			continue
 		}
 		keys := h.record.Keys
-		if _, lagging := r.lagging[keys]; lagging || len(since(h.differing, h.open)) > 0 || kept[keys] == nil {
+		if _, lagging := r.lagging[keys]; lagging || len(since(h.differing, h.open)) > 0 || kept[keys] == nil || h.followed != kept[keys].followed {
 			r.markDirty(keys)
 		}
 		kept[keys] = h

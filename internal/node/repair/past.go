@@ -214,7 +214,7 @@ func (r *Repairer) countPast(ctx context.Context, t *Terms, findings []*finding)
 			continue
 		}
 		pt.required = f.requiredOfPast(r.view.PurgeLine())
-		pt.closedShared = pt.shared && !slices.ContainsFunc(f.record.Members[:], isStandIn)
+		pt.closedShared = pt.shared && !r.followed(t, f.record) && !slices.ContainsFunc(f.record.Members[:], isStandIn)
 		pieces = append(pieces, r.uncounted(t, pt)...)
 	}
 	// Rows that change hands between one node's answer and another's seem short of a copy.

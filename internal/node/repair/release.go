@@ -3,19 +3,17 @@ package repair
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
-	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // release deletes this node's copy of the open days of shards that it has left, once three proven members
 // hold all of it at one epoch (rule 11). Closed days go only on the keepers' word, in package keep (rule H7).
 func (r *Repairer) release(ctx context.Context) error {
-	records := r.inTurn(ctx, r.left())
+	records := r.left()
 	if len(records) == 0 {
 		return nil
 	}
@@ -46,27 +44,6 @@ func (r *Repairer) release(ctx context.Context) error {
 		return nil
 	}
 	return r.cfg.Propose(ctx, changes)
-}
-
-// trickleFor is how long after a zone's return its stand-ins release one copy at a time, about every trickleGap.
-const trickleFor, trickleGap = 30 * time.Second, time.Second
-
-// inTurn returns those of the shards that the node has left whose copies it should try to release now. A release flushes
-// the rows and changes the record. That can wait while a returning zone fetches, and then need not be done for all at once.
-func (r *Repairer) inTurn(ctx context.Context, left []*quorum.Record) []*quorum.Record {
-	waits := func(rec *quorum.Record) bool { return slices.ContainsFunc(rec.Voters(), r.cfg.Endpoint.Recovering) }
-	if slices.ContainsFunc(left, waits) {
-		r.trickleTill = r.rt.Uptime() + trickleFor
-	}
-	if len(left) == 0 || r.rt.Uptime() >= r.trickleTill {
-		return left
-	}
-	sched.Sleep(ctx, r.rt, sched.Jitter(r.rt, trickleGap))
-	r.untidy.Notify()
-	if left = slices.DeleteFunc(r.left(), waits); len(left) == 0 {
-		return nil
-	}
-	return []*quorum.Record{left[r.rt.Uint64()%uint64(len(left))]}
 }
 
 // left returns the shards in which this node has no seat and none is kept for it, but

@@ -36,6 +36,8 @@ type Writes interface {
 	InFlight(peer quorum.NodeID, keys extent.Ranges) extent.IDs
 	// Heard says that peer is alive.
 	Heard(peer quorum.NodeID)
+	// SetFollowed says on which keys peer is to be sent this node's writes while a stand-in has its seat.
+	SetFollowed(peer quorum.NodeID, keys extent.Ranges)
 }
 
 // Config is what repair needs from its node.
@@ -51,6 +53,8 @@ type Config struct {
 	Propose func(context.Context, []control.Change) error
 	// Refilling reports whether the node may have lost rows with its disk that are not restored yet.
 	Refilling func() bool
+	// TakesWork reports whether the node is well enough to ask for writes that it need not take.
+	TakesWork func() bool
 	// StoreChanged is set when the store has lost or adopted rows by itself.
 	StoreChanged sched.Signal
 	Log          *slog.Logger
@@ -70,8 +74,6 @@ type Repairer struct {
 	phase time.Duration
 	// untidy wakes the loop that disowns and releases.
 	untidy sched.Signal
-	// trickleTill is the uptime until which copies are released one at a time. Only that loop uses it.
-	trickleTill time.Duration
 	// work is the Fetcher's signal that there may be new wants.
 	work      sched.Signal
 	surveyed  sched.Broadcast
@@ -91,6 +93,8 @@ type Repairer struct {
 	completing map[quorum.Ref][]quorum.NodeID
 	// reclaimed is the keys of the seats that a stand-in has kept for this node, until it has released its copy.
 	reclaimed extent.Ranges
+	// following has the shards that this node follows.
+	following map[extent.Range]following
 	// epochs has, for each of its records, the uptime until which that counts as new.
 	epochs map[quorum.Ref]time.Duration
 	// releasing is set while a former copy is being deleted. No move may inherit meanwhile.
@@ -116,6 +120,7 @@ func New(cfg Config) *Repairer {
 func (r *Repairer) Run(ctx context.Context) {
 	tasks := sched.NewGroup(r.rt)
 	tasks.Go(func() { r.tidyLoop(ctx) })
+	tasks.Go(func() { r.followShards(ctx) })
 	tasks.Go(func() {
 		for r.rt.Wait(ctx, r.cfg.StoreChanged, sched.Forever) && ctx.Err() == nil {
 			r.reconsider()

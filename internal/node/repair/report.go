@@ -73,6 +73,8 @@ const (
 	Shared
 	// Safe: all are.
 	Safe
+	// Followed is Shared among the two lasting members and the follower for which a stand-in keeps the third seat.
+	Followed
 )
 
 // Past is what a member found amiss with closed days.

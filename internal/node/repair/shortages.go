@@ -11,7 +11,7 @@ import (
 // shortageStands is how long a shard that waits for an absent node is reported as it was last found.
 const shortageStands = 15 * time.Second
 
-// shortages remembers the shards that cannot have three copies until a node is back or replaced. With a zone
+// shortages remembers the shards that cannot have three copies until a node has caught up or is replaced. With a zone
 // away that is all of them, for hours. Only good news needs fresh answers, so they are not checked at every poll.
 type shortages struct {
 	mu sync.Mutex
@@ -37,10 +37,10 @@ func (s *shortages) under(t *Terms) bool {
 	return slices.Equal(s.nodes, t.Nodes) && slices.Equal(s.unwell, t.Unwell)
 }
 
-// note remembers a shard's status, if it is such a shortage.
-func (s *shortages) note(t *Terms, status ShardStatus, stuck bool, now time.Duration) {
+// note remembers a shard's status, if it is such a shortage. crowded says that its members alone cannot keep rows safe.
+func (s *shortages) note(t *Terms, status ShardStatus, stuck, crowded bool, now time.Duration) {
 	rec := status.Record
-	waits := stuck || slices.ContainsFunc(rec.Members[:], func(m quorum.Member) bool { return m.For != "" && t.absent(m.For) })
+	waits := stuck || slices.ContainsFunc(rec.Members[:], func(m quorum.Member) bool { return m.For != "" && (crowded || t.absent(m.For)) })
 	if !waits || status.Copies != Short || status.Changing || len(rec.Doubts)+len(status.Holes) > 0 || !t.routine() {
 		return
 	}

@@ -28,6 +28,8 @@ type surveyRequest struct {
 	Open extent.Day `cbor:"3,keyasint"`
 	// Records are sent to a peer that was behind.
 	Records []*quorum.Record `cbor:"4,keyasint,omitempty"`
+	// Followed has the keys of all the shards that the asker follows. It needs version 7.
+	Followed extent.Ranges `cbor:"44,keyasint,omitempty"`
 	news
 }
 
@@ -110,6 +112,8 @@ type holding struct {
 	record  *quorum.Record
 	proven  bool
 	purpose purpose
+	// followed says that the holder had been asked to send its new writes to this node as a follower.
+	followed bool
 	// open is the first day that was not closed.
 	open extent.Day
 	// scope is what was asked about, and closed the digest of the holder's closed days.
@@ -167,7 +171,7 @@ func (r *Repairer) scopeOf(rec *quorum.Record, peer quorum.NodeID, why purpose) 
 
 // put makes one survey, and returns the questions that have to be put again for every day.
 func (r *Repairer) put(ctx context.Context, peer quorum.NodeID, questions []question, tell news) (again []question, err error) {
-	req := &surveyRequest{From: r.view.PurgeLine(), Open: r.view.History().Open, news: tell}
+	req := &surveyRequest{From: r.view.PurgeLine(), Open: r.view.History().Open, Followed: r.followedKeys(), news: tell}
 	days := r.closedDays(req.From, req.Open)
 	records := make([]*quorum.Record, len(questions))
 	own, closed := make([]*summary, len(questions)), make([]*closedSummary, len(questions))
@@ -202,7 +206,7 @@ func (r *Repairer) put(ctx context.Context, peer quorum.NodeID, questions []ques
 			continue
 		}
 		*q.answer = &holding{
-			node: peer, record: q.record, purpose: q.purpose, proven: shard.Proven,
+			node: peer, record: q.record, purpose: q.purpose, proven: shard.Proven, followed: req.Followed.Covers(q.record.Keys),
 			open: req.Open, scope: q.scope, closed: shard.Closed, cells: cells, differing: shard.Cells,
 			inFlight: reply.InFlight, undecided: shard.Undecided, abandoned: shard.Abandoned,
 		}
@@ -246,6 +250,7 @@ func (r *Repairer) serveSurvey(ctx context.Context, req *surveyRequest) (*survey
 	asker := rpc.Caller(ctx)
 	r.view.Adopt(req.Records...)
 	r.view.AdoptHistory(req.Open)
+	r.cfg.Writes.SetFollowed(asker, extent.RangesOf(req.Followed...))
 	r.heard(asker, req.news)
 
 	// The epoch and the proof are taken before the wait, so that the answer has every

@@ -88,11 +88,14 @@ func (r *Repairer) Wants(ctx context.Context) []fetch.Want {
 		}
 		r.mu.Lock()
 		copies := r.copies(rec)
+		supplied := r.isSupplied(rec)
 		r.mu.Unlock()
-		why := lapses{refilling, r.returned(rec), r.view.Bulk().Paused()}
+		why := lapses{refilling, r.returned(rec), r.view.Bulk().Paused(), supplied}
 		wants, l := wantsOf(rec, self, r.openCells(rec.Keys), copies, max(r.view.PurgeLine(), r.view.History().Open), why)
 		if lags[rec.Keys] = l; len(wants) > 0 {
 			all, still = append(all, wants...), append(still, rec.Keys)
+		} else if supplied {
+			r.noteKeepingUp(rec)
 		}
 	}
 	r.noteLags(mine, lags, extent.RangesOf(still...))
@@ -134,6 +137,8 @@ type lapses struct {
 	returned bool
 	// rebuilding says that a lost disk is being rebuilt, so that a holder which is away is not counted on.
 	rebuilding bool
+	// supplied says that it follows the shard, and so misses no new write.
+	supplied bool
 }
 
 // wantsOf compares a node's cells with its partners', from a day on.
@@ -168,8 +173,8 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 
 		var history extent.Extent
 		seat := rec.Member(self)
-		// A node that is awaited back misses every new write, and would never be done if it fetched those that have three copies.
-		if seat == nil && (live.Thrice.Contains(supply) || (atRisk.IsEmpty() && slices.ContainsFunc(copies, copyOf.isJustBack))) {
+		// A node that is awaited back and does not follow misses every new write, and would never be done if it fetched those that have three copies.
+		if seat == nil && !why.supplied && (live.Thrice.Contains(supply) || (atRisk.IsEmpty() && slices.ContainsFunc(copies, copyOf.isJustBack))) {
 			continue
 		}
 		if seat != nil && seat.Since != 0 && !why.returned && (seat.For == "" || !why.refilling) {

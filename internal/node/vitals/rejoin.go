@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -20,7 +21,7 @@ const (
 	// greetTimeout outlasts a dial that began while the node was cut off.
 	greetTimeout = 4 * time.Second
 	// maxRejoin is the longest that it stays unready for want of its seats or rows. It looks every rejoinLook.
-	maxRejoin, rejoinLook = 30 * time.Second, 250 * time.Millisecond
+	maxRejoin, rejoinLook = time.Minute, 250 * time.Millisecond
 	// steadyLooks in a row must find it caught up. By then its partners have said what it lacks, and it has the newest routes.
 	steadyLooks = 4
 )
@@ -57,6 +58,15 @@ func (m *Monitor) Rejoin(ctx context.Context, caughtUp func() bool, refresh func
 		m.rejoining = m.stranded()
 		m.mu.Unlock()
 	}
+}
+
+// TakesWork reports whether the node is well enough to ask for work that others are doing in its place.
+// It may still count as unreachable, since that verdict outlasts a cut.
+func (m *Monitor) TakesWork() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	own := m.ownVerdict()
+	return m.disk.found.Failure == "" && !own.Evicted && (own.State == health.OK || own.State == health.Unreachable)
 }
 
 // greet opens the connections that requests use to every other node.

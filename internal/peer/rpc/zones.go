@@ -159,15 +159,7 @@ func (zs *zoneSilences) answered(n quorum.NodeID, now time.Duration) {
 	}
 }
 
-// Recovering reports whether n's whole zone was unreachable a moment ago.
-func (e *Endpoint) Recovering(n quorum.NodeID) bool {
-	h := &e.health
-	now := h.rt.Uptime()
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.zones.recovering(n, now)
-}
-
+// recovering reports whether n's whole zone was unreachable a moment ago.
 func (zs *zoneSilences) recovering(n quorum.NodeID, now time.Duration) bool {
 	z := zs.of[n]
 	return z != nil && now < z.recovered

@@ -23,6 +23,15 @@ var floodBugs = []bug{
 	{"floods: no node serves after an outage of the network", "TestNodesThatWereAllCutOffServeAsSoonAsTheyAreBack", []edit{
 		{"node/vitals/vitals.go", " && !m.othersAreCold()", ""},
 	}},
+	{"followers: none is sent any write", "TestAZoneHasItsCopiesLongBeforeItsSeats", []edit{
+		{"node/ingest/followers.go", "; to.follows(p.record) {", "; false {"},
+	}},
+	{"followers: a follower's commit saves a write", "TestAFollowersCopyDoesNotSaveAWrite", []edit{
+		{"node/ingest/followers.go", "done: func(error) {}}", "done: p.done}"},
+	}},
+	{"followers: status takes a follower's word for what it has missed since", "TestAFollowerThatMissesAWriteIsNoThirdCopy", []edit{
+		{"node/repair/glance.go", "bool { return !d.Extent.IsEmpty() }) {", "bool { return false }) {"},
+	}},
 	{"floods: a zone that is just back is chosen", "TestAZoneThatIsJustBackIsTheLastChoice", []edit{
 		{"peer/rpc/zones.go", "z != nil && now < z.recovered", "z != nil && false"},
 	}},

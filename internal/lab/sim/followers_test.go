@@ -1,0 +1,62 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+)
+
+// These stories are of a zone that is back, and follows its shards while stand-ins still have its seats.
+
+// pacedMoves has control pace its moves as it would under a heavy load.
+func pacedMoves(s *sim.Settings) { s.Policy.PacedRowsPerSecond = 1 }
+
+// returnWithoutSeats cuts off c's zone until it has stand-ins, and lets it back for as long as it takes
+// to have three copies. Rows are written all the while.
+func (s *story) returnWithoutSeats() {
+	s.save(s.a)
+	s.cutZone(s.c)
+	for s.Status(s.a).StandIns < len(s.Table()) {
+		s.save(s.a)
+		s.Sleep(time.Second)
+	}
+	s.heal()
+	s.soon(11*time.Second, "three copies", func() bool {
+		s.save(s.a)
+		return s.Status(s.a).ThreeCopies
+	})
+	s.Equal(len(s.Table()), s.Status(s.a).StandIns)
+}
+
+func TestAZoneHasItsCopiesLongBeforeItsSeats(t *testing.T) {
+	play(t, func(s *story) {
+		s.returnWithoutSeats()
+		s.drop(fetches(s.c))
+		s.save(s.b)
+		s.True(s.Status(s.b).ThreeCopies, "a new write needs no repair")
+		s.heal()
+		s.Sleep(15 * time.Second)
+		s.InDelta(len(s.Table())/2, s.Status(s.a).StandIns, float64(len(s.Table())/2-1), "some seats are back, and not all")
+	}, manyShards, pacedMoves)
+}
+
+func TestAFollowersCopyDoesNotSaveAWrite(t *testing.T) {
+	play(t, func(s *story) {
+		s.returnWithoutSeats()
+		s.drop(func(p simnet.Packet) bool { return p.Method == "control.beat" })
+		s.drop(func(p simnet.Packet) bool { return p.Method == "ingest.replicate" && !p.Reply && p.To != s.c.Addr })
+		s.Error(s.Write(s.a, s.NewRows(s.World.Now(), s.Series[0])))
+	}, manyShards, pacedMoves)
+}
+
+func TestAFollowerThatMissesAWriteIsNoThirdCopy(t *testing.T) {
+	play(t, func(s *story) {
+		s.returnWithoutSeats()
+		s.drop(fetches(s.c))
+		s.drop(func(p simnet.Packet) bool { return p.Method == "ingest.replicate" && !p.Reply && p.To == s.c.Addr })
+		s.save(s.a)
+		s.False(s.Status(s.a).ThreeCopies)
+	}, manyShards, pacedMoves)
+}

@@ -1,0 +1,117 @@
+package repair
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// Control gives a busy fleet's seats back slowly. Until it has one, a node that is back follows the shard:
+// its surveys ask the members to send it their new writes, and it then fetches what it has missed, once.
+
+const (
+	// followSpread is the time over which a node begins to follow its shards, one after another. That spreads the sources' work.
+	followSpread = 8 * time.Second
+	// followLook is how often it looks whether it can begin.
+	followLook = 250 * time.Millisecond
+)
+
+// following is how far a node has come with a shard whose seat is kept for it.
+type following uint8
+
+const (
+	notFollowing following = iota
+	catchingUp
+	keepingUp
+)
+
+// followShards has the node follow each shard that awaits it, until ctx ends.
+func (r *Repairer) followShards(ctx context.Context) {
+	var gap time.Duration
+	for ctx.Err() == nil {
+		changed := r.view.Changed()
+		awaiting := slices.DeleteFunc(r.view.Mine(), func(rec *quorum.Record) bool { return !rec.MayFollow(r.view.Self()) })
+		switch due := r.dueToFollow(awaiting); {
+		case len(awaiting) == 0:
+			gap = 0
+			r.rt.Wait(ctx, changed, sched.Forever)
+		case len(due) == 0:
+			sched.Sleep(ctx, r.rt, followLook)
+		case gap == 0: // a quiet fleet's seats come back before this pause is over
+			gap = followSpread / time.Duration(len(r.view.Mine())+1)
+			sched.Sleep(ctx, r.rt, sched.Jitter(r.rt, gap))
+		default:
+			r.beginToFollow(due[r.rt.Uint64()%uint64(len(due))])
+			sched.Sleep(ctx, r.rt, gap)
+		}
+	}
+}
+
+// dueToFollow stops following the shards that the node no longer can, and returns those that it could and does not.
+func (r *Repairer) dueToFollow(awaiting []*quorum.Record) (due []*quorum.Record) {
+	able := len(awaiting) > 0 && r.view.ClusterVersion() >= compat.V7 && r.cfg.TakesWork()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	kept := map[extent.Range]following{}
+	for _, rec := range awaiting {
+		switch state := r.following[rec.Keys]; {
+		case !able || len(r.presentMembers(rec)) < 2:
+		case state != notFollowing:
+			kept[rec.Keys] = state
+		case rec.Move == nil:
+			due = append(due, rec)
+		}
+	}
+	r.following = kept
+	return due
+}
+
+// presentMembers returns the last answers of those members of a shard that are answering. The caller holds r.mu.
+func (r *Repairer) presentMembers(rec *quorum.Record) []copyOf {
+	return slices.DeleteFunc(r.copies(rec), func(c copyOf) bool { return c.reliance != present || rec.Member(c.node) == nil })
+}
+
+func (r *Repairer) beginToFollow(rec *quorum.Record) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.following[rec.Keys] = catchingUp
+	for _, n := range rec.Voters() {
+		if p := r.partners[n]; p != nil {
+			p.wake.Notify()
+		}
+	}
+}
+
+// followedKeys returns the keys of the shards that the node follows.
+func (r *Repairer) followedKeys() extent.Ranges {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return extent.RangesOf(slices.Collect(maps.Keys(r.following))...)
+}
+
+// isSupplied reports whether the node follows a shard, and every member that answers knows it. The caller holds r.mu.
+func (r *Repairer) isSupplied(rec *quorum.Record) bool {
+	return r.following[rec.Keys] != notFollowing && !slices.ContainsFunc(r.presentMembers(rec), func(c copyOf) bool { return !c.followed })
+}
+
+// noteKeepingUp notes that the node lacks nothing of a shard, if it follows that.
+func (r *Repairer) noteKeepingUp(rec *quorum.Record) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.following[rec.Keys] == catchingUp {
+		r.following[rec.Keys] = keepingUp
+	}
+}
+
+// keepsUp reports whether the node follows a shard, and has fetched what it had missed.
+func (r *Repairer) keepsUp(rec *quorum.Record) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.following[rec.Keys] == keepingUp && rec.MayFollow(r.view.Self())
+}

@@ -173,6 +173,7 @@ type scaleFlags struct {
 
 type benchIngest struct {
 	localFlags
+	timelineFlag
 	scaleFlags
 	Case string `arg:"" help:"One of ${enum}." enum:"reference,small-tenants,small-requests,churn,day-of-churn,dense,backfill,closed,cold,cold-churn,lookups" default:"reference"`
 }
@@ -183,9 +184,9 @@ func (c *benchIngest) Run(ctx context.Context) error {
 		switch {
 		case in.Name != c.Case:
 		case c.Victoria != "":
-			return c.print(in.RunVictoria(ctx, env, c.Victoria))
+			return c.print(c.save(in.RunVictoria(ctx, env, c.Victoria)))
 		default:
-			return c.print(in.Run(ctx, env))
+			return c.print(c.save(in.Run(ctx, env)))
 		}
 	}
 	return fmt.Errorf("no case is named %s", c.Case)

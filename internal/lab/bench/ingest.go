@@ -159,6 +159,7 @@ func (in Ingest) send(ctx context.Context, env Env, r *Report, s store, d *loadg
 	writes, queries := d.Writes.Between(paced.from, paced.to), requestsOf(&d.Queries)
 	r.add("paced_copies_per_cpu_second", float64(writes.Rows)*float64(s.Copies())/harness.UsageOf(s.Pids()...).Since(before).CPUSeconds)
 	r.addRequests("write", writes, minServedShare)
+	r.Timeline = traffic{requestsOf(&d.Writes), queries}.timeline(phase{"paced", paced})
 	if r.addRequests("query", queries.in(paced), minServedShare); len(queries) > 0 {
 		p99, _ := queries.worst(paced)
 		r.add("query_worst_p99_ms", p99)

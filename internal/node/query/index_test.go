@@ -86,12 +86,16 @@ func TestAnswersAreExactUnderChurn(t *testing.T) {
 				switch rapid.SampledFrom([]string{"query", "write", "flush", "follow", "query", "write", "merge", "lose", "index"}).Draw(t, "step") {
 				case "write":
 					batch, first := &rows.Batch{}, rapid.IntRange(0, 12).Draw(t, "first pod")
+					interned := rapid.Bool().Draw(t, "interned")
 					for pod := range rapid.IntRange(1, 12).Draw(t, "pods") {
 						series := seriesOf("up", first+pod)
-						if s.a.Table.Intern(series.Tenant, series.Labels); clashing {
-							series.Key = seriesOf("up", (first+pod)%8).Key
+						var name rows.Name = s.a.Table.Intern(series.Tenant, series.Labels)
+						if clashing && first+pod >= 8 {
+							series.Key, name = seriesOf("up", (first+pod)%8).Key, series
+						} else if !interned {
+							name = series
 						}
-						batch.Add(series, now, uint64(first+pod), "")
+						batch.Add(name, now, uint64(first+pod), "")
 					}
 					s.Write(batch)
 					saved, now = append(saved, batch), now+rapid.SampledFrom([]int64{1, 100_000}).Draw(t, "pause")

@@ -33,6 +33,8 @@ type columnSet struct {
 	// sizes has the bytes that each column keeps in samples, and longest the most of them.
 	sizes   paged[uint32]
 	longest int64
+	// spans has the times of each page of columns.
+	spans []span
 	// slots is a hash table with linear probing, a power of two long and at
 	// most three quarters full.
 	slots []slot
@@ -67,6 +69,7 @@ func (cs *columnSet) addBatch(b *rows.Batch) {
 	for i := 0; i < b.Len(); i++ {
 		if len(b.Extras) == 0 && (i == 0 || b.Series[i] != b.Series[i-1]) {
 			n := appendSteady(cs.columns.from(uint32(next)), cs.series.from(uint32(next)), b.Series[i:], b.Times[i:], b.Values[i:])
+			cs.noteTimes(next, b.Times[i:i+n])
 			if i, next = i+n, next+columnID(n); i == b.Len() {
 				return
 			}
@@ -90,6 +93,7 @@ func (cs *columnSet) addBatch(b *rows.Batch) {
 			*size = uint32(min(int64(*size)+int64(grown), math.MaxUint32))
 			cs.longest = max(cs.longest, int64(*size))
 		}
+		cs.noteTimes(id, b.Times[i:i+1])
 		next = id + 1
 	}
 }

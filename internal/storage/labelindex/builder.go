@@ -57,8 +57,6 @@ type Builder struct {
 	days    map[extent.Day]*dayState
 	purging purging
 	heads   []*followed
-	// yield is that of the running Follow.
-	yield func()
 	// drafting has a place for each of the flushes' drafts that there is memory for, at draftBytes each.
 	drafting           *sched.Semaphore
 	drafts, draftBytes int

@@ -4,13 +4,11 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
-	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
@@ -45,7 +43,7 @@ func (b *Builder) writeDelta(ctx context.Context, f store.Flush) error {
 	if last == nil {
 		last = &Listing{}
 	}
-	places, clash, err := b.locate(ctx, last.Files, f.Series, pace.Width(ctx))
+	found, err := b.locate(ctx, lookup{bases: basesOf(last.Files), width: pace.Width(ctx), yield: func() { pace.Yield(ctx) }}, f.Series)
 	if err != nil {
 		return err
 	}
@@ -53,7 +51,7 @@ func (b *Builder) writeDelta(ctx context.Context, f store.Flush) error {
 	for i, s := range last.Files {
 		uses[i].listed = int(s.File().Series())
 	}
-	for _, place := range places {
+	for _, place := range found.places {
 		if place != nowhere {
 			uses[place].live++
 		}
@@ -64,12 +62,15 @@ func (b *Builder) writeDelta(ctx context.Context, f store.Flush) error {
 	for i, u := range uses {
 		if u.kept {
 			delta.Needs = append(delta.Needs, last.Files[i].File().ID)
+			found.remember(ctx, last.Files[i], i, u.live, f.Series)
+		} else if s := last.Files[i]; f.Extent.Hull().Covers(s.File().Extent.Hull()) {
+			s.handles.Store(nil) // no later flush will look in it
 		}
 	}
-	delta.Distinct = len(delta.Needs) == 0 || (last.Distinct && !clash)
+	delta.Distinct = len(delta.Needs) == 0 || (last.Distinct && !found.clash.Load())
 	var fresh []*rows.Handle
 	for i, s := range f.Series {
-		if places[i] == nowhere || !uses[places[i]].kept {
+		if place := found.places[i]; place == nowhere || !uses[place].kept {
 			delta.Distinct = delta.Distinct && (len(fresh) == 0 || fresh[len(fresh)-1].Key != s.Key)
 			fresh = append(fresh, s)
 		}
@@ -81,9 +82,9 @@ func (b *Builder) writeDelta(ctx context.Context, f store.Flush) error {
 	defer release()
 	return b.create(ctx, labelfile.Footer{Day: f.Day, Extent: f.Extent, Delta: delta}, int64(len(fresh)), func(o *output) error {
 		defer release() // before the sync
-		o.writer.SectionBytes = b.draftBytes
+		o.writer.SectionBytes, o.handles = b.draftBytes, new(rows.HandleSet)
 		for some := range slices.Chunk(fresh, stepSeries) {
-			if err := o.step(ctx, func() error { o.writer.Add(some); return nil }); err != nil {
+			if err := o.step(ctx, func() error { o.writer.Add(some); o.handles.Add(some); return nil }); err != nil {
 				return err
 			}
 		}
@@ -116,37 +117,4 @@ func keepUseful(uses []use, series int, brief bool) {
 			u.kept, series, kept = false, series+u.live, kept-1
 		}
 	}
-}
-
-// nowhere is the place of a series that no file lists.
-const nowhere = -1
-
-// locate returns, for each of some sorted series, the position of a delta that lists it. It also reports
-// whether any delta has another series on one of their keys. A file that cannot be read lists nothing more, and may have such a one.
-func (b *Builder) locate(ctx context.Context, files []*Stored, series []*rows.Handle, width int) (places []int16, clash bool, err error) {
-	if places = slices.Repeat([]int16{nowhere}, len(series)); len(files) == 0 {
-		return places, false, nil
-	}
-	var anyClash atomic.Bool
-	failed := make([]atomic.Bool, len(files))
-	err = sched.Each(b.rt, (len(series)+stepSeries-1)/stepSeries, width, func(step int) error {
-		first, entries := step*stepSeries, make([]labelfile.Entry, 0, min(stepSeries, len(series)))
-		err := pace.Compute(ctx, func() error {
-			entries = labelfile.AppendEntriesOf(entries, series[first:min(first+stepSeries, len(series))])
-			return nil
-		})
-		for place, s := range slices.Backward(files) {
-			if pace.Yield(ctx); failed[place].Load() {
-				continue
-			}
-			from := s.Reader()
-			clashed, err := s.File().Find(from, entries, func(i int) { places[first+i] = int16(place) })
-			if from.Close(err); clashed || err != nil {
-				anyClash.Store(true)
-				failed[place].CompareAndSwap(false, err != nil)
-			}
-		}
-		return err
-	})
-	return places, anyClash.Load(), err
 }

@@ -23,7 +23,7 @@ const (
 	returnTime = 30 * time.Second
 	// mergedSegments of like size are made into one, unless that would have more than maxSegmentSeries.
 	mergedSegments, maxSegmentSeries = 8, 1 << 17
-	// With backlogSeries waiting, each query costs so much more that to let requests go first would only starve the work that cures it.
+	// With backlogSeries waiting, queries cost so much more that several heads are indexed at once, and no segments are merged.
 	backlogSeries = 1 << 15
 	// partBytesPerSeries turns BuilderConfig.MinBytes into the fewest new series of a head that are worth indexing.
 	partBytesPerSeries = 64
@@ -31,8 +31,24 @@ const (
 
 // HeadListing is some files that list a head's series up to a cursor of head.HandlesSince. They may have others too.
 type HeadListing struct {
-	Files  []*Stored
 	Cursor int
+	head   *head.Head
+	bases  []*Stored
+	own    []segment
+}
+
+// During returns the files that list those of the series which may have a row from minT to maxT.
+func (l HeadListing) During(minT, maxT int64) (files []*Stored) {
+	if l.Cursor == 0 || !l.head.MayHaveRows(0, l.Cursor, minT, maxT) {
+		return nil
+	}
+	files = append(files, l.bases...)
+	for _, s := range l.own {
+		if l.head.MayHaveRows(s.from, s.to, minT, maxT) {
+			files = append(files, s.Stored)
+		}
+	}
+	return files
 }
 
 // OfHead returns how far a head has been indexed.
@@ -47,9 +63,8 @@ type followed struct {
 	store.HeadView
 	began  time.Duration
 	cursor int
-	// bases are the files in which a new series is looked for, and used says which have had one.
-	bases []*Stored
-	used  []bool
+	// bases are the files in which a new series is looked for.
+	bases []base
 	// own has the other series.
 	own []segment
 	// full says that a segment did not fit in memory, and that the head is indexed no further.
@@ -60,6 +75,8 @@ type followed struct {
 type segment struct {
 	*Stored
 	series []*rows.Handle
+	// Its series came to the head between the cursors from and to.
+	from, to int
 }
 
 // RunHeads indexes the series that come to the store's heads, until ctx ends.
@@ -76,9 +93,8 @@ func (b *Builder) RunHeads(ctx context.Context) {
 func (b *Builder) Follow(ctx context.Context) {
 	x, paced := b.cfg.Index, b.cfg.Budget.For(ctx, pace.Blocking)
 	b.listHeads(paced)
-	waiting, arrived := b.waiting(), b.arrived()
-	b.yield = func() { b.giveWay(waiting+b.arrived()-arrived <= backlogSeries/2) }
-	// It takes no turn among background work, where it would wait behind flushes, and gives way to requests only while it keeps up.
+	waiting := b.waiting()
+	// It takes no turn among background work, where it would wait behind flushes.
 	work, width := ctx, 1
 	if b.drafts == 1 { // with so little memory it must heed the budget's brake
 		work = paced
@@ -97,25 +113,18 @@ func (b *Builder) Follow(ctx context.Context) {
 	}
 }
 
-// giveWay lets requests go first while the index keeps up, or while queries go to other nodes and so cannot miss it.
-func (b *Builder) giveWay(keepsUp bool) {
-	if budget := b.cfg.Budget; budget.Bypassed() {
-		budget.Yield(pace.Flush)
-	} else if keepsUp {
-		budget.Yield(pace.Blocking)
+// giveWay lets requests go first, and for longer while queries go to other nodes and so cannot miss the index.
+func (b *Builder) giveWay() {
+	class := pace.Blocking
+	if b.cfg.Budget.Bypassed() {
+		class = pace.Flush
 	}
+	b.cfg.Budget.Yield(class)
 }
 
 func (b *Builder) waiting() (series int64) {
 	for _, f := range b.heads {
 		series += f.waiting()
-	}
-	return series
-}
-
-func (b *Builder) arrived() (series int64) {
-	for _, f := range b.heads {
-		series += f.SeriesCount()
 	}
 	return series
 }
@@ -127,11 +136,7 @@ func (b *Builder) listHeads(ctx context.Context) {
 	for _, day := range b.cfg.Store.Heads() {
 		for _, h := range day.Heads {
 			i := slices.IndexFunc(before, func(f *followed) bool { return f.Head == h.Head })
-			var cursor int64
-			if i >= 0 {
-				cursor = int64(before[i].cursor)
-			}
-			h.Tidy(func() { b.giveWay((h.SeriesCount()-cursor)*int64(len(day.Heads)) <= backlogSeries) })
+			h.Tidy(b.giveWay)
 			if i >= 0 && !before[i].hasLostAFile() {
 				b.heads = append(b.heads, before[i])
 			} else if h.SeriesCount() >= b.fewSeries() {
@@ -149,11 +154,7 @@ func (b *Builder) listHeads(ctx context.Context) {
 
 // dropUnusedSegments frees those segments of an earlier head in which none of this one's series was found.
 func (f *followed) dropUnusedSegments() {
-	for i, s := range slices.Backward(f.bases) {
-		if s.index == nil && !f.used[i] {
-			f.bases, f.used = slices.Delete(f.bases, i, i+1), slices.Delete(f.used, i, i+1)
-		}
-	}
+	f.bases = slices.DeleteFunc(f.bases, func(s base) bool { return s.index == nil && !s.used })
 }
 
 // waiting counts the series that are yet to be indexed, but for any in batches that the head has only queued.
@@ -172,51 +173,63 @@ func (b *Builder) beginToFollow(ctx context.Context, day extent.Day, h store.Hea
 	f := &followed{HeadView: h, began: b.rt.Uptime()}
 	for _, day := range []extent.Day{day, day - 1} {
 		if last := b.cfg.Index.latest(ctx, day, h.Keys); last != nil {
-			f.bases = slices.Clone(last.Files)
+			f.bases = basesOf(last.Files)
 			break
 		}
 	}
 	for _, other := range slices.Backward(others) {
 		if other.Head != h.Head && other.Keys.Overlaps(h.Keys) && slices.Contains(b.heads, other) {
 			for _, s := range other.own {
-				f.bases = append(f.bases, s.Stored)
+				f.bases = append(f.bases, base{Stored: s.Stored, handles: s.handles.Load()})
 			}
 			break
 		}
 	}
-	f.used = make([]bool, len(f.bases))
 	return f
 }
 
 func (f *followed) hasLostAFile() bool {
-	return slices.ContainsFunc(f.bases, func(s *Stored) bool { return s.discarded.Load() })
+	return slices.ContainsFunc(f.bases, func(s base) bool { return s.discarded.Load() })
 }
 
 // advance indexes the series that have come since the last call.
 func (b *Builder) advance(ctx context.Context, f *followed) error {
-	series, next := f.HandlesSince(f.cursor, extent.All)
-	sortSeries(series, b.yield)
-	places, _, err := b.locate(ctx, f.bases, series, 1)
+	next := int(f.SeriesCount())
+	series := f.Arrivals(f.cursor, next)
+	places := make([]int16, len(series))
+	for first := 0; first < len(series); first += stepSeries {
+		b.giveWay()
+		recognise(f.bases, series[first:min(first+stepSeries, len(series))], places[first:])
+	}
+	series = f.unplaced(series, places)
+	sortSeries(series, b.giveWay)
+	found, err := b.locate(ctx, lookup{bases: f.bases, hasty: true, width: 1, yield: b.giveWay}, series)
 	if err != nil {
 		return err
 	}
-	var fresh []*rows.Handle
-	for i, place := range places {
-		if place == nowhere {
-			fresh = append(fresh, series[i])
-		} else {
-			f.used[place] = true
-		}
-	}
+	fresh := f.unplaced(series, found.places)
 	if len(fresh) > 0 {
 		s, err := b.newSegment(ctx, fresh, b.cfg.Index.cfg.HeadBytes-b.cfg.Index.HeadBytes())
 		if f.full = errors.Is(err, errFull); err != nil {
 			return err
 		}
+		s.from, s.to = f.cursor, next
 		f.own = append(f.own, s)
 	}
 	f.cursor = next
 	return nil
+}
+
+// unplaced returns the series that no base lists, and notes which bases list the others.
+func (f *followed) unplaced(series []*rows.Handle, places []int16) (left []*rows.Handle) {
+	for i, place := range places {
+		if place == nowhere {
+			left = append(left, series[i])
+		} else {
+			f.bases[place].used = true
+		}
+	}
+	return left
 }
 
 // merge makes one of the newest segments, if there are enough of like size, and reports whether it did.
@@ -237,9 +250,10 @@ func (b *Builder) merge(ctx context.Context, f *followed) bool {
 	for _, s := range f.own[from:] {
 		series = append(series, s.series...)
 	}
-	sortSeries(series, b.yield)
+	sortSeries(series, b.giveWay)
 	merged, err := b.newSegment(ctx, series, math.MaxInt64) // it is smaller than those that it replaces
 	if err == nil {
+		merged.from, merged.to = f.own[from].from, f.own[len(f.own)-1].to
 		f.own = append(slices.Delete(f.own, from, len(f.own)), merged)
 	}
 	return err == nil
@@ -248,18 +262,22 @@ func (b *Builder) merge(ctx context.Context, f *followed) bool {
 var errFull = errors.New("the indexes of heads have used their memory")
 
 func (b *Builder) newSegment(ctx context.Context, sorted []*rows.Handle, maxBytes int64) (segment, error) {
-	w := labelfile.NewMemoryWriter()
-	w.SectionBytes, w.Yield = b.draftBytes, b.yield
+	w, handles := labelfile.NewMemoryWriter(), new(rows.HandleSet)
+	w.SectionBytes, w.Yield = b.draftBytes, b.giveWay
 	for some := range slices.Chunk(sorted, stepSeries) {
-		if err := pace.Compute(ctx, func() error { w.Add(some); return nil }); err != nil {
+		if err := pace.Compute(ctx, func() error { w.Add(some); handles.Add(some); return nil }); err != nil {
 			return segment{}, err
 		} else if w.Size() > maxBytes {
 			return segment{}, errFull
 		}
 	}
 	s := segment{Stored: &Stored{}}
+	s.handles.Store(handles)
 	if s.file.Store(w.File()); len(sorted) <= maxSegmentSeries/mergedSegments {
 		s.series = sorted
+	}
+	if s.File().Size > maxBytes { // with its last section
+		return segment{}, errFull
 	}
 	return s, nil
 }
@@ -297,19 +315,19 @@ func (x *Index) setHeads(all []*followed) {
 	heads, counted := make(map[*head.Head]HeadListing, len(all)), map[*Stored]bool{}
 	count := func(s *Stored) {
 		if s.index == nil && !counted[s] {
-			counted[s], bytes = true, bytes+s.File().Size
+			counted[s], bytes = true, bytes+s.File().Size+s.handles.Load().Bytes()
 		}
 	}
 	for _, f := range all {
-		l := HeadListing{Cursor: f.cursor}
-		for i, s := range f.bases {
-			if count(s); f.used[i] {
-				l.Files = append(l.Files, s)
+		l := HeadListing{Cursor: f.cursor, head: f.Head, own: slices.Clone(f.own)}
+		for _, s := range f.bases {
+			if count(s.Stored); s.used {
+				l.bases = append(l.bases, s.Stored)
 			}
 		}
 		for _, s := range f.own {
 			count(s.Stored)
-			l.Files, bytes = append(l.Files, s.Stored), bytes+pointerBytes*int64(cap(s.series))
+			bytes += pointerBytes * int64(cap(s.series))
 		}
 		heads[f.Head] = l
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/head"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -77,6 +78,8 @@ type Stored struct {
 	// file is nil until the footer is first needed.
 	file      atomic.Pointer[labelfile.File]
 	discarded atomic.Bool
+	// handles are those that a delta is known to list, for as long as flushes build on it.
+	handles atomic.Pointer[rows.HandleSet]
 	// cleanOf is the purges that it was last found to have nothing of. Only the Builder uses it.
 	cleanOf purging
 }
@@ -120,17 +123,18 @@ func (x *Index) list(ctx context.Context) error {
 	entries, err := x.cfg.Dir.List()
 	for _, e := range entries {
 		if day, number, ok := labelfile.ParseName(e.Name); ok && err == nil {
-			x.add(day, number, e.Size)
+			x.add(day, number, e.Size, nil)
 		}
 	}
 	x.listed.Store(err == nil)
 	return err
 }
 
-func (x *Index) add(day extent.Day, number uint64, size int64) {
+func (x *Index) add(day extent.Day, number uint64, size int64, handles *rows.HandleSet) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	s := &Stored{index: x, name: labelfile.Name(day, number), day: day, size: size}
+	s.handles.Store(handles)
 	x.days[day] = &dayFiles{stored: append(slices.Clip(x.day(day).stored), s)}
 	x.lastNumber, x.bytes = max(x.lastNumber, number), x.bytes+size
 }

@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
@@ -81,7 +82,7 @@ func (b *Builder) create(ctx context.Context, footer labelfile.Footer, series in
 		index.delete(name) // a rename that fails may have happened
 		return err
 	}
-	index.add(day, number, out.size)
+	index.add(day, number, out.size, out.handles)
 	b.written.Inc()
 	return nil
 }
@@ -109,6 +110,8 @@ type output struct {
 	writer  *labelfile.Writer
 	file    disk.File
 	size    int64
+	// handles, if set, are all that it lists.
+	handles *rows.HandleSet
 }
 
 func (o *output) complete(ctx context.Context, fill func(*output) error) error {

@@ -24,7 +24,13 @@ var labelBugs = []bug{
 		{"node/query/scan/narrow.go", "sc.keysMatching(newest)", "nil"},
 	}},
 	{"labels: a head forgets the files that list its old series", "TestTheOpenDayIsLookedUpExactlyWhateverBecomesOfItsLabelFiles", []edit{
-		{"storage/labelindex/heads.go", "f.used[place] = true", "_ = place"},
+		{"storage/labelindex/heads.go", "f.bases[place].used = true", "_ = place"},
+	}},
+	{"labels: any series is taken for one that a file lists", "TestTheOpenDayIsLookedUpExactlyWhateverBecomesOfItsLabelFiles", []edit{
+		{"storage/labelindex/locate.go", "return b.handles.Has(ref) })", "return b.handles != nil })"},
+	}},
+	{"labels: a head's series are taken for dead", "TestTheOpenDayIsLookedUpExactlyWhateverBecomesOfItsLabelFiles", []edit{
+		{"storage/head/times.go", "cs.spans[id/pageItems] = s", "_ = s"},
 	}},
 	{"labels: a refilled node makes its files anew", "TestARefilledNodeCopiesItsLabelFiles", []edit{
 		{"node/labels.go", "Peers: n.labelPeers,", ""},

@@ -42,6 +42,7 @@ const Size = 5
 // Options are the settings of every node. Zero means the default.
 type Options struct {
 	BlockBytes, MaxPartBytes, PageRows, ScanBytes, CacheBytes, IndexBytes int64
+	HeadIndexBytes                                                        int64
 	Nodes, Workers, PageBytes                                             int
 	Version                                                               compat.Version
 	// Dir, if set, puts the files under a real directory, in place of each Node's Disk.
@@ -113,7 +114,9 @@ func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 		require.NoError(t, n.Store.Begin(context.Background(), store.Start{Disk: 1}))
 		n.Endpoint = rpc.NewEndpoint(rt, c, "test", quorum.NodeID(id))
 		n.Endpoint.RaiseVersion(cmp.Or(options.Version, compat.V7))
-		index := labelindex.New(labelindex.Config{HeadBytes: 1 << 30, CacheBytes: options.IndexBytes, Runtime: rt, Dir: dir("data"), Metrics: n.Metrics})
+		index := labelindex.New(labelindex.Config{
+			HeadBytes: cmp.Or(options.HeadIndexBytes, 1<<30), CacheBytes: options.IndexBytes, Runtime: rt, Dir: dir("data"), Metrics: n.Metrics,
+		})
 		n.builder = labelindex.NewBuilder(labelindex.BuilderConfig{
 			Index: index, Store: n.Store, MinBytes: 1, Healing: func() bool { return false },
 			Closed: func(extent.Day) bool { return n.closing.Load() },

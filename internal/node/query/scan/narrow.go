@@ -106,7 +106,7 @@ func (sc *scan) filesOf(ctx context.Context, src *source) (files []*labelindex.S
 	var distinctIn []int // for each file, how many distinct listings have it
 	var listings int
 	for _, l := range sc.index.Cover(ctx, src.part) {
-		if src.indexed = true; !src.keys.Overlaps(l.Keys) || l.MinTime > sc.sel.MaxTime || l.MaxTime+sc.leadIn() < sc.sel.MinTime {
+		if src.indexed = true; !src.keys.Overlaps(l.Keys) || l.MinTime > sc.sel.MaxTime || l.MaxTime < sc.earliest() {
 			continue
 		}
 		listings++
@@ -151,15 +151,15 @@ func (sc *scan) filesOfHead(ctx context.Context, src *source) []*labelindex.Stor
 		}
 	}
 	src.indexed, src.newest = true, sc.keysMatching(newest)
-	return listing.Files
+	return listing.During(sc.earliest(), sc.sel.MaxTime)
 }
 
-// leadIn returns how long before the selection's times a row may be read.
-func (sc *scan) leadIn() int64 {
+// earliest returns the time of the first row that may be read.
+func (sc *scan) earliest() int64 {
 	if sc.sel.LeadIn {
-		return leadInMillis
+		return min(sc.sel.MinTime, sc.sel.MinTime-leadInMillis) // which may wrap
 	}
-	return 0
+	return sc.sel.MinTime
 }
 
 // narrow runs find for each search, and has the indexed sources read only at the keys that were found for them.
@@ -229,9 +229,13 @@ func mergeEntries(a, b []labelfile.Entry, aSure, bSure bool) []labelfile.Entry {
 // keysMatching returns the sorted keys of those series that pass the matchers which are quick to check.
 func (sc *scan) keysMatching(series []*rows.Handle) (entries []labelfile.Entry) {
 	var text []byte
-	for _, s := range series {
-		if text = s.AppendLabels(text[:0]); Match(sc.quickMatchers(), fields.View(text)) {
-			entries = append(entries, labelfile.Entry{Key: s.Key})
+	const prefetched = 32
+	for group := range slices.Chunk(series, prefetched) {
+		rows.Prefetch(group)
+		for _, s := range group {
+			if text = s.AppendLabels(text[:0]); Match(sc.quickMatchers(), fields.View(text)) {
+				entries = append(entries, labelfile.Entry{Key: s.Key})
+			}
 		}
 	}
 	slices.SortFunc(entries, func(a, b labelfile.Entry) int { return a.Key.Compare(b.Key) })

@@ -85,7 +85,7 @@ func (sc *scan) fail(ctx context.Context, src *source, keys extent.Range, err er
 func (sc *scan) locate(ctx context.Context, src *source, reach extent.Range) {
 	src.blocks, src.series = nil, nil
 	if src.head != nil {
-		src.locateSeries(reach)
+		sc.locateSeries(src, reach)
 	}
 	for section, keys := range sc.sections(src, reach) {
 		blocks, err := src.reader.Blocks(section, keys)
@@ -103,15 +103,20 @@ func (sc *scan) locate(ctx context.Context, src *source, reach extent.Range) {
 	}
 }
 
-func (src *source) locateSeries(reach extent.Range) {
+func (sc *scan) locateSeries(src *source, reach extent.Range) {
 	for _, keys := range src.keys.Intersect(extent.Ranges{reach}) {
 		if !src.narrowed {
 			src.series = append(src.series, src.head.HandlesIn(keys)...)
 			continue
 		}
-		for _, e := range keysIn(src.candidates, keys) {
-			src.series = append(src.series, src.head.HandlesIn(extent.Range{First: e.Key, Last: e.Key})...)
+		candidates := func(yield func(extent.Key) bool) {
+			for _, e := range keysIn(src.candidates, keys) {
+				if !yield(e.Key) {
+					return
+				}
+			}
 		}
+		src.series = src.head.AppendHandlesAt(src.series, candidates, sc.earliest(), sc.sel.MaxTime)
 	}
 }
 

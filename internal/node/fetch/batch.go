@@ -145,8 +145,11 @@ func (f *Fetcher) flushFor(ctx context.Context, b *batch) error {
 	want.Extent = j.flush
 	// The source says nothing until it is done, and a call that is given up throws its work away.
 	const leastBytesPerSecond, longestFlush = 2 << 20, 2 * time.Minute
-	patient := flush.UntilSilentFor(transferSilence + min(time.Duration(j.bytes/leastBytesPerSecond)*time.Second, longestFlush))
-	flushed, err := patient.Call(ctx, f.cfg.Endpoint, f.view.Addr(b.node), &flushRequest{want, j.from.terms(f.cfg.CycleBytes), b.urgency})
+	bytes := j.from.rowsOf(j.flush) * partRowBytes // of the whole head, whose flush a piece may have to wait for
+	patient := flush.UntilSilentFor(transferSilence + min(time.Duration(bytes/leastBytesPerSecond)*time.Second, longestFlush))
+	req := &flushRequest{want, j.from.terms(f.cfg.CycleBytes), b.urgency, j.piece}
+	req.Terms.PartsOnly = true
+	flushed, err := patient.Call(ctx, f.cfg.Endpoint, f.view.Addr(b.node), req)
 	if err != nil && ctx.Err() != nil {
 		return errStopped
 	} else if err != nil {

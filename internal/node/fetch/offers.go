@@ -44,6 +44,7 @@ func (p *packer) offer(o *store.Offer) {
 	number(p, &o.LoggedRows)
 	number(p, &o.LoggedBytes)
 	sized(p, &o.Unflushed)
+	list(p, &o.Pieces, func(p *packer, keys *extent.Range) { sized(p, keys) })
 }
 
 func (p *packer) part(o *store.OfferedPart) {

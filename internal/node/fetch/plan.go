@@ -66,6 +66,8 @@ type job struct {
 	slice  *store.OfferedPart // with the adjacent blocks to copy
 	writes extent.Extent
 	flush  extent.Extent // to have flushed, and then copy
+	// piece says that flush is only some keys of a head.
+	piece bool
 	// patience is how long its batch runs before it may be overtaken.
 	patience time.Duration
 }
@@ -179,8 +181,22 @@ func flushes(want extent.Extent, sources []*source) (jobs []job) {
 			only = only.Subtract(other.Unflushed)
 		}
 		if s.mayFlush && (s.rowsOf(only) > s.flushRows || !s.Logged.Contains(only)) {
-			jobs, want = append(jobs, job{from: s, flush: unflushed, bytes: s.rowsOf(unflushed) * partRowBytes}), want.Subtract(unflushed)
+			jobs, want = append(jobs, s.flushesOf(unflushed)...), want.Subtract(unflushed)
 		}
+	}
+	return jobs
+}
+
+// flushesOf returns the jobs that have the source flush e, in pieces if it has offered that.
+func (s *source) flushesOf(e extent.Extent) (jobs []job) {
+	bytes := s.rowsOf(e) * partRowBytes
+	for _, keys := range s.Pieces {
+		if piece := e.Clip(keys); !piece.IsEmpty() {
+			jobs = append(jobs, job{from: s, flush: piece, piece: true, bytes: bytes / int64(len(s.Pieces))})
+		}
+	}
+	if len(jobs) == 0 {
+		return []job{{from: s, flush: e, bytes: bytes}}
 	}
 	return jobs
 }

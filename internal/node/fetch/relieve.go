@@ -44,7 +44,7 @@ func (q *queue) relieve(now time.Duration, d *deal) (gave bool) {
 	return q.overtake(now, d) || len(taken) > 0
 }
 
-// handFlushes starts the waiting flushes, the largest first, and gives a source that has none those of one that is busy.
+// handFlushes starts the waiting flushes, the largest first, each at the source that has the fewest.
 // A head of a million series takes seconds, so one that began last would be most of a heal.
 func (d *deal) handFlushes(now time.Duration) {
 	var waiting []job
@@ -62,12 +62,12 @@ func (d *deal) handFlushes(now time.Duration) {
 	for _, j := range waiting {
 		taken := j
 		for _, s := range j.cycle.sources {
-			if d.flushes[taken.from.node] > 0 && d.flushes[s.node] == 0 && s.mayFlush && d.mayRelieve(s, now) && s.Unflushed.Contains(j.flush) {
+			if d.flushes[s.node] < d.flushes[taken.from.node] && s.mayFlush && d.mayRelieve(s, now) && s.Unflushed.Contains(j.flush) {
 				taken.from = s
 			}
 		}
-		// A source does one flush at a time, so another may be free sooner than one that has a long flush.
-		if d.flushBytes[taken.from.node] >= longFlushBytes || !d.give(taken, batchesPerSource, maxBatches) {
+		// A source does one whole flush at a time, so another may be free sooner than one that has a long flush.
+		if !j.piece && d.flushBytes[taken.from.node] >= longFlushBytes || !d.give(taken, batchesPerSource, maxBatches) {
 			j.cycle.jobs = append(j.cycle.jobs, j)
 		}
 	}

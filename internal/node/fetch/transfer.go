@@ -106,6 +106,8 @@ type (
 		cellWant
 		Terms   store.Terms
 		Urgency Urgency
+		// Piece asks for only the want's keys to be written. A source that does not know it flushes whole heads.
+		Piece bool `cbor:",omitempty"`
 	}
 )
 

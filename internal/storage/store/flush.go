@@ -215,38 +215,69 @@ func (s *Store) flush(ctx context.Context, choose func() []*dayHead) error {
 	})
 }
 
-// flushHead writes one frozen head.
+// flushHead writes one frozen head, or what its pieces have left, and takes it away.
 func (s *Store) flushHead(ctx context.Context, h *dayHead) error {
+	s.locked(func() { h.ending = true })
+	defer s.locked(func() { h.ending = false })
+	if err := s.awaitPieces(ctx, h); err != nil {
+		return err
+	}
 	start := s.rt.Uptime()
-	var known extent.Known
-	s.locked(func() { known = h.known() })
+	guess := Flush{Day: h.day, Series: h.HandlesIn(h.keys), MinTime: h.minTime, MaxTime: h.maxTime}
+	guess.Bytes = leastSeriesBytes * int64(len(guess.Series))
+	var keys extent.Ranges
+	s.locked(func() { guess.Extent, keys = h.extent(), s.unwritten(h) })
+	if h.pieced.Load() {
+		guess.Bytes = max(guess.Bytes, s.BlockBytes())
+	}
 	job := s.newJob(h.day)
 	defer job.close()
-
-	var claims []lineage.Claim
-	series := h.HandlesIn(h.keys)
-	write := func() (err error) {
-		claims, err = s.writeHead(ctx, job, h, known.Extent, series)
+	if err := s.announce(ctx, guess, &job.edit, func() error { return s.writeKeys(ctx, job, h, keys) }); err != nil {
 		return err
 	}
-	guess := Flush{
-		Day: h.day, Extent: known.Extent, Series: series, MinTime: h.minTime, MaxTime: h.maxTime, Bytes: leastSeriesBytes * int64(len(series)),
-	}
-	if err := s.announce(ctx, guess, &job.edit, write); err != nil {
-		return err
-	}
-	job.edit.Known, job.edit.Claims = &known, index.EncodeClaims(claims...)
-	err := s.edit(&pendingEdit{Edit: &index.Edit{Days: []index.Day{job.edit}}, then: func() {
-		d := s.dayIfAny(h.day)
-		d.heads = slices.DeleteFunc(d.heads, func(o *dayHead) bool { return o == h })
-		s.recountHeads()
-	}})
+	var lostAPiece bool
+	err := s.commitFlush(job, func() {
+		if lostAPiece = h.pieced.Load() && len(s.unwritten(h)) > 0; !lostAPiece {
+			d := s.dayIfAny(h.day)
+			d.heads = slices.DeleteFunc(d.heads, func(o *dayHead) bool { return o == h })
+			s.recountHeads()
+		}
+	})
 	if err != nil {
 		return err
+	} else if lostAPiece {
+		return errLostPiece
 	}
 	s.metrics.flushSeconds.Observe((s.rt.Uptime() - start).Seconds())
-	s.dropCovered(h.day, known.Extent)
 	return nil
+}
+
+var errLostPiece = errors.New("a part that had some of the flushed rows has gone meanwhile")
+
+// writeKeys writes a frozen head's rows on some keys into parts, and adds those to the job's edit.
+func (s *Store) writeKeys(ctx context.Context, job *job, h *dayHead, keys extent.Ranges) error {
+	var known extent.Known
+	s.locked(func() { known = h.known() })
+	var claims []lineage.Claim
+	for _, r := range keys {
+		more, err := s.writeHead(ctx, job, h, known.Extent, r)
+		if err != nil {
+			return err
+		}
+		claims = append(claims, more...)
+	}
+	job.edit.Known, job.edit.Claims = &known, index.EncodeClaims(claims...)
+	return nil
+}
+
+// commitFlush lists the parts of writeKeys. then is that of pendingEdit.
+func (s *Store) commitFlush(job *job, then func()) error {
+	day, writes := job.edit.Day, job.edit.Known.Extent
+	err := s.edit(&pendingEdit{Edit: &index.Edit{Days: []index.Day{job.edit}}, then: then})
+	if err == nil {
+		s.dropCovered(day, writes)
+	}
+	return err
 }
 
 // announce runs write, which adds a flush's parts to edit, and Config.Flushed. A repair may be waiting for both,
@@ -269,11 +300,11 @@ func (s *Store) announce(ctx context.Context, guess Flush, edit *index.Day, writ
 	return nil
 }
 
-// writeHead writes the parts of a frozen head that has these writes and series, and returns their claims.
-func (s *Store) writeHead(ctx context.Context, job *job, h *dayHead, writes extent.Extent, series []*rows.Handle) ([]lineage.Claim, error) {
+// writeHead writes the parts for some keys of a frozen head that has these writes, and returns their claims.
+func (s *Store) writeHead(ctx context.Context, job *job, h *dayHead, writes extent.Extent, keys extent.Range) ([]lineage.Claim, error) {
 	var claims []lineage.Claim
-	w := headWriter{store: s, head: h, keys: h.keys, series: series}
-	w.seriesBytes = h.Bytes()/int64(len(w.series)+1) + 1
+	w := headWriter{store: s, head: h, keys: keys, series: h.HandlesIn(keys)}
+	w.seriesBytes = h.Bytes()/(h.SeriesCount()+1) + 1
 	for !w.done {
 		id := s.newID()
 		err := job.write(ctx, id, func(out *part.Writer, written func() int64) (part.Footer, error) {

@@ -60,7 +60,12 @@ func (s *Store) snapshot(keys extent.Range, from, to extent.Day, withHeads bool)
 		return snapshot
 	}
 	for _, d := range s.shown(from, to) {
-		shown, parts := s.pinChosen(d, func(v *dayView) []*Part { return v.on(keys) })
+		shown, parts := s.pinChosen(d, func(v *dayView) []*Part {
+			if withHeads {
+				return v.withoutPieces(v.on(keys))
+			}
+			return v.on(keys)
+		})
 		view := DayView{Day: d.number, Parts: parts}
 		for _, h := range shown.heads {
 			if withHeads && h.keys.Overlaps(keys) {

@@ -61,6 +61,7 @@ type Store struct {
 
 	// These locks are held while blocking, and are taken in this order.
 	scrubbing *sched.Semaphore // one scrub at a time
+	piecing   *sched.Semaphore // piecesAtOnce
 	flushing  *sched.Semaphore // one flush at a time
 	logging   *sched.Semaphore // guards writer, and changes to the list of segments
 	shrinking *sched.Semaphore // held from planning to applying any edit that takes something away

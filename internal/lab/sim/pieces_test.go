@@ -1,0 +1,73 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+)
+
+func largeHeads(s *sim.Settings) { s.SeriesPerTenant, s.Tuning.RepairFlushRows = 400, 5 }
+
+func rowsInParts(h *sim.Host) (rows int) {
+	for _, p := range h.Parts() {
+		rows += int(p.Rows)
+	}
+	return rows
+}
+
+// missALargeHead has c miss writes that its peers have not flushed, and returns their rows.
+func (s *story) missALargeHead() (rows int) {
+	s.c.Kill()
+	s.save(s.a)
+	s.Sleep(time.Second)
+	for range 5 {
+		s.save(s.a)
+	}
+	for _, h := range []*sim.Host{s.a, s.b} {
+		for _, head := range h.Node.Store.Heads()[0].Heads {
+			head.Tidy(func() {}) // as the store does for one that is really large
+		}
+	}
+	return 6 * len(s.Series)
+}
+
+func TestBothSourcesShareTheFlushOfALargeHead(t *testing.T) {
+	play(t, func(s *story) {
+		rows := s.missALargeHead()
+		a, b := rowsInParts(s.a), rowsInParts(s.b)
+		s.awaitHealed()
+		s.Greater(rowsInParts(s.a), a)
+		s.Greater(rowsInParts(s.b), b)
+		s.Less(max(rowsInParts(s.a), rowsInParts(s.b)), rows)
+
+		s.Sleep(10 * time.Second)
+		s.Equal(rows, rowsInParts(s.a), "the rest follows")
+		s.Equal(rows, rowsInParts(s.b))
+		s.unaided()
+	}, idleCompactor, largeHeads)
+}
+
+func TestASourceLosesPowerBetweenThePiecesOfAFlush(t *testing.T) {
+	play(t, func(s *story) {
+		s.missALargeHead()
+		var asked int
+		s.drop(func(p simnet.Packet) bool {
+			if p.To == s.a.Addr && calls(s.c, "repair.flush")(p) {
+				asked++
+			}
+			return p.To == s.a.Addr && fetches(s.c)(p)
+		})
+		before := len(s.a.Parts())
+		s.c.AwaitServing()
+		s.Await("a has flushed a piece", func() bool { return asked > 0 && len(s.a.Parts()) > before })
+		s.NotEmpty(s.a.Node.Store.Heads())
+		s.a.PowerCut()
+		s.drop(func(simnet.Packet) bool { return false })
+		s.a.AwaitServing()
+		s.Await("a holds all", func() bool { return holdsAll(s.a, s.b) })
+		s.awaitHealed()
+		s.unaided()
+	}, idleCompactor, largeHeads)
+}

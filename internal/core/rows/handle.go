@@ -135,6 +135,18 @@ func (h *Handle) Series() *Series {
 	return &Series{h.Key, text[:len(tenant)], text[len(tenant):]}
 }
 
+// Speller spells out one series at a time, in memory that it uses again.
+type Speller struct {
+	series Series
+	text   spelling
+}
+
+// Spell is [Handle.Series] without allocating. The result, strings and all, is valid until the next call.
+func (s *Speller) Spell(h *Handle) *Series {
+	s.series = Series{h.Key, h.Tenant(), h.spell(&s.text)}
+	return &s.series
+}
+
 // String is that of the [Series].
 func (h *Handle) String() string { return h.Series().String() }
 

@@ -177,10 +177,12 @@ func (st *sampleStore) decode(chain []*chunk, from position, minT, maxT int64, i
 		data := &chunk.bytes
 		for at, end := 0, int(chunk.used); at < end; first = false {
 			flags := data[at]
-			stored := int(flags & valueBytes)
-			change := binary.BigEndian.Uint64(data[at+1:]) &^ (^uint64(0) >> (8 * stored))
-			value ^= change >> (8 * (flags >> skippedShift & skippedBytes))
-			at += 1 + stored
+			if flags < newStep && !first && w == nil && extra == "" && len(into.Extras) == 0 {
+				at, t, value = chunk.decodeSteady(at, t, step, value, minT, maxT, into)
+				continue
+			}
+			value ^= chunk.change(at)
+			at += 1 + int(flags&valueBytes)
 			if flags&newStep != 0 {
 				stepChange, n := binary.Varint(data[at:])
 				step, at = step+stepChange, at+n
@@ -203,4 +205,26 @@ func (st *sampleStore) decode(chain []*chunk, from position, minT, maxT int64, i
 		}
 	}
 	return position{t, step, value, extra, !first}
+}
+
+// decodeSteady is decode for the plain floats from at on of which only the value is news. It returns where they end, and the last of them.
+func (c *chunk) decodeSteady(at int, t, step int64, value uint64, minT, maxT int64, into *rows.Samples) (int, int64, uint64) {
+	n, end := into.Len(), int(c.used)
+	room := n + end - at // a sample takes at least a byte
+	times, values := slices.Grow(into.Times, end-at)[:room], slices.Grow(into.Values, end-at)[:room]
+	for ; at < end && c.bytes[at] < newStep; at += 1 + int(c.bytes[at]&valueBytes) {
+		t, value = t+step, value^c.change(at)
+		if times[n], values[n] = t, value; minT <= t && t <= maxT {
+			n++
+		}
+	}
+	into.Times, into.Values = times[:n], values[:n]
+	return at, t, value
+}
+
+// change is the inverse of putChange, for the sample that begins at an offset.
+func (c *chunk) change(at int) uint64 {
+	flags := c.bytes[at]
+	stored := binary.BigEndian.Uint64(c.bytes[at+1:at+1+wordBytes]) &^ (^uint64(0) >> (8 * (flags & valueBytes)))
+	return stored >> (8 * (flags >> skippedShift & skippedBytes))
 }

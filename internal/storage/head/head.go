@@ -200,11 +200,12 @@ func (h *Head) Read(s rows.Name, minT, maxT int64, into *rows.Samples) {
 }
 
 // Sorted yields each series in keys, in [rows.Compare] order, with its normalized
-// samples, which are valid until the next. A long series comes several times, with
+// samples. Both are valid until the next. A long series comes several times, with
 // one run of its samples after another. No lock is held while the caller runs.
 func (h *Head) Sorted(keys extent.Range) iter.Seq2[*rows.Series, *rows.Samples] {
 	return func(yield func(*rows.Series, *rows.Samples) bool) {
 		var group [prefetchRows]readSeries
+		var names rows.Speller
 		for entries := h.entriesIn(keys); len(entries) > 0; {
 			n := h.readGroup(entries[:min(len(entries), len(group))], group[:])
 			if n == 0 {
@@ -214,7 +215,7 @@ func (h *Head) Sorted(keys extent.Range) iter.Seq2[*rows.Series, *rows.Samples] 
 				entries = entries[1:]
 			}
 			for i := range n {
-				if group[i].Normalize(); !yield(group[i].series.Series(), &group[i].Samples) {
+				if group[i].Normalize(); !yield(names.Spell(group[i].series), &group[i].Samples) {
 					return
 				}
 			}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 
@@ -88,7 +89,7 @@ func TestHeadMatchesAMapOfSamples(t *testing.T) {
 				slices.SortFunc(inRange, rows.Compare)
 				require.Equal(t, inRange, spell(h.HandlesIn(keys)))
 				for s, samples := range h.Sorted(keys) {
-					flushed = append(flushed, s)
+					flushed = append(flushed, cloned(s))
 					require.Equal(t, want(s, math.MinInt64, math.MaxInt64), listOf(s, samples))
 				}
 				require.Equal(t, inRange, flushed)
@@ -201,4 +202,8 @@ func TestIndexingCompressesSteadySeries(t *testing.T) {
 	require.Equal(t, b.Pack().Bytes(), h.Bytes())
 	h.Index()
 	require.Less(t, h.Bytes(), int64(4*steps))
+}
+
+func cloned(s *rows.Series) *rows.Series {
+	return &rows.Series{Key: s.Key, Tenant: s.Tenant, Labels: strings.Clone(s.Labels)}
 }

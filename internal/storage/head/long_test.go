@@ -39,12 +39,12 @@ func TestALongSeriesIsYieldedInShortRuns(t *testing.T) {
 			var order []*rows.Series
 			for s, run := range h.Sorted(extent.All) {
 				require.LessOrEqual(t, run.Len(), longestRun)
-				if order = append(order, s); rows.Same(s, long) {
+				if order = append(order, cloned(s)); rows.Same(s, long) {
 					got.AppendAll(run)
 				}
 			}
 			require.True(t, slices.IsSortedFunc(order, rows.Compare))
-			require.Len(t, slices.Compact(order), 21)
+			require.Len(t, slices.CompactFunc(order, rows.Same), 21)
 			require.True(t, slices.Equal(want.Times, got.Times) && slices.Equal(want.Values, got.Values) && slices.Equal(want.Extras, got.Extras))
 			require.Greater(t, h.LongestSeries(), int64(count*9/10))
 		})

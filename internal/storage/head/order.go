@@ -150,7 +150,7 @@ func (series seriesOf) mergeYielding(a, b []entry, yield func()) []entry {
 // mergeSome appends the least entries of two runs to merged, until one ends or it has taken most. It also returns what is left of them.
 func (series seriesOf) mergeSome(merged, a, b []entry, most int) (_, restA, restB []entry) {
 	for ; len(a) > 0 && len(b) > 0 && most > 0; most-- {
-		if series.compare(a[0], b[0]) < 0 {
+		if c := a[0].comparePrefix(b[0]); c < 0 || c == 0 && series.compare(a[0], b[0]) < 0 {
 			merged, a = append(merged, a[0]), a[1:]
 		} else {
 			merged, b = append(merged, b[0]), b[1:]

@@ -110,7 +110,7 @@ func isSpread(values []int64, typical int64, span uint64) bool {
 }
 
 func (f *frame) holds(v int64) bool {
-	return v >= f.base && v <= f.top && (v-f.base)&(1<<f.shift-1) == 0
+	return uint64(v-f.base) <= uint64(f.top-f.base) && (v-f.base)&(1<<(f.shift&63)-1) == 0
 }
 
 func zigzag(v int64) uint64 { return uint64(v<<1 ^ v>>63) }
@@ -127,11 +127,15 @@ func (f frame) append(dst []byte, values []int64, expected int64) []byte {
 	if f.patches > 0 {
 		for i, v := range values {
 			if !f.holds(v) {
-				dst = binary.AppendVarint(fields.AppendCount(dst, i), v-f.base)
+				dst = appendPatch(dst, i, v-f.base)
 			}
 		}
 	}
 	return dst
+}
+
+func appendPatch(dst []byte, index int, offset int64) []byte {
+	return binary.AppendVarint(fields.AppendCount(dst, index), offset)
 }
 
 // appendFrame encodes values in the best frame. No values take no bytes.

@@ -122,14 +122,22 @@ func (e *pageEncoder) appendSteps(dst []byte, times []int64, expected int64) []b
 	if len(times) == 1 {
 		return dst
 	}
-	step, next := times[1]-times[0], times[0]
-	for _, t := range times {
-		if t != next {
-			return appendFrame(dst, differences(e.deltas[:], times), expected)
+	// A few missed scrapes become patches, without a search for the best frame.
+	const stepsPerPatch = 12
+	step, odd := times[len(times)/2]-times[len(times)/2-1], e.deltas[:0]
+	for i, t := range times[1:] {
+		if t-times[i] != step {
+			odd = append(odd, int64(i))
 		}
-		next += step
 	}
-	return frame{base: step}.append(dst, nil, expected)
+	if len(odd)*stepsPerPatch >= len(times) {
+		return appendFrame(dst, differences(e.deltas[:], times), expected)
+	}
+	dst = frame{base: step, patches: len(odd)}.append(dst, nil, expected)
+	for _, i := range odd {
+		dst = appendPatch(dst, int(i), times[i+1]-times[i]-step)
+	}
+	return dst
 }
 
 // appendExtras encodes runs of equal extras: a start timestamp rarely changes.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -30,14 +31,15 @@ const (
 // realNode is a store on the machine's own disk.
 type realNode struct {
 	*store.Store
-	b          *testing.B
-	path, seal string
-	table      *rows.SeriesTable
-	written    int // requests
+	b               *testing.B
+	path, seal      string
+	table           *rows.SeriesTable
+	series, tenants int
+	written         int // requests
 }
 
 func newRealNode(b *testing.B) *realNode {
-	return &realNode{b: b, path: b.TempDir(), seal: b.TempDir()}
+	return &realNode{b: b, path: b.TempDir(), seal: b.TempDir(), series: benchSeries}
 }
 
 func (n *realNode) dir(path ...string) disk.Dir {
@@ -53,7 +55,7 @@ func (n *realNode) start(sealed bool) *realNode {
 	require.NoError(n.b, err)
 	n.table = rows.NewSeriesTable(0)
 	cfg := store.Config{Runtime: sched.Real, Dir: n.dir(n.path), Bucket: objects, Table: n.table, Workers: benchWorkers, SegmentRows: 1 << 30}
-	cfg.Budget = pace.New(pace.Config{Runtime: sched.Real, Processors: benchWorkers})
+	cfg.MaxHeadBytes, cfg.Budget = 4<<30, pace.New(pace.Config{Runtime: sched.Real, Processors: min(benchWorkers, runtime.GOMAXPROCS(0))})
 	if sealed {
 		cfg.Seal = n.dir(n.seal)
 	}
@@ -71,13 +73,13 @@ func (n *realNode) stop() {
 
 // requests returns a function that makes the next write of the standard workload.
 func (n *realNode) requests() func() []rows.Write {
-	workload := loadgen.New(loadgen.Config{Start: time.UnixMilli(today.Start() + 60_000), Series: benchSeries})
-	series := make([]*rows.Handle, benchSeries)
+	workload := loadgen.New(loadgen.Config{Start: time.UnixMilli(today.Start() + 60_000), Series: n.series, Tenants: n.tenants})
+	series := make([]*rows.Handle, n.series)
 	for i := range series {
-		series[i] = n.table.Intern("default", rows.EncodeLabels(workload.Labels(i, 0)))
+		series[i] = n.table.Intern(workload.Tenant(i), rows.EncodeLabels(workload.Labels(i, 0)))
 	}
 	return func() []rows.Write {
-		step, first := n.written*requestRows/benchSeries, n.written*requestRows%benchSeries
+		step, first := n.written*requestRows/n.series, n.written*requestRows%n.series
 		n.written++
 		batch := rows.NewBatch(requestRows)
 		for i := first; i < first+requestRows; i++ {
@@ -97,7 +99,7 @@ func (n *realNode) commit(writes []rows.Write) {
 func (n *realNode) fill(next func() []rows.Write, steps int) {
 	for range steps {
 		var writes []rows.Write
-		for range benchSeries / requestRows {
+		for range n.series / requestRows {
 			writes = append(writes, next()...)
 		}
 		n.commit(writes)
@@ -182,4 +184,27 @@ func BenchmarkInstall(b *testing.B) {
 		}))
 		n.stop()
 	}
+}
+
+// BenchmarkDenseFlush writes a head that is far larger than the processor's caches. Each series has missed a few scrapes.
+func BenchmarkDenseFlush(b *testing.B) {
+	const series, steps = 1_800_000, 44
+	var took time.Duration
+	for b.Loop() {
+		b.StopTimer()
+		n := newRealNode(b)
+		n.series, n.tenants = series, 20
+		next := n.start(false).requests()
+		n.fill(next, 3)
+		n.written += 2 * series / requestRows
+		n.fill(next, steps-3)
+		n.Heads()[0].Heads[0].Tidy(func() {})
+		b.StartTimer()
+		began := time.Now()
+		require.NoError(b, n.Flush(ctx, extent.All))
+		took += time.Since(began)
+		b.ReportMetric(float64(n.Stats().Bytes)/series, "B/series")
+		n.stop()
+	}
+	b.ReportMetric(float64(took.Nanoseconds())/series/float64(b.N), "ns/series")
 }

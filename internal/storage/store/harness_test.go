@@ -264,7 +264,7 @@ func (n *node) read(day extent.Day) (found map[row]bool, claimed extent.Extent) 
 	found = map[row]bool{}
 	add := func(s *rows.Series, samples *rows.Samples) {
 		for i, t := range samples.Times {
-			found[row{s.Labels, t, samples.Values[i]}] = true
+			found[row{strings.Clone(s.Labels), t, samples.Values[i]}] = true
 		}
 	}
 	snapshot := n.Snapshot(extent.All, day, day)

@@ -199,6 +199,35 @@ func TestAnEvaluationIsFinishedWhenItsGroupMoves(t *testing.T) {
 	})
 }
 
+func TestAGroupMovesOnceEachWayAndMissesNoSlotWhenAStandInComesAndGoes(t *testing.T) {
+	play(t, func(s *story) {
+		r := &ruled{story: s, Rulers: s.StartRulers()}
+		r.Interval = 15 * time.Second // longer than a takeover
+		for i := range 60 {
+			r.groups = append(r.groups, fmt.Sprint("g", i))
+			r.NoError(r.Load(s.a, r.groups[i]))
+		}
+		r.Sleep(takeover)
+		lost := r.evaluator()
+		r.Evaluations = nil
+		r.Sleep(r.Interval)
+		lost.Kill()
+		r.Await("a stand-in is seated", func() bool {
+			return r.othersThan(lost)[0].Node.View.Shards(rows.TenantRange(sim.Ruled))[0].Awaits(lost.ID)
+		})
+		r.Sleep(takeover)
+		lost.AwaitServing()
+		r.Sleep(2 * takeover)
+		r.Equal(lost, r.evaluator())
+		last, nodes := map[string]time.Time{}, map[quorum.NodeID]bool{}
+		for _, e := range r.Evaluations {
+			r.True(last[e.Group].IsZero() || e.Slot.Sub(last[e.Group]) <= r.Interval, "%s after %v", e.Group, last[e.Group])
+			last[e.Group], nodes[e.Node] = e.Slot, true
+		}
+		r.Len(nodes, quorum.Replicas)
+	}, func(s *sim.Settings) { s.Nodes = 6 })
+}
+
 func TestARuleWaitsForTheRecordingsThatItLooksBackOn(t *testing.T) {
 	playRuled(t, func(r *ruled) {
 		r.NoError(r.LoadRules(r.a, "counting", rulefile.Rule{Record: "beat", Expr: "signal"}, rulefile.Rule{Record: "copy:counting", Expr: "count_over_time(beat[1m])"}))

@@ -129,15 +129,14 @@ func (g *group) step(ctx context.Context) time.Duration {
 	if slot > g.done {
 		g.skipTo(slot - g.interval())
 		g.done = slot - g.interval()
-		switch g.r.evaluator(g.key, slot) {
-		case g.r.View.Self():
-			g.makeUpFirst(ctx, slot)
-			g.evaluate(g.outer, slot) // it is finished even if the group moves, since its next evaluator leaves it this slot
-		case "":
-			g.skipTo(slot)
-		default:
-			g.leaveToOther(slot)
-		}
+	}
+	// The slot that is due goes with the group, so it is evaluated however often the group has moved since.
+	if !g.r.isEvaluator(g.key, now.UnixMilli()) {
+		return min(tick, g.stored.Every()/2)
+	}
+	if slot > g.done {
+		g.makeUpFirst(ctx, slot)
+		g.evaluate(g.outer, slot) // it is finished even if the group moves, since its next evaluator may come too late for this slot
 		g.done = slot
 	}
 	untilNext := func() time.Duration {

@@ -24,8 +24,6 @@ type debt struct {
 	before map[int]seriesSet
 	// guessed says that the slot only has no rows, and that no other has any either.
 	guessed bool
-	// others says that it was another node's to evaluate, and is owed only if it has no rows.
-	others bool
 }
 
 // owe notes a slot as missed by some of the recording rules.
@@ -78,13 +76,6 @@ func (g *group) skipTo(last int64) {
 	}
 }
 
-// leaveToOther notes a slot that falls to another node. That may hand the group over before it has evaluated it.
-func (g *group) leaveToOther(slot int64) {
-	if g.owe(slot, everyRule); len(g.debts) > 0 {
-		g.debts[len(g.debts)-1].others = true
-	}
-}
-
 // oweGaps replaces the debts with the slots between two times that have no rows. In other slots, a rule owes
 // one in which its metric has no row and has not been marked stale, which an empty answer would have done.
 func (g *group) oweGaps(recorded *trace, after, last int64) {
@@ -124,7 +115,7 @@ func (g *group) makeUpFirst(ctx context.Context, slot int64) {
 
 // makeUp pays debts for at most some time, unless the rules that owe them fail at present too.
 func (g *group) makeUp(ctx context.Context, within time.Duration) {
-	if len(g.debts) == 0 || within <= 0 || g.began.IsZero() || g.r.evaluator(g.key, g.done) != g.r.View.Self() {
+	if len(g.debts) == 0 || within <= 0 || g.began.IsZero() {
 		return
 	}
 	// Rules that record nothing now, and seem never to have, are taken to have missed nothing.
@@ -158,17 +149,6 @@ func (g *group) payDebts(ctx context.Context, within time.Duration) {
 
 // pay evaluates a debt's rules, takes those out of it that need not be tried again, and reports whether any was refused.
 func (g *group) pay(ctx context.Context, d debt) (refused bool) {
-	if d.others {
-		recorded, _ := g.names()
-		t, err := g.readTrace(ctx, g.scheduleOf(g.stored), d.slot, d.slot, named(recorded...))
-		if err != nil || t.Refusal != nil {
-			return true
-		}
-		if t.slots[d.slot] {
-			clear(d.before)
-			return false
-		}
-	}
 	p, next := g.newPass(d.slot), map[int]seriesSet{}
 	if len(g.debts) > 0 && g.debts[0].slot == d.slot+g.interval() {
 		next = g.debts[0].before

@@ -18,7 +18,8 @@ import (
 )
 
 // Each group ranks the members of its shard by a hash. The first that offers to evaluate that shard does so. A member makes
-// its offer for a time a little ahead, so that the others have heard by then, and each evaluation falls to one of them.
+// its offer for a time a little ahead, so that the others have heard by then. A stand-in comes after the other members: it lacks
+// the older rows, and groups would only move to it and away again.
 // If none offers, the first that answers holds the group: it evaluates nothing, and keeps its alerts firing.
 //
 // No promise rests on their agreeing. All evaluate a group for the same instants, so two at once write the same rows.
@@ -55,6 +56,7 @@ type role uint8
 
 const (
 	evaluates role = iota
+	standsIn       // evaluates too, for want of another
 	holds
 	silent
 )
@@ -82,17 +84,25 @@ func (r *Ruler) alone(s *shard) bool {
 // roleOf returns a member's role at one of the cluster's times. The caller holds r.mu.
 func (r *Ruler) roleOf(n quorum.NodeID, s *shard, at int64) role {
 	offered := func(o offer) bool { return o.From != 0 && o.From <= at && o.Keys.Overlaps(s.rec.Keys) }
+	begun, willing := offered(offer{s.rec.Keys, s.from}), evaluates
+	if s.rec.Member(n).For != "" {
+		willing = standsIn
+	}
 	switch p := r.peers[n]; {
-	case n == r.View.Self() && offered(offer{s.rec.Keys, s.from}) && !r.alone(s):
-		return evaluates
+	case n == r.View.Self() && begun && !r.alone(s):
+		return willing
 	case n == r.View.Self():
 		return holds
-	case p == nil || (p.heard == 0 && r.rt.Uptime()-p.met < silenceLimit): // it has yet to say
-		return evaluates
+	case p == nil || (p.heard == 0 && r.rt.Uptime()-p.met < silenceLimit):
+		// It has yet to say. Until then this node neither gives it groups nor takes any from it.
+		if begun {
+			return silent
+		}
+		return willing
 	case p.heard == 0 || r.rt.Uptime()-p.heard >= silenceLimit:
 		return silent
 	case slices.ContainsFunc(p.offers, offered):
-		return evaluates
+		return willing
 	}
 	return holds
 }
@@ -116,19 +126,19 @@ func first(key extent.Key, members []quorum.NodeID) quorum.NodeID {
 	return slices.MaxFunc(members, func(a, b quorum.NodeID) int { return cmp.Compare(rank(a), rank(b)) })
 }
 
-// evaluator returns the node that evaluates a group at a time, or "".
-func (r *Ruler) evaluator(key extent.Key, at int64) quorum.NodeID {
+// isEvaluator reports whether this node evaluates a group at a time.
+func (r *Ruler) isEvaluator(key extent.Key, at int64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, s := range r.shards {
 		if !s.rec.Keys.Contains(key) {
 			continue
 		}
-		if members, role := r.firstAmong(s, at); role == evaluates {
-			return first(key, members)
+		if members, role := r.firstAmong(s, at); role < holds {
+			return first(key, members) == r.View.Self()
 		}
 	}
-	return ""
+	return false
 }
 
 // deal starts and stops groups as the heads and the offers change.
@@ -147,6 +157,11 @@ func (r *Ruler) deal(ctx context.Context) {
 			}
 			if len(r.shards) > 0 {
 				wait = tick
+			}
+			for _, s := range r.shards {
+				if s.from > now.UnixMilli() {
+					wait = min(wait, time.UnixMilli(s.from).Sub(now))
+				}
 			}
 			if uptime-ticked >= silenceLimit { // after a pause, it must first hear whether the groups are still its own
 				resent = uptime

@@ -24,8 +24,11 @@ var rulerBugs = []bug{
 	{"ruler: missed recordings are not made up", "TestAlertsStayAsTheyAreWhileQueriesAreRefusedAndRecordingsAreMadeUp", []edit{
 		{"node/ruler/group.go", "g.makeUp(ctx, untilNext())", ""},
 	}},
-	{"ruler: a slot that is handed over counts as recorded", "TestNoSlotIsLeftOutWhenGroupsChangeHandsAgainAndAgain", []edit{
-		{"node/ruler/group.go", "g.leaveToOther(slot)", ""},
+	{"ruler: a slot that is handed over counts as evaluated", "TestAGroupMovesOnceEachWayAndMissesNoSlotWhenAStandInComesAndGoes", []edit{
+		{"node/ruler/recall.go", "changed)), due-g.interval())", "changed)), due)"},
+	}},
+	{"ruler: a stand-in takes groups", "TestAGroupMovesOnceEachWayAndMissesNoSlotWhenAStandInComesAndGoes", []edit{
+		{"node/ruler/owners.go", "willing = standsIn", "willing = evaluates"},
 	}},
 	{"ruler: an evaluation is dropped when its group moves", "TestAnEvaluationIsFinishedWhenItsGroupMoves", []edit{
 		{"node/ruler/group.go", "g.evaluate(g.outer, slot)", "g.evaluate(ctx, slot)"},

@@ -59,7 +59,7 @@ func (a *API) export(c *call) error {
 	if err != nil {
 		return err
 	}
-	out := lineStream{w: c.w, r: c.r}
+	out := recordStream{w: c.w, r: c.r, contentType: "application/stream+json; charset=utf-8"}
 	pages := pager{call: c, engine: a.engine, rows: firstPageRows, sized: time.Now()}
 	req := c.Request(l.minT, l.maxT)
 	req.Charge, req.PageRows = pages.charge, pages.nextRows

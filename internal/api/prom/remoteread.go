@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -21,15 +22,14 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
-// Remote read wants series in the order of their labels, and replicas have them in that of their keys. So the rows are
-// read as a query's are. An answer has a Content-Length, since its frames alone would not show that it was cut short.
-
 const (
 	remoteReadPath = "/api/v1/read"
 	// frameBytes is about the most chunks in a frame.
 	frameBytes = 1 << 20
 	// samplesGrowth bounds the memory of an answer of samples, in all its forms, as a multiple of its rows'.
 	samplesGrowth = 8
+	framesType    = "application/x-streamed-protobuf; proto=prometheus.ChunkedReadResponse"
+	partialHeader = "X-Stemma-Partial"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -54,53 +54,103 @@ func takeReadRequest(w http.ResponseWriter, r *http.Request) (*prompb.ReadReques
 }
 
 func (a *API) remoteRead(c *call) error {
+	c.w.Header().Set(gzhttp.HeaderNoCompression, "1")
+	if slices.Contains(c.read.AcceptedResponseTypes, prompb.ReadRequest_STREAMED_XOR_CHUNKS) {
+		return c.streamFrames()
+	}
+	return c.sendSamples()
+}
+
+// readSelectors returns that of each query of a remote read.
+func (c *call) readSelectors(ctx context.Context) ([][]*labels.Matcher, error) {
+	selectors := make([][]*labels.Matcher, len(c.read.Queries))
+	for i, q := range c.read.Queries {
+		if err := c.InTurn(ctx, func() (err error) { selectors[i], err = compileMatchers(q.Matchers); return err }); err != nil {
+			return nil, err
+		}
+	}
+	return selectors, nil
+}
+
+// markGaps begins an answer, unless that has been done. Only its header can show a gap, so one that is found too late fails it.
+func (c *call) markGaps() error {
+	switch partial := !c.Gaps().IsEmpty(); {
+	case c.sending && partial && c.w.Header().Get(partialHeader) == "":
+		return errors.New("the rest of the answer may lack rows")
+	case c.sending:
+		return nil
+	case partial:
+		c.w.Header().Set(partialHeader, "true")
+	}
+	return c.beginSending()
+}
+
+// streamFrames sends the series as they are read. Like an export, it may take as long as its client does.
+func (c *call) streamFrames() error {
+	ctx, err := c.BeginUntimed()
+	if err != nil {
+		return err
+	}
+	selectors, err := c.readSelectors(ctx)
+	if err != nil {
+		return err
+	}
+	if err := c.Hold(sendBytes); err != nil {
+		return err
+	}
+	out := recordStream{w: c.w, r: c.r, contentType: framesType}
+	for i, q := range c.read.Queries {
+		if err := c.StreamRaw(ctx, q.StartTimestampMs, q.EndTimestampMs, selectors[i], func(series storage.Series) error {
+			err := c.computing(ctx, func() (err error) { out.pending, err = appendFrames(out.pending, i, series); return err })
+			if err != nil || len(out.pending) < frameBytes {
+				return err
+			}
+			if err := c.markGaps(); err != nil {
+				return err
+			}
+			return cmp.Or(out.sendMost(), context.Cause(ctx))
+		}); err != nil {
+			return c.Failure(ctx, err)
+		}
+	}
+	if err = c.markGaps(); err == nil {
+		out.finish()
+	}
+	return err
+}
+
+// sendSamples sends one message with all the rows, which are read as a query's are.
+func (c *call) sendSamples() error {
 	ctx, err := c.Begin()
 	if err != nil {
 		return err
 	}
-	results := make([][]storage.Series, len(c.read.Queries))
+	selectors, err := c.readSelectors(ctx)
+	if err != nil {
+		return err
+	}
+	results := make([][]storage.Series, len(selectors))
 	for i, q := range c.read.Queries {
-		var matchers []*labels.Matcher
-		if err := c.InTurn(ctx, func() (err error) { matchers, err = compileMatchers(q.Matchers); return err }); err != nil {
-			return err
-		}
-		if results[i], err = c.RawSeries(ctx, q.StartTimestampMs, q.EndTimestampMs, matchers); err != nil {
+		if results[i], err = c.RawSeries(ctx, q.StartTimestampMs, q.EndTimestampMs, selectors[i]); err != nil {
 			return c.Failure(ctx, err)
 		}
 	}
-	encode, contentType, encoding := c.encodeSamples, "application/x-protobuf", "snappy"
-	if slices.Contains(c.read.AcceptedResponseTypes, prompb.ReadRequest_STREAMED_XOR_CHUNKS) {
-		encode, contentType, encoding = c.encodeFrames, "application/x-streamed-protobuf; proto=prometheus.ChunkedReadResponse", ""
-	}
-	pieces, err := encode(ctx, results)
+	message, err := c.encodeSamples(ctx, results)
 	if err != nil {
 		return c.Failure(ctx, err)
 	}
-	length := 0
-	for _, piece := range pieces {
-		length += len(piece)
-	}
-	if err = c.Hold(int64(length)); err == nil {
-		err = c.beginSending()
+	if err = c.Hold(int64(len(message))); err == nil {
+		err = c.markGaps()
 	}
 	if err != nil {
 		return err
 	}
 	header := c.w.Header()
-	header.Set("Content-Type", contentType)
-	header.Set("Content-Length", strconv.Itoa(length))
-	if header.Set(gzhttp.HeaderNoCompression, "1"); encoding != "" {
-		header.Set("Content-Encoding", encoding)
-	}
-	if !c.Gaps().IsEmpty() {
-		header.Set("X-Stemma-Partial", "true")
-	}
-	for _, piece := range pieces {
-		if _, err := c.w.Write(piece); err != nil {
-			return err
-		}
-	}
-	return nil
+	header.Set("Content-Type", "application/x-protobuf")
+	header.Set("Content-Encoding", "snappy")
+	header.Set("Content-Length", strconv.Itoa(len(message)))
+	_, err = c.w.Write(message)
+	return err
 }
 
 // patternsOf returns a request's matchers as PromQL's strings, so that they meet the same limits.
@@ -130,26 +180,6 @@ func compileMatchers(sent []*prompb.LabelMatcher) (matchers []*labels.Matcher, _
 	return matchers, nil
 }
 
-// encodeFrames returns the frames of a streamed answer, in pieces of about frameBytes.
-func (c *call) encodeFrames(ctx context.Context, results [][]storage.Series) (pieces [][]byte, err error) {
-	var piece []byte
-	for i, result := range results {
-		for _, series := range result {
-			if err := c.computing(ctx, func() (err error) { piece, err = appendFrames(piece, i, series); return err }); err != nil {
-				return nil, err
-			}
-			if len(piece) < frameBytes {
-				continue
-			}
-			if err := c.Hold(c.Held() + int64(cap(piece))); err != nil {
-				return nil, err
-			}
-			pieces, piece = append(pieces, piece), nil
-		}
-	}
-	return append(pieces, piece), nil
-}
-
 func appendFrames(out []byte, query int, series storage.Series) ([]byte, error) {
 	frame, size := &prompb.ChunkedSeries{Labels: prompb.FromLabels(series.Labels(), nil)}, 0
 	chunks := storage.NewSeriesToChunkEncoder(series).Iterator(nil)
@@ -173,7 +203,7 @@ func appendFrames(out []byte, query int, series storage.Series) ([]byte, error) 
 }
 
 // encodeSamples returns the one message of an answer that is not streamed.
-func (c *call) encodeSamples(ctx context.Context, results [][]storage.Series) (pieces [][]byte, _ error) {
+func (c *call) encodeSamples(ctx context.Context, results [][]storage.Series) (encoded []byte, _ error) {
 	if err := c.Request(0, 0).Charge(query.Cost{Bytes: (samplesGrowth - 1) * c.Held()}); err != nil {
 		return nil, err
 	}
@@ -187,10 +217,10 @@ func (c *call) encodeSamples(ctx context.Context, results [][]storage.Series) (p
 			answer.Results = append(answer.Results, list)
 		}
 		message, err := answer.Marshal()
-		pieces = [][]byte{snappy.Encode(nil, message)}
+		encoded = snappy.Encode(nil, message)
 		return err
 	})
-	return pieces, err
+	return encoded, err
 }
 
 func samplesOf(series storage.Series) *prompb.TimeSeries {

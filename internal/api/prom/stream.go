@@ -9,46 +9,48 @@ import (
 	"strings"
 )
 
-// lineEnd is what closes each line of an export. Without it, the line is not JSON.
-const lineEnd = "}\n"
+// endBytes is how much of a record is held back. Without them, a line is not JSON, and a frame is shorter than it says.
+const endBytes = len("}\n")
 
-// lineStream sends the lines of an export so that a cut stream cannot pass for a whole one.
+// recordStream sends the lines of an export, or the frames of a remote read, so that a cut stream cannot pass for a whole one.
 //
 // HTTP/1.1 shows a cut by itself. But in HTTP/1.0, which nginx speaks to its upstream by
 // default, a body ends when the connection closes, as it also does when this process dies.
-// So until the stream is whole, no write ends at a line's end, and closing resets the connection.
+// So until the stream is whole, no write ends at a record's end, and closing resets the connection.
 // Over TLS that is not enough: see FrameExport.
-type lineStream struct {
-	w http.ResponseWriter
-	r *http.Request
-	// pending is what has not been sent. It ends at a line's end.
+type recordStream struct {
+	w           http.ResponseWriter
+	r           *http.Request
+	contentType string
+	// pending is what has not been sent. It ends at a record's end.
 	pending []byte
 	begun   bool
 }
 
-// FrameExport has an export that is asked for in HTTP/1.0 over TLS answered in HTTP/1.1, and so in chunks, which nginx
+// FrameExport has an export or a remote read that is asked for in HTTP/1.0 over TLS answered in HTTP/1.1, and so in chunks, which nginx
 // and curl read whatever they asked in. Nothing else can show a cut there: nginx takes even a reset for a clean end of TLS.
 // It needs the server's own request, and not a copy.
 func FrameExport(w http.ResponseWriter, r *http.Request) {
-	if r.TLS != nil && !r.ProtoAtLeast(1, 1) && strings.HasSuffix(r.URL.Path, "/api/v1/export") {
+	if r.TLS != nil && !r.ProtoAtLeast(1, 1) && (strings.HasSuffix(r.URL.Path, "/api/v1/export") || strings.HasSuffix(r.URL.Path, remoteReadPath)) {
 		r.ProtoMinor = 1
 		w.Header().Set("Connection", "close")
 	}
 }
 
-// sendMost sends all that is pending but the end of its last line.
-func (s *lineStream) sendMost() error {
+// sendMost sends all that is pending but the end of its last record.
+func (s *recordStream) sendMost() error {
 	if !s.begun {
 		s.begun = true
 		s.resetOnClose(true)
 	}
-	err := s.send(s.pending[:len(s.pending)-len(lineEnd)])
-	s.pending = append(s.pending[:0], lineEnd...)
+	most := len(s.pending) - endBytes
+	err := s.send(s.pending[:most])
+	s.pending = append(s.pending[:0], s.pending[most:]...)
 	return err
 }
 
 // finish sends the rest of a whole stream.
-func (s *lineStream) finish() {
+func (s *recordStream) finish() {
 	if !s.begun {
 		s.w.Header().Set("Content-Length", strconv.Itoa(len(s.pending)))
 	}
@@ -59,13 +61,13 @@ func (s *lineStream) finish() {
 }
 
 // abort sends the rest of a failed stream. Breaking the connection tells even a client that does not read it.
-func (s *lineStream) abort() {
+func (s *recordStream) abort() {
 	_ = s.send(s.pending)
 	panic(http.ErrAbortHandler)
 }
 
-func (s *lineStream) send(text []byte) error {
-	s.w.Header().Set("Content-Type", "application/stream+json; charset=utf-8")
+func (s *recordStream) send(text []byte) error {
+	s.w.Header().Set("Content-Type", s.contentType)
 	if _, err := s.w.Write(text); err != nil {
 		return err
 	}
@@ -74,7 +76,7 @@ func (s *lineStream) send(text []byte) error {
 }
 
 // resetOnClose sets whether the kernel resets the connection when it is closed, if the protocol needs that.
-func (s *lineStream) resetOnClose(reset bool) {
+func (s *recordStream) resetOnClose(reset bool) {
 	socket, ok := Socket(s.r.Context()).(interface{ SetLinger(seconds int) error })
 	if !ok || s.r.ProtoAtLeast(1, 1) {
 		return

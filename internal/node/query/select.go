@@ -49,11 +49,29 @@ type Request struct {
 	owed   *owed
 	// skip has keys that are not read.
 	skip extent.Ranges
+	// only is that of the selection.
+	only []uint64
 }
 
 // Within returns the request on only some keys.
 func (req Request) Within(keys extent.Range) Request {
 	req.skip = extent.Ranges{extent.All}.Subtract(extent.Ranges{keys})
+	return req
+}
+
+// Needing returns the request for at least the series with some keys.
+func (req Request) Needing(keys []extent.Key) Request {
+	const maxRanges = 256
+	var metrics []extent.Range
+	req.only = nil
+	for _, key := range slices.SortedFunc(slices.Values(keys), extent.Key.Compare) {
+		if n := len(metrics); n == 0 || (metrics[n-1].Last.Hi != key.Hi && n < maxRanges) {
+			metrics = append(metrics, extent.Range{First: key})
+		}
+		metrics[len(metrics)-1].Last, req.only = key, append(req.only, key.Lo)
+	}
+	slices.Sort(req.only)
+	req.skip = extent.Ranges{extent.All}.Subtract(extent.RangesOf(metrics...))
 	return req
 }
 
@@ -133,7 +151,7 @@ func (r *Reader) words(ctx context.Context, req Request, sel *scan.Selection) ([
 func (req Request) selection() *scan.Selection {
 	sel := &scan.Selection{
 		Tenant: req.Tenant, Matchers: req.Matchers, MinTime: req.MinTime, MaxTime: req.MaxTime, LeadIn: req.LeadIn, Windows: req.Windows,
-		Subset: req.Subset,
+		Subset: req.Subset, Only: req.only,
 	}
 	if !rows.IsAnnex(req.Tenant) { // or a loss of rule groups would mark every query that has no end
 		sel.MaxTime = min(sel.MaxTime, extent.LastingDay.Start()-1)

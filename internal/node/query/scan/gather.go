@@ -95,7 +95,9 @@ func (sc *scan) gather(ctx context.Context, slice extent.Range) *gather {
 			}
 		}
 		before := g.held
-		g.takeKey(ctx)
+		if sc.sel.needs(key) {
+			g.takeKey(ctx)
+		}
 		if sc.keepSmall(g.held - before); n%yieldKeys == yieldKeys-1 {
 			g.turn.Yield(ctx)
 		}

@@ -1,6 +1,8 @@
 package scan
 
 import (
+	"slices"
+
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -43,6 +45,8 @@ type Selection struct {
 	Cut bool `cbor:"12,keyasint,omitempty"`
 	// Subset, if set, leaves out the series that are not in it. It needs version 7.
 	Subset *Subset `cbor:"20,keyasint,omitempty"`
+	// Only, if set, lets the series be left out whose keys end in none of these, which are in order.
+	Only []uint64 `cbor:"30,keyasint,omitempty"`
 }
 
 // Keys returns where matching series can lie: in the metrics that the matchers
@@ -76,6 +80,11 @@ func metricsNamed(m *labels.Matcher) []string {
 }
 
 func (s *Selection) readsRows() bool { return s.Yield == YieldRows }
+
+func (s *Selection) needs(key extent.Key) bool {
+	_, listed := slices.BinarySearch(s.Only, key.Lo)
+	return listed || len(s.Only) == 0
+}
 
 // matches checks a series by its identity, since keys are only hashes.
 func (s *Selection) matches(series *rows.Series) bool {

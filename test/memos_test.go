@@ -49,16 +49,19 @@ func TestMetadataAndExemplarsAreOneTenantsAndGoWithIt(t *testing.T) {
 	none("default", "")
 }
 
+// readRequest returns the body of a remote read of the series whose label matches a pattern.
+func readRequest(t testing.TB, label, pattern string, accepted ...prompb.ReadRequest_ResponseType) string {
+	raw, err := (&prompb.ReadRequest{AcceptedResponseTypes: accepted, Queries: []*prompb.Query{{
+		EndTimestampMs: time.Now().UnixMilli(), Matchers: []*prompb.LabelMatcher{{Type: prompb.LabelMatcher_RE, Name: label, Value: pattern}},
+	}}}).Marshal()
+	require.NoError(t, err)
+	return string(snappy.Encode(nil, raw))
+}
+
 func TestARemoteReadOfSamplesIsWholeOrRefused(t *testing.T) {
 	f := start(t, harness.Config{}, loadgen.Config{Series: 60})
 	f.expect("acme", f.Nodes[0], "/api/v1/import", numbered("up", 4), http.StatusNoContent)
-	request := func(pattern string) string {
-		raw, err := (&prompb.ReadRequest{Queries: []*prompb.Query{{
-			EndTimestampMs: time.Now().UnixMilli(), Matchers: []*prompb.LabelMatcher{{Type: prompb.LabelMatcher_RE, Name: "i", Value: pattern}},
-		}}}).Marshal()
-		f.must(err)
-		return string(snappy.Encode(nil, raw))
-	}
+	request := func(pattern string) string { return readRequest(t, "i", pattern) }
 	raw, err := snappy.Decode(nil, []byte(f.expect("acme", f.Nodes[1], "/api/v1/read", request("[123]"), http.StatusOK)))
 	f.must(err)
 	var answer prompb.ReadResponse

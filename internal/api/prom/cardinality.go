@@ -2,21 +2,18 @@ package prom
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"math"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	jsoniter "github.com/json-iterator/go"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
-	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
 const (
@@ -75,44 +72,28 @@ func (a *API) takeCensus(c *call, usualLimit int, names []string) (*census, erro
 	}
 	req := c.Request(n.from.UnixMilli(), math.MaxInt64)
 	req.LabelsOnly = true
-	// Each page is counted while the next is read.
-	var page []string
-	var counting sync.WaitGroup
-	req.Charge = func(next query.Cost) error {
-		counting.Wait()
-		return c.Hold(n.bytes + 3*next.Bytes)
-	}
-	req.PageRows = func() int64 {
-		if read := page; len(read) > 0 {
-			counting.Wait()
-			counting.Go(func() { n.addAll(ctx, c.NewTurn(), read, len(names) == 0) })
+	req.Charge = func(page query.Cost) error { return c.Hold(n.bytes + 2*page.Bytes) }
+	var pending []string
+	count := func() {
+		for _, encoded := range pending {
+			n.add(encoded, len(names) == 0)
 		}
-		page = nil
-		return 0 // the replicas' own size
+		pending = pending[:0]
 	}
 	err = c.Stream(ctx, c.Reader().Stream, req, l.selectors, func(s query.Series) error {
-		page = append(page, s.Labels)
-		return nil
+		if pending = append(pending, s.Labels); len(pending) < turnSeries {
+			return nil
+		}
+		return c.computing(ctx, func() error { count(); return nil })
 	})
-	if counting.Wait(); err == nil {
-		n.addAll(ctx, c.NewTurn(), page, len(names) == 0)
+	if err == nil {
+		count()
 		err = c.Hold(n.bytes)
 	}
 	if err != nil {
 		return nil, c.Failure(ctx, err)
 	}
 	return n, nil
-}
-
-func (n *census) addAll(ctx context.Context, turn pace.Turn, series []string, everyLabel bool) {
-	_ = turn.Begin(ctx) // if ctx has ended, this page is the last
-	defer turn.End()
-	for some := range slices.Chunk(series, turnSeries) {
-		for _, encoded := range some {
-			n.add(encoded, everyLabel)
-		}
-		turn.Yield(ctx)
-	}
 }
 
 func (n *census) add(encoded string, everyLabel bool) {

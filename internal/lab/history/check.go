@@ -21,6 +21,8 @@ const (
 	Converges       Promise = "P5: replicas converge unaided"
 	NothingInvented Promise = "a tenant reads only what it sent"
 	CommandsHold    Promise = "a deletion and its undo hold once they have succeeded"
+	GroupsHold      Promise = "a confirmed change of rule groups holds"
+	RulesAreRight   Promise = "no rule records or alerts on a short answer, and an alert keeps its time"
 	HonestStatus    Promise = "status tells the truth"
 	ClearReplies    Promise = "replies are as documented"
 	Serves          Promise = "requests are served"
@@ -41,6 +43,7 @@ type checker struct {
 	ledger *ledger
 	faults []Event
 	doom   doom
+	rules  ruling
 	report Report
 }
 
@@ -88,6 +91,8 @@ func (c *checker) event(e Event) {
 		c.status(e)
 	case e.Doomed != nil:
 		c.doomed(e)
+	case e.Ruled != nil:
+		c.ruled(e)
 	case e.Step != nil:
 		c.step(e)
 	case e.Fault != nil && !e.Fault.Episode:

@@ -38,6 +38,7 @@ type Event struct {
 	Fault  *Fault  `json:"fault,omitempty"`
 	Step   *Step   `json:"step,omitempty"`
 	Doomed *Doomed `json:"doomed,omitempty"`
+	Ruled  *Ruled  `json:"ruled,omitempty"`
 }
 
 // Run is a record's first event.

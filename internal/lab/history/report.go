@@ -32,6 +32,9 @@ type Report struct {
 	Sweeps      int `json:"sweeps"` // times that every row was read back
 	// Commands counts the deletions and undos that succeeded.
 	Commands int `json:"commands"`
+	// RuleChanges counts the changes of rule groups that were confirmed, and Evaluations the recorded ones that were checked.
+	RuleChanges int `json:"rule_changes"`
+	Evaluations int `json:"evaluations"`
 
 	Faults       map[string]int  `json:"faults"`
 	Convergences []time.Duration `json:"convergences"`
@@ -107,6 +110,7 @@ func (r *Report) Print(w io.Writer) {
 		}
 		line("faults", "%s", tally(r.Faults))
 		line("deletions", "%d commands succeeded", r.Commands)
+		line("rules", "%d changes confirmed, %d evaluations checked", r.RuleChanges, r.Evaluations)
 	}
 	line("rows", "%d saved, %d checked in answers; complete read-backs: %d", r.RowsSaved, r.RowsChecked, r.Sweeps)
 	line("shards", "%d, then up to %d; up to %d stand-ins", r.FirstShards, r.MostShards, r.MostStandIns)

@@ -55,6 +55,8 @@ type trial struct {
 	deck []fault
 	// doomed are the tokens of the tenant that is deleted.
 	doomed Tokens
+	// ruled are those of the tenant that has rules. Its Read may change them.
+	ruled Tokens
 	// spared, if set, is no episode's victim.
 	spared *harness.Node
 }
@@ -135,6 +137,11 @@ func (t *trial) target(ctx context.Context, local Local) (Target, error) {
 	}
 	t.doomed = target.Tenants[doomedTenant]
 	delete(target.Tenants, doomedTenant) // it has no share of the load
+	tokens, err := authority.AddTokens([]creds.Grant{{Access: creds.Rules, Tenant: ruledTenant}, {Access: creds.Write, Tenant: ruledTenant}})
+	if err != nil {
+		return target, err
+	}
+	t.ruled = Tokens{Read: tokens[0], Write: tokens[1]}
 	sleep(ctx, creds.ReloadEvery)
 	return target, target.Trust(filepath.Join(authority.NodeDir(), creds.CAFile), authority.AdminTokenFile())
 }
@@ -143,12 +150,16 @@ func (t *trial) run(ctx context.Context) error {
 	stop, stopMeddling := t.start(ctx), t.meddle(ctx, t.doomed)
 	defer stop()
 	defer stopMeddling()
+	stopRuling := t.rule(ctx, t.ruled)
+	defer stopRuling()
 	for sleep(ctx, calm); t.record.now() < t.load.Duration; sleep(ctx, calm) {
 		if err := t.nextEpisode(ctx); err != nil {
 			return err
 		}
 	}
 	stopMeddling()
+	stopRuling()
+	t.auditRules(ctx, t.ruled)
 	return t.prove(ctx, stop)
 }
 

@@ -35,6 +35,12 @@ func TestLimitsAndMimirsCallsWorkOrWaitBesideThePreviousRelease(t *testing.T) {
 	upgraded, old := f.Nodes[0], f.Nodes[1]
 	upgrade(upgraded.Process)
 	f.converge()
+	f.must(harness.Await(f.ctx, "the cluster's time", 50*time.Millisecond, func(context.Context) error {
+		if status, text := f.as("default", upgraded, "/api/v1/query?query=up", ""); status != http.StatusOK {
+			return fmt.Errorf("got %s", text)
+		}
+		return nil
+	}))
 	sendMetadata := func() {
 		reply, err := http.Post(upgraded.URL+"/otlp/v1/metrics", "application/json", strings.NewReader(fmt.Sprintf(otlpHistogram, time.Now().Unix())))
 		f.must(err)

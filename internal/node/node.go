@@ -252,7 +252,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	})
 	n.Quota = quota.New(n.life, quota.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Reader: n.Reader, Write: n.Router.Write,
-		Memory: n.Memory, MemoryBytes: cfg.LimitBytes, Log: log, Metrics: cfg.Metrics,
+		Memory: n.Memory, MemoryBytes: cfg.LimitBytes, Shares: n.Budget.Shares, Log: log, Metrics: cfg.Metrics,
 	})
 	n.Admin = admin.New(admin.Config{
 		Runtime: background, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Keeper: n.Keeper,

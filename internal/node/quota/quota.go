@@ -26,12 +26,15 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/memory"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
 	defaultMemoryBytes = 512 << 20
 	sweepEvery         = time.Minute
+	// turnSeries is how many series are counted in one turn at the processors.
+	turnSeries = 1024
 )
 
 // Config is the parts of a node that a Service uses.
@@ -46,6 +49,7 @@ type Config struct {
 	// MemoryBytes bounds the sets of series that the node counts.
 	MemoryBytes int64
 	Memory      *memory.Pool
+	Shares      *pace.Shares
 	Log         *slog.Logger
 	Metrics     prometheus.Registerer
 }
@@ -62,6 +66,8 @@ type Service struct {
 	timedOut sync.Map
 	// started is closed once the node has first looked for the settings.
 	started chan struct{}
+	// countedAlone says that the counts are from before the upgrade was finished.
+	countedAlone atomic.Bool
 }
 
 // New returns a Service that works until life ends, and registers the calls that it serves for other nodes.
@@ -153,7 +159,26 @@ func (s *Service) Members(tenant string) []quorum.NodeID {
 func (s *Service) readSeries(ctx context.Context, tenant string, each func(*rows.Series) error) error {
 	now, _ := s.cfg.View.Clock.Now() // a time that is in doubt is early, and finds more
 	req := query.Request{Tenant: tenant, MinTime: now.Add(-ActiveFor).UnixMilli(), MaxTime: math.MaxInt64, LabelsOnly: true}
-	_, err := s.cfg.Reader.Stream(ctx, req, func(found query.Series) error { return each(found.Series) })
+	var pending []*rows.Series
+	turn := s.cfg.Shares.Turn(tenant)
+	count := func() error {
+		err := turn.Begin(ctx)
+		defer turn.End()
+		for i := 0; i < len(pending) && err == nil; i++ {
+			err = each(pending[i])
+		}
+		pending = pending[:0]
+		return err
+	}
+	_, err := s.cfg.Reader.Stream(ctx, req, func(found query.Series) error {
+		if pending = append(pending, found.Series); len(pending) < turnSeries {
+			return nil
+		}
+		return count()
+	})
+	if err == nil {
+		err = count()
+	}
 	if err != nil && ctx.Err() == nil {
 		s.cfg.Log.Debug("could not count a tenant's series, so new ones are admitted", "tenant", tenant, "error", err)
 	}

@@ -13,7 +13,12 @@ func (s *Service) Enabled() error {
 // counters is Members, but each node counts for itself while others may not know the call.
 func (s *Service) counters(tenant string) []quorum.NodeID {
 	if s.cfg.View.ClusterVersion() < compat.V7 {
+		s.countedAlone.Store(true)
 		return []quorum.NodeID{s.cfg.View.Self()}
+	}
+	if s.countedAlone.Load() { // the others have admitted series too
+		s.counter.LimitsChanged()
+		s.countedAlone.Store(false)
 	}
 	return s.Members(tenant)
 }

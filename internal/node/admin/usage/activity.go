@@ -25,7 +25,8 @@ type tally struct {
 	// tenant is that of the last series.
 	tenant string
 	// keys shrink while they have too many series.
-	keys extent.Range
+	keys    extent.Range
+	giveWay func()
 }
 
 type seriesID struct {
@@ -38,7 +39,7 @@ func (c *Counter) countActivity(ctx context.Context, req *request) (*Totals, err
 	for left := req.Keys; len(left) > 0; {
 		t := &tally{
 			activeFrom: req.Now - activeFor.Milliseconds(), rateFrom: req.Now - rateSpan.Milliseconds(), now: req.Now,
-			series: map[seriesID]*rows.Samples{}, keys: left[0],
+			series: map[seriesID]*rows.Samples{}, keys: left[0], giveWay: c.giveWay,
 		}
 		if err := t.count(ctx, c.store, t.keys); err != nil {
 			return nil, err
@@ -121,7 +122,7 @@ func (t *tally) countPart(ctx context.Context, p *store.Part, keys extent.Range)
 
 // note counts the rows of a series that have just been read.
 func (t *tally) note(tenant string, key extent.Key) {
-	if t.read.Len() == 0 {
+	if t.giveWay(); t.read.Len() == 0 {
 		return
 	}
 	recent := t.series[seriesID{tenant, key}]

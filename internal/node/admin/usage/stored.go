@@ -34,10 +34,11 @@ func (c *Counter) serveStored(ctx context.Context, req *request) (*Totals, error
 			if listed[p.ID] = true; !req.Keys.Overlaps(p.Keys) {
 				continue
 			}
+			c.giveWay()
 			weights, known := c.weights[p.ID]
 			if !known {
 				var err error
-				if weights, err = weigh(ctx, p); err != nil {
+				if weights, err = c.weigh(ctx, p); err != nil {
 					c.store.Fail(ctx, p, err)
 					return nil, fmt.Errorf("read part %v: %w", p.ID, err)
 				}
@@ -61,7 +62,7 @@ func (c *Counter) serveStored(ctx context.Context, req *request) (*Totals, error
 }
 
 // weigh shares out a part's live blocks. It opens only those that several tenants may have.
-func weigh(ctx context.Context, p *store.Part) ([]weight, error) {
+func (c *Counter) weigh(ctx context.Context, p *store.Part) ([]weight, error) {
 	reader, err := p.Reader(ctx)
 	if err != nil {
 		return nil, err
@@ -87,6 +88,7 @@ func weigh(ctx context.Context, p *store.Part) ([]weight, error) {
 		}
 	}
 	for contents, err := range reader.ScanSeries(toOpen) {
+		c.giveWay()
 		var series []rows.Series
 		if err == nil {
 			series, err = contents.AllSeries()

@@ -17,6 +17,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -81,8 +82,9 @@ func (t Totals) addAll(other Totals) {
 
 // Counter is one node's end of counting. It is safe for concurrent use.
 type Counter struct {
-	peers ask.Peers
-	store *store.Store
+	peers  ask.Peers
+	store  *store.Store
+	budget *pace.Budget
 	// weighing lets one count of bytes run at a time, and guards weights.
 	weighing *sched.Semaphore
 	weights  map[lineage.PartID][]weight
@@ -93,8 +95,8 @@ type Counter struct {
 }
 
 // New returns a Counter, and registers the calls that it serves for other nodes.
-func New(peers ask.Peers, store *store.Store) *Counter {
-	c := &Counter{peers: peers, store: store, weighing: sched.NewSemaphore(peers.Runtime, 1), weights: map[lineage.PartID][]weight{}}
+func New(peers ask.Peers, store *store.Store, budget *pace.Budget) *Counter {
+	c := &Counter{peers: peers, store: store, budget: budget, weighing: sched.NewSemaphore(peers.Runtime, 1), weights: map[lineage.PartID][]weight{}}
 	c.polling = sched.NewSemaphore(peers.Runtime, 1)
 	trafficMethod.Handle(peers.Endpoint, c.serveTraffic)
 	pingMethod.Handle(peers.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
@@ -103,6 +105,9 @@ func New(peers ask.Peers, store *store.Store) *Counter {
 	activityMethod.Handle(peers.Endpoint, c.serveActivity)
 	return c
 }
+
+// giveWay lets tenants' requests go before a count. It is not very patient, since an operator counts to find who overloads the node.
+func (c *Counter) giveWay() { c.budget.Yield(pace.OneCopy) }
 
 // Count returns the usage of the named tenants and any that share their keys, or with no names that of all.
 // It also says what it could not count.

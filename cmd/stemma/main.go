@@ -10,6 +10,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/corvane-telemetry/stemma/internal/sys/earlyheap"
 	_ "github.com/corvane-telemetry/stemma/internal/sys/noregistry"
 )
 
@@ -53,6 +54,9 @@ type commands struct {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	args := withAliases(os.Args[1:])
+	if args[0] != "node" { // whose memory.Guard takes over
+		earlyheap.End()
+	}
 	trimVariables()
 	parser := newParser(grammarFor(args[0]))
 	command, err := parser.Parse(args)

@@ -281,6 +281,17 @@ func (d *decoder) extent() Extent {
 	return Extent{spans}
 }
 
+// slot reads the one that follows an index. Its three numbers are mostly a byte each.
+func (d *decoder) slot(previous int64) slot {
+	if b := d.rest; len(b) >= 3 && b[0]|b[1]|b[2] < 0x80 {
+		d.rest = b[3:]
+		return slot{previous + int64(b[0]), uint32(b[1]), uint32(b[1]) + uint32(b[2])}
+	}
+	s := slot{index: previous + int64(d.uvarint()), first: d.seq(0, d.uvarint())}
+	s.last = d.seq(s.first, d.uvarint())
+	return s
+}
+
 func (d *decoder) times() Times {
 	var streams []streamTimes
 	for d.more() {
@@ -291,8 +302,7 @@ func (d *decoder) times() Times {
 		st.slots = make([]slot, 0, min(count, dayMillis/SlotMillis))
 		var previous int64
 		for i := uint64(0); i < count && d.err == nil; i++ {
-			s := slot{index: previous + int64(d.uvarint()), first: d.seq(0, d.uvarint())}
-			s.last = d.seq(s.first, d.uvarint())
+			s := d.slot(previous)
 			d.check(i == 0 || previous < s.index, "slots out of order")
 			st.slots, previous = append(st.slots, s), s.index
 		}

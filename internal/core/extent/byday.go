@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 )
 
 // ByDay is an extent for each of some days. The days ascend, and no extent is
@@ -49,12 +51,23 @@ func (c ByDay) Apply(f func(Day, Extent) Extent) ByDay {
 
 // Subtract returns what is in c and not in o.
 func (c ByDay) Subtract(o ByDay) ByDay {
-	return c.Apply(func(day Day, e Extent) Extent { return e.Subtract(o.On(day)) })
+	if sameSlice(c, o) {
+		return nil
+	}
+	return c.Apply(func(day Day, e Extent) Extent { return e.Subtract(o.skipTo(day)) })
+}
+
+// skipTo is On for days that are asked for in order. It drops the earlier ones.
+func (c *ByDay) skipTo(day Day) Extent {
+	if *c = c.Since(day); len(*c) > 0 && (*c)[0].Day == day {
+		return (*c)[0].Extent
+	}
+	return Extent{}
 }
 
 // Intersect returns what is in both.
 func (c ByDay) Intersect(o ByDay) ByDay {
-	return c.Apply(func(day Day, e Extent) Extent { return e.Intersect(o.On(day)) })
+	return c.Apply(func(day Day, e Extent) Extent { return e.Intersect(o.skipTo(day)) })
 }
 
 // Clip returns c on the given keys.
@@ -99,22 +112,27 @@ func (c ByDay) Writes() (n int64) {
 
 // Combine calls f for each day of any of the values, with that day's extent in each.
 func Combine(all []ByDay, f func(...Extent) Extent) ByDay {
-	var days []Day
-	for _, c := range all {
-		for _, d := range c {
-			days = append(days, d.Day)
-		}
-	}
-	slices.Sort(days)
 	var out ByDay
-	extents := make([]Extent, len(all))
-	for _, day := range slices.Compact(days) {
-		for i, c := range all {
-			extents[i] = c.On(day)
+	rest, extents := slices.Clone(all), make([]Extent, len(all))
+	for {
+		day, longest := MaxDay+1, 0
+		for _, c := range rest {
+			if len(c) > 0 {
+				day, longest = min(day, c[0].Day), max(longest, len(c))
+			}
 		}
-		out = out.With(day, f(extents...))
+		if longest == 0 {
+			return out
+		}
+		for i, c := range rest {
+			if extents[i] = (Extent{}); len(c) > 0 && c[0].Day == day {
+				extents[i], rest[i] = c[0].Extent, c[1:]
+			}
+		}
+		if e := f(extents...); !e.IsEmpty() {
+			out = slices.Grow(out, longest).With(day, e)
+		}
 	}
-	return out
 }
 
 // UnionByDay returns what is in any of the values.
@@ -133,10 +151,11 @@ func (c ByDay) Before(day Day) ByDay { return slices.Clip(c[:len(c)-len(c.Since(
 
 // Digest returns a hash that is equal for equal values.
 func (c ByDay) Digest() Digest {
-	const usualDayBytes = 96
-	buf := make([]byte, 0, len(c)*usualDayBytes)
+	var hash xxh3.Hasher
+	buf := make([]byte, 0, 512)
 	for _, d := range c {
-		buf = d.Extent.Append(binary.AppendVarint(buf, int64(d.Day)))
+		buf = d.Extent.Append(binary.AppendVarint(buf[:0], int64(d.Day)))
+		_, _ = hash.Write(buf) // it cannot fail
 	}
-	return DigestOf(buf)
+	return hash.Sum128().Bytes()
 }

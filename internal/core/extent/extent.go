@@ -131,7 +131,10 @@ func (e Extent) Union(o Extent) Extent {
 
 // Subtract returns what is in e but not in o.
 func (e Extent) Subtract(o Extent) Extent {
-	if !e.Overlaps(o) {
+	switch {
+	case o.Contains(e):
+		return Extent{}
+	case !e.Overlaps(o):
 		return e
 	}
 	return combine(nil, e.spans, o.within(e.Hull()), IDs.Subtract)

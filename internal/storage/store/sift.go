@@ -64,7 +64,11 @@ func sievesFor(parts []*Part, want, held extent.Extent, times extent.Times) map[
 		if periods.ShareOf(p.MinTime, p.MaxTime) > maxSiftedShare {
 			continue
 		}
-		others := p.Extent.ClipTo(wanted.Keys()).Subtract(want).Subtract(held)
+		unwanted := p.Extent.ClipTo(wanted.Keys()).Subtract(want)
+		if slices.Equal(periods.Union(known.Periods(unwanted, p.Day)), periods) {
+			continue // the part has no rows at other times
+		}
+		others := unwanted.Subtract(held)
 		if !known.Periods(others, p.Day).Overlaps(periods) {
 			sieves[p.ID] = &Sieve{p.ID, extent.All, periods}
 		}

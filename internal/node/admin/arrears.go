@@ -127,6 +127,7 @@ func (a *Admin) AwaitRestored(ctx context.Context, keys extent.Ranges, unchecked
 	traceless := slices.ContainsFunc(a.cfg.View.Roster(), func(n quorum.Node) bool { return n.ID == self && n.Reuses > 0 })
 	var since absences
 	began := rt.Uptime()
+	a.cfg.Fetcher.AwaitRepairs(ctx)
 	for pause, looked := firstRefillPause, rt.Uptime(); ; {
 		longest := max(lastRefillPause, refillPausePerNode*time.Duration(len(a.cfg.View.Roster())))
 		if !a.cfg.Fetcher.Fetching() || rt.Uptime()-looked >= fetchingPauses*longest {

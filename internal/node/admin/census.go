@@ -44,9 +44,14 @@ const (
 )
 
 var (
-	rollMethod   = rpc.NewMethod[empty, presence]("admin.roll")
+	rollMethod   = rpc.NewMethod[rollCall, presence]("admin.roll")
 	reportMethod = rpc.NewMethod[reportRequest, report]("admin.report")
 )
+
+type rollCall struct {
+	// Patient lets a node that is repairing take up to a second to finish first.
+	Patient bool `cbor:",omitempty"`
+}
 
 // presence is a node's answer to the roll call.
 type presence struct {
@@ -61,6 +66,8 @@ type presence struct {
 	Faltered bool
 	// LogWorks says that it can commit to its log, even if it has Failed to upload. HeadsFull says that it then needs a flush.
 	LogWorks, HeadsFull bool `cbor:",omitempty"`
+	// Repairing says that it is fetching rows that are short of a copy.
+	Repairing bool `cbor:",omitempty"`
 }
 
 // refusesWrites reports whether the node takes no writes, for a reason that will not pass in a moment.
@@ -68,13 +75,16 @@ func (p *presence) refusesWrites() bool {
 	return p.Failed && !p.LogWorks || p.HeadsFull && (p.Failed || p.BucketAway)
 }
 
-func (a *Admin) serveRoll(context.Context, *empty) (*presence, error) {
+func (a *Admin) serveRoll(ctx context.Context, call *rollCall) (*presence, error) {
+	if call.Patient {
+		a.cfg.Fetcher.AwaitRepairs(ctx)
+	}
 	diskFailed := a.cfg.Session.Vitals.State() == health.Failed
 	return &presence{
 		Stamp: a.cfg.Keeper.Stamp(), Glances: a.cfg.Repairer.Glances(),
 		BucketAway: a.cfg.Store.BucketAway() != nil, Unchecked: a.cfg.Unchecked() || a.cfg.Store.Unconfirmed(),
 		Failed: diskFailed || a.cfg.Store.CannotWrite(), Faltered: a.cfg.Session.Vitals.Faltered(),
-		LogWorks: !diskFailed, HeadsFull: a.cfg.Store.HeadsFull(),
+		LogWorks: !diskFailed, HeadsFull: a.cfg.Store.HeadsFull(), Repairing: a.cfg.Fetcher.Repairing(),
 	}, nil
 }
 
@@ -188,9 +198,9 @@ type witness struct {
 	// agreed is the shards that it may check the short way.
 	agreed []repair.Glance
 	// These are from its answer to the roll call.
-	bucketAway, unchecked, failed, faltered, refusesWrites bool
-	report                                                 *report
-	err                                                    error
+	bucketAway, unchecked, failed, faltered, refusesWrites, repairing bool
+	report                                                            *report
+	err                                                               error
 }
 
 type seat struct {
@@ -225,6 +235,9 @@ func (a *Admin) countCopies(ctx context.Context, terms repair.Terms) *census {
 func (a *Admin) countOnce(ctx context.Context, terms repair.Terms) *census {
 	awaitOverview := a.beginOverview(ctx, len(terms.Leaving) > 0)
 	witnesses := a.callRoll(ctx, &terms)
+	if len(terms.Leaving) == 0 && !terms.Itemize && a.awaitRepairs(ctx, witnesses) {
+		awaitOverview, witnesses = a.beginOverview(ctx, false), a.callRoll(ctx, &terms)
+	}
 	leavers := a.takeStock(ctx, witnesses, terms.Leaving)
 	terms.LeaversKeys = leavers.Any
 	overview, controlErr := awaitOverview()
@@ -249,6 +262,18 @@ func (a *Admin) countOnce(ctx context.Context, terms repair.Terms) *census {
 	return c
 }
 
+// awaitRepairs gives the witnesses that are repairing a moment to finish, and reports whether there were any.
+func (a *Admin) awaitRepairs(ctx context.Context, witnesses []witness) bool {
+	var repairing []quorum.NodeID
+	for _, w := range witnesses {
+		if w.repairing {
+			repairing = append(repairing, w.ID)
+		}
+	}
+	_, _ = ask.All(ctx, a.peers, rollMethod, repairing, &rollCall{Patient: true}, 2*pingTimeout) // the next roll call finds who has gone
+	return len(repairing) > 0
+}
+
 // beginOverview asks control, and returns a function that waits for its answer. A decision
 // needs a new one. Anything else makes do with a recent one, if control is slow.
 func (a *Admin) beginOverview(ctx context.Context, decision bool) func() (*control.Overview, error) {
@@ -270,15 +295,16 @@ func (a *Admin) callRoll(ctx context.Context, terms *repair.Terms) []witness {
 	a.peers.Each(len(nodes), len(nodes), func(i int) {
 		limit := choose(a.cfg.View.Suspect(nodes[i].ID), suspectPingTimeout, pingTimeout)
 		witnesses[i].Node = nodes[i]
-		present[i], witnesses[i].err = ask.One(ctx, a.peers, rollMethod, nodes[i].ID, &empty{}, limit+allowanceFor(len(nodes)))
+		present[i], witnesses[i].err = ask.One(ctx, a.peers, rollMethod, nodes[i].ID, &rollCall{}, limit+allowanceFor(len(nodes)))
 	})
 	glances := make([][]repair.Glance, len(nodes))
+	terms.Nodes, terms.Stamps = nil, nil
 	for i, w := range witnesses {
 		if w.err == nil {
 			terms.Nodes, terms.Stamps = append(terms.Nodes, w.ID), append(terms.Stamps, present[i].Stamp)
 			glances[i], witnesses[i].bucketAway, witnesses[i].failed = present[i].Glances, present[i].BucketAway, present[i].Failed
 			witnesses[i].unchecked, witnesses[i].faltered = present[i].Unchecked, present[i].Faltered
-			witnesses[i].refusesWrites = present[i].refusesWrites()
+			witnesses[i].refusesWrites, witnesses[i].repairing = present[i].refusesWrites(), present[i].Repairing
 		}
 	}
 	for i, agreed := range repair.Agree(glances) {

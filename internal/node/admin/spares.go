@@ -34,6 +34,9 @@ func (s *Spares) Wants(context.Context) (wants []fetch.Want) {
 // Unsupplied implements fetch.Wanter. The next census names the holders anew.
 func (s *Spares) Unsupplied(quorum.NodeID) {}
 
+// Surveyed implements fetch.Wanter. Spares are looked for only after the first repairs.
+func (s *Spares) Surveyed() bool { return true }
+
 // wantSpares has those of some owed writes fetched for which a census has found no other taker.
 // A copy counts only on a node that the records name as a holder.
 func (a *Admin) wantSpares(c *census, owed extent.ByDay) {

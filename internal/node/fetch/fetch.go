@@ -72,6 +72,8 @@ type Wanter interface {
 	Wants(context.Context) []Want
 	// Unsupplied says that a holder has failed to supply a want, and may no longer hold what it said.
 	Unsupplied(quorum.NodeID)
+	// Surveyed reports whether the holders have answered since the node started, so that Wants means something.
+	Surveyed() bool
 }
 
 // Config is what a Fetcher needs from its node.
@@ -104,6 +106,8 @@ type Fetcher struct {
 
 	// work has the wants listed again, and changed has the queue looked at.
 	work, changed sched.Signal
+	// repaired is notified while the node is not Repairing.
+	repaired sched.Broadcast
 	// Calls take turns only with their like, so that none waits behind those that the budget holds back.
 	serving, servingLarge [Bulk + 1]*sched.Semaphore
 	servingLog, offering  *sched.Semaphore
@@ -125,7 +129,7 @@ func New(cfg Config) *Fetcher {
 		cfg: cfg, rt: cfg.Runtime, view: cfg.View, store: cfg.Store,
 		work: sched.NewSignal(), changed: sched.NewSignal(),
 		servingLog: sched.NewSemaphore(cfg.Runtime, servedAtOnce), offering: sched.NewSemaphore(cfg.Runtime, servedAtOnce),
-		queue: queue{budget: cfg.CycleBytes, records: map[quorum.NodeID]*record{}},
+		queue: queue{budget: cfg.CycleBytes, records: map[quorum.NodeID]*record{}, mayLack: true, repairing: true, repairBegan: cfg.Runtime.Uptime()},
 	}
 	for u := range f.serving {
 		f.serving[u], f.servingLarge[u] = sched.NewSemaphore(cfg.Runtime, servedAtOnce), sched.NewSemaphore(cfg.Runtime, largeServedAtOnce)

@@ -29,7 +29,9 @@ func (w *Want) cell() cell { return cell{w.Day, w.Within} }
 
 // keepListing asks the wanters whenever their answer may have changed. Copying goes on meanwhile.
 func (f *Fetcher) keepListing(ctx context.Context) {
+	surveying, surveyEnds := true, f.rt.Uptime()+firstSurveyTime
 	for ctx.Err() == nil {
+		surveying = surveying && f.rt.Uptime() < surveyEnds && !f.surveyed()
 		// A peer may hold a write that this node has sent and not yet committed.
 		if err := f.store.Sync(ctx); err != nil {
 			sched.Sleep(ctx, f.rt, maxRetry)
@@ -37,10 +39,15 @@ func (f *Fetcher) keepListing(ctx context.Context) {
 		wants := f.wanted(ctx)
 		f.mu.Lock()
 		f.queue.setWants(wants)
+		f.queue.mayLack = surveying || len(wants) > 0 && wants[0].Urgency != Bulk
 		f.mu.Unlock()
 		f.changed.Notify()
 		if len(wants) == 0 {
-			f.rt.Wait(ctx, f.work, sched.Forever)
+			wait := sched.Forever
+			if surveying {
+				wait = firstSurveyPoll
+			}
+			f.rt.Wait(ctx, f.work, wait)
 			continue
 		}
 		if wants[len(wants)-1].Urgency == Bulk {

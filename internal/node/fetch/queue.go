@@ -41,6 +41,11 @@ type queue struct {
 	flight  flight
 	// stored adds up what the batches that have ended got.
 	stored int64
+	// mayLack says that the last listing had rows that are short of a copy, or came too early to tell.
+	mayLack bool
+	// repairing is what Fetcher.Repairing reports, and has reported since the uptime repairBegan.
+	repairing   bool
+	repairBegan time.Duration
 
 	throttle   throttle
 	retry      sched.Backoff
@@ -199,7 +204,11 @@ func (d *deal) allows(c *cycle) bool {
 
 // hand gives jobs other than flushes to their sources, within limits on the batches of one source and of all.
 func (d *deal) hand(perSource, inAll int) {
+	hasRoom := func(b *batch) bool { return len(b.jobs) < jobsPerBatch }
 	for _, c := range d.cycles {
+		if d.allCopies >= inAll && !slices.ContainsFunc(d.batches, hasRoom) {
+			return
+		}
 		c.jobs = slices.DeleteFunc(c.jobs, func(j job) bool { return j.kind() != flushing && d.give(j, perSource, inAll) })
 	}
 }

@@ -19,7 +19,9 @@ const (
 
 // Run fetches what the wanters want until ctx ends. Listing, asking and copying are tasks of their own, so none waits for another.
 func (f *Fetcher) Run(ctx context.Context, wanters ...Wanter) {
-	f.wanters = wanters
+	f.mu.Lock()
+	f.wanters, f.queue.repairBegan = wanters, f.rt.Uptime()
+	f.mu.Unlock()
 	tasks := sched.NewGroup(f.rt)
 	defer tasks.Wait()
 	tasks.Go(func() { f.keepListing(ctx) })
@@ -57,9 +59,13 @@ func (f *Fetcher) dispatch(ctx context.Context, tasks *sched.Group) time.Duratio
 		}
 		tasks.Go(func() { f.begin(ctx, cycles, wants) })
 	}
-	wait, healing := q.nextLook(now), q.isHealing()
+	q.noteRepairing(now)
+	wait, healing, repairing := q.nextLook(now), q.isHealing(), q.repairing
 	f.mu.Unlock()
 
+	if !repairing {
+		f.repaired.Notify()
+	}
 	if healing {
 		f.cfg.Endpoint.SayHealing(healingFor)
 		f.cfg.Budget.Spared(healingFor)

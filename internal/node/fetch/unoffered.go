@@ -22,20 +22,6 @@ func (f *Fetcher) AwaitOffers(ctx context.Context, keys extent.Range, ignore ext
 	}
 }
 
-// AwaitRepairs waits, if rows that are short of a copy are being copied now, until no more are wanted or ctx ends.
-func (f *Fetcher) AwaitRepairs(ctx context.Context) {
-	repairing := func(begun bool) bool {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		q := &f.queue
-		return slices.ContainsFunc(q.batches, func(b *batch) bool { return b.urgency != Bulk }) ||
-			begun && len(q.cycles) > 0 && q.cycles[0].want.Urgency != Bulk
-	}
-	for begun := false; repairing(begun) && sched.Sleep(ctx, f.rt, offersPoll); {
-		begun = true
-	}
-}
-
 func (f *Fetcher) unoffered(keys extent.Range, ignore extent.ByDay) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()

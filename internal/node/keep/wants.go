@@ -30,6 +30,16 @@ func (k *Keeper) Unsupplied(node quorum.NodeID) {
 	k.wake.Notify()
 }
 
+// Surveyed reports whether the holders of every shelf that this node keeps have answered, or failed to. It implements fetch.Wanter.
+func (k *Keeper) Surveyed() bool {
+	self, mine := k.View.Self(), k.View.MyShelves()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return !slices.ContainsFunc(mine, func(record *quorum.Shelf) bool {
+		return record.Keeps(self) && !slices.ContainsFunc(k.overlapping(record.Keys), func(s *shelf) bool { return s.surveyed })
+	})
+}
+
 // Wants returns what this node lacks as a keeper, and some holder has. This one list is the hand-over
 // of a day that has closed, its late rows, and the rebuilding of a lost disk. It implements fetch.Wanter.
 func (k *Keeper) Wants(context.Context) (wants []fetch.Want) {
@@ -55,9 +65,9 @@ func (k *Keeper) Wants(context.Context) (wants []fetch.Want) {
 // stillWanted returns some wants, less what has been fetched or purged since they were found.
 func (k *Keeper) stillWanted(wants []fetch.Want, own extent.ByDay) (left []fetch.Want) {
 	purgeLine := k.View.PurgeLine()
-	for _, w := range wants {
+	for i, w := range wants {
 		if w.Extent = w.Extent.Subtract(own.On(w.Day)); w.Day >= purgeLine && !w.Extent.IsEmpty() {
-			left = append(left, w)
+			left = append(slices.Grow(left, len(wants)-i), w)
 		}
 	}
 	return left

@@ -17,17 +17,12 @@ const (
 	// arrivalWait is how long Check waits for any saved write that this node lacks, and deliveryWait
 	// for those that are being sent to it or are queued for its log. A busy disk can take that long.
 	arrivalWait, deliveryWait = 50 * time.Millisecond, 1500 * time.Millisecond
-	// repairWait is how long it waits for a repair that is under way. Counting a shortage
-	// costs the repair more than any other poll does, and the count is out of date at once.
-	repairWait = 150 * time.Millisecond
 	// newEpochFor is how long after a shard's record has changed a member puts a shortage down to that.
 	newEpochFor = 10 * time.Second
 )
 
 // awaitArrival takes out of due, which parallels findings, the writes that the node comes to hold in a moment.
 func (r *Repairer) awaitArrival(ctx context.Context, t *Terms, findings []*finding, due []extent.ByDay) {
-	repairing, cancel := r.rt.WithTimeout(ctx, repairWait)
-	defer cancel()
 	late, sent := make([]extent.ByDay, len(findings)), make([]extent.ByDay, len(findings))
 	for i, f := range findings {
 		late[i] = f.lateRows(r.view.PurgeLine())
@@ -43,7 +38,6 @@ func (r *Repairer) awaitArrival(ctx context.Context, t *Terms, findings []*findi
 	}
 	arriving, cancel := r.rt.WithTimeout(ctx, arrivalWait)
 	defer cancel()
-	r.cfg.Fetcher.AwaitRepairs(repairing)
 	r.awaitHeld(arriving, slices.Concat(due, late))
 }
 

@@ -174,6 +174,7 @@ func (k *Keeper) ask(ctx context.Context, node quorum.NodeID, queries []query) (
 	req := &inventoryRequest{From: k.View.PurgeLine(), Open: history.Open, Backfilling: k.backfilling(history), Stamp: k.Stamp()}
 	answers, guesses := make([]answer, len(queries)), make([]extent.ByDay, len(queries))
 	for i, q := range queries {
+		sched.Yield(k.rt)
 		answers[i] = q.of(node)
 		guesses[i] = k.guess(history, q.Shelf, answers[i]).Since(req.From)
 		next := question{Shelf: q.Shelf, Guess: guesses[i].Digest(), Lacking: q.lacking}
@@ -241,6 +242,7 @@ func (k *Keeper) serveInventory(ctx context.Context, req *inventoryRequest) (*in
 	seats := k.seatedKeys()
 	var late []extent.Range
 	for i, q := range req.Questions {
+		sched.Yield(k.rt)
 		held := k.Store.Held(q.Shelf.Keys, req.From, req.Open-1)
 		if held.Digest() == q.Guess {
 			reply.Answers[i].Guessed = true

@@ -108,6 +108,7 @@ func (k *Keeper) Stamp() uint64 {
 func (k *Keeper) Census(ctx context.Context, open extent.Day, pieces []Piece, absent func(quorum.NodeID) bool) [][]Copy {
 	requests, asked := map[quorum.NodeID]*censusRequest{}, map[quorum.NodeID][]int{}
 	for i, p := range pieces {
+		sched.Yield(k.rt)
 		q, holders := p.question(absent)
 		for _, node := range holders {
 			if requests[node] == nil {
@@ -160,6 +161,7 @@ func (k *Keeper) serveCensus(ctx context.Context, req *censusRequest) (*[]census
 
 	answers := make([]censusAnswer, len(req.Questions))
 	for i, q := range req.Questions {
+		sched.Yield(k.rt)
 		a, own := &answers[i], history.Shelves.Overlapping(q.Keys)
 		a.Keeps = len(own) > 0 && !slices.ContainsFunc(own, func(s *quorum.Shelf) bool { return !s.Keeps(k.View.Self()) })
 		if history.Open < req.Open {

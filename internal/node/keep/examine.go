@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // verdict is what the answers about a shelf leave this node to do.
@@ -44,6 +45,7 @@ func (k *Keeper) examine() (next time.Duration) {
 	var wanting, unkept bool
 	backfilling := len(due) > 0 && k.backfilling(history)
 	for _, h := range due {
+		sched.Yield(k.rt)
 		v := k.judge(history, h)
 		wanting, unkept = wanting || len(v.wants) > 0, unkept || v.unkept
 		k.update(h.Keys, func(s *shelf) {

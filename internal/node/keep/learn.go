@@ -5,6 +5,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // learn adds to what this node knows, as a member, whatever two keepers hold (rule H4). Without
@@ -14,6 +15,7 @@ func (k *Keeper) learn(ctx context.Context, shelves []heard) error {
 	history, self, seats := k.View.History(), k.View.Self(), k.seatedKeys()
 	var cells []store.Cell
 	for _, h := range shelves {
+		sched.Yield(k.rt)
 		if !seats.Overlaps(h.Keys) {
 			continue
 		}

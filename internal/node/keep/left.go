@@ -7,6 +7,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control/shelving"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/node/fetch"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // daySize is the size of what a node holds of a shelf on one day.
@@ -29,6 +30,7 @@ type Left struct {
 func (k *Keeper) Left() (shelves []Left) {
 	history := k.View.History()
 	for _, h := range k.snapshot(extent.All, func(s *shelf) bool { return s.wanting() }) {
+		sched.Yield(k.rt)
 		if !h.Keeps(k.View.Self()) {
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/fetch"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
@@ -45,6 +46,7 @@ func (k *Keeper) Surveyed() bool {
 func (k *Keeper) Wants(context.Context) (wants []fetch.Want) {
 	history, self := k.View.History(), k.View.Self()
 	for _, h := range k.snapshot(extent.All, func(s *shelf) bool { return s.wanting() }) {
+		sched.Yield(k.rt)
 		var left []fetch.Want
 		if history.Shelves.Current(h.Shelf) && h.Keeps(self) {
 			left = k.stillWanted(h.wants, k.held(history, h.Keys))

@@ -95,6 +95,7 @@ func (w *watch) compareStore(history quorum.History) (changes storeChanges) {
 		if now.Held.Equal(before.Held) && now.Known.Extent.Equal(before.Known.Extent) {
 			continue
 		}
+		sched.Yield(w.rt)
 		changes.lost = changes.lost.Union(before.Held.Subtract(now.Held).Keys())
 		changes.gained = changes.gained.Union(now.Held.Subtract(before.Held).Keys())
 		changes.any = changes.any.Union(now.Known.Extent.Subtract(before.Known.Extent).Keys())

@@ -25,6 +25,7 @@ const (
 func (r *Repairer) awaitArrival(ctx context.Context, t *Terms, findings []*finding, due []extent.ByDay) {
 	late, sent := make([]extent.ByDay, len(findings)), make([]extent.ByDay, len(findings))
 	for i, f := range findings {
+		sched.Yield(r.rt)
 		late[i] = f.lateRows(r.view.PurgeLine())
 		sent[i] = extent.UnionByDay(late[i], due[i].Apply(func(_ extent.Day, e extent.Extent) extent.Extent {
 			return f.inFlight.inside(e.Clip(f.record.Keys))

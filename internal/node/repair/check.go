@@ -9,6 +9,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // checkTimeout is how long Check waits for the other holders of its shards.
@@ -55,6 +56,7 @@ func (r *Repairer) Check(ctx context.Context, t *Terms) Report {
 	}
 	r.awaitArrival(ctx, t, findings, due)
 	for i, past := range r.countPast(ctx, t, findings) {
+		sched.Yield(r.rt)
 		r.judge(ctx, t, seats[i], past, due[i])
 		r.shortages.note(t, *seats[i], past.stuck(), !r.sound(&Terms{Zones: t.Zones}, past.record.Voters()), r.rt.Uptime())
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/keep"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // The short way to check a shard in which nothing is amiss, with no call between its members. Each tells the node that
@@ -98,6 +99,7 @@ func (r *Repairer) Glances() []Glance {
 
 	glances := make([]Glance, len(records))
 	for i, rec := range records {
+		sched.Yield(r.rt)
 		if glances[i] = (Glance{Shard: rec.Ref(), Closed: openOnly}); !isGuest(rec, r.view.Self()) {
 			glances[i].Closed = uint64(history.Open) + r.summarizeClosed(closed, rec.Keys).sum
 		}
@@ -160,6 +162,7 @@ func (r *Repairer) inOrder(t *Terms) map[quorum.Ref]bool {
 
 	shards := map[quorum.Ref]bool{}
 	for _, g := range t.Agreed {
+		sched.Yield(r.rt)
 		rec, err := table.Match(g.Shard)
 		if err != nil || !r.view.Proven(rec) {
 			continue

@@ -43,6 +43,7 @@ func (r *Repairer) inquireOf(ctx context.Context, records []*quorum.Record, abse
 	asked := map[quorum.NodeID][]*finding{}
 	purgeLine := r.view.PurgeLine()
 	for i, rec := range records {
+		sched.Yield(r.rt)
 		f := &finding{record: rec, history: history, own: &holding{node: r.view.Self(), record: rec, proven: r.view.Proven(rec)}}
 		closed := r.summarizeClosed(r.closedDays(purgeLine, history.Open), rec.Keys)
 		f.own.cells = slices.Concat(closed.cells, r.summarizeOpen(rec.Keys, purgeLine, history.Open).cells)

@@ -165,6 +165,7 @@ func (r *Repairer) surveyPartner(p *partner, shared []*quorum.Record) ([]*holdin
 // One of them has missed late rows, which are then short of a copy until the keepers have them.
 func (r *Repairer) closedNews(holdings []*holding) (keys extent.Ranges) {
 	for _, h := range holdings {
+		sched.Yield(r.rt)
 		if h == nil || !r.bothKnowAll(h) {
 			continue
 		}

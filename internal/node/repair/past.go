@@ -208,6 +208,7 @@ func (r *Repairer) countPast(ctx context.Context, t *Terms, findings []*finding)
 	owners := map[extent.Range]*pastTally{}
 	var pieces []keep.Piece
 	for i, f := range findings {
+		sched.Yield(r.rt)
 		pt := &pastTally{finding: f, seen: &sighting{}, shared: r.sound(t, f.proven())}
 		tallies[i], owners[f.record.Keys] = pt, pt
 		if pt.skipped = t.leavesPastToOthers(f.record, f.own.node); pt.skipped {
@@ -237,6 +238,7 @@ func (r *Repairer) countPast(ctx context.Context, t *Terms, findings []*finding)
 	}
 	for _, pt := range tallies {
 		if len(pt.nowKept) > 0 {
+			sched.Yield(r.rt)
 			pt.seen.kept = extent.UnionByDay(append(pt.nowKept, pt.seen.kept)...)
 		}
 	}

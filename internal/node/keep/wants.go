@@ -135,6 +135,9 @@ func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 			if atRest || certain {
 				settled = settled.Union(theirs.Subtract(a.newest.On(d.Day)))
 			}
+			if certain {
+				settled = settled.Union(theirs.WithoutIDs(inFlight))
+			}
 			if awaited && h.Involves(a.node) {
 				ripe = ripe.Union(theirs)
 			} else if atRest || h.impatient {

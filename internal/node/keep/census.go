@@ -86,6 +86,8 @@ func (p Piece) question(absent func(quorum.NodeID) bool) (censusQuestion, []quor
 type Copy struct {
 	Node quorum.NodeID
 	Held extent.ByDay
+	// Guessed says that this is exactly what the piece Expected.
+	Guessed bool
 	// Keeps says that the node is a keeper by its own records, and so holds all of this until its Stamp changes.
 	Keeps bool
 	Bytes int64
@@ -134,7 +136,7 @@ func (k *Keeper) Census(ctx context.Context, open extent.Day, pieces []Piece, ab
 			if len(a.Newer) > 0 && !slices.Contains(a.Newer, nil) {
 				k.View.AdoptHistory(open, a.Newer...)
 			}
-			copies[i] = append(copies[i], Copy{Node: node, Held: a.Held, Keeps: a.Keeps, Bytes: a.Bytes})
+			copies[i] = append(copies[i], Copy{Node: node, Held: a.Held, Guessed: a.Guessed, Keeps: a.Keeps, Bytes: a.Bytes})
 		}
 	}
 	return copies

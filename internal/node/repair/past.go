@@ -344,6 +344,9 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 	if p.OnlySize {
 		return countWithoutKeepers(t, p, copies)
 	}
+	if r.asExpected(t, p, copies) {
+		return pieceCount{kept: keptBy(p.Shelf, copies)}
+	}
 	self := pt.own.node
 	held := make([]extent.ByDay, len(copies))
 	var bytes int64
@@ -435,6 +438,17 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 	c.hopeless = c.hopeless && heard && len(c.unheld) == 0 && slices.Contains(stamps[:], 0)
 	c.kept = keptBy(p.Shelf, copies)
 	return c
+}
+
+// asExpected reports whether a piece has three holders that count, and each has just what was expected. No day then needs counting.
+func (r *Repairer) asExpected(t *Terms, p keep.Piece, copies []keep.Copy) bool {
+	var nodes []quorum.NodeID
+	for _, c := range copies {
+		if c.Guessed {
+			nodes = append(nodes, c.Node)
+		}
+	}
+	return len(nodes) == len(p.Holders()) && r.sound(t, nodes)
 }
 
 // countWithoutKeepers counts a piece that was seen on three keepers, of which some are now away.

@@ -82,6 +82,8 @@ type Repairer struct {
 	shortages shortages
 	// covered is from the last check, so that the next costs only what has changed.
 	covered atomic.Pointer[pastCovered]
+	// starting is set until finishStarting has done.
+	starting atomic.Bool
 
 	mu       sync.Mutex
 	partners map[quorum.NodeID]*partner
@@ -110,6 +112,7 @@ func New(cfg Config) *Repairer {
 		partners: map[quorum.NodeID]*partner{}, lagging: map[extent.Range]lag{}, completing: map[quorum.Ref][]quorum.NodeID{},
 	}
 	r.closed = newClosedMemory()
+	r.starting.Store(true)
 	r.phase = time.Duration(r.rt.Uint64() % uint64(cfg.SyncInterval))
 	r.register(cfg.Metrics)
 	survey.Handle(cfg.Endpoint, r.serveSurvey)
@@ -120,6 +123,7 @@ func New(cfg Config) *Repairer {
 func (r *Repairer) Run(ctx context.Context) {
 	tasks := sched.NewGroup(r.rt)
 	tasks.Go(func() { r.tidyLoop(ctx) })
+	tasks.Go(func() { r.finishStarting(ctx) })
 	tasks.Go(func() { r.followShards(ctx) })
 	tasks.Go(func() {
 		for r.rt.Wait(ctx, r.cfg.StoreChanged, sched.Forever) && ctx.Err() == nil {
@@ -189,10 +193,7 @@ func (r *Repairer) reconsider() {
 	r.cfg.Keeper.Recheck()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, p := range r.partners {
-		p.untold.Poke = true
-		p.wake.Notify()
-	}
+	r.pokePartners()
 	r.markDirty(extent.All)
 }
 

@@ -72,6 +72,8 @@ type surveyReply struct {
 	InFlight extent.IDs `cbor:"2,keyasint"`
 	// Open is the peer's own. Unless it is the asker's, no shard is Current (rule H6).
 	Open extent.Day `cbor:"3,keyasint"`
+	// Starting says that the peer is in its first repair, and will ask to be surveyed again after that.
+	Starting bool `cbor:"4,keyasint,omitempty"`
 }
 
 type shardReply struct {
@@ -200,7 +202,7 @@ func (r *Repairer) put(ctx context.Context, peer quorum.NodeID, questions []ques
 			continue
 		}
 		cells, enough := r.withClosed(q, closed[i], shard.Closed, overlay(own[i].cells, shard.Cells), req.Open)
-		if !enough {
+		if !enough && (q.purpose != comparison || !reply.Starting && !r.starting.Load()) {
 			q.scope = everyDay
 			again = append(again, q)
 			continue
@@ -255,7 +257,7 @@ func (r *Repairer) serveSurvey(ctx context.Context, req *surveyRequest) (*survey
 
 	// The epoch and the proof are taken before the wait, so that the answer has every
 	// write of an earlier epoch and all that the proof rests on.
-	reply := &surveyReply{Shards: make([]shardReply, len(req.Shards))}
+	reply := &surveyReply{Shards: make([]shardReply, len(req.Shards)), Starting: r.starting.Load()}
 	table, moving := r.view.Table(), false
 	var keys []extent.Range
 	for i, query := range req.Shards {

@@ -14,6 +14,12 @@ func Ahead[T any](ctx context.Context, rt Runtime, n, width int, f func(ctx cont
 		done  chan struct{}
 	}
 	return func(yield func(T, error) bool) {
+		if width == 1 {
+			for i := 0; i < n && yield(f(ctx, i)); {
+				i++
+			}
+			return
+		}
 		tasks := NewGroup(rt)
 		defer tasks.Wait()
 		ctx, cancel := context.WithCancel(ctx)

@@ -24,7 +24,7 @@ func CellOn(cells []Cell, day extent.Day) Cell {
 	return Cell{Day: day}
 }
 
-// Cells returns one consistent view of the days from from to to, clipped to
+// Cells returns the days from from to to, each as of one moment, clipped to
 // keys, in order. Days on which nothing is known there are left out. Nothing
 // is held until Begin has checked the bucket.
 func (s *Store) Cells(keys extent.Range, from, to extent.Day) []Cell {
@@ -38,43 +38,51 @@ func (s *Store) Cells(keys extent.Range, from, to extent.Day) []Cell {
 // Days is Cells without the clipping, and so is cheap. Outside keys it may lack the latest writes.
 // A day that has not changed gives the very same extents, which compare equal at no cost.
 func (s *Store) Days(keys extent.Range, from, to extent.Day) []Cell {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	days := s.daysIn(from, to)
+	begun, days := s.isBegun.Load(), s.shown(from, to)
 	cells := make([]Cell, len(days))
 	for i, d := range days {
-		d.settle(keys)
-		if cells[i] = (Cell{Day: d.number, Known: d.known, Trusted: true}); s.state != opened {
-			cells[i].Held = d.held
+		v := s.exactView(d, keys)
+		if cells[i] = (Cell{Day: d.number, Known: v.known, Trusted: true}); begun {
+			cells[i].Held = v.held
 		}
 	}
 	return cells
 }
 
-// Known returns the Known of Cells, without time bounds.
+// Known returns the Known of Cells, without time bounds. It takes no lock, so each day is of its own moment.
 func (s *Store) Known(keys extent.Range, from, to extent.Day) extent.ByDay {
-	return s.clipped(keys, from, to, func(d *day) extent.Extent { return d.known.Extent })
+	return s.shownOn(keys, from, to, func(v *dayView) extent.Extent { return v.known.Extent })
 }
 
-// clipped returns an extent of each day, on keys. It clips them once the lock is free.
-func (s *Store) clipped(keys extent.Range, from, to extent.Day, of func(*day) extent.Extent) (found extent.ByDay) {
-	var whole extent.ByDay
-	s.locked(func() {
-		days := s.daysIn(from, to)
-		for i, d := range days {
-			if e := of(d.settle(keys)); !e.IsEmpty() {
-				whole = slices.Grow(whole, len(days)-i).With(d.number, e)
-			}
-		}
-	})
-	found = whole[:0]
-	for _, d := range whole {
-		found = found.With(d.Day, d.Extent.Clip(keys))
-	}
-	if len(found) == 0 {
+// Held is the same for the Held of Cells.
+func (s *Store) Held(keys extent.Range, from, to extent.Day) extent.ByDay {
+	if !s.isBegun.Load() {
 		return nil
 	}
+	return s.shownOn(keys, from, to, func(v *dayView) extent.Extent { return v.held })
+}
+
+// shownOn returns an extent of each day's view, on keys, with the writes of its heads.
+func (s *Store) shownOn(keys extent.Range, from, to extent.Day, of func(*dayView) extent.Extent) (found extent.ByDay) {
+	days := s.shown(from, to)
+	for i, d := range days {
+		v := s.settledView(d)
+		if e := v.withHeads(of(v), keys); !e.IsEmpty() {
+			found = slices.Grow(found, len(days)-i).With(d.number, e)
+		}
+	}
 	return slices.Clip(found)
+}
+
+// clipped returns an extent of each day that views do not have, on keys. It clips them once the lock is free.
+func (s *Store) clipped(keys extent.Range, from, to extent.Day, of func(*day) extent.Extent) extent.ByDay {
+	var whole extent.ByDay
+	s.locked(func() {
+		for _, d := range s.daysIn(from, to) {
+			whole = whole.With(d.number, of(d.settle(keys)))
+		}
+	})
+	return whole.Clip(keys)
 }
 
 // Losses returns a count that rises whenever held may have shrunk, by damage or by deletion.
@@ -89,16 +97,6 @@ func (s *Store) Mishaps() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.mishaps
-}
-
-// Held returns the Held of Cells.
-func (s *Store) Held(keys extent.Range, from, to extent.Day) extent.ByDay {
-	return s.clipped(keys, from, to, func(d *day) extent.Extent {
-		if s.state == opened {
-			return extent.Extent{}
-		}
-		return d.held
-	})
 }
 
 // Changes returns a channel that is closed when held next grows.

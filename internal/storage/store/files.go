@@ -39,9 +39,9 @@ type file struct {
 	// listed says whether part is set. A pin that is taken without the lock counts only if listed is still true afterwards.
 	listed atomic.Bool
 	pins   atomic.Int32
-	// leased is the uptime until which a peer may still ask for its blocks.
-	leased  time.Duration
-	offered *Part // what it was then; nil once it is being deleted
+	// leased is the uptime until which a peer may still ask for its blocks. Whoever has a pin may set it without the lock.
+	leased  atomic.Int64
+	offered atomic.Pointer[Part] // what it was then; nil once it is being deleted
 	aliases []fileKey
 	doomed  bool // it is in Store.garbage
 	// retryAt is the uptime before which a deletion that has failed is not tried again. Each new piece

@@ -44,11 +44,12 @@ func (s *Store) deleteGarbage(ctx context.Context) (next time.Duration) {
 		switch {
 		case f.pins.Load() > 0 || f.part != nil || s.files[f.fileKey] != f:
 			f.doomed = false // collect will be called again if it needs to be
-		case max(f.leased, f.retryAt) > now && !isClosing:
-			next = sooner(next, max(f.leased, f.retryAt)-now)
+		case f.keptTill() > now && !isClosing:
+			next = sooner(next, f.keptTill()-now)
 			return false
 		default:
-			f.offered, due = nil, append(due, f)
+			f.offered.Store(nil)
+			due = append(due, f)
 		}
 		return true
 	})
@@ -60,6 +61,8 @@ func (s *Store) deleteGarbage(ctx context.Context) (next time.Duration) {
 	}
 	return next
 }
+
+func (f *file) keptTill() time.Duration { return max(time.Duration(f.leased.Load()), f.retryAt) }
 
 // deleteFile deletes a file, or else leaves it in the garbage.
 func (s *Store) deleteFile(ctx context.Context, f *file) error {

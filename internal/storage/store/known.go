@@ -42,19 +42,19 @@ func (s *Store) Disown(_ context.Context, day extent.Day, e extent.Extent) error
 	s.locked(func() {
 		d := s.dayIfAny(day).settle(extent.All)
 		if e = e.Intersect(d.known.Extent).Subtract(d.held); !e.IsEmpty() {
-			edit.Days = []index.Day{s.forgetting(d, index.Day{Disowned: index.Region{Keys: e.Keys(), Periods: d.known.Periods(e, day)}}, e)}
+			edit.Days = []index.Day{d.forgetting(index.Day{Disowned: index.Region{Keys: e.Keys(), Periods: d.known.Periods(e, day)}}, e, s.lastCommit)}
 		}
 	})
 	return s.shrinkKnown(&pendingEdit{Edit: edit})
 }
 
-// forgetting completes an edit that drops e from known. A start ignores any
+// forgetting completes an edit that drops e from known, as of a commit. A start ignores any
 // logged write that overlaps the tombstone, so the edit restates what is known of those writes at other keys.
-func (s *Store) forgetting(d *day, edit index.Day, e extent.Extent) index.Day {
+func (d *day) forgetting(edit index.Day, e extent.Extent, commit uint64) index.Day {
 	ids := e.IDs()
 	known := extent.Known{Extent: d.known.Extent.Intersect(extent.Of(extent.All, ids)), Times: d.known.Times.Only(ids)}
 	edit.Day, edit.Known, edit.Forget = d.number, &known, &e
-	edit.Tombstones = []index.Tombstone{{Extent: e, Commit: s.lastCommit, Files: edit.Removed}}
+	edit.Tombstones = []index.Tombstone{{Extent: e, Commit: commit, Files: edit.Removed}}
 	return edit
 }
 

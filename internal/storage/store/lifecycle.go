@@ -73,6 +73,9 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s.locked(func() {
 		s.found, s.stop, s.state, s.replaying = nil, stop, running, len(jobs) > 0
+		for _, d := range s.days {
+			d.show()
+		}
 		s.isReplayed.Store(!s.replaying)
 		s.isBegun.Store(true)
 		s.isAtWork.Store(true)

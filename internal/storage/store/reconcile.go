@@ -35,18 +35,20 @@ func (s *Store) reconcile(ctx context.Context, objects []disk.Entry, listed []*P
 	entries := make(map[fileKey]disk.Entry, len(objects))
 	partial := map[pack.ID]bool{} // the packs that may have more parts than the listing shows
 	var strays []*stray
-	s.locked(func() {
-		for _, o := range objects {
-			day, id, ok := part.ParseName(o.Name)
-			if key := (fileKey{day, id}); ok && s.files[key] == nil && o.Err == nil {
-				strays = append(strays, &stray{file: &file{fileKey: key}, size: o.Size})
-			} else if ok {
-				entries[key] = o
-			} else if id, ok := pack.ParseName(o.Name); ok && o.Err != nil {
-				partial[id] = true
-			}
+	untracked := func(key fileKey) (is bool) {
+		s.locked(func() { is = s.files[key] == nil })
+		return is
+	}
+	for _, o := range objects {
+		day, id, ok := part.ParseName(o.Name)
+		if key := (fileKey{day, id}); ok && untracked(key) && o.Err == nil {
+			strays = append(strays, &stray{file: &file{fileKey: key}, size: o.Size})
+		} else if ok {
+			entries[key] = o
+		} else if id, ok := pack.ParseName(o.Name); ok && o.Err != nil {
+			partial[id] = true
 		}
-	})
+	}
 	var findings []finding
 	var present []*file
 	for _, p := range listed {

@@ -23,15 +23,13 @@ func (s *Store) Release(ctx context.Context, keys extent.Range, upTo []Cell) err
 	}
 	defer hold(s.shrinking)()
 	edit := new(index.Edit)
-	s.locked(func() {
-		for _, c := range upTo {
-			d, e := s.dayIfAny(c.Day).settle(extent.All), c.Known.Extent.Clip(keys)
-			if d.known.Extent.Overlaps(e) {
-				day, staying := s.dropping(d, c.Held.Clip(keys))
-				edit.Days = append(edit.Days, s.forgetting(d, day, e.Subtract(staying)))
-			}
+	for _, c := range upTo {
+		d, commit := s.copyOfDay(c.Day)
+		if e := c.Known.Extent.Clip(keys); d.known.Extent.Overlaps(e) {
+			day, staying := s.dropping(d, c.Held.Clip(keys))
+			edit.Days = append(edit.Days, d.forgetting(day, e.Subtract(staying), commit))
 		}
-	})
+	}
 	if len(edit.Days) == 0 {
 		return nil
 	}
@@ -50,21 +48,26 @@ func (s *Store) Drop(_ context.Context, writes extent.ByDay) error {
 	}
 	defer hold(s.shrinking)()
 	edit := new(index.Edit)
-	s.locked(func() {
-		for _, w := range writes {
-			d := s.dayIfAny(w.Day).settle(extent.All)
-			day, staying := s.dropping(d, w.Extent)
-			if day.Handed = d.missing().Intersect(w.Extent); len(day.Removed)+len(day.Parts) > 0 || !day.Handed.IsEmpty() {
-				// The log may still have these writes, and a start must not replay them.
-				day.Tombstones = []index.Tombstone{{Extent: d.held.Subtract(staying).Union(day.Handed), Commit: s.lastCommit, Files: day.Removed}}
-				edit.Days = append(edit.Days, day)
-			}
+	for _, w := range writes {
+		d, commit := s.copyOfDay(w.Day)
+		day, staying := s.dropping(d, w.Extent)
+		if day.Handed = d.missing().Intersect(w.Extent); len(day.Removed)+len(day.Parts) > 0 || !day.Handed.IsEmpty() {
+			// The log may still have these writes, and a start must not replay them.
+			day.Tombstones = []index.Tombstone{{Extent: d.held.Subtract(staying).Union(day.Handed), Commit: commit, Files: day.Removed}}
+			edit.Days = append(edit.Days, day)
 		}
-	})
+	}
 	if len(edit.Days) == 0 {
 		return nil
 	}
 	return s.edit(&pendingEdit{Edit: edit})
+}
+
+// copyOfDay returns a day as it is now, and the number of the last write committed.
+func (s *Store) copyOfDay(number extent.Day) (d *day, commit uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.dayIfAny(number).copied(), s.lastCommit
 }
 
 // dropping returns the edit that takes from a day's parts the keys at which e covers them, and what then stays in files or heads.

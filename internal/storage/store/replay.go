@@ -69,6 +69,7 @@ func (s *Store) replay(ctx context.Context, jobs []replayJob) {
 	s.locked(func() {
 		for _, d := range s.days {
 			d.shrunk, d.unreplayed = d.shrunk || !d.unreplayed.IsEmpty(), extent.Extent{}
+			d.show()
 		}
 		if failures != nil {
 			s.losses, s.mishaps = s.losses+1, s.mishaps+1

@@ -9,12 +9,16 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 )
 
-// Readers of parts and heads take no lock. Whoever changes a day's, under Store.mu, publishes a new view of it before letting go.
+// Readers of parts, heads, known and held take no lock. Whoever changes a day's, under Store.mu, publishes a new view of it before letting go.
 
 // dayView is a day's parts and heads at one moment. It is immutable, though its heads go on growing.
 type dayView struct {
 	*partList
 	heads []*dayHead
+	// known and held may lack the writes of those heads. They count for nothing unless settled is set.
+	known         extent.Known
+	held, inParts extent.Extent
+	settled       bool
 }
 
 // partList is the parts of a day, oldest first.
@@ -35,13 +39,51 @@ type placedPart struct {
 
 // show publishes the day.
 func (d *day) show() {
-	v := &dayView{heads: slices.Clone(d.heads)}
-	if old := d.view.Load(); old != nil && len(old.parts) == len(d.parts) && (len(d.parts) == 0 || &old.parts[0] == &d.parts[0]) {
+	v, old := &dayView{known: d.known, held: d.held, inParts: d.inParts, settled: !d.shrunk}, d.view.Load()
+	if d.unshown = false; old != nil && slices.Equal(old.heads, d.heads) {
+		v.heads = old.heads
+	} else {
+		v.heads = slices.Clone(d.heads)
+	}
+	if old != nil && len(old.parts) == len(d.parts) && (len(d.parts) == 0 || &old.parts[0] == &d.parts[0]) {
 		v.partList = old.partList
 	} else {
 		v.partList = &partList{parts: slices.Clip(d.parts)}
 	}
 	d.view.Store(v)
+}
+
+// settledView returns a view of the day whose known and held count. It takes the lock only before Begin and just after a loss.
+func (s *Store) settledView(d *day) *dayView {
+	if begun, v := s.isBegun.Load(), d.view.Load(); begun && v.settled {
+		return v
+	}
+	return s.exactView(d, extent.All)
+}
+
+// exactView is settledView for one who needs the time bounds of the heads on keys. It takes the lock if there are any.
+func (s *Store) exactView(d *day, keys extent.Range) *dayView {
+	begun, v := s.isBegun.Load(), d.view.Load()
+	if begun && v.settled && !slices.ContainsFunc(v.heads, func(h *dayHead) bool { return h.keys.Overlaps(keys) }) {
+		return v
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if d.settle(keys); !begun || !v.settled || d.unshown {
+		d.show()
+	}
+	return d.view.Load()
+}
+
+// withHeads returns the share on keys of e and of the heads' writes.
+func (v *dayView) withHeads(e extent.Extent, keys extent.Range) extent.Extent {
+	e = e.Clip(keys)
+	for _, h := range v.heads {
+		if shared, ok := h.keys.Intersect(keys); ok {
+			e = e.Union(extent.Of(shared, *h.shown.Load()))
+		}
+	}
+	return e
 }
 
 // setDays replaces the list of days, whose elements are never overwritten.

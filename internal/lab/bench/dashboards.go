@@ -59,7 +59,9 @@ var (
 		{"restarts", `sum(resets(requests_total{$run}[1d]))`},
 		{"deriv", `deriv(memory_bytes{$run}[6h])`},
 	}
-	longRule    = panel{"rule", `sum(increase(requests_total{$run}[30d]))`}
+	longRule = panel{"rule", `sum(increase(requests_total{$run}[30d]))`}
+	// noRows costs what any query does before it reads.
+	noRows      = panel{"no_rows", `vector(1)`}
 	alertShapes = []panel{
 		{"alert_threshold", `requests_total{pod=~"pod-0-.*",handler="/h0",code="200"} > 0`},
 		{"alert_absent", `absent(pod_info{job="none"})`},
@@ -72,9 +74,14 @@ var (
 const (
 	panelSteps = 720
 	// Each panel is refreshed so often, each time after two more scrapes.
-	refreshes               = 6
-	alertRuns, alertClients = 1000, 16
-	boardTenant             = "dashboards"
+	refreshes               = 12
+	alertRuns, alertClients = 3000, 16
+	// The backfill splits boardTenant into dozens of shards. smallTenant has only the last hour, and so lies in one, as most tenants do.
+	boardTenant, smallTenant = "dashboards", "small"
+	// afterReply lets the servers' threads stop, since a running thread's time is counted only at the kernel's next tick.
+	afterReply = 5 * time.Millisecond
+	// afterWrite lets the third replicas commit, which would be charged to the next query.
+	afterWrite = 300 * time.Millisecond
 )
 
 // Run measures Stemma, and then VictoriaMetrics on the same rows.
@@ -112,15 +119,17 @@ func (d Dashboards) compare(own, other *Report) *Report {
 	var firsts []float64
 	for _, f := range own.Figures {
 		r.add(f.Name+"_cpu_ms", f.Value)
-		theirs, ok := other.Get(f.Name)
+		theirs, ok := other.Get(strings.TrimPrefix(f.Name, smallTenant+"_"))
 		if !ok {
+			continue
+		}
+		if r.add(f.Name+"_victoria_cpu_ms", theirs); f.Name == noRows.name || f.Name == "idle_second" {
 			continue
 		}
 		limit := 2.0
 		if strings.HasSuffix(f.Name, "d_first") {
 			limit, firsts = 1, append(firsts, f.Value/theirs)
 		}
-		r.add(f.Name+"_victoria_cpu_ms", theirs)
 		r.atMost(f.Name+"_ratio", f.Value/theirs, limit)
 	}
 	if slices.Sort(firsts); len(firsts) > 0 {
@@ -150,22 +159,23 @@ type board struct {
 // shown is a panel over so many days, or an instant query if that is 0.
 type shown struct {
 	panel
-	days int
+	days   int
+	tenant string
 }
 
 func (b *board) measure(ctx context.Context, settle func(context.Context) error) error {
 	defer b.client.Close()
 	b.env.say("writing %d rows", b.scrapes*int64(b.Pods)*22)
-	if err := inOrder(ctx, func(ctx context.Context) error { return b.write(ctx, 0, b.scrapes) }, settle, b.awaitIdle); err != nil {
+	if err := inOrder(ctx, func(ctx context.Context) error { return b.write(ctx, boardTenant, 0, b.scrapes) }, settle, b.awaitIdle); err != nil {
 		return err
 	}
-	panels, all := usualPanels, []shown{{panel: longRule}}
+	panels, all := usualPanels, []shown{{longRule, 0, boardTenant}}
 	if b.Rough {
 		panels = roughPanels
 	}
 	for _, days := range b.Days {
 		for _, p := range panels {
-			all = append(all, shown{panel{fmt.Sprintf("%s_%dd", p.name, days), p.expr}, days})
+			all = append(all, shown{panel{fmt.Sprintf("%s_%dd", p.name, days), p.expr}, days, boardTenant})
 		}
 	}
 	var answered []shown
@@ -187,7 +197,7 @@ func isRefusal(err error) bool {
 	return ok && status.Code == http.StatusUnprocessableEntity
 }
 
-func (b *board) write(ctx context.Context, first, end int64) error {
+func (b *board) write(ctx context.Context, tenant string, first, end int64) error {
 	const senders, requestSeries, requestScrapes = 4, 660, dayScrapes / 4
 	writes, ctx := errgroup.WithContext(ctx)
 	writes.SetLimit(senders)
@@ -195,7 +205,7 @@ func (b *board) write(ctx context.Context, first, end int64) error {
 		for series := range slices.Chunk(b.series, requestSeries) {
 			writes.Go(func() error {
 				for body := b.request(series, from, min(from+requestScrapes, end)); body != nil; {
-					err := b.client.Write(ctx, b.client.Writes.Next(), boardTenant, body)
+					err := b.client.Write(ctx, b.client.Writes.Next(), tenant, body)
 					if err == nil || !loadgen.Retryable(err) || !loadgen.Sleep(ctx, 100*time.Millisecond) {
 						return err
 					}
@@ -221,15 +231,17 @@ func (b *board) cpu() (ms float64) {
 func (b *board) awaitIdle(ctx context.Context) error {
 	const quietSeconds, busyMillis, patienceSeconds = 20, 35, 300
 	b.env.say("waiting for the servers to become idle")
+	since := b.cpu()
 	for quiet, waited := 0, 0; quiet < quietSeconds; waited++ {
 		before := b.cpu()
 		if !loadgen.Sleep(ctx, time.Second) || waited > patienceSeconds {
 			return errors.New("the servers have not become idle")
 		}
 		if quiet++; b.cpu()-before > busyMillis*float64(len(b.pids)) {
-			quiet = 0
+			quiet, since = 0, b.cpu()
 		}
 	}
+	b.costs.add("idle_second", (b.cpu()-since)/quietSeconds)
 	return nil
 }
 
@@ -237,7 +249,7 @@ func (b *board) awaitIdle(ctx context.Context) error {
 func (b *board) timeFirst(ctx context.Context, s shown) (err error) {
 	costs := make([]float64, b.Runs)
 	for run := range costs {
-		if costs[run], err = b.ask(ctx, s, run, run == 0); err != nil {
+		if costs[run], err = b.cost(ctx, s, run, run == 0); err != nil {
 			return err
 		}
 	}
@@ -251,12 +263,13 @@ func (b *board) timeFirst(ctx context.Context, s shown) (err error) {
 func (b *board) timeRefreshes(ctx context.Context, all []shown) error {
 	sums := make([]float64, len(all))
 	for round := range refreshes {
-		if err := b.write(ctx, b.scrapes, b.scrapes+2); err != nil {
+		if err := b.write(ctx, boardTenant, b.scrapes, b.scrapes+2); err != nil {
 			return err
 		}
 		b.scrapes += 2
+		loadgen.Sleep(ctx, afterWrite)
 		for i, s := range all {
-			cost, err := b.ask(ctx, s, b.Runs-1, round == refreshes-1)
+			cost, err := b.cost(ctx, s, b.Runs-1, round == refreshes-1)
 			if sums[i] += cost; err != nil {
 				return err
 			}
@@ -272,26 +285,54 @@ func (b *board) timeRefreshes(ctx context.Context, all []shown) error {
 }
 
 func (b *board) timeAlerts(ctx context.Context) error {
+	all := []shown{{noRows, 0, boardTenant}}
 	for _, p := range alertShapes {
+		all = append(all, shown{p, 0, boardTenant})
+	}
+	if b.checked { // VictoriaMetrics has no shards
+		if err := b.write(ctx, smallTenant, b.scrapes-dayScrapes/24, b.scrapes); err != nil {
+			return err
+		}
+		for _, p := range alertShapes {
+			all = append(all, shown{panel{smallTenant + "_" + p.name, p.expr}, 0, smallTenant})
+		}
+		loadgen.Sleep(ctx, afterWrite)
+	}
+	for _, s := range all {
+		if _, err := b.cost(ctx, s, 0, true); err != nil {
+			return err
+		}
 		var clients errgroup.Group
 		clients.SetLimit(alertClients)
 		before := b.cpu()
-		for run := range alertRuns {
+		for range alertRuns {
 			clients.Go(func() error {
-				_, err := b.ask(ctx, shown{panel: p}, 0, run == 0)
+				_, err := b.ask(ctx, s, 0)
 				return err
 			})
 		}
 		if err := clients.Wait(); err != nil {
 			return err
 		}
-		b.costs.add(p.name, (b.cpu()-before)/alertRuns)
+		b.costs.add(s.name, (b.cpu()-before)/alertRuns)
 	}
 	return nil
 }
 
-// ask returns what a query costs now. A panel's range is aligned to its step, as Grafana's is.
-func (b *board) ask(ctx context.Context, s shown, run int, check bool) (float64, error) {
+// cost returns what a query costs now.
+func (b *board) cost(ctx context.Context, s shown, run int, checked bool) (float64, error) {
+	before := b.cpu()
+	check, err := b.ask(ctx, s, run)
+	loadgen.Sleep(ctx, afterReply)
+	cost := b.cpu() - before
+	if err == nil && checked {
+		err = check()
+	}
+	return cost, err
+}
+
+// ask runs a query, and returns a check of its answer. A panel's range is aligned to its step, as Grafana's is.
+func (b *board) ask(ctx context.Context, s shown, run int) (check func() error, _ error) {
 	at, step := b.start+b.scrapes*scrapeMillis-1000, int64(s.days)*dayScrapes*scrapeMillis/panelSteps
 	expr := strings.NewReplacer("$run", fmt.Sprintf(`pod!="%s-%d"`, s.name, run),
 		"$step", fmt.Sprint(step/1000, "s"), "$rate", fmt.Sprint((step+scrapeMillis)/1000, "s")).Replace(s.expr)
@@ -302,12 +343,11 @@ func (b *board) ask(ctx context.Context, s shown, run int, check bool) (float64,
 			"query": {expr}, "start": {loadgen.Seconds(at - panelSteps*step)}, "end": {loadgen.Seconds(at)}, "step": {loadgen.Seconds(step)},
 		}
 	}
-	before := b.cpu()
-	reply, err := b.client.Get(ctx, b.client.Reads.Next(), boardTenant, call, form)
-	cost := b.cpu() - before
-	if err != nil || !check {
-		return cost, err
-	}
+	reply, err := b.client.Get(ctx, b.client.Reads.Next(), s.tenant, call, form)
+	return func() error { return b.checkReply(ctx, reply, expr, at, step) }, err
+}
+
+func (b *board) checkReply(ctx context.Context, reply []byte, expr string, at, step int64) error {
 	answer, err := loadgen.ParseResult(reply)
 	switch {
 	case err != nil:
@@ -319,5 +359,5 @@ func (b *board) ask(ctx context.Context, s shown, run int, check bool) (float64,
 			err = b.check(ctx, expr, at-panelSteps/2*step, answer)
 		}
 	}
-	return cost, err
+	return err
 }

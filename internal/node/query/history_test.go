@@ -129,8 +129,8 @@ func TestKeepersAreNotPolledAndTheirShelvesShareACall(t *testing.T) {
 	playShelved(t, func(s *shelved) {
 		calls := s.countCalls()
 		require.Len(t, s.whole(s.router, only("up", noon-day, noon-day)), pods)
-		sched.Sleep(context.Background(), s.rt, time.Millisecond) // a query does not wait for its third question to leave
-		require.Equal(t, map[string]int{"query.ask": 3, "query.read": 2}, calls)
+		sched.Sleep(context.Background(), s.rt, time.Millisecond) // a query would not wait for a third question to leave
+		require.Equal(t, map[string]int{"query.ask": 2, "query.read": 2}, calls)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -45,7 +46,7 @@ func (s *shardRead) addOwed(ctx context.Context, all *owed) error {
 		return errNotWhole
 	}
 	s.prepare(s.rec.Voters(), false)
-	s.poll.ask(ctx, true)
+	s.askTwo(ctx)
 	heard, err := s.hear(ctx, answers.quorate)
 	want, vouched := heard.required()
 	if err != nil || !vouched || len(s.recordedGaps(heard)) > 0 {
@@ -53,8 +54,9 @@ func (s *shardRead) addOwed(ctx context.Context, all *owed) error {
 	}
 	want = want.Subtract(heard.unrelated())
 	isHeld := func(heard answers) bool { return len(want.Subtract(heard.held())) == 0 }
-	if !isHeld(heard) {
-		s.poll.add(ctx, s.unasked(heard))
+	if unheld := want.Subtract(heard.held()); len(unheld) > 0 && !isHeld(s.askKeepers(ctx, heard, unheld.Keys())) {
+		s.poll.ask(ctx, true)
+		s.poll.add(ctx, s.unasked(s.poll.answers()))
 		if holders, err := s.hear(ctx, isHeld); err != nil || !isHeld(holders) {
 			return cmp.Or(err, errNotWhole)
 		}
@@ -63,6 +65,21 @@ func (s *shardRead) addOwed(ctx context.Context, all *owed) error {
 	defer all.mu.Unlock()
 	s.want, all.from, all.shards = want, s.sel.MinTime, append(all.shards, s)
 	return nil
+}
+
+// askKeepers asks one keeper of each shelf on keys, and returns the answers so far.
+func (s *shardRead) askKeepers(ctx context.Context, heard answers, keys extent.Ranges) answers {
+	var keepers []quorum.NodeID
+	for _, shelf := range s.closedShelves(heard) {
+		if !keys.Overlaps(shelf.Keys) {
+			continue
+		}
+		if n := s.chooseKeeper(shelf, func(n quorum.NodeID) bool { return slices.Contains(keepers, n) }); n != "" {
+			keepers = appendNew(keepers, []quorum.NodeID{n})
+		}
+	}
+	s.poll.hearSome(ctx, keepers...)
+	return s.poll.answers()
 }
 
 // eachDay calls f for each day of some writes of each shard, with the members' time bounds. Those of all days would
@@ -82,8 +99,11 @@ func (o *owed) eachDay(ctx context.Context, some func(want extent.ByDay) extent.
 			req := s.poll.req
 			req.MinTime, req.MaxTime, req.Times = days[0].Day.Start(), days[len(days)-1].Day.End(), true
 			p := s.newPoll(s.rec, req, s.rec.Voters())
-			p.ask(ctx, true)
-			p.await(ctx, func(heard answers) bool { return heard.quorate() && len(days.Subtract(heard.known())) == 0 })
+			knowsAll := func(heard answers) bool { return len(days.Subtract(heard.known())) == 0 }
+			if p.hearSome(ctx, s.whoKnows(days)...); !knowsAll(p.answers()) {
+				p.ask(ctx, true)
+				p.await(ctx, func(heard answers) bool { return heard.quorate() && knowsAll(heard) })
+			}
 			heard := slices.DeleteFunc(p.answers(), func(a answer) bool { return !a.vouched() })
 			o.mu.Lock()
 			for _, d := range days {
@@ -93,6 +113,17 @@ func (o *owed) eachDay(ctx context.Context, some func(want extent.ByDay) extent.
 		}
 		return nil
 	})
+}
+
+// whoKnows returns a member that knows all of some writes of open days, if the poll has one, and this node if it can.
+// Of closed days, one member may have far coarser bounds than another.
+func (s *shardRead) whoKnows(writes extent.ByDay) (one []quorum.NodeID) {
+	for _, a := range s.poll.answers() {
+		if a.vouched() && a.reply.Open <= writes[0].Day && (one == nil || a.node == s.cfg.View.Self()) && len(writes.Subtract(a.reply.Known)) == 0 {
+			one = []quorum.NodeID{a.node}
+		}
+	}
+	return one
 }
 
 // known returns what any proven member knows.

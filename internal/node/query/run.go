@@ -57,7 +57,10 @@ func (q *run) cover(ctx context.Context, keys extent.Ranges) error {
 		q.cfg.View.Refresh()
 		q.failure.Set(q.report(q.blindGap(unplaced.Hull(), "this node has not yet learnt the shard's members from control", nil)))
 	}
-	return q.failure.Each(q.rt, len(shards), q.width, func(i int) error { return shards[i].read(ctx, len(shards) > 1) })
+	if len(shards) == 1 {
+		shards[0].alone = true
+	}
+	return q.failure.Each(q.rt, len(shards), q.width, func(i int) error { return shards[i].read(ctx) })
 }
 
 // gap returns a gap over all the selection's times.

@@ -31,6 +31,8 @@ type shardRead struct {
 	ahead *fetch
 	// recounted says that a read has fallen short, so no replica may pass one on any more.
 	recounted bool
+	// alone says that the selection has no other shard. Its poll then waits less for any one member.
+	alone bool
 	// lead is the keeper that the keys were dealt to, if they were.
 	lead quorum.NodeID
 	// paged says that a page has been delivered.
@@ -43,8 +45,8 @@ type shardRead struct {
 	detours int
 }
 
-// read delivers the pages. With thrifty set it saves calls, at the price of some milliseconds if a member has just frozen.
-func (s *shardRead) read(ctx context.Context, thrifty bool) error {
+// read delivers the pages.
+func (s *shardRead) read(ctx context.Context) error {
 	if s.req.owed != nil {
 		return s.end(ctx, s.addOwed(ctx, s.req.owed))
 	}
@@ -53,7 +55,7 @@ func (s *shardRead) read(ctx context.Context, thrifty bool) error {
 	}
 	s.tryRoom(ctx) // the first page may be asked for during the poll
 	defer s.room.Leave()
-	if err := s.vouch(ctx, thrifty); err != nil {
+	if err := s.vouch(ctx); err != nil {
 		return s.end(ctx, err)
 	}
 	portions := s.portions()
@@ -105,6 +107,9 @@ func (s *shardRead) prepare(nodes []quorum.NodeID, times bool) {
 		Shard: s.rec.Ref(), Tenant: s.sel.Tenant, Keys: s.keys, MinTime: s.sel.MinTime, MaxTime: s.sel.MaxTime, Times: times,
 		Shelves: stamp(s.shelvesOn(s.keys).Shelves),
 	}, nodes)
+	if s.alone {
+		s.poll.patience = s.toAnswer.Overdue(overdueFactor/2, minLate, maxOverdue/2)
+	}
 }
 
 // hear returns the poll's answers once they are enough, or it has ended.
@@ -129,14 +134,14 @@ func (s *shardRead) hearQuorum(ctx context.Context) (answers, error) {
 }
 
 // vouch finds out what must be covered.
-func (s *shardRead) vouch(ctx context.Context, thrifty bool) error {
+func (s *shardRead) vouch(ctx context.Context) error {
 	if s.prepare(s.rec.Voters(), false); s.rec.Counts(s.cfg.View.Self()) {
 		// The task started last runs first, and the questions have further to go.
 		if s.readAhead(ctx); !s.hearWitness(ctx) {
-			s.poll.ask(ctx, true)
+			s.askTwo(ctx)
 		}
-	} else if !thrifty || !s.askInTurn(ctx) {
-		s.poll.ask(ctx, true)
+	} else {
+		s.askInTurn(ctx)
 	}
 	heard, err := s.hearQuorum(ctx)
 	if err != nil {
@@ -228,7 +233,9 @@ func (s *shardRead) fetchShort(ctx context.Context, sources sourceList, req *rea
 			others := sources.without([]quorum.NodeID{ahead.first})
 			return ahead.finish(slices.Insert(others, 0, source{node: ahead.first}), req)
 		}
-		ahead.cancel()
+		if ahead.cancel(); ahead.req.Ask != nil && !s.poll.answers().hasReply(ahead.first) {
+			s.metrics.hedges.Inc()
+		}
 	}
 	return s.beginFetch(ctx, sources[0].node, req).finish(sources, req)
 }

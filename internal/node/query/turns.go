@@ -5,28 +5,32 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 )
 
+// Calls are most of a small query's cost, and two members are a quorum. So the third is asked only if one of those fails, lags or is overdue.
+
 var errDeclined = errors.New("the replica answered the poll, and sent no page")
 
 // askInTurn polls a shard of which this node is no member in two calls, where
 // asking everyone and then reading would take four. One member says what it
 // knows. Another adds what it knows itself, and reads the first page of both.
-// It reports false if they fail or are slow, and everyone must be asked after all.
-func (s *shardRead) askInTurn(ctx context.Context) bool {
+func (s *shardRead) askInTurn(ctx context.Context) {
 	p := s.poll
 	reader, witness := s.turns()
 	if !keepsAll(p.state[reader].node, s.closedShelves(nil)) {
-		return false // the rows will come from keepers
+		s.askTwo(ctx) // the rows will come from keepers
+		return
 	}
+	defer p.askThird(ctx)
 	p.send(ctx, witness, p.state[witness].node)
 	first := p.hearFrom(ctx, witness)
 	if !first.vouched() {
-		return false
+		return
 	}
 	known, node := first.reply.Known, p.state[reader].node
 	req := s.request(s.sel, known)
@@ -35,12 +39,51 @@ func (s *shardRead) askInTurn(ctx context.Context) bool {
 	f.start(node, func() (*scan.Page, error) { return p.askAndRead(f.ctx, reader, f.req) })
 	s.ahead = f
 
-	second := p.hearFrom(ctx, reader)
-	if second.silent() { // only a question of its own can tell a long scan from a frozen node
-		p.send(ctx, reader, node)
-		second = p.hearFrom(ctx, reader)
+	if p.hearFrom(ctx, reader).silent() { // only a question of its own can tell a long scan from a frozen node
+		p.hearSome(ctx, node)
 	}
-	return second.vouched()
+}
+
+// askTwo polls this node, if it is a member, and as many others as make two.
+func (s *shardRead) askTwo(ctx context.Context) {
+	voters, self := s.rec.Voters(), s.cfg.View.Self()
+	i, j := s.turns()
+	first, second := voters[i], voters[j]
+	if first != self && slices.Contains(voters, self) {
+		second = self
+	}
+	s.poll.hearSome(ctx, first, second)
+	s.poll.askThird(ctx)
+}
+
+// askThird asks everyone after all, unless two members have vouched and could be read.
+func (p *poll) askThird(ctx context.Context) {
+	isUnfit := func(a answer) bool { return !a.vouched() || !a.reply.isCurrent(a.reply.Known.Since(a.reply.Open)) }
+	if len(slices.DeleteFunc(p.answers(), isUnfit)) < 2 {
+		p.ask(ctx, true)
+	}
+}
+
+// hearSome asks some nodes, which join the poll if they are not in it, and waits until they have answered or are overdue.
+func (p *poll) hearSome(ctx context.Context, nodes ...quorum.NodeID) {
+	heard, places := p.answers(), make([]int, len(nodes))
+	for k, n := range nodes {
+		i := slices.IndexFunc(heard, func(a answer) bool { return a.node == n })
+		switch {
+		case i < 0:
+			i = p.add(ctx, nodes[k:k+1])
+		case heard[i].busy || heard[i].reply != nil:
+		case n == p.cfg.View.Self():
+			p.call(ctx, i, n)
+		default:
+			p.send(ctx, i, n)
+		}
+		places[k] = i
+	}
+	deadline := p.rt.Uptime() + p.patience
+	for _, i := range places {
+		p.hearBy(ctx, i, deadline)
+	}
 }
 
 // turns picks two of the poll's nodes. Every node picks the same reader, so that
@@ -56,8 +99,13 @@ func (s *shardRead) turns() (reader, witness int) {
 
 // hearFrom returns a node's answer once it has one, or that is overdue.
 func (p *poll) hearFrom(ctx context.Context, i int) answer {
-	for deadline := p.rt.Uptime() + p.overdue(); ; {
-		a, left := p.answers()[i], deadline-p.rt.Uptime()
+	return p.hearBy(ctx, i, p.rt.Uptime()+p.patience)
+}
+
+func (p *poll) hearBy(ctx context.Context, i int, deadline time.Duration) (a answer) {
+	for {
+		p.update(i, func(now *answer) { a = *now })
+		left := deadline - p.rt.Uptime()
 		if a.reply != nil || a.err != nil || left <= 0 || !p.rt.Wait(ctx, p.changed, left) {
 			return a
 		}

@@ -45,6 +45,20 @@ func TestSeveralShardsTakeTwoCallsEach(t *testing.T) {
 	})
 }
 
+func TestOneShardTakesTwoCallsOrOneFromAMember(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(scrape("up", 5, noon))
+		for _, n := range []*querytest.Node{s.a, s.b, s.c, s.d} {
+			calls, want := s.countCalls(), map[string]int{"query.ask": 1}
+			if s.exact(n); n == s.d {
+				want["query.read"] = 1
+			}
+			sched.Sleep(context.Background(), s.rt, time.Second)
+			require.Equal(t, want, calls)
+		}
+	})
+}
+
 func TestTurnsMissNoWriteThatAnyMemberLacks(t *testing.T) {
 	for _, inherited := range []bool{false, true} {
 		for lacking := range 3 {

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"math/bits"
 	"time"
 
@@ -45,27 +46,34 @@ func (ru *rollup) cached(ctx context.Context, evaluate func(context.Context, []l
 	var newer results.Result
 	defer func() { slot.Close(ctx, newer) }()
 
+	ctx, noted := withReadings(ctx)
+	all, found := ru.request(ru.plan), slot.Basis != nil && slot.Steps > 0
 	var due *owed
-	if slot.Basis != nil {
-		if due = ru.findOwed(ctx, ru.request(ru.plan)); due != nil {
+	if found {
+		if due = ru.findOwed(ctx, all); due != nil {
 			stale = ru.reuse(ctx, slot.Result, due)
 		}
-		slot.Groups = nil
+		if slot.Groups = nil; due != nil && noted.outer != nil {
+			noted.outer.add(all.reading(due.writes()))
+		}
 	}
 	err := ru.chargeGrowth()
 	if room.Leave(); err != nil || len(stale) == 0 {
 		return Gaps{}, err
 	}
 	gaps, err := evaluate(ctx, stale)
-	if err != nil || !gaps.IsEmpty() || !ru.isWorthKeeping() {
+	if useless := errors.Is(err, pushdown.ErrDeclined) || err == nil && !ru.isWorthKeeping(stale); useless || err != nil || !gaps.IsEmpty() {
+		if useless && ru.expression != "" && (found || slot.Basis == nil) {
+			newer.Basis = new(results.Basis) // so that the next query goes straight to the operands
+		}
 		return gaps, err
 	}
-	if slot.Basis == nil {
-		due = ru.findOwed(ctx, ru.request(ru.plan))
+	if !found {
+		due = ru.findOwed(ctx, all)
 	}
 	if due != nil {
 		newer.Basis = &results.Basis{
-			Start: ru.plan.Start, Steps: ru.plan.Steps, From: due.from, Covered: due.covered(ctx, ru.readings), Conflicts: ru.table.Conflicts(),
+			Start: ru.plan.Start, Steps: ru.plan.Steps, From: due.from, Covered: due.covered(ctx, noted.all), Conflicts: ru.table.Conflicts(),
 		}
 		newer.Groups = scan.EncodeGroups(ru.table.Groups())
 	}
@@ -85,7 +93,7 @@ func (ru *rollup) openSlot(ctx context.Context, room *pace.Place) *results.Slot 
 	if ru.plan.Steps == 1 && !ru.spans(2*largeSpan) { // most are rules', whose times never recur
 		return nil
 	}
-	key := keyOf(ru.req, ru.plan)
+	key := ru.key()
 	home := ru.homeOf(key)
 	if home == "" {
 		return nil
@@ -97,20 +105,20 @@ func (ru *rollup) openSlot(ctx context.Context, room *pace.Place) *results.Slot 
 	return slot
 }
 
-// keyOf is the same for plans that differ only in which of one series of steps they have. Those of
+// key is the same for plans that differ only in which of one series of steps they have. Those of
 // very different lengths are kept apart, or they would replace each other.
-func keyOf(req Request, plan *pushdown.Plan) results.Key {
-	shape := *plan
+func (ru *rollup) key() results.Key {
+	req, plan, shape := ru.req, ru.plan, *ru.plan
 	shape.Start, shape.Steps, shape.Sliced = (plan.Start%plan.Step+plan.Step)%plan.Step, bits.Len(uint(plan.Steps)), false
 	encoded, _ := cbor.Marshal([]any{ // cannot fail
-		&scan.Selection{Tenant: req.Tenant, Matchers: req.Matchers, Subset: req.Subset, Plan: &shape}, req.skip, req.Piece,
+		&scan.Selection{Tenant: req.Tenant, Matchers: req.Matchers, Subset: req.Subset, Plan: &shape}, req.skip, req.Piece, []byte(ru.expression),
 	})
 	return sha256.Sum256(encoded)
 }
 
 // homeOf returns the member that keeps a key's result, of the selection's first shard. Every node picks the same.
 func (ru *rollup) homeOf(key results.Key) (home quorum.NodeID) {
-	keys := ru.req.selection().Keys()
+	keys := ru.req.keys()
 	if len(keys) == 0 {
 		return ""
 	}
@@ -126,14 +134,16 @@ func (ru *rollup) homeOf(key results.Key) (home quorum.NodeID) {
 }
 
 // isWorthKeeping reports whether the table would save more than it costs to store.
-func (ru *rollup) isWorthKeeping() bool {
+func (ru *rollup) isWorthKeeping(evaluated []leg) bool {
 	points, bytes := ru.table.Size()
 	read := ru.table.Count(pushdown.Counts{}).Read
 	if ru.spans(largeSpan) {
 		read += largeRows
 	}
+	// An expression that was mostly reused has shown its worth before.
+	saves := read >= max(largeRows, points/4) || ru.expression != "" && evaluated[0].plan != ru.plan
 	// Nothing says which steps deserve the warning of Unseen.
-	return read >= max(largeRows, points/4) && bytes <= ru.results.MaxBytes && !ru.table.Unseen.Load()
+	return saves && bytes <= ru.results.MaxBytes && !ru.table.Unseen.Load()
 }
 
 // reuse adds the steps of a result that still hold to the table, and returns the others.

@@ -143,13 +143,17 @@ func (o *owed) beyond(ctx context.Context, covered extent.ByDay) (times extent.P
 	return times
 }
 
-// covered returns the writes that are owed, less those that any of the readings may have passed over.
-// A reading has its own poll, which need not have heard of a write that was not yet saved.
-func (o *owed) covered(ctx context.Context, readings []*reading) extent.ByDay {
+func (o *owed) writes() extent.ByDay {
 	wants := make([]extent.ByDay, len(o.shards))
 	for i, s := range o.shards {
 		wants[i] = s.want
 	}
+	return extent.UnionByDay(wants...)
+}
+
+// covered returns the writes that are owed, less those that any of the readings may have passed over.
+// A reading has its own poll, which need not have heard of a write that was not yet saved.
+func (o *owed) covered(ctx context.Context, readings []*reading) extent.ByDay {
 	unread := func(want extent.ByDay) (all extent.ByDay) {
 		for _, r := range readings {
 			all = extent.UnionByDay(all, r.unread(want))
@@ -164,16 +168,5 @@ func (o *owed) covered(ctx context.Context, readings []*reading) extent.ByDay {
 			missed = append(missed, extent.ByDay{}.With(d.Day, known.During(r.minT, r.maxT)))
 		}
 	})
-	return extent.UnionByDay(wants...).Subtract(extent.UnionByDay(missed...))
-}
-
-// reading is the writes of which a leg has read every selected row, between two times.
-type reading struct {
-	minT, maxT int64
-	read       extent.ByDay
-}
-
-// unread returns the others of some writes, on its days.
-func (r *reading) unread(writes extent.ByDay) extent.ByDay {
-	return writes.Since(extent.DayOf(r.minT)).Before(extent.DayOf(r.maxT) + 1).Subtract(r.read)
+	return o.writes().Subtract(extent.UnionByDay(missed...))
 }

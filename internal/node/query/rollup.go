@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
@@ -74,10 +72,10 @@ type rollup struct {
 	// chargedPoints and chargedBytes are the size of the table when it was last charged for.
 	chargedPoints, chargedBytes atomic.Int64
 
-	// caches says that the result may be cached, so that its readings are needed.
-	caches   bool
-	mu       sync.Mutex
-	readings []*reading
+	// caches says that the result may be cached.
+	caches bool
+	// expression is the name of the Expression whose windows the plan has, if any.
+	expression string
 }
 
 // request returns the selection of the rows of some steps.
@@ -88,27 +86,10 @@ func (ru *rollup) request(plan *pushdown.Plan) Request {
 	return req
 }
 
-// noting returns a request whose pages are added to the readings, if the result may be cached.
-func (ru *rollup) noting(req Request) Request {
-	if !ru.caches {
-		return req
-	}
-	r := &reading{minT: req.MinTime, maxT: req.MaxTime}
-	ru.mu.Lock()
-	defer ru.mu.Unlock()
-	ru.readings = append(ru.readings, r)
-	req.onPage = func(p *scan.Page) {
-		ru.mu.Lock()
-		defer ru.mu.Unlock()
-		r.read = extent.UnionByDay(r.read, p.Read.Clip(extent.UpTo(p.Last)))
-	}
-	return req
-}
-
 func (ru *rollup) evaluate(ctx context.Context, req Request, l leg) (Gaps, error) {
 	sel := req.selection()
 	sel.Plan = l.plan.ForReplicas()
-	return ru.run(ctx, ru.noting(req), sel, shardWidth, func(p *scan.Page) error {
+	return ru.run(ctx, req, sel, shardWidth, func(p *scan.Page) error {
 		if p.Rolled != nil {
 			for _, g := range p.Rolled.Groups {
 				g.From += l.first

@@ -87,8 +87,8 @@ func (s *sharedSight) or(present sight, confirmed bool) sight {
 	return present
 }
 
-// run reads a selection, less the rows that are hidden.
-func (r *Reader) run(ctx context.Context, req Request, sel *scan.Selection, width int, deliver func(*scan.Page) error) (Gaps, error) {
+// runVisible reads a selection, less the rows that are hidden.
+func (r *Reader) runVisible(ctx context.Context, req Request, sel *scan.Selection, width int, deliver func(*scan.Page) error) (Gaps, error) {
 	r.AwaitStart(ctx)
 	shared, _ := AsOneRead(ctx).Value(sharedSightKey{}).(*sharedSight)
 	if sel.MinTime > sel.MaxTime || len(sel.Keys()) == 0 {

@@ -109,8 +109,5 @@ func (q *run) accept(p *scan.Page, room *pace.Place) error {
 	if q.sel.Plan == nil { // a rollup is charged as it is delivered, which waits for no client
 		room.Leave()
 	}
-	if q.req.onPage != nil {
-		q.req.onPage(p)
-	}
 	return q.deliver(p)
 }

@@ -25,7 +25,7 @@ func (ru *rollup) fromSummaries(ctx context.Context) (gaps Gaps, done bool, _ er
 	if len(parts) == 0 || ru.req.NoCache || !ru.AtV7() {
 		return Gaps{}, false, nil
 	}
-	key := keyOf(ru.req, ru.plan)
+	key := ru.key()
 	if until, _ := ru.unsummarized.Get(key); ru.rt.Uptime() < until {
 		return Gaps{}, false, nil
 	}

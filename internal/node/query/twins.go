@@ -26,7 +26,7 @@ func (r *Reader) RollupTwins(ctx context.Context, req Request, plan *pushdown.Pl
 // evaluateTwins evaluates a run of steps. All runs read much the same series, so only the last is charged for them in the end.
 func (ru *rollup) evaluateTwins(ctx context.Context, run leg, last bool) (Gaps, error) {
 	req := ru.request(run.plan)
-	read, err := ru.Select(ctx, ru.noting(req))
+	read, err := ru.Select(ctx, req)
 	if err != nil {
 		return read.Gaps, err
 	}

@@ -43,7 +43,9 @@ func TestCachedAnswersAreThoseOfTheRows(t *testing.T) {
 			cluster.Write(querytest.FromAgent(batch, batch.Series[0].Series(), pick(t, "agent", agents...)))
 		}
 		texts := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) string {
-			return fmt.Sprintf(pick(t, "shape", "%s(%s[%s])", "max by (job) (%s(%s[%s] offset 3h))", "count(%s(%s[%s] @ end())) or b"),
+			return fmt.Sprintf(pick(t, "shape", "%s(%s[%s])", "max by (job) (%s(%s[%s] offset 3h))", "count(%s(%s[%s] @ end())) or b",
+				"%s(%s[%s]) > 1", "%s(%s[%s] offset -2h) or b offset 5h", "max_over_time(count(%s(%s[%s]))[5h:1h] offset 1h)", "absent(%s(%s[%s]))",
+				"count(%s(%s[%s])) + on () group_left count(stddev_over_time(b[7h])) + time()"),
 				pick(t, "function", "increase", "count_over_time", "sum_over_time", "avg_over_time", "max_over_time", "deriv"),
 				pick(t, "selector", "a_total", `a_total{job="x"}`, "b"), pick(t, "range", "3h", "20m", "2d"))
 		}), 3, 3).Draw(t, "queries")
@@ -78,7 +80,7 @@ func TestCachedAnswersAreThoseOfTheRows(t *testing.T) {
 					c.NoCache = noCache
 					q, err := c.prepare(t.Context(), Query{Text: text, Start: start, End: start.Add(50 * step), Step: step})
 					require.NoError(t, err)
-					return c.exec(context.Background(), q), c
+					return c.execCached(context.Background(), q), c
 				}
 				got, cached := run(false)
 				want, plain := run(true)
@@ -94,11 +96,12 @@ func TestCachedAnswersAreThoseOfTheRows(t *testing.T) {
 // twoDays has a row each minute, and a graph that counts them.
 type twoDays struct {
 	*querytest.Cluster
-	t *testing.T
+	t    *testing.T
+	text string
 }
 
-func newTwoDays(t *testing.T) twoDays {
-	d := twoDays{querytest.New(t, schedtest.InBubble(), querytest.Options{}), t}
+func newTwoDays(t *testing.T, text string) twoDays {
+	d := twoDays{querytest.New(t, schedtest.InBubble(), querytest.Options{}), t, text}
 	t.Cleanup(d.Close)
 	d.Write(d.rows("a", 1, 2880))
 	return d
@@ -115,7 +118,7 @@ func (twoDays) rows(pod string, first, last int64) *rows.Batch {
 func (d twoDays) graph(node int, tenant string) (total, read int64, err error) {
 	c := New(Config{Reader: d.Nodes[node].Reader}).NewCall(d.t.Context(), tenant)
 	defer c.Finish()
-	err = c.Evaluate(Query{Text: "sum(count_over_time(x[1h]))", Start: time.Unix(3600, 0), End: time.Unix(48*3600, 0), Step: time.Hour}, func(v parser.Value) error {
+	err = c.Evaluate(Query{Text: d.text, Start: time.Unix(3600, 0), End: time.Unix(48*3600, 0), Step: time.Hour}, func(v parser.Value) error {
 		for _, s := range v.(promql.Matrix) {
 			for _, p := range s.Floats {
 				total += int64(p.F)
@@ -132,13 +135,17 @@ func (d twoDays) counts(node int, total, read int64) {
 	require.Equal(d.t, []int64{total, read}, []int64{gotTotal, gotRead})
 }
 
-// inBubble keeps a busy machine from making the cache's calls time out.
+// inBubble keeps a busy machine from making the cache's calls time out. It tests a plan, and expressions around it.
 func inBubble(t *testing.T, test func(twoDays)) {
-	synctest.Test(t, func(t *testing.T) {
-		test(newTwoDays(t))
-		time.Sleep(time.Minute)
-	})
+	for _, text := range []string{plainCount, plainCount + " + 0", "sum(count_over_time(x[1h])) or stddev_over_time(none[1h])"} {
+		synctest.Test(t, func(t *testing.T) {
+			test(newTwoDays(t, text))
+			time.Sleep(time.Minute)
+		})
+	}
 }
+
+const plainCount = "sum(count_over_time(x[1h]))"
 
 func TestOnlyTheStepsOfALateRowAreReadAgain(t *testing.T) {
 	inBubble(t, func(d twoDays) {
@@ -221,5 +228,68 @@ func TestIdenticalQueriesAtOnceReadTheRowsOnce(t *testing.T) {
 		}
 		asking.Wait()
 		require.EqualValues(d.t, 2880, all.Load())
+	})
+}
+
+// Each pair would share a cached answer if the key lacked something, or the answer were kept with a step that depends on the range.
+func TestAnAnswerIsReusedOnlyByTheSameQuestion(t *testing.T) {
+	only := func(pod string) func(*Call, *Query) {
+		return func(c *Call, _ *Query) {
+			c.ParseFilters = func() (Filters, error) { return Filters{{labels.MustNewMatcher(labels.MatchEqual, "pod", pod)}}, nil }
+		}
+	}
+	same := func(*Call, *Query) {}
+	later := func(_ *Call, q *Query) { q.Start = q.Start.Add(time.Hour) }
+	earlier := func(_ *Call, q *Query) { q.End = q.End.Add(-time.Hour) }
+	cases := map[string][]func(*Call, *Query){
+		"count(x) + 0":       {only("a"), only("none"), same},
+		"count(x) + 1":       {same, func(_ *Call, q *Query) { q.Lookback = time.Hour }},
+		"count(x) + 2":       {same, func(c *Call, _ *Query) { c.replicaLabel = "pod" }},
+		"count(x) + start()": {same, later},
+		"count(x) + end()":   {same, earlier},
+		"count(x) + range()": {same, later},
+		"count(x) + topk(time() % 7200, vector(1))": {same, later},
+		"rate(x[1h]) + 1": {same, same},
+		// Only the last step raises a warning.
+		"quantile(time() / 172000, x)": {earlier, same, same, earlier},
+	}
+	synctest.Test(t, func(t *testing.T) {
+		d := newTwoDays(t, "")
+		d.Write(d.rows("b", 60, 90))
+		e := New(Config{Reader: d.Nodes[3].Reader, Experimental: true})
+		for text, changes := range cases {
+			for _, change := range changes {
+				ask := func(noCache bool) (answer string) {
+					c, q := e.NewCall(t.Context(), "t"), Query{Text: text, Start: time.Unix(3600, 0), End: time.Unix(48*3600, 0), Step: time.Hour}
+					defer c.Finish()
+					c.NoCache = noCache
+					change(c, &q)
+					require.NoError(t, c.Evaluate(q, func(v parser.Value) error {
+						answer = fmt.Sprint(v, c.warnings, c.infos)
+						return nil
+					}))
+					return answer
+				}
+				require.Equal(t, ask(true), ask(false), text)
+			}
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+// No replica evaluates this function, so only the cache of whole answers can spare its rows.
+func TestAnAnswerWatchesTheShardsOfAllItsSelectors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := twoDays{querytest.New(t, schedtest.InBubble(), querytest.Options{}), t, "none or count(stddev_over_time(x[1h]))"}
+		defer d.Close()
+		querytest.SplitMetric(d.Cluster, "x")
+		d.Write(d.rows("a", 1, 2880))
+		d.counts(3, 48, 2880)
+		for late := range int64(8) {
+			d.counts(4, 48+late, 0)
+			d.Write(d.rows(fmt.Sprint("late", late), 90+60*late, 90+60*late))
+			d.counts(3, 49+late, 61)
+		}
+		time.Sleep(time.Minute)
 	})
 }

@@ -90,7 +90,7 @@ func (c *Call) Evaluate(asked Query, use func(parser.Value) error) error {
 		return err
 	}
 	c.pieceRows = pieceRows
-	result := c.execInPieces(ctx, q)
+	result := c.execCached(ctx, q)
 	c.noteStats(q, time.Since(began))
 	if result.Err != nil {
 		return c.Failure(ctx, result.Err)

@@ -80,17 +80,20 @@ type cutter struct {
 	wasSmall bool
 }
 
+func (c *Call) newCutter(q promql.Query) *cutter {
+	stmt := q.Statement().(*parser.EvalStmt)
+	return &cutter{Call: c, query: q, stmt: stmt, start: gridOf(stmt).start}
+}
+
 // execInPieces is exec for a query of any size.
 func (c *Call) execInPieces(ctx context.Context, q promql.Query) *promql.Result {
-	k := &cutter{Call: c, query: q, stmt: q.Statement().(*parser.EvalStmt)}
+	k := c.newCutter(q)
 	expr, all, before := clone(k.stmt.Expr), gridOf(k.stmt), c.add(query.Cost{})
 	result := c.exec(ctx, q)
 	if !k.isUnfit(result.Err) {
 		return result
 	}
 	k.dropSince(before)
-	k.start = all.start
-	k.computed = map[*labels.Matcher]*selected{}
 	answer := &gathered{share: c.newShare()}
 	err := k.cut(ctx, expr, all, answer, result.Err)
 	return &promql.Result{Value: answer.value(), Warnings: c.notes, Err: err}
@@ -136,6 +139,15 @@ func (k *cutter) try(ctx context.Context, expr parser.Expr, g grid, into *gather
 	added := into.add(result.Value.(promql.Matrix), math.MaxInt)
 	k.dropSince(before)
 	return nil, into.share.charge(added)
+}
+
+// fit evaluates an expression in one piece, or else in several.
+func (k *cutter) fit(ctx context.Context, expr parser.Expr, g grid, into *gathered) error {
+	unfit, err := k.try(ctx, expr, g, into)
+	if unfit != nil {
+		return k.cut(ctx, expr, g, into, unfit)
+	}
+	return err
 }
 
 // tryWhole is try for a piece that cannot be cut.
@@ -234,13 +246,12 @@ func (k *cutter) byOperand(ctx context.Context, root *parser.Expr, found []separ
 	defer points.refund()
 	apart := findApart(&parser.EvalStmt{Expr: *root}, k.replicaLabel)
 	k.keptApart = append(k.keptApart, apart...)
+	if k.computed == nil {
+		k.computed = map[*labels.Matcher]*selected{}
+	}
 	for _, operand := range found {
 		result := &gathered{share: points}
-		unfit, err := k.try(ctx, operand.expr, operand.at, result)
-		if unfit != nil {
-			err = k.cut(ctx, operand.expr, operand.at, result, unfit)
-		}
-		if err != nil {
+		if err := k.fit(ctx, operand.expr, operand.at, result); err != nil {
 			return err
 		}
 		name := operand.replace(result.sorted())

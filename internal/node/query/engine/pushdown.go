@@ -177,7 +177,11 @@ func (p *pushedQuery) finish(groups []*pushdown.Group) (promql.Matrix, error) {
 	} else if len(groups) > 0 {
 		p.metrics[p.metric()] = true
 	}
-	start := p.plan.Start + p.selector.OriginalOffset.Milliseconds()
+	return asMatrix(&p.plan, p.plan.Start+p.plan.Offset, groups)
+}
+
+// asMatrix is finish for the groups of any plan, whose first step is shown at start.
+func asMatrix(plan *pushdown.Plan, start int64, groups []*pushdown.Group) (promql.Matrix, error) {
 	result := make(promql.Matrix, len(groups))
 	for i, g := range groups {
 		points := make([]promql.FPoint, 0, len(g.Aggregates))
@@ -185,11 +189,11 @@ func (p *pushedQuery) finish(groups []*pushdown.Group) (promql.Matrix, error) {
 			if aggregate.Count == 0 {
 				continue
 			}
-			v, err := p.plan.Value(aggregate)
+			v, err := plan.Value(aggregate)
 			if err != nil {
 				return nil, err
 			}
-			points = append(points, promql.FPoint{T: start + int64(g.From+j)*p.plan.Step, F: v})
+			points = append(points, promql.FPoint{T: start + int64(g.From+j)*plan.Step, F: v})
 		}
 		result[i], g.Aggregates = promql.Series{Metric: rows.DecodeLabels(g.Labels), Floats: points}, nil
 	}

@@ -76,8 +76,9 @@ const (
 	// Each panel is refreshed so often, each time after two more scrapes.
 	refreshes               = 12
 	alertRuns, alertClients = 3000, 16
-	// The backfill splits boardTenant into dozens of shards. smallTenant has only the last hour, and so lies in one, as most tenants do.
+	// The backfill splits boardTenant into dozens of shards. smallTenant has only the last smallScrapes, and so lies in one, as most tenants do.
 	boardTenant, smallTenant = "dashboards", "small"
+	smallScrapes             = 24
 	// afterReply lets the servers' threads stop, since a running thread's time is counted only at the kernel's next tick.
 	afterReply = 5 * time.Millisecond
 	// afterWrite lets the third replicas commit, which would be charged to the next query.
@@ -290,7 +291,7 @@ func (b *board) timeAlerts(ctx context.Context) error {
 		all = append(all, shown{p, 0, boardTenant})
 	}
 	if b.checked { // VictoriaMetrics has no shards
-		if err := b.write(ctx, smallTenant, b.scrapes-dayScrapes/24, b.scrapes); err != nil {
+		if err := b.write(ctx, smallTenant, b.scrapes-smallScrapes, b.scrapes); err != nil {
 			return err
 		}
 		for _, p := range alertShapes {

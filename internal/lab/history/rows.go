@@ -71,7 +71,9 @@ type Query struct {
 	// Steps cuts the times of a Count or Sum into that many equal windows, which makes it a range query.
 	Steps int `json:"steps,omitempty"`
 	// ByJob has a Count or Sum add up each job's series.
-	ByJob   bool `json:"by_job,omitempty"`
+	ByJob bool `json:"by_job,omitempty"`
+	// Scaled multiplies those sums by one, which leaves the last step to the engine, and has its answer cached whole.
+	Scaled  bool `json:"scaled,omitempty"`
 	Partial bool `json:"partial,omitempty"`
 }
 
@@ -115,6 +117,9 @@ func (q Query) expression(run string) string {
 	}
 	if q.ByJob {
 		expr = "sum by (job) (" + expr + ")"
+	}
+	if q.Scaled {
+		expr += " * 1"
 	}
 	return expr
 }

@@ -197,7 +197,7 @@ func (w *workload) panel(now time.Time) (Query, bool) {
 	current, ok := w.current[stream{tenant: w.tenants[0]}]
 	q := Query{Kind: Count, Tenant: w.tenants[0], Jobs: []int{current.id}, Metric: metricName(0), To: (now.UnixMilli()/step + 1) * step}
 	if q.From = q.To + 1 - steps*step; w.oneIn(2) {
-		q.Steps, q.ByJob = steps, true
+		q.Steps, q.ByJob, q.Scaled = steps, true, w.oneIn(2)
 	}
 	return q, ok
 }

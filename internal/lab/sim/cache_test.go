@@ -7,11 +7,15 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 )
 
-func TestAPanelIsNeverStale(t *testing.T) {
+func TestAPanelIsNeverStale(t *testing.T) { playPanels(t, (*sim.Cluster).Panel) }
+
+func TestAComputedPanelIsNeverStale(t *testing.T) { playPanels(t, (*sim.Cluster).ComputedPanel) }
+
+func playPanels(t *testing.T, panel func(*sim.Cluster, *sim.Host, string) error) {
 	playTenants(t, func(s *story) {
 		refresh := func(hosts ...*sim.Host) {
 			for _, h := range hosts {
-				s.NoError(s.Panel(h, sim.Doomed))
+				s.NoError(panel(s.Cluster, h, sim.Doomed))
 			}
 			s.counted(hosts...)
 		}

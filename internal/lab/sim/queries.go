@@ -72,17 +72,43 @@ func (c *Cluster) listIDs(ctx context.Context, n *node.Node, req query.Request) 
 }
 
 // Count has a node evaluate sum by (id) (count_over_time(...)), and checks the answer. It returns an error unless that is whole.
-func (c *Cluster) Count(via *Host, req query.Request) error { return c.count(via, req, 1) }
+func (c *Cluster) Count(via *Host, req query.Request) error {
+	return c.count(via, req, 1, (*query.Reader).Rollup)
+}
 
 // Panel is Count for a graph of a tenant's last days. Its steps are always the same, so most come from the result cache.
 func (c *Cluster) Panel(via *Host, tenant string) error {
+	return c.panel(via, tenant, (*query.Reader).Rollup)
+}
+
+// ComputedPanel is Panel for an expression around the count, whose answer is cached too.
+func (c *Cluster) ComputedPanel(via *Host, tenant string) error { return c.panel(via, tenant, recall) }
+
+type rollup func(*query.Reader, context.Context, query.Request, *pushdown.Plan) (*pushdown.Accumulator, query.Gaps, error)
+
+var recall rollup = func(r *query.Reader, ctx context.Context, req query.Request, plan *pushdown.Plan) (*pushdown.Accumulator, query.Gaps, error) {
+	return r.Recall(ctx, req, &query.Expression{
+		Name: "panel", Selectors: [][]*labels.Matcher{req.Matchers},
+		Windows: pushdown.Plan{Start: plan.Start, Step: plan.Step, Steps: plan.Steps, Window: plan.Window},
+		Evaluate: func(ctx context.Context, first, steps int, table *pushdown.Accumulator) (query.Gaps, error) {
+			operand, gaps, err := r.Rollup(ctx, req, plan.Slice(first, first+steps))
+			for _, g := range operand.Groups() {
+				g.From += first
+				table.Merge(g)
+			}
+			return gaps, err
+		},
+	})
+}
+
+func (c *Cluster) panel(via *Host, tenant string, by rollup) error {
 	const steps, step = 8, 12 * time.Hour
 	end := c.World.Now().Truncate(step).Add(step)
-	return c.count(via, query.Request{Tenant: tenant, MinTime: end.Add(-steps*step).UnixMilli() + 1, MaxTime: end.UnixMilli()}, steps)
+	return c.count(via, query.Request{Tenant: tenant, MinTime: end.Add(-steps*step).UnixMilli() + 1, MaxTime: end.UnixMilli()}, steps, by)
 }
 
 // count cuts the request's times into so many windows.
-func (c *Cluster) count(via *Host, req query.Request, steps int) error {
+func (c *Cluster) count(via *Host, req query.Request, steps int, by rollup) error {
 	window := (req.MaxTime - req.MinTime + 1) / int64(steps)
 	plan := &pushdown.Plan{
 		Start: req.MinTime + window - 1, Step: window, Steps: steps, Window: window,
@@ -91,7 +117,7 @@ func (c *Cluster) count(via *Host, req query.Request, steps int) error {
 	req.LabelsOnly = false
 	err := via.operate(func(ctx context.Context, n *node.Node) error {
 		asked := c.World.Elapsed()
-		table, gaps, err := n.Reader.Rollup(ctx, req, plan)
+		table, gaps, err := by(n.Reader, ctx, req, plan)
 		if err != nil {
 			return err
 		}

@@ -76,7 +76,8 @@ type Reader struct {
 	Scanner *scan.Scanner
 	// toAnswer is how long another node takes to answer a poll.
 	toAnswer latency.Estimate
-	short    shortfalls
+	// short has those of keepers, and lagging those of members that were read in turn.
+	short, lagging shortfalls
 	// borrowers is held while a page of borrowed rows is.
 	borrowers *pace.Places
 	// large is the room for pages on their way here, and long that for one with a long series.
@@ -110,7 +111,7 @@ func New(cfg Config) *Reader {
 		reused:     counter("cached_steps", "Steps of queries that were taken from the result cache."),
 		partial:    counter("partial", "Selections answered in part."),
 	}}
-	r.short.until, r.borrowers = map[quorum.NodeID]time.Duration{}, cfg.Shares.NewHalves(maxBorrowers)
+	r.borrowers = cfg.Shares.NewHalves(maxBorrowers)
 	r.large, r.long = cfg.Shares.NewHalves(max(largePages, int(cfg.ScanBytes/largePageBytes))), cfg.Shares.NewSingle()
 	r.results = results.New(r.rt, cfg.Endpoint, cfg.Memory, cmp.Or(cfg.ScanBytes/resultsShare, defaultResultBytes))
 	r.unsummarized = lru.New[results.Key, time.Duration](maxUnsummarized)

@@ -36,7 +36,13 @@ func (s *shardRead) askInTurn(ctx context.Context) {
 	req := s.request(s.sel, known)
 	req.Ask, req.Optional = &p.req, first.reply.isCurrent(known)
 	f := s.newFetch(ctx, node, req)
-	f.start(node, func() (*scan.Page, error) { return p.askAndRead(f.ctx, reader, f.req) })
+	f.start(node, func() (*scan.Page, error) {
+		page, err := p.askAndRead(f.ctx, reader, f.req)
+		if len(known) > 0 && (err != nil || len(known.Clip(extent.UpTo(page.Last)).Subtract(page.Read)) > 0) {
+			s.lagging.note(node, s.rt.Uptime())
+		}
+		return page, err
+	})
 	s.ahead = f
 
 	if p.hearFrom(ctx, reader).silent() { // only a question of its own can tell a long scan from a frozen node
@@ -88,11 +94,18 @@ func (p *poll) hearSome(ctx context.Context, nodes ...quorum.NodeID) {
 
 // turns picks two of the poll's nodes. Every node picks the same reader, so that
 // one replica's caches serve the shard. Stand-ins, which lack history, come last among those of equal score.
+// A selection of one shard gains little by caches, so it also passes over the member that has lagged last.
 func (s *shardRead) turns() (reader, witness int) {
-	voters := s.rec.Voters()
+	voters, now := s.rec.Voters(), s.rt.Uptime()
+	lag := func(n quorum.NodeID) time.Duration {
+		if !s.alone {
+			return 0
+		}
+		return s.lagging.left(n, now)
+	}
 	lacksHistory := func(n quorum.NodeID) bool { return s.rec.Member(n).For != "" || s.rec.Member(n).Partial }
 	order := slices.SortedStableFunc(slices.Values(voters), func(a, b quorum.NodeID) int {
-		return cmp.Or(cmp.Compare(s.poll.scoreOf(a), s.poll.scoreOf(b)), falseFirst(lacksHistory(a), lacksHistory(b)))
+		return cmp.Or(cmp.Compare(s.poll.scoreOf(a), s.poll.scoreOf(b)), falseFirst(lacksHistory(a), lacksHistory(b)), cmp.Compare(lag(a), lag(b)))
 	})
 	return slices.Index(voters, order[0]), slices.Index(voters, order[1])
 }

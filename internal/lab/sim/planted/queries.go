@@ -17,6 +17,9 @@ var queryBugs = []bug{
 	{"cache: a late row changes no step", "TestAPanelIsNeverStale", []edit{
 		{"node/query/cached.go", "due.beyond(ctx, old.Covered)", "due.beyond(ctx, old.Covered)[:0]"},
 	}},
+	{"cache: a whole answer is checked only at its last step", "TestAComputedPanelIsNeverStale", []edit{
+		{"node/query/cached.go", "	runs := runsOf(plan, stale)", "if ru.expression != \"\" {\nclear(stale[:len(stale)-1])\n}\nruns := runsOf(plan, stale)"},
+	}},
 	{"cache: a new retention changes no step", "TestAPanelIsNeverStale", []edit{
 		{"node/query/cached.go", "; was != is {", "; false {"},
 	}},

@@ -100,11 +100,11 @@ func (c *Call) tabulate(result *promql.Result, all grid, table *pushdown.Accumul
 }
 
 // describe returns what the cache must know of a statement. It returns nil unless each step depends
-// only on the rows at a fixed distance from it, or if the statement is one plan, which is cached as that.
+// only on the rows at a fixed distance from it, or if the statement is the result of one plan, which is cached as that.
 func (c *Call) describe(text string, stmt *parser.EvalStmt) *query.Expression {
 	all := gridOf(stmt)
 	if c.NoCache || len(c.tenants) > 0 || all.count < 2 || namesItsRange(text) ||
-		slices.ContainsFunc(findPushdowns(stmt), func(p *pushedQuery) bool { return p.place == &stmt.Expr }) {
+		slices.ContainsFunc(findPushdowns(stmt), func(p *pushedQuery) bool { return p.place == &stmt.Expr && !p.sent().KeepName }) {
 		return nil
 	}
 	nearest, farthest, fixed := reachOf(stmt)

@@ -5,5 +5,5 @@
 - **Cause:** replicas evaluate an operand for all steps at once. It also stayed charged at 24 bytes a point, though only 16 are kept, and a stretch kept its room when the answer needed that.
 - **Fix:** a query that is too large with a bulky operand starts again, and leaves that one to the engine. An operand is charged for what is kept of it, and stretches get shorter as the answer grows.
   The 7 million points now take 3.9 s and 577 MiB, beside d3e39d4's 4.2 s and 577 MiB, in one run each.
-- **Cost:** such a query that does not fit in either way is refused only after the second try.
+- **Since then:** the second try is gone. Such a query is [cut into pieces by time](../long-panels.md), and the replicas evaluate the operand of each.
 - **Test:** `TestAnOperandThatIsTooLargeWholeGoesToTheEngine`, `TestAnOperandIsChargedForWhatIsKeptOfIt`.

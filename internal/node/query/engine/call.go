@@ -3,13 +3,11 @@ package engine
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -51,8 +49,6 @@ type Call struct {
 	places *pace.Places
 	place  pace.Place
 	turn   pace.Turn
-	// unpushed has the selectors of the operands that the replicas are not to evaluate.
-	unpushed []posrange.PositionRange
 	// mu guards the findings' notes, gaps and conflicts.
 	mu sync.Mutex
 	findings
@@ -65,8 +61,6 @@ type findings struct {
 	// terms is the size of the call's PromQL, which it is charged for. filters is part of that.
 	terms   int
 	filters Filters
-	// bulky has the selectors of the operands for which the replicas gave a large result.
-	bulky []posrange.PositionRange
 	// windows has those of the selectors that need only some rows, by their first matchers.
 	windows map[*labels.Matcher]*scan.Windows
 	// uses says how each selector is looked at, by its first matcher.
@@ -134,21 +128,15 @@ func (c *Call) Finish() {
 	c.release()
 }
 
-// Run makes attempts at the call until one neither gives way nor could fit in another way. After an error, nothing has been sent.
+// Run makes attempts at the call until one does not give way. After an error, nothing has been sent.
 func (c *Call) Run(attempt func() error) error {
 	for {
-		switch err := sched.Catch(catching, attempt); {
-		case err != nil && c.hasGivenWay():
-			c.findings = findings{}
-			c.place.Leave()
-			c.requeue()
-		case errors.Is(err, errTooLarge) && len(c.bulky) > 0:
-			// Replicas evaluate all steps at once. The rows may take less, and the engine can take those in stretches.
-			c.unpushed, c.findings = append(c.unpushed, c.bulky...), findings{}
-			c.dropAll()
-		default:
+		if err := sched.Catch(catching, attempt); err == nil || !c.hasGivenWay() {
 			return err
 		}
+		c.findings = findings{}
+		c.place.Leave()
+		c.requeue()
 	}
 }
 

@@ -20,12 +20,8 @@ import (
 // It is cut by time if its windows are shorter than its range. Otherwise its operands are computed one by one,
 // and those that treat each series by itself are cut by series.
 
-const (
-	// pieceRows is the most rows that a piece holds, unless it cannot be cut.
-	pieceRows = 16 << 20
-	// cutInto is how many pieces take the place of one that does not fit.
-	cutInto = 4
-)
+// pieceRows is the most rows that a piece holds, unless it cannot be cut.
+const pieceRows = 16 << 20
 
 var errLargePiece = errors.New("the query must be evaluated in smaller pieces")
 
@@ -42,6 +38,8 @@ type piece struct {
 	computed map[*labels.Matcher]*selected
 	// keptApart has the first matchers of the selectors whose twins an aggregation outside the piece keeps apart.
 	keptApart []*labels.Matcher
+	// bulky says that the replicas gave a large result for an operand with the piece's own steps.
+	bulky bool
 	// hopeless says that the result itself does not fit.
 	hopeless bool
 }
@@ -119,8 +117,7 @@ func (k *cutter) dropSince(before query.Cost) {
 // try evaluates one piece. It adds the result to into, or says why the piece does not fit.
 func (k *cutter) try(ctx context.Context, expr parser.Expr, g grid, into *gathered) (unfit, err error) {
 	before := k.add(query.Cost{})
-	k.stmt.Expr, k.stmt.Interval = clone(expr), time.Duration(g.step)*time.Millisecond
-	k.stmt.Start, k.stmt.End = time.UnixMilli(g.start), time.UnixMilli(g.last())
+	g.put(k.stmt, clone(expr))
 	k.sinceStart, k.mostRows = g.start-k.start, 0
 	result := k.exec(ctx, k.query)
 	switch {
@@ -161,9 +158,9 @@ func (k *cutter) tryWhole(ctx context.Context, expr parser.Expr, g grid, into *g
 func (k *cutter) cut(ctx context.Context, expr parser.Expr, g grid, into *gathered, unfit error) error {
 	switch {
 	case dependsOnStart(expr):
-	case cutsByTime(expr, g):
+	case k.cutsByTime(expr, g, unfit):
 		return k.byTime(ctx, expr, g, into)
-	case g.step > 0 && isSeriesWise(expr) && k.reader.AtV7():
+	case k.cutsBySeries(expr, g):
 		return k.bySeries(ctx, expr, g, into)
 	default:
 		expr = clone(expr)
@@ -177,8 +174,16 @@ func (k *cutter) cut(ctx context.Context, expr parser.Expr, g grid, into *gather
 	return unfit
 }
 
-// cutsByTime reports whether the steps span more time than one of them looks at.
-func cutsByTime(expr parser.Expr, g grid) bool {
+func (k *cutter) cutsBySeries(expr parser.Expr, g grid) bool {
+	return g.step > 0 && isSeriesWise(expr) && k.reader.AtV7()
+}
+
+// cutsByTime reports whether fewer steps would help the last piece: because they span more time than one of them looks at,
+// or because the replicas, which evaluate all steps at once, gave an operand many points.
+func (k *cutter) cutsByTime(expr parser.Expr, g grid, unfit error) bool {
+	if k.bulky && g.count > 1 && !k.cutsBySeries(expr, g) && !errors.Is(unfit, errLargePiece) {
+		return true
+	}
 	var reach time.Duration
 	parser.Inspect(expr, func(_ parser.Node, path []parser.Node) error {
 		var sum time.Duration
@@ -197,25 +202,17 @@ func cutsByTime(expr parser.Expr, g grid) bool {
 }
 
 func (k *cutter) byTime(ctx context.Context, expr parser.Expr, g grid, into *gathered) error {
-	for count := (g.count + cutInto - 1) / cutInto; g.count > 0; {
-		some := g.first(count)
+	return g.cut(shorter(g.count), func(some, _ grid) (v verdict, _ error) {
 		unfit, err := k.try(ctx, expr, some, into)
-		if unfit != nil && cutsByTime(expr, some) {
-			count = (some.count + cutInto - 1) / cutInto
-			continue
-		}
-		if unfit != nil {
+		if v.unfit = unfit != nil && k.cutsByTime(expr, some, unfit); unfit != nil && !v.unfit {
 			err = k.cut(ctx, expr, some, into, unfit)
 		}
-		if err != nil {
-			return err
-		}
 		// A piece that came from the cache says nothing of its rows, and the next is cached at this size.
-		if g = g.after(some.count); k.wasSmall && k.mostRows > 0 {
-			count = 2 * some.count
+		if k.wasSmall && k.mostRows > 0 {
+			v.next = 2 * some.count
 		}
-	}
-	return nil
+		return v, err
+	})
 }
 
 func (k *cutter) bySeries(ctx context.Context, expr parser.Expr, g grid, into *gathered) error {
@@ -224,7 +221,7 @@ func (k *cutter) bySeries(ctx context.Context, expr parser.Expr, g grid, into *g
 		k.subset = &scan.Subset{First: first, End: first + count, ReplicaLabel: k.replicaLabel}
 		unfit, err := k.try(ctx, expr, g, into)
 		if unfit != nil && count > 1 {
-			count = (count + cutInto - 1) / cutInto
+			count = shorter(count)
 			continue
 		}
 		if unfit != nil {

@@ -49,16 +49,16 @@ func (c *Call) exec(ctx context.Context, q promql.Query) *promql.Result {
 	stmt := q.Statement().(*parser.EvalStmt)
 	c.study(stmt)
 	found := slices.DeleteFunc(findPushdowns(stmt), func(p *pushedQuery) bool {
-		return len(c.tenants) > 0 || slices.Contains(c.unpushed, p.selector.PosRange) ||
-			c.selected[p.selector.LabelMatchers[0]] != nil || p.sent().NeedsV7() && !c.reader.AtV7()
+		return len(c.tenants) > 0 || c.selected[p.selector.LabelMatchers[0]] != nil || p.sent().NeedsV7() && !c.reader.AtV7()
 	})
 	err := together(len(found), func(i int) error { return c.push(ctx, found[i]) })
+	c.bulky = false
 	for _, p := range found {
 		if p.place == &stmt.Expr && err != nil {
 			c.noteResult(p.share.taken)
 		}
 		if p.place != &stmt.Expr && p.share != nil && (p.share.taken.Bytes > c.usage.maxBytes/bulkyShare || p.share.taken.Points > c.limits.MaxSamples/bulkyShare) {
-			c.bulky = append(c.bulky, p.selector.PosRange)
+			c.bulky = c.bulky || p.plan.Steps == gridOf(stmt).count
 		}
 	}
 	if err != nil {

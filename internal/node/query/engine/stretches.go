@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -20,23 +19,6 @@ import (
 const stretchShare = 4
 
 var errTooManySteps = errors.New("the query must be evaluated in stretches")
-
-// grid is the times of some steps, in milliseconds. That of an instant query has no step.
-type grid struct {
-	start, step int64
-	count       int
-}
-
-func gridOf(stmt *parser.EvalStmt) grid {
-	start, step := engineMillis(stmt.Start), stmt.Interval.Milliseconds()
-	return grid{start, step, int((engineMillis(stmt.End)-start)/max(step, 1)) + 1}
-}
-
-func (g grid) last() int64          { return g.start + int64(g.count-1)*g.step }
-func (g grid) first(count int) grid { return grid{g.start, g.step, min(count, g.count)} }
-func (g grid) after(count int) grid {
-	return grid{g.start + int64(count)*g.step, g.step, g.count - count}
-}
 
 // evaluation runs the engine on a statement, or on a part of it for some steps.
 type evaluation struct {
@@ -117,42 +99,42 @@ func (e *evaluation) planStretch(expr parser.Expr, g grid) (count int, _ query.C
 // runStretches evaluates an expression as it is, a stretch at a time.
 func (e *evaluation) runStretches(ctx context.Context, expr parser.Expr, g grid, into *gathered) error {
 	defer func(asked parser.EvalStmt) { *e.stmt = asked }(*e.stmt)
-	e.stmt.Expr, e.stmt.Interval = expr, time.Duration(g.step)*time.Millisecond
 	restore := saveArguments(expr)
-	room, count := e.newShare(), 0
+	room := e.newShare()
 	defer func() { room.refund() }()
-	for g.count > 0 {
-		if count == 0 {
-			var cost query.Cost
-			count, cost = e.planStretch(expr, g)
-			if err := e.pay(ctx, room, cost); err != nil {
-				return err
-			}
-		}
-		some := g.first(count)
-		g = g.after(some.count)
-		e.stmt.Start, e.stmt.End = time.UnixMilli(some.start), time.UnixMilli(some.last())
+	plan := func(steps grid) (int, error) {
+		count, cost := e.planStretch(expr, steps)
+		return count, e.pay(ctx, room, cost)
+	}
+	count, err := plan(g)
+	if err != nil {
+		return err
+	}
+	return g.cut(count, func(some, rest grid) (v verdict, err error) {
+		some.put(e.stmt, expr)
 		part := e.query.Exec(ctx)
 		if restore(); part.Err != nil {
-			return part.Err
+			return v, part.Err
 		}
 		if e.notes.Merge(part.Warnings); g.step == 0 {
 			into.instant = part.Value
-			return nil
+			return v, nil
 		}
-		added := into.add(part.Value.(promql.Matrix), g.count)
-		if float64(added.Bytes) > e.left() { // the result needs the room, so the next stretches are shorter
+		added := into.add(part.Value.(promql.Matrix), rest.count)
+		crowded := float64(added.Bytes) > e.left()
+		if crowded { // the result needs the room, so the next stretches are shorter
 			room.refund()
-			room, count = e.newShare(), 0
+			room = e.newShare()
 		}
-		if err := e.pay(ctx, into.share, added); err != nil {
-			return err
+		switch err = e.pay(ctx, into.share, added); {
+		case err != nil:
+		case into.mostBytes > 0 && into.share.taken.Bytes > into.mostBytes:
+			err = errTooManySteps
+		case crowded && rest.count > 0:
+			v.next, err = plan(rest)
 		}
-		if into.mostBytes > 0 && into.share.taken.Bytes > into.mostBytes {
-			return errTooManySteps
-		}
-	}
-	return nil
+		return v, err
+	})
 }
 
 // pay charges a share. Others compute while that waits for memory.

@@ -18,9 +18,6 @@ import (
 // or count_values will give. So large subqueries are computed first, in stretches, and charged for the points that they have.
 // The engine then finds a selector in their place. The same goes for sums of histograms that a join repeats (repeats.go).
 
-// retryShare is the fraction of the steps, by its denominator, that is tried next if their subqueries' points do not fit.
-const retryShare = 8
-
 // computesFirst reports whether an expression must have something computed first, or can, and one of its steps takes more than a stretch should.
 func (e *evaluation) computesFirst(expr parser.Expr, g grid) bool {
 	return e.hasDoubtfulSubquery(expr) ||
@@ -94,32 +91,36 @@ func (e *evaluation) run(ctx context.Context, expr parser.Expr, g grid, into *ga
 		return e.runStretches(ctx, expr, g, into)
 	}
 	var oneStep int64 // what the subqueries of the shortest run took, once that is known
-	for count := g.count; g.count > 0; {
-		some := g.first(count)
+	// plain has the steps that are left to the engine after all.
+	var plain grid
+	err := g.cut(g.count, func(some, rest grid) (v verdict, _ error) {
 		shortest, mostBytes := some.count == 1 || dependsOnStart(expr), int64(0)
 		if !shortest {
 			mostBytes = (int64(e.left())+oneStep)/2 + 1 // the rest is for the stretches and the answer
 		}
-		switch bytes, unfit, err := e.runOnComputed(ctx, expr, some, mostBytes, into); {
-		case err != nil:
-			return err
-		case unfit == nil:
-			if g = g.after(some.count); shortest && oneStep == 0 {
-				oneStep, count = bytes+1, g.count // more steps may add little to that
+		bytes, unfit, err := e.runOnComputed(ctx, expr, some, mostBytes, into)
+		switch v.unfit = unfit != nil; {
+		case !v.unfit:
+			if shortest && oneStep == 0 {
+				oneStep, v.next = bytes+1, rest.count // more steps may add little to that
 			}
 		case e.hasDoubtfulSubquery(expr):
-			if count = max(some.count/retryShare, 1); shortest {
-				return unfit
+			if shortest {
+				err = unfit
 			}
 		default:
 			// The engine holds dense points in less room, and may so take more steps at once.
-			count = max(some.count/retryShare, 1)
-			if plain, cost := e.planStretch(expr, g); shortest || plain > count && float64(cost.Bytes) <= e.left() {
-				return e.runStretches(ctx, expr, g, into)
+			left := grid{some.start, g.step, some.count + rest.count}
+			if count, cost := e.planStretch(expr, left); shortest || count > shorter(some.count) && float64(cost.Bytes) <= e.left() {
+				plain, err = left, unfit
 			}
 		}
+		return v, err
+	})
+	if plain.count > 0 {
+		return e.runStretches(ctx, expr, plain, into)
 	}
-	return nil
+	return err
 }
 
 // runOnComputed computes an expression's subqueries and repeated sums for some steps and, if they fit, the expression.
@@ -147,15 +148,6 @@ func (e *evaluation) runOnComputed(ctx context.Context, expr parser.Expr, g grid
 	}
 	points.refundPoints() // the limit on samples is the engine's to keep now
 	return points.taken.Bytes, nil, e.runStretches(ctx, expr, g, into)
-}
-
-// ofSubquery returns the steps of a subquery that these steps look at.
-func (g grid) ofSubquery(subquery *parser.SubqueryExpr) grid {
-	u := use{first: g.start, last: g.last()}
-	if u.enter(subquery); u.last < u.first {
-		return grid{}
-	}
-	return grid{u.first, u.step, int((u.last-u.first)/u.step) + 1}
 }
 
 // asComputed returns a result as a selector's series.

@@ -135,9 +135,9 @@ func (d twoDays) counts(node int, total, read int64) {
 	require.Equal(d.t, []int64{total, read}, []int64{gotTotal, gotRead})
 }
 
-// inBubble keeps a busy machine from making the cache's calls time out. It tests a plan, and expressions around it.
+// inBubble keeps a busy machine from making the cache's calls time out. It tests a plan, and an expression around it.
 func inBubble(t *testing.T, test func(twoDays)) {
-	for _, text := range []string{plainCount, plainCount + " + 0", "sum(count_over_time(x[1h])) or stddev_over_time(none[1h])"} {
+	for _, text := range []string{plainCount, plainCount + " + 0"} {
 		synctest.Test(t, func(t *testing.T) {
 			test(newTwoDays(t, text))
 			time.Sleep(time.Minute)

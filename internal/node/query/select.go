@@ -44,9 +44,8 @@ type Request struct {
 	// Piece keeps apart the cached results of one query's pieces.
 	Piece int64
 
-	// onPage, if set, sees each page before it is delivered. owed, if set, is filled in place of reading any.
-	onPage func(*scan.Page)
-	owed   *owed
+	// owed, if set, is filled in place of reading any.
+	owed *owed
 	// skip has keys that are not read.
 	skip extent.Ranges
 	// only is that of the selection.

@@ -170,15 +170,6 @@ func (e *Engine) Waiting() (count int) {
 	return count
 }
 
-// dropAll frees the memory of a query that starts again at once.
-func (b *budget) dropAll() {
-	defer b.usage.freed.Notify()
-	b.usage.mu.Lock()
-	defer b.usage.mu.Unlock()
-	b.usage.rows.Add(-b.spent.Bytes)
-	b.state, b.spent, b.reserved = attemptRunning, query.Cost{}, 0
-}
-
 // beginAttempt returns the context of the query's next attempt.
 func (b *budget) beginAttempt() context.Context {
 	attempt, end := context.WithCancelCause(b.life)

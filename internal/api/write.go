@@ -206,7 +206,9 @@ func (s *server) writeBody(q *request, encoding string, parse func(body []byte) 
 }
 
 // takeRows holds the rows collected to the tenant's limits on rows and series.
-func (q *request) takeRows(count int) error { return q.overRate(q.collector.Admit(q.Context(), count)) }
+func (q *request) takeRows(count int) error {
+	return q.overRate(q.collector.Admit(q.writeContext(), count))
+}
 
 func (q *request) overRate(wait time.Duration) error {
 	if wait == 0 {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/node/ingest"
 	"github.com/corvane-telemetry/stemma/internal/node/quota"
 )
 
@@ -52,6 +53,7 @@ func (q Quota) Admit(ctx context.Context, rows int, series []byte) quota.Verdict
 	if req.Bytes = series; !ok || req.Rows == 0 && len(series) == 0 {
 		return quota.Verdict{}
 	}
+	defer ingest.Pause(ctx)() // the counter may need the tenant's only turn
 	return q.counters.Ask(ctx, req)
 }
 

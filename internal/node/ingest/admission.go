@@ -55,6 +55,8 @@ type ticket struct {
 	// door and turn are its tenant's share of the node. They belong to the request's own task.
 	door pace.Place
 	turn pace.Turn
+	// parsed is how long its turn lasted before a Pause.
+	parsed time.Duration
 }
 
 type ticketState uint8

@@ -47,6 +47,16 @@ func GiveWay(ctx context.Context) {
 	}
 }
 
+// Pause gives up that request's processor while it waits for something, and returns a function that takes one again.
+func Pause(ctx context.Context) (resume func()) {
+	t, ok := ctx.Value(ticketKey{}).(*ticket)
+	if !ok {
+		return func() {}
+	}
+	t.parsed += t.turn.Took()
+	return t.turn.Pause(ctx)
+}
+
 // endTurn gives up the request's processor and its place at the door, if it has them.
 func (t *ticket) endTurn() {
 	t.turn.End()
@@ -55,7 +65,7 @@ func (t *ticket) endTurn() {
 
 // dispatch saves a request's pieces side by side, and ends its turn once all are under way.
 func (r *Router) dispatch(ctx context.Context, t *ticket, pieces []piece, save func(piece) error) []error {
-	perRow := rowTime + parseFactor*t.turn.Took()/time.Duration(t.rows)
+	perRow := rowTime + parseFactor*(t.parsed+t.turn.Took())/time.Duration(t.rows)
 	work := func(rows, pieces int) time.Duration {
 		return time.Duration(rows)*perRow + time.Duration(pieces)*pieceTime
 	}

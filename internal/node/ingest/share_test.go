@@ -98,3 +98,23 @@ func TestAFloodWaitsOutsideTheWindowAndIsThenRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestAPausedRequestLeavesItsProcessorToItsTenantsOtherWork(t *testing.T) {
+	onTwoProcessors(t, func(d door) {
+		d.send("light", 1)
+		admitted, leave, err := d.Admit(d.t.Context(), "flood", 1, true)
+		require.NoError(t, err)
+		defer leave()
+		count := func() error {
+			ctx, cancel := d.rt.WithTimeout(d.t.Context(), time.Second)
+			defer cancel()
+			turn := d.cfg.Shares.Turn("flood")
+			defer turn.End()
+			return turn.Begin(ctx)
+		}
+		resume := Pause(admitted)
+		require.NoError(t, count())
+		resume()
+		require.Error(t, count())
+	})
+}

@@ -25,6 +25,9 @@ The test has 12 nodes behind the shipped nginx, a cap of 5,000, a flood, and thr
 | A stand-in forwards to the first member if it can reach it, and a growing set is read again | 5,000, 5,600 and 5,000 |
 | A node that fails at once is always tried | 12,800 and 13,000. Each failed forward voided the stand-in's reading, so that writes ran out of patience |
 | Only a forward that succeeds voids it | 5,000 in each of seven runs |
+- A write held its turn at the processors while it waited for the counter. Once the count took turns too, a heavy tenant's write could hold the only one until its patience ran out, and the flood then got in.
+  The test on 12 nodes admitted up to 7,050 series for a cap of 5,000, in 5 runs of 38. A write now gives up its turn for that wait, and 20 runs of 20 admitted exactly 5,000.
+- Before an upgrade is finished each node counts alone. The one that then became the counter could trust its own reading for ten more seconds, and refuse series that another had admitted. It now reads again.
 
 ## Costs
 

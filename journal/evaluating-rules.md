@@ -38,13 +38,27 @@ that took an evaluation from 818 µs of CPU to 536, in one run of each. [Perform
 
 With Prometheus's `rules` and `notifier` packages and what they import, the binary grew from 68 MB to 79.
 
+## Hand-overs
+
+The benchmark missed 1.2 to 2.4% of its evaluations through a lost zone, nearly all just after the zone returned. Slow evaluations were blamed at first. Neither finishing those under way nor having the old evaluator do a last slot helped: that run missed 1.9%.
+
+Each slot belonged to whoever should have had the group at its instant, judged by the *present* members and offers. But a group moved several times as a seat came back: from the stand-in to the two others,
+to a member that had yet to answer, back when it answered with no offer, and to it again. Each node was stopped while it was still reading the group's state, and the last left the slot to one that no longer had it.
+
+243e88ef made three changes, which were measured only together:
+
+- The slot that is due goes with the group. Whoever has the group evaluates it, unless it has rows. That replaced the mechanism by which such a slot was noted and made up.
+- A stand-in ranks after the other members, so a lost zone moves a group once out and once back. Ranking it as the member that it stands in for was considered, and would still have moved each group four times.
+- A member that has yet to answer gets no groups from one that is evaluating.
+
+The lost zone then missed 0.19% or nothing. One more run shared its three cores with a history checker's cluster and three tests, by mistake. It made 1,365 evaluations a second at 1,154 µs each,
+and missed 38% in the calm, 90% through the kill and 59% through the lost zone. Why an evaluation costs three times as much in such an overload was not looked into. Making up recordings may be part of it.
+
 ## What went wrong
 
 - When a member returned, the slot at the hand-over could be left unrecorded, since the old evaluator gave the group up before it had evaluated that slot. The test on real processes found that, and the simulator had not.
-  The new evaluator now notes that slot, and makes it up if it has no rows. A story hands groups over again and again.
+  A story now hands groups over again and again.
 - The same hand-over cancelled the evaluations that were under way. They are now finished.
-- The benchmark misses over 1% of its evaluations through a lost zone, on three busy cores. Nearly all are in the seconds after the zone returns, while evaluations take up to 6 s, and in the one run that logged errors none was refused.
-  Neither finishing those under way nor evaluating a due slot at the hand-over helped. The run with the second missed 1.9%, and it was dropped. One shorter run on a quiet machine missed none. The cause is not known.
 - An independent tester found four ways to fire or resolve an alert falsely, and one to lose recordings. Each now has a test.
   - A restore gives the rule groups first, and its marks on the days to come counted as accepted losses, so rules ran on the rows so far. Such a mark now refuses a rule.
   - After a takeover the due slot was evaluated before the missed ones were made up, so a range over the group's own recording was short. Those are now made up first, and the rule waits if that fails.

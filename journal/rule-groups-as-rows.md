@@ -35,6 +35,17 @@ so retention and shelving needed no new case. Replication, repair, moves, holes,
 - A doubt that nobody settles still ends with the retention, as it does for rows. Groups are then read as they are left.
 - Every node that may evaluate must hear of a change, and finds out by looking at its own catalog. A shard with no write on that day costs no read and no message.
 
+## Collecting old versions
+
+This is not built. Two ways were considered.
+
+| Option | Obstacle |
+|---|---|
+| Drop a dead text in a merge | Replicas that hold the same writes would have different rows, which `verify` must call damage. A text can also lie in another shard than the head that says it is dead. |
+| Save the live groups again, and raise the annex's floor past the rest | A change that is confirmed between the reading and the new floor would be purged, so a deleted group could come back. It takes a first step that fences such changes, as a new field of the tenant's rule that must survive rebuilds and restores of control. |
+
+The second is the one to build. Until then the cost is disk space, and a head that grows by two rows with each change.
+
 ## What went wrong
 
 - A restore of a tenant that had groups and no rows said that nothing was restored. It now counts the groups.

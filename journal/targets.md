@@ -76,12 +76,20 @@ These have musts and no aims. Besides the figures, rules must give the same seri
 
 | Measure | Must | Figure | Verdict |
 |---|---|---|---|
-| Evaluations a second, of 12,000 tenants on one machine | 3,000 | 3,005 and 3,006, with no rows being sent | Met |
-| Missed in the calm | Under 0.1% | None of 180,000, twice | Met |
-| Missed through a killed node | Under 1% | 0.12% and 0.015% | Met |
-| Missed through a lost zone | Under 1% | 1.18% and 1.26%. A later build missed 2.4% in one shorter run on busy cores | **[Missed](evaluating-rules.md#what-went-wrong)** |
-| CPU for an evaluation ÷ vmalert's, the store's included | 0.5 | 0.41, at a quarter of the rate | Met at that rate |
+| Evaluations a second, of 12,000 tenants on one machine | 3,000 | 3,005 and 3,036, with no rows being sent | Met |
+| Missed in the calm | Under 0.1% | None of 180,000, twice | Met, [given the cores](evaluating-rules.md#hand-overs) |
+| Missed through a killed node | Under 1% | 0.007% and none | Met |
+| Missed through a lost zone | Under 1% | 0.19% and none | Met |
+| CPU for an evaluation ÷ vmalert's, the store's included | 0.5 | 0.35 at the full rate, in one run | Met |
 | Until another node takes a group over | Two intervals, or 30 s if that is longer | Not measured by itself | |
+
+### Moving in from Mimir
+
+| Measure | Must | Figure | Verdict |
+|---|---|---|---|
+| `import-blocks` on eight cores | 3 M rows/s | 4.8, 4.6 and 3.9 M | Met |
+| A cap on 12 nodes behind nginx, through restarts and a flood | Within 10% | Exactly 5,000 of 5,000, in 20 runs | Met |
+| Finding an explosion of a million series | A minute | 4.3 to 5.2 s for its tenant, and 0.8 to 2.7 s for each call after that | Met |
 
 ### Ninety-day dashboards
 

@@ -113,13 +113,22 @@ func (b *Builder) Follow(ctx context.Context) {
 	}
 }
 
+// Hurry says that a query has to check many series of a head, until done is called. Heads are meanwhile indexed
+// as urgently as requests are served, or such queries would starve the work that makes them cheap.
+func (x *Index) Hurry() (done func()) {
+	x.hurried.Add(1)
+	return func() { x.hurried.Add(-1) }
+}
+
 // giveWay lets requests go first, and for longer while queries go to other nodes and so cannot miss the index.
 func (b *Builder) giveWay() {
-	class := pace.Blocking
-	if b.cfg.Budget.Bypassed() {
-		class = pace.Flush
+	switch budget := b.cfg.Budget; {
+	case b.cfg.Index.hurried.Load() > 0:
+	case budget.Bypassed():
+		budget.Yield(pace.Flush)
+	default:
+		budget.Yield(pace.Blocking)
 	}
-	b.cfg.Budget.Yield(class)
 }
 
 func (b *Builder) waiting() (series int64) {

@@ -59,6 +59,8 @@ type Index struct {
 	listed  atomic.Bool
 
 	headBytes atomic.Int64
+	// hurried counts the calls of Hurry that are not done.
+	hurried atomic.Int32
 
 	mu    sync.Mutex
 	days  map[extent.Day]*dayFiles

@@ -30,7 +30,7 @@ var labelBugs = []bug{
 		{"storage/labelindex/locate.go", "return b.handles.Has(ref) })", "return b.handles != nil })"},
 	}},
 	{"labels: a head's series are taken for dead", "TestTheOpenDayIsLookedUpExactlyWhateverBecomesOfItsLabelFiles", []edit{
-		{"storage/head/times.go", "cs.spans[id/pageItems] = s", "_ = s"},
+		{"storage/head/lookup.go", "cs.spans[id/pageItems] = s", "_ = s"},
 	}},
 	{"labels: a refilled node makes its files anew", "TestARefilledNodeCopiesItsLabelFiles", []edit{
 		{"node/labels.go", "Peers: n.labelPeers,", ""},

@@ -134,22 +134,21 @@ func (sc *scan) filesOfHead(ctx context.Context, src *source) []*labelindex.Stor
 	if sc.abandoned(ctx) || (listing.Cursor == 0 && len(sc.quickMatchers()) == 0) {
 		return nil
 	}
-	newest, _ := src.head.HandlesSince(listing.Cursor, src.keys.Hull())
-	if len(newest) > coldSeries && sc.optional {
+	unlisted := src.head.CountSince(listing.Cursor, src.keys.Hull())
+	if unlisted > coldSeries && sc.optional {
 		sc.abandon(errCold)
 		return nil
 	}
-	if len(newest) > manyNewSeries {
+	if unlisted > manyNewSeries {
+		defer sc.index.Hurry()()
 		turn, err := sc.checking.Take(ctx, sc.sel.Tenant)
 		if err != nil {
 			return nil // ctx has ended
 		}
 		defer turn.Leave()
-		if later := sc.index.OfHead(src.head); later.Cursor > listing.Cursor {
-			listing = later
-			newest, _ = src.head.HandlesSince(listing.Cursor, src.keys.Hull())
-		}
+		listing = sc.index.OfHead(src.head)
 	}
+	newest, _ := src.head.HandlesSince(listing.Cursor, src.keys.Hull())
 	src.indexed, src.newest = true, sc.keysMatching(newest)
 	return listing.During(sc.earliest(), sc.sel.MaxTime)
 }
@@ -263,8 +262,7 @@ func (sc *scan) declineIfCold(ctx context.Context) {
 // seriesIn counts the series that a scan of a whole source would check, until they are more than most.
 func (sc *scan) seriesIn(src *source, most int64) (series int64) {
 	if src.head != nil && src.head.SeriesCount() > most {
-		all, _ := src.head.HandlesSince(0, src.keys.Hull())
-		return int64(len(all))
+		return int64(src.head.CountSince(0, src.keys.Hull()))
 	}
 	for section, keys := range sc.sections(src, extent.All) {
 		blocks, _ := src.reader.Blocks(section, keys) // the scan meets any error too, and reports it

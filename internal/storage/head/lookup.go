@@ -39,6 +39,12 @@ func (h *Head) MayHaveRows(from, to int, minT, maxT int64) bool {
 	return slices.ContainsFunc(spans, func(s span) bool { return s.overlaps(minT, maxT) })
 }
 
+// CountSince returns how many series HandlesSince would, and visits none of them.
+func (h *Head) CountSince(cursor int, keys extent.Range) int {
+	h.Index()
+	return len(h.order().since(h.series, columnID(cursor), keys))
+}
+
 // Arrivals returns the series between two cursors, in the order in which they came.
 func (h *Head) Arrivals(from, to int) []*rows.Handle {
 	series := make([]*rows.Handle, to-from)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"iter"
 	"math"
 	"slices"
 
@@ -147,10 +148,7 @@ func (f *File) Words(from io.ReaderAt, described Section, w Wording, found func(
 	if set.None() {
 		return s.err
 	}
-	for word, at := range s.wordsAfter(w.prefix()) {
-		if w.Found(fields.View(word)) {
-			continue
-		}
+	for word, at := range s.newWords(w, set, all) {
 		matches := all || s.choose(nil, set, at, 1) // with all, no postings are read
 		if matches && !found(string(word)) {
 			return ErrTooMany
@@ -164,13 +162,13 @@ func (f *File) Words(from io.ReaderAt, described Section, w Wording, found func(
 func (f *File) Witnesses(from io.ReaderAt, described Section, w Wording, most int, seen func(word []byte), take func(keys int) bool) ([]Entry, error) {
 	s := f.open(from, described)
 	defer s.close()
-	set, _ := s.matching(w.Selector)
+	set, all := s.matching(w.Selector)
 	if set.None() {
 		return nil, s.err
 	}
 	chosen := s.newSet()
-	for word, at := range s.wordsAfter(w.prefix()) {
-		if !w.Found(fields.View(word)) && s.choose(chosen, set, at, most) {
+	for word, at := range s.newWords(w, set, all) {
+		if s.choose(chosen, set, at, most) {
 			seen(word)
 		}
 	}
@@ -179,6 +177,46 @@ func (f *File) Witnesses(from io.ReaderAt, described Section, w Wording, most in
 	}
 	entries := s.appendEntries(nil, chosen)
 	return entries, s.err
+}
+
+// newWords yields the words that are not found yet, unless it is plain that no series in a set has any. all is as matching returns it.
+//
+// To show that a word has no series in the set takes all its postings. But a series has one value of a label,
+// and after the first section the few values that were found usually account for the whole set.
+func (s *section) newWords(w Wording, set *bitset.BitSet, all bool) iter.Seq2[[]byte, postings] {
+	return func(yield func([]byte, postings) bool) {
+		if w.Name != "" && !all && s.accountedFor(w, set) {
+			return
+		}
+		for word, at := range s.wordsAfter(w.prefix()) {
+			if !w.Found(fields.View(word)) && !yield(word, at) {
+				return
+			}
+		}
+	}
+}
+
+// accountedFor reports whether each series in a set lacks the label or has a value that is found. It gives up if those are most of the postings.
+func (s *section) accountedFor(w Wording, set *bitset.BitSet) bool {
+	var (
+		found                []postings
+		foundBytes, newBytes int
+	)
+	for word, at := range s.wordsAfter(w.prefix()) {
+		if w.Found(fields.View(word)) {
+			found, foundBytes = append(found, at), foundBytes+at.to-at.from
+		} else {
+			newBytes += at.to - at.from
+		}
+	}
+	if foundBytes >= newBytes {
+		return newBytes == 0
+	}
+	left, known := s.newSet(), s.newSet()
+	s.add(left, s.appendTerm(nil, append(appendNamePrefix(nil, w.Tenant), w.Name...))...)
+	s.add(known, found...)
+	left.InPlaceDifference(known)
+	return left.IntersectionCardinality(set) == 0
 }
 
 func (w Wording) prefix() []byte {

@@ -28,6 +28,8 @@ const (
 	// Plans that span less than minCachedSpan are not cached. Below largeSpan, they must also have read largeRows.
 	minCachedSpan, largeSpan = 4 * time.Hour, 24 * time.Hour
 	largeRows                = 64 << 10
+	// savedByEncoding is how much smaller a point without a carry is in the cache than in a table.
+	savedByEncoding = pushdown.AggregateBytes - 9
 	// maxStaleRuns bounds the runs of steps that are evaluated again, since each takes a poll.
 	maxStaleRuns = 8
 )
@@ -71,11 +73,13 @@ func (ru *rollup) cached(ctx context.Context, evaluate func(context.Context, []l
 	if !found {
 		due = ru.findOwed(ctx, all)
 	}
-	if due != nil {
-		newer.Basis = &results.Basis{
+	if due == nil {
+		return gaps, nil
+	}
+	if groups := scan.EncodeGroups(ru.table.Groups()); int64(len(groups)) <= ru.results.MaxBytes {
+		newer.Groups, newer.Basis = groups, &results.Basis{
 			Start: ru.plan.Start, Steps: ru.plan.Steps, From: due.from, Covered: due.covered(ctx, noted.all), Conflicts: ru.table.Conflicts(),
 		}
-		newer.Groups = scan.EncodeGroups(ru.table.Groups())
 	}
 	return gaps, nil
 }
@@ -143,7 +147,7 @@ func (ru *rollup) isWorthKeeping(evaluated []leg) bool {
 	// An expression that was mostly reused has shown its worth before.
 	saves := read >= max(largeRows, points/4) || ru.expression != "" && evaluated[0].plan != ru.plan
 	// Nothing says which steps deserve the warning of Unseen.
-	return saves && bytes <= ru.results.MaxBytes && !ru.table.Unseen.Load()
+	return saves && bytes-points*savedByEncoding <= ru.results.MaxBytes && !ru.table.Unseen.Load()
 }
 
 // reuse adds the steps of a result that still hold to the table, and returns the others.

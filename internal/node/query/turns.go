@@ -44,9 +44,26 @@ func (s *shardRead) askInTurn(ctx context.Context) {
 		return page, err
 	})
 	s.ahead = f
+	s.checkLagging(ctx, known)
 
 	if p.hearFrom(ctx, reader).silent() { // only a question of its own can tell a long scan from a frozen node
 		p.hearSome(ctx, node)
+	}
+}
+
+// checkLagging now and then asks a member that has lagged whether it holds what another knows. No query waits for that.
+func (s *shardRead) checkLagging(ctx context.Context, known extent.ByDay) {
+	for _, n := range s.rec.Voters() {
+		if end := s.lagging.end(n); end == 0 || s.rt.Uptime() < end || len(known) == 0 {
+			continue
+		}
+		s.lagging.note(n, s.rt.Uptime())
+		p := s.newPoll(s.rec, s.poll.req, []quorum.NodeID{n})
+		s.rt.Go(func() {
+			if p.hearSome(context.WithoutCancel(ctx), n); len(known.Subtract(p.answers().held())) == 0 {
+				s.lagging.forget(n)
+			}
+		})
 	}
 }
 
@@ -96,12 +113,12 @@ func (p *poll) hearSome(ctx context.Context, nodes ...quorum.NodeID) {
 // one replica's caches serve the shard. Stand-ins, which lack history, come last among those of equal score.
 // A selection of one shard gains little by caches, so it also passes over the member that has lagged last.
 func (s *shardRead) turns() (reader, witness int) {
-	voters, now := s.rec.Voters(), s.rt.Uptime()
+	voters := s.rec.Voters()
 	lag := func(n quorum.NodeID) time.Duration {
 		if !s.alone {
 			return 0
 		}
-		return s.lagging.left(n, now)
+		return s.lagging.end(n)
 	}
 	lacksHistory := func(n quorum.NodeID) bool { return s.rec.Member(n).For != "" || s.rec.Member(n).Partial }
 	order := slices.SortedStableFunc(slices.Values(voters), func(a, b quorum.NodeID) int {

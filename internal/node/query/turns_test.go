@@ -59,6 +59,30 @@ func TestOneShardTakesTwoCallsOrOneFromAMember(t *testing.T) {
 	})
 }
 
+func TestAMemberThatLagsIsNotReadUntilItHasCaughtUp(t *testing.T) {
+	play(t, func(s *story) {
+		missed := s.save(scrape("up", 5, noon), s.b, s.c)
+		s.exact(s.d)
+		var read *querytest.Node
+		s.Intercept = func(to *querytest.Node, method string) error {
+			if method == "query.read" && read != s.a {
+				read = to
+			}
+			return nil
+		}
+		readsLater := func() bool {
+			for range 2 {
+				sched.Sleep(context.Background(), s.rt, time.Minute)
+				s.exact(s.d)
+			}
+			return read == s.a
+		}
+		require.False(t, readsLater())
+		s.a.Commit(missed)
+		require.True(t, readsLater())
+	})
+}
+
 func TestTurnsMissNoWriteThatAnyMemberLacks(t *testing.T) {
 	for _, inherited := range []bool{false, true} {
 		for lacking := range 3 {

@@ -34,6 +34,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Where shelves go](shelves.md) |
 | | [Health from evidence](health.md) |
 | | [Four hundred nodes](fleet-at-400.md) |
+| | [A lost zone and a lost disk on many machines](fleet-on-many-machines.md) |
 | | [Keepers on 405 nodes](keepers-at-400.md) |
 | | [A backfill that is copied once](backfill.md) |
 | | [Importing blocks as an ordinary client](importing-blocks.md) |

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -155,8 +154,6 @@ type Node struct {
 	watchdog   *watchdog
 	lockWatch  *lockWatch
 	onRestored func([]quorum.NodeID)
-	// unchecked is set until the start has read from its parts.
-	unchecked atomic.Bool
 }
 
 // Open reads the node's disk and builds the node. It writes nothing and serves nobody until Start.
@@ -257,11 +254,10 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	n.Admin = admin.New(admin.Config{
 		Runtime: background, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Keeper: n.Keeper,
 		Credentials: cfg.Credentials, Fetcher: n.Fetcher, Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,
-		Reader: n.Reader, Quota: n.Quota, Budget: n.Budget, Unchecked: n.unchecked.Load,
+		Reader: n.Reader, Quota: n.Quota, Budget: n.Budget, Unchecked: n.unsampled,
 	})
 	n.countMemory(cfg)
 	n.watchdog = &watchdog{rt: rt, log: log, probes: n.probes()}
-	n.unchecked.Store(true)
 	n.lockWatch = &lockWatch{log: log, dump: dumpTasks}
 	return n, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -32,23 +33,27 @@ func (n *Node) Unready() error {
 	if err := n.View.Unready(); err != nil {
 		return err
 	}
-	unlisted, unchecked := n.Session.Unlisted(), n.unchecked.Load() // first, since a refill begins before these end
-	switch refilling := n.refilling(); {
-	case refilling && n.Session.Unchecked() == nil:
+	switch disk := n.Session.Disk(); {
+	case disk.Loss == member.LostRows:
 		return errRefilling
-	case refilling:
+	case disk.Loss == member.MayBeOld:
 		return errMayBeOld
-	case unlisted:
+	case disk.Check == member.Unlisted:
 		return errUnlisted
-	case unchecked:
+	case disk.Check == member.Unsampled:
 		return errUnchecked
 	}
 	return n.Vitals.Unready()
 }
 
-func (n *Node) refilling() bool { return len(n.Session.Refilling()) > 0 }
+func (n *Node) refilling() bool { return n.Session.Disk().Loss != member.NoLoss }
 
-func (n *Node) mayHaveLostRows() bool { return n.Session.Unlisted() || n.refilling() }
+func (n *Node) unsampled() bool { return n.Session.Disk().Check != member.Sampled }
+
+func (n *Node) mayHaveLostRows() bool {
+	disk := n.Session.Disk()
+	return disk.Check == member.Unlisted || disk.Loss != member.NoLoss
+}
 
 // awaitRefill makes the node ready once the rows that it lost with its disk are restored.
 func (n *Node) awaitRefill() {
@@ -74,20 +79,20 @@ func (n *Node) awaitRefill() {
 
 // firstRefill is refill, after the checks of a start.
 func (n *Node) firstRefill() bool {
-	return (!n.Session.Unlisted() || n.awaitListing()) && n.checkParts() && n.refill()
+	return (n.Session.Disk().Check != member.Unlisted || n.awaitListing()) && n.checkParts() && n.refill()
 }
 
 // refill ends a refill once its rows are restored, and reports whether the node still runs.
 func (n *Node) refill() bool {
-	switch keys, unchecked := n.Session.Refilling(), n.Session.Unchecked(); {
-	case len(keys) == 0:
-	case unchecked != nil:
-		if _, err := n.Admin.AwaitRestored(n.life, keys, unchecked); err != nil {
+	switch disk := n.Session.Disk(); disk.Loss {
+	case member.NoLoss:
+	case member.MayBeOld:
+		if _, err := n.Admin.AwaitRestored(n.life, disk.Refilling, disk.Unchecked); err != nil {
 			return false
 		}
-	default:
+	case member.LostRows:
 		n.Session.Log.Warn("started on an empty, old or damaged disk, and is not ready until its rows are restored")
-		away, err := n.Admin.AwaitRestored(n.life, keys, nil)
+		away, err := n.Admin.AwaitRestored(n.life, disk.Refilling, nil)
 		if err != nil {
 			return false
 		}

@@ -27,10 +27,10 @@ func (n *Node) checkParts() bool {
 		if n.life.Err() != nil {
 			break
 		}
-		if found.Damaged || n.Session.OwesScrub() {
+		if found.Damaged || n.Session.Disk().OwesScrub {
 			n.Session.NoteDamage()
 		}
-		if !n.Session.OwesScrub() {
+		if !n.Session.Disk().OwesScrub {
 			break
 		}
 		n.Session.Log.Error("several parts are damaged or cannot be read, so all are being checked")
@@ -49,7 +49,7 @@ func (n *Node) checkParts() bool {
 	if n.life.Err() != nil {
 		return false
 	}
-	n.unchecked.Store(false)
+	n.Session.Sampled()
 	return true
 }
 

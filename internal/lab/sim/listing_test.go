@@ -30,7 +30,7 @@ func TestADamagedStartReadsAllItsPartsThoughListingsFail(t *testing.T) {
 					return nil
 				})
 				s.a.AwaitServing()
-				s.Await("it owes a scrub", s.a.Node.Session.OwesScrub)
+				s.Await("it owes a scrub", func() bool { return s.a.Node.Session.Disk().OwesScrub })
 				for i := 3; mended && i < len(parts); i += 3 {
 					s.a.Disk.Put(sim.BucketDir, parts[i].Name, intact.Bytes(sim.BucketDir, parts[i].Name))
 				}
@@ -59,7 +59,7 @@ func TestADamagedStartDoesNotWaitOutListingsThatHang(t *testing.T) {
 		})
 		s.a.AwaitServing()
 		s.a.Disk.SetHook(nil)
-		s.Await("it owes a scrub", s.a.Node.Session.OwesScrub)
+		s.Await("it owes a scrub", func() bool { return s.a.Node.Session.Disk().OwesScrub })
 		s.soon(3*time.Minute, "it is ready", func() bool { return ready(s.a) })
 		s.Positive(s.a.Node.Fetcher.BytesIn())
 	}, onS3, partsOnly, idleCompactor)

@@ -478,7 +478,7 @@ func TestARestartDoesNotEndTheScrubThatASampleCalledFor(t *testing.T) {
 		s.a.Disk.SetFaults(simdisk.Faults{Latency: 100 * time.Millisecond})
 		lift := s.drop(fetches(s.a))
 		s.a.AwaitServing()
-		s.Await("the sample has failed", func() bool { return len(s.a.Node.Session.Refilling()) > 0 })
+		s.Await("the sample has failed", func() bool { return len(s.a.Node.Session.Disk().Refilling) > 0 })
 		s.a.Disk.SetFaults(s.Disk)
 		s.a.Disk.SetHook(func(op simdisk.Op) error { // the scrub gets nowhere
 			if op.Dir != sim.DataDir && op.Kind == simdisk.Read {

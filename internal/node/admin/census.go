@@ -148,7 +148,7 @@ func (a *Admin) serveReport(ctx context.Context, req *reportRequest) (*report, e
 	}
 	r.CertificateExpiry, r.Authorities = max(a.cfg.Credentials.Expiry().Unix(), 0), a.cfg.Credentials.Authorities()
 	r.Backfilling = a.cfg.Store.Backfilling(a.cfg.View.History().Open) || a.cfg.View.Bulk().Reshaping
-	r.Refilling = registered && len(a.cfg.Session.Refilling()) > 0
+	r.Refilling = registered && a.cfg.Session.Disk().Loss != member.NoLoss
 	r.Unread = stats.Unread[:min(len(stats.Unread), maxListed)]
 	if stats.Quarantined > 0 {
 		r.Quarantined = a.quarantined()

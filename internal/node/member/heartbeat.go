@@ -58,7 +58,7 @@ func (s *Session) beatOnce(ctx context.Context) error {
 	}
 	update, err := ask(ctx, s, control.Beat, &control.Heartbeat{
 		Identity: s.identity(), Serial: s.beats.Add(1), Wait: wait, Clock: s.rt.Now().UnixMilli(), Commits: s.Store.Commits(),
-		FreeBytes: room.FreeBytes, TotalBytes: room.TotalBytes, RemoteBucket: s.RemoteBucket, Refilling: len(s.Refilling()) > 0,
+		FreeBytes: room.FreeBytes, TotalBytes: room.TotalBytes, RemoteBucket: s.RemoteBucket, Refilling: s.Disk().Loss != NoLoss,
 		Shards: shards, Shelves: shelves, Copying: copying, NewestShelf: s.View.newestShelf(), Time: s.timeReport(),
 		VersionStored: compat.Version(s.versionStored.Load()),
 		EraStored:     era, Health: report, OrdersStored: quorum.Epoch(s.ordersStored.Load()),

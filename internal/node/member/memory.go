@@ -18,23 +18,35 @@ import (
 // memo is what a node keeps on its disk for its next start.
 type memo struct {
 	control.Testimony
-	// Refilling is what Session.Refilling returned.
+	// All but Controls are of the DiskState.
 	Refilling extent.Ranges `cbor:",omitempty"`
 	Controls  *controlAddrs `cbor:",omitempty"`
-	// Unlisted is what Session.Unlisted returned.
-	Unlisted bool `cbor:",omitempty"`
-	// Unchecked says that Session.Unchecked returned anything.
-	Unchecked bool `cbor:",omitempty"`
-	// OwesScrub is what Session.OwesScrub returned.
-	OwesScrub bool `cbor:",omitempty"`
+	Unlisted  bool          `cbor:",omitempty"`
+	Unchecked bool          `cbor:",omitempty"`
+	OwesScrub bool          `cbor:",omitempty"`
 }
 
 func (s *Session) memo(testimony control.Testimony) memo {
 	testimony.Tenure, testimony.EraFrom = *s.tenure.Load(), 0 // that follows from the records
+	d := s.Disk()
 	return memo{
-		Testimony: testimony, Unlisted: s.Unlisted(), Unchecked: s.Unchecked() != nil, OwesScrub: s.OwesScrub(),
-		Refilling: s.Refilling(), Controls: s.controls.Load(),
+		Testimony: testimony, Unlisted: d.Check == Unlisted, Unchecked: d.Loss == MayBeOld, OwesScrub: d.OwesScrub,
+		Refilling: d.Refilling, Controls: s.controls.Load(),
 	}
+}
+
+func (m memo) diskState() DiskState {
+	d := DiskState{OwesScrub: m.OwesScrub}
+	if m.Unlisted {
+		d.Check = Unlisted
+	}
+	if len(m.Refilling) > 0 {
+		d.Loss, d.Refilling = LostRows, m.Refilling
+		if m.Unchecked {
+			d.Loss, d.Unchecked = MayBeOld, &Unchecked{} // what it knows by now may be inherited
+		}
+	}
+	return d
 }
 
 // recall reads what an earlier start stored. It is evidence for rebuilding
@@ -49,12 +61,10 @@ func (s *Session) recall(meta []byte) {
 		return
 	}
 	s.remembered = stored.Testimony
-	s.addRefilling(stored.Refilling)
-	s.unlisted.Store(stored.Unlisted)
-	s.owesScrub.Store(stored.OwesScrub)
-	if stored.Unchecked && len(stored.Refilling) > 0 {
-		s.unchecked.Store(&Unchecked{}) // what it knows by now may be inherited
-	}
+	s.changeDisk(func(d *DiskState) bool {
+		*d = stored.diskState()
+		return false
+	})
 	s.recallControls(stored.Controls)
 	// An earlier release stored its purge line under this name, and no calendar.
 	var released struct{ Horizon extent.Day }

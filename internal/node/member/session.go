@@ -77,15 +77,7 @@ type Session struct {
 	// heavy and shelvesHeard are what the last heartbeat was told. Only heartbeats use them.
 	heavy        placement.Heavy
 	shelvesHeard uint64
-	// lostRows says that this start found its disk empty or old.
-	lostRows atomic.Bool
-	// unlisted is what Unlisted returns. Until the start has registered, it is of the last one.
-	unlisted atomic.Bool
-	// unchecked is what Unchecked returns.
-	unchecked atomic.Pointer[Unchecked]
-	// owesScrub is what OwesScrub returns.
-	owesScrub atomic.Bool
-	// emptiedBucket says that it found its bucket without a label. Only Join uses it.
+	// emptiedBucket says that this start found its bucket without a label. Only Join uses it.
 	emptiedBucket bool
 	// unformed is the generation with which it registered, if control had no records then.
 	unformed atomic.Uint64

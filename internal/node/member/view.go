@@ -58,8 +58,8 @@ type View struct {
 	admitted uint64         // the ID of the first
 	// unstored has the changes to mine that may not be on the disk yet, in order.
 	unstored []recordChange
-	// refilling is the keys whose rows were lost with a disk, and are not restored yet.
-	refilling extent.Ranges
+	// disk is here because a record can begin a refill.
+	disk DiskState
 	// fence is the highest that has kept this start from adopting a record.
 	fence uint64
 	// testified counts this start's testimonies, and answered those that control has since acted on.
@@ -265,7 +265,7 @@ func (v *View) adoptLocked(records []*quorum.Record) {
 	mine := v.mineAfterLocked(old)
 	if !slices.Equal(mine, v.mine) {
 		if slices.ContainsFunc(mine, v.rebuiltUnprovenLocked) {
-			v.refilling = extent.Ranges{extent.All}
+			v.disk.refill()
 		}
 		v.reviseLocked(mine)
 		v.standing.Settle(mine)

@@ -12,7 +12,7 @@ var operationBugs = []bug{
 		{"node/member/zones.go", " && !v.spared.Load()", ""},
 	}},
 	{"ready: a restart ends the wait for a refill", "TestANodeIsNotReadyUntilItsLostRowsAreBack", []edit{
-		{"node/member/memory.go", "s.addRefilling(stored.Refilling)", ""},
+		{"node/member/memory.go", "if len(m.Refilling) > 0 {", "if len(m.Refilling) < 0 {"},
 	}},
 	{"ready: a silent holder counts as having nothing", "TestHolesKeepNoNodeUnreadyButSilenceDoes", []edit{
 		{"node/repair/owed.go", "short.Subtract(excused)", "short.Intersect(copies.Once).Subtract(excused)"},

@@ -24,7 +24,7 @@ var remoteBugs = []bug{
 		{"node/admin/census.go", " || a.cfg.Store.CannotWrite()", ""},
 	}},
 	{"remote: a node is ready before it has seen its bucket", "TestAnEmptiedBucketIsWaitedForInASiteThatRestartsWhileS3IsAway", []edit{
-		{"node/ready.go", "case unlisted:", "case unlisted:\nreturn nil\ncase false:"},
+		{"node/ready.go", "case disk.Check == member.Unlisted:", "case disk.Check == member.Unlisted:\nreturn nil\ncase false:"},
 	}},
 	{"remote: a keeper without its bucket counts as a copy", "TestAKeeperMayNotStopWhileAnotherLacksItsBucket", []edit{
 		{"node/admin/census.go", "w.bucketAway && len(terms.Leaving) > 0", "false"},

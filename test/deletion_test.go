@@ -186,7 +186,7 @@ func TestARebuildConfirmsTheRulesOrLeavesThatToTheOperator(t *testing.T) {
 
 	loseControl(func() { expect(gone, "query?query=m", "", http.StatusOK, `"result":[]`) })
 	f.awaitStatus("the rebuild", func(s admin.Status) bool { return s.Control.Up && s.Converged && !s.Control.Rebuilding })
-	// An empty control that has yet to hear a node shows in status as up and not rebuilding.
+	// Status may go by control's word of three seconds ago, from before its loss.
 	f.must(harness.Await(f.ctx, "control to have the rules", 100*time.Millisecond, func(context.Context) error {
 		return f.operator("tenants", "confirm", "--dry-run").Run()
 	}))

@@ -2,11 +2,13 @@ package sim_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
@@ -84,5 +86,22 @@ func TestStatusWarnsOfAControlProcessThatIsDown(t *testing.T) {
 		s.Contains(warnings[0], "control process c1 is down (it does not answer), so 2 of 3 are up")
 		s.Control.Members[1].Process.Resume()
 		s.Control.Elect()
+	})
+}
+
+func TestAnEmptyControlThatHasHeardNoNodeShowsAsRebuilding(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		lift := s.drop(func(p simnet.Packet) bool {
+			return strings.HasPrefix(p.Method, "control.") && p.Method != "control.overview"
+		})
+		s.Control.Wipe()
+		s.Control.Start()
+		s.Await("control answers", func() bool { return s.Status(s.a).Control.Up })
+		status := s.Status(s.a)
+		s.True(status.Control.Rebuilding)
+		s.Contains(strings.Join(status.Reasons, "\n"), "has yet to hear from a node")
+		lift()
+		s.awaitRebuilt(s.a)
 	})
 }

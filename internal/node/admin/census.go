@@ -384,5 +384,10 @@ func (c *census) tenantsInDoubt() map[extent.Range][]string {
 func (a *Admin) askControl(ctx context.Context) (*control.Overview, error) {
 	ctx, cancel := a.cfg.Runtime.WithTimeout(ctx, overviewTimeout)
 	defer cancel()
-	return member.CallControl(ctx, a.cfg.Session, control.GetOverview, &control.Empty{})
+	formed := a.cfg.View.Table().Complete()
+	o, err := member.CallControl(ctx, a.cfg.Session, control.GetOverview, &control.Empty{})
+	if err == nil && formed && !o.Formed && !o.Rebuilding {
+		o.Rebuilding, o.Obstacle = true, "it has lost its records, and has yet to hear from a node"
+	}
+	return o, err
 }

@@ -174,7 +174,8 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 		var history extent.Extent
 		seat := rec.Member(self)
 		// A node that is awaited back and does not follow misses every new write, and would never be done if it fetched those that have three copies.
-		if seat == nil && !why.supplied && (live.Thrice.Contains(supply) || (atRisk.IsEmpty() && slices.ContainsFunc(copies, copyOf.isJustBack))) {
+		// Nor does it hurry with those that seem to have one, as all do until the second member has answered. The stand-in fetches those.
+		if seat == nil && !why.supplied && (live.Thrice.Contains(supply) || slices.ContainsFunc(copies, copyOf.isJustBack)) {
 			continue
 		}
 		if seat != nil && seat.Since != 0 && !why.returned && (seat.For == "" || !why.refilling) {

@@ -61,9 +61,9 @@ func (r *Repairer) cutOnSilence(p *partner) {
 }
 
 // flushDelay returns how long a head that is cut for a silent partner may wait for its flush. When a zone is lost
-// every head of every node is cut, just as that zone's clients arrive. Those are flushed before the stand-ins come.
+// every head of every node is cut, just as that zone's clients arrive. Nothing waits for those flushes, so they trickle.
 func (r *Repairer) flushDelay(silent quorum.NodeID) time.Duration {
-	const least, spread = 2 * time.Second, 9 * time.Second
+	const least, spread = 10 * time.Second, 2 * time.Minute
 	if !r.cfg.Endpoint.CutOff(silent) {
 		return 0
 	}

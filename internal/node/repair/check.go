@@ -24,6 +24,7 @@ func (r *Repairer) Check(ctx context.Context, t *Terms) Report {
 	report := Report{Shards: make([]ShardStatus, len(records)), Kept: r.cfg.Keeper.Backlog()}
 	open, purgeLine := r.view.History().Open, r.view.PurgeLine()
 	inOrder := r.inOrder(t)
+	r.shortages.review(t)
 	var seats []*ShardStatus
 	var seated []*quorum.Record
 	for i, rec := range records {

@@ -17,7 +17,9 @@ import (
 
 const (
 	// followSpread is the time over which a node begins to follow its shards, one after another. That spreads the sources' work.
-	followSpread = 8 * time.Second
+	followSpread = 7 * time.Second
+	// reunionSpread is that over which it and its partners first survey each other again.
+	reunionSpread = 3 * time.Second
 	// followLook is how often it looks whether it can begin.
 	followLook = 250 * time.Millisecond
 )
@@ -86,6 +88,31 @@ func (r *Repairer) beginToFollow(rec *quorum.Record) {
 			p.wake.Notify()
 		}
 	}
+}
+
+// awaitReunion puts off a survey that nothing waits for, of a partner that has been out of touch.
+// All of a zone's come back at once, and each needs new connections.
+func (r *Repairer) awaitReunion(p *partner) {
+	if !r.canWait(p) {
+		return
+	}
+	turn := r.rt.Uptime() + time.Duration(r.rt.Uint64()%uint64(reunionSpread))
+	for waiting := true; waiting; {
+		waiting = r.rt.Uptime() < turn && r.rt.Wait(p.life, p.wake, turn-r.rt.Uptime()) && r.canWait(p)
+	}
+}
+
+// canWait reports whether a partner has been out of touch, and stand-ins have its seats or this node's.
+func (r *Repairer) canWait(p *partner) bool {
+	r.mu.Lock()
+	shared, inTouch := p.shared, p.contact.state == answering
+	r.mu.Unlock()
+	if inTouch || r.awaitsAny(shared, p.id) || slices.ContainsFunc(shared, func(rec *quorum.Record) bool { return rec.Move != nil }) {
+		return false
+	}
+	// Until a node that is back has heard from control, most of its records still show it in its seats.
+	return slices.ContainsFunc(r.view.Mine(), func(rec *quorum.Record) bool { return rec.MayFollow(r.view.Self()) }) ||
+		!slices.ContainsFunc(shared, func(rec *quorum.Record) bool { return !rec.MayFollow(p.id) })
 }
 
 // followedKeys returns the keys of the shards that the node follows.

@@ -58,6 +58,7 @@ func (r *Repairer) follow(p *partner) {
 	wait, retry, pace := sched.Forever, sched.Backoff(0), cadence{ended: -surveyGap}
 	var records []*quorum.Record
 	for r.awaitTurn(p, wait); p.life.Err() == nil; r.awaitTurn(p, wait) {
+		r.awaitReunion(p)
 		r.mu.Lock()
 		newRecords := !slices.Equal(records, p.shared)
 		records = p.shared

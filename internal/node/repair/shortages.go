@@ -23,6 +23,28 @@ type shortages struct {
 type shortage struct {
 	status ShardStatus
 	until  time.Duration
+	// lasting says that no node's return ends it: the awaited one must also catch up, and then says so.
+	lasting bool
+}
+
+// review forgets the shortages that the terms may have changed. The lasting ones outlive good news of the nodes,
+// or every node would check all its shards several times in the seconds in which a zone comes back.
+func (s *shortages) review(t *Terms) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !t.routine() || s.under(t) {
+		return
+	}
+	worse := slices.ContainsFunc(s.nodes, func(n quorum.NodeID) bool { return t.away(n) && !slices.Contains(s.unwell, n) })
+	for ref, old := range s.shards { // the order makes no difference
+		if worse || !old.lasting {
+			delete(s.shards, ref)
+		} else if !slices.ContainsFunc(old.status.Past.Lacking, func(l Lack) bool { return t.absent(l.Keeper) }) {
+			old.status.Past = Past{}
+			s.shards[ref] = old
+		}
+	}
+	s.nodes, s.unwell = t.Nodes, t.Unwell
 }
 
 // standing returns the last status of a shard, if it was a shortage and nothing can have ended that.
@@ -54,5 +76,5 @@ func (s *shortages) note(t *Terms, status ShardStatus, stuck, crowded bool, now 
 			delete(s.shards, ref)
 		}
 	}
-	s.shards[rec.Ref()] = shortage{status, now + shortageStands}
+	s.shards[rec.Ref()] = shortage{status, now + shortageStands, crowded && hasGuest(rec) && !slices.ContainsFunc(rec.Voters(), t.away)}
 }

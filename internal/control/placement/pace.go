@@ -23,7 +23,7 @@ const (
 	paceBurst = 250 * time.Millisecond
 )
 
-// pacer charges moves for their shares of the fleet's seats and rate. The rate counts three times as much, since it goes with the series.
+// pacer charges moves for their shares of the fleet's seats and rate. The rate goes with the series.
 type pacer struct {
 	// strain is 1 for a fleet that is busy, and less for others.
 	strain          float64
@@ -38,7 +38,7 @@ func (f Fleet) pacer(p Policy) pacer {
 	strain := min(f.perNode(rate)/float64(p.PacedRowsPerSecond), 1)
 	return pacer{
 		strain: strain, ahead: f.Ahead,
-		perSeat: strain / 4 / float64(max(len(f.Shards), 1)), perRow: strain * 3 / 4 / float64(max(rate, 1)),
+		perSeat: strain / 2 / float64(max(len(f.Shards), 1)), perRow: strain / 2 / float64(max(rate, 1)),
 	}
 }
 

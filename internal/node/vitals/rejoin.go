@@ -15,9 +15,9 @@ import (
 // straight back would wait for all that, so it stays unready until it is done, while others can serve them.
 
 const (
-	// Its first calls to the nodes are spread over greetSpread, and at most maxGreetGap apart,
-	// so that a zone's handshakes do not come all at once. Its seats take longer to return.
-	greetSpread, maxGreetGap = 6 * time.Second, 200 * time.Millisecond
+	// Once it has its seats, it calls every node within greetSpread, at most maxGreetGap apart.
+	// Seats return to one node after another, so a zone's handshakes do not come all at once.
+	greetSpread, maxGreetGap = 4 * time.Second, 50 * time.Millisecond
 	// greetTimeout outlasts a dial that began while the node was cut off.
 	greetTimeout = 4 * time.Second
 	// maxRejoin is the longest that it stays unready for want of its seats or rows. It looks every rejoinLook.
@@ -43,6 +43,11 @@ func (m *Monitor) Rejoin(ctx context.Context, caughtUp func() bool, refresh func
 		}
 		m.rt.Wait(ctx, m.wasStranded, 0) // that is of the outage which has just ended
 		greeted, deadline := make(chan struct{}), m.rt.Uptime()+maxRejoin
+		for m.rt.Uptime() < deadline && !caughtUp() && !m.isStranded() {
+			if !pause() {
+				return
+			}
+		}
 		m.rt.Go(func() {
 			m.greet(ctx)
 			close(greeted)

@@ -331,7 +331,7 @@ func unwell(overview *control.Overview) (nodes []quorum.NodeID) {
 // collect gets a report from each witness that has not failed to answer.
 func (a *Admin) collect(ctx context.Context, witnesses []witness, terms repair.Terms) {
 	allowance := allowanceFor(len(terms.Nodes))
-	a.peers.Each(len(witnesses), len(witnesses), func(i int) {
+	a.peers.Stagger(ctx, len(witnesses), func(i int) {
 		if w := &witnesses[i]; w.err == nil {
 			req := &reportRequest{checkTimeout + allowance, terms}
 			req.Terms.Agreed = w.agreed

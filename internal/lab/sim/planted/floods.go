@@ -19,6 +19,7 @@ var floodBugs = []bug{
 	}},
 	{"floods: clients come back to a zone before its rows", "TestAZoneKeepsClientsAwayFromItsCutUntilItHasCaughtUp", []edit{
 		{"node/vitals/rejoin.go", " || !caughtUp()", ""},
+		{"node/vitals/rejoin.go", " && !caughtUp()", " && false"},
 	}},
 	{"floods: no node serves after an outage of the network", "TestNodesThatWereAllCutOffServeAsSoonAsTheyAreBack", []edit{
 		{"node/vitals/vitals.go", " && !m.othersAreCold()", ""},

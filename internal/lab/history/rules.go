@@ -15,20 +15,23 @@ import (
 	"time"
 )
 
-// Beside the load of a local run, one tenant has rules. A steady group counts rows that were all saved before it was loaded,
-// so its every result is known. One client changes another group again and again, one request at a time.
+// Beside the load of a local run, one tenant has rules. Steady groups count rows that were all saved before they were loaded,
+// so every result is known. One client changes another group again and again, one request at a time.
 
 const (
 	ruledTenant = "history-ruled"
 	rulesPath   = "/prometheus/config/v1/rules/history"
-	// countedRows is how many rows the steady group counts, each of another metric, and ruleInterval how often.
+	// steadyGroups is enough that nearly every member of the tenant's shard evaluates some.
+	steadyGroups = 8
+	// countedRows is how many rows a steady group counts, each of another metric, and ruleInterval how often.
 	countedRows, ruleInterval = 40, 2 * time.Second
 
-	steadyGroup = `name: steady
-interval: %v
+	steadyGroup = `name: steady%[3]d
+interval: %[1]v
+labels: {group: "%[3]d"}
 rules:
 - {record: seen, expr: 'sum(count_over_time({job="counted"}[1d])) or vector(0)'}
-- {alert: Short, expr: '(sum(count_over_time({job="counted"}[1d])) or vector(0)) != %d'}
+- {alert: Short, expr: '(sum(count_over_time({job="counted"}[1d])) or vector(0)) != %[2]d'}
 - {alert: Steady, expr: 'sum(count_over_time({job="counted"}[1d])) == %[2]d', for: 6s}
 `
 	changedGroup = "name: changed\nrules:\n- {record: revision_%d, expr: up}\n"
@@ -47,13 +50,13 @@ type Ruled struct {
 	Deed Deed `json:"deed"`
 	// Revision is that of the changed group, as it was sent or listed. 0 is its deletion.
 	Revision int `json:"revision,omitempty"`
-	// Steady says that a list has the steady group.
+	// Steady says that a list has all the steady groups.
 	Steady bool `json:"steady,omitempty"`
-	// Series is what the steady group has recorded.
+	// Series is what the steady groups have recorded.
 	Series []Series `json:"series,omitempty"`
 }
 
-// rule loads the steady group, and starts that client. stop returns once its last request has ended.
+// rule loads the steady groups, and starts that client. stop returns once its last request has ended.
 func (s *session) rule(ctx context.Context, tokens Tokens) (stop func()) {
 	config := func(method, path string, body []byte) request {
 		return request{method: method, path: rulesPath + path, tenant: ruledTenant, token: tokens.Read, contentType: "application/yaml", body: body}
@@ -63,7 +66,11 @@ func (s *session) rule(ctx context.Context, tokens Tokens) (stop func()) {
 		const row = `{"metric":{"__name__":"counted_%d","n":"%[1]d","job":"counted"},"values":[1],"timestamps":[%d]}` + "\n"
 		write.body = fmt.Appendf(write.body, row, i, time.Now().Add(-time.Minute).UnixMilli())
 	}
-	for _, r := range []request{write, config(http.MethodPost, "", fmt.Appendf(nil, steadyGroup, ruleInterval, countedRows))} {
+	setUp := []request{write}
+	for i := range steadyGroups {
+		setUp = append(setUp, config(http.MethodPost, "", fmt.Appendf(nil, steadyGroup, ruleInterval, countedRows, i)))
+	}
+	for _, r := range setUp {
 		_ = s.record.step("set up the rules", Serves, func() error {
 			return s.persist(ctx, func(ctx context.Context) error {
 				var e Event
@@ -88,7 +95,7 @@ func (s *session) rule(ctx context.Context, tokens Tokens) (stop func()) {
 				if found := revisionName.FindSubmatch(body); found != nil {
 					e.Ruled.Revision, _ = strconv.Atoi(string(found[1])) // it is digits
 				}
-				e.Ruled.Steady = bytes.Contains(body, []byte("name: steady"))
+				e.Ruled.Steady = bytes.Count(body, []byte("name: steady")) == steadyGroups
 				s.record.add(e)
 				sleep(running, probeEvery)
 			}
@@ -104,7 +111,7 @@ func (e Event) failure() error {
 	return fmt.Errorf("HTTP %d: %s", e.Code, e.Error)
 }
 
-// auditRules exports what the steady group has recorded, once that has a row for each interval up to now.
+// auditRules exports what the steady groups have recorded, once each has a row for each interval up to now.
 func (s *session) auditRules(ctx context.Context, tokens Tokens) {
 	until, path := time.Now().UnixMilli(), "/api/v1/export?match[]="+url.QueryEscape(`{__name__=~"seen|ALERTS_FOR_STATE"}`)
 	_ = s.record.step("make up the missed recordings", RulesAreRight, func() error {
@@ -114,18 +121,22 @@ func (s *session) auditRules(ctx context.Context, tokens Tokens) {
 			if !e.succeeded() {
 				return e.failure()
 			}
-			var times []int64
+			times := map[string][]int64{}
 			for line := range bytes.Lines(body) {
 				var series Series
 				if err := json.Unmarshal(line, &series); err != nil {
 					return fmt.Errorf("%v has more than numbers, as when it has been marked stale: %w", series.Labels, err)
 				}
 				if e.Ruled.Series = append(e.Ruled.Series, series); series.Labels["__name__"] == "seen" {
-					times = append(times, series.Times...)
+					times[series.Labels["group"]] = append(times[series.Labels["group"]], series.Times...)
 				}
 			}
 			s.record.add(e)
-			return gapIn(times, until)
+			var gaps error
+			for i := range steadyGroups {
+				gaps = errors.Join(gaps, gapIn(times[strconv.Itoa(i)], until))
+			}
+			return gaps
 		})
 	})
 }
@@ -164,7 +175,7 @@ func (c *checker) ruled(e Event) {
 			c.recorded(e, s)
 		}
 	case !r.Steady:
-		c.violate(e, GroupsHold, "a list lacks the group that was loaded first")
+		c.violate(e, GroupsHold, "a list lacks a group that was loaded at the start")
 	case r.Revision != c.rules.confirmed && !slices.Contains(c.rules.failed, r.Revision):
 		c.violate(e, GroupsHold, "a list has revision %d of a group, after %d was confirmed", r.Revision, c.rules.confirmed)
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"

@@ -2,8 +2,10 @@ package bench
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -47,6 +49,16 @@ func (t *rebuildTrace) note(status admin.Status, at time.Time) {
 		total += t.fetched[n.ID]
 	}
 	t.totals = append(t.totals, fetchedAt{at, total, cmp.Or(status.Progress.ThreeCopiesETASeconds, status.Progress.ETASeconds)})
+}
+
+// course says, for about twenty moments, how much had been fetched and how long the status expected the rest to take.
+func (t *rebuildTrace) course(began time.Time) string {
+	const moments = 20
+	var text strings.Builder
+	for seen := range slices.Chunk(t.totals, len(t.totals)/moments+1) {
+		fmt.Fprintf(&text, " %.0f:%.0f:%.0f", seen[0].at.Sub(began).Seconds(), 100*float64(seen[0].bytes)/float64(t.lost.Bytes), seen[0].eta)
+	}
+	return "second:percent fetched:ETA" + text.String()
 }
 
 // addRebuild records a trace of a rebuild that began at some time and took some seconds.

@@ -57,6 +57,7 @@ func (r *recoveryRun) loseDisk(ctx context.Context) error {
 	// A cap counts whole blocks, and the file system's own. With small parts that is much of it.
 	beyondCalm := float64(written-writtenBefore) - calmRate*time.Since(began).Seconds()
 	r.report.add("disk_written_over_lost", beyondCalm/float64(lost))
+	r.env.say("%s", trace.course(started))
 	r.report.addRebuild(trace, started, seconds)
 	var otherDisks float64
 	for _, n := range r.receivers() {

@@ -50,9 +50,6 @@ type shares struct {
 // Every commit writes, and few queries read from the disk itself, so reads leave less room.
 var writeShares, readShares = shares{2.0 / 3, 0.8}, shares{0.8, 0.87}
 
-// sparedShares are for the writes of a node that requests go round. Its commits need only keep up.
-var sparedShares = shares{0.9, 0.95}
-
 // observation is what a lane saw in one period.
 type observation struct {
 	length time.Duration

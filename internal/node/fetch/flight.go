@@ -1,15 +1,13 @@
 package fetch
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 const (
 	// flightTime is about how long this node should need to store the small parts that it has under way.
 	flightTime = 2 * time.Second
-	// firstFlightBytes stands for that until a batch has been timed, and leastFlightBytes is the least.
-	firstFlightBytes, leastFlightBytes = 512 << 10, 96 << 10
+	// leastFlightBytes is allowed on any disk. A commit writes some ten blocks of its own, so with
+	// smaller batches a slow disk would seem slower still, and get even smaller ones.
+	leastFlightBytes = 768 << 10
 	// batchesInFlight is how many batches share it, so that the disk has work while one waits for its source.
 	batchesInFlight = 3
 )
@@ -19,18 +17,20 @@ const (
 // receivers at the sources, and go on with shelves that control has given to others. A fast disk never meets the bound.
 type flight struct{ bytes int64 }
 
-func (f flight) limit() int64 { return cmp.Or(f.bytes, firstFlightBytes) }
+func (f flight) limit() int64 { return max(f.bytes, leastFlightBytes) }
 
-// learn takes the time of a batch that has ended. Waiting for the source does not count, so a slow one holds back no other.
+// learn takes the time of a batch that has ended. Waiting for the source never lowers the bound, so a slow one holds
+// back no other. Nor does it raise the bound, since the disk was writing meanwhile.
 func (f *flight) learn(b *batch, now time.Duration) {
 	if b.beside == 0 || b.got == 0 {
 		return
 	}
-	took := max(now-b.began-b.waited, time.Millisecond)
-	fits := int64(float64(b.beside) * float64(b.got) / float64(b.bytes) * flightTime.Seconds() / took.Seconds())
-	switch {
-	case took > flightTime:
-		f.bytes = max(min(f.limit(), fits), leastFlightBytes)
+	fitsIf := func(took time.Duration) int64 {
+		return int64(float64(b.beside) * float64(b.got) / float64(b.bytes) * flightTime.Seconds() / max(took, time.Millisecond).Seconds())
+	}
+	switch own, fits := now-b.began-b.waited, fitsIf(now-b.began); {
+	case own > flightTime:
+		f.bytes = min(f.limit(), fitsIf(own))
 	case fits > 2*f.limit():
 		f.bytes = fits / 2
 	case fits > f.limit():
@@ -46,9 +46,10 @@ func (j job) smallBytes() int64 {
 	return j.bytes
 }
 
-// inFlight returns the bytes of small parts that the batch counts for. Those that a source is late with count for nothing.
+// inFlight returns the bytes of small parts that the batch counts for. Those that are
+// written already, or that a source is late with, count for nothing.
 func (b *batch) inFlight(now time.Duration) int64 {
-	if b.state == waiting && now-b.waitingSince > flightTime {
+	if b.state == committing || b.state == waiting && now-b.waitingSince > flightTime {
 		return 0
 	}
 	return b.small

@@ -33,8 +33,9 @@ type batch struct {
 	window window
 	// cancel ends its calls. What has come by then is kept.
 	cancel context.CancelFunc
-	// errs has the outcome of each job. Only the batch's task uses it until the end.
-	errs []error
+	// errs has the outcome of each job, and stored the size of the parts committed. Only the batch's task uses them until the end.
+	errs   []error
+	stored int64
 
 	// Fetcher.mu guards the rest. got is the bytes that have come, and done the number of jobs that they complete.
 	state batchState

@@ -39,7 +39,7 @@ type queue struct {
 	batches []*batch
 	records map[quorum.NodeID]*record
 	flight  flight
-	// stored adds up what the batches that have ended got.
+	// stored adds up what the batches that have ended added to the store. A source that sifts reads far more.
 	stored int64
 	// mayLack says that the last listing had rows that are short of a copy, or came too early to tell.
 	mayLack bool
@@ -278,7 +278,7 @@ func (q *queue) endBatch(b *batch, now time.Duration) {
 		r.speed.add(speed{b.got + callCostBytes, now - b.began, b.waited, callCostBytes})
 		r.measuredAt = now
 		q.flight.learn(b, now)
-		if slices.Contains(b.errs, nil) || errors.Is(b.errs[0], errStopped) {
+		if q.stored += b.stored; b.kind == byID && slices.Contains(b.errs, nil) {
 			q.stored += b.got
 		}
 	}

@@ -155,6 +155,14 @@ func (in *Intake) jobOn(day extent.Day) *job {
 	return j
 }
 
+// Bytes returns the size of the parts that have been added.
+func (in *Intake) Bytes() (bytes int64) {
+	for _, c := range in.copies {
+		bytes += c.footer.Size
+	}
+	return bytes
+}
+
 // Commit makes the slices durable and held. A part that cannot be written does not keep the others out.
 func (in *Intake) Commit() error {
 	s := in.store

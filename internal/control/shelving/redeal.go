@@ -15,12 +15,13 @@ import (
 const (
 	// A shelf is dealt again only if that saves this share of the time that its receiver has left, and leastSaving seconds.
 	leastSavedShare, leastSaving = 0.1, 1.0
-	// A receiver is late if it would take this share longer than the rebuild must.
-	lateBy = 0.05
+	// A receiver is late if it would take this share longer than the rebuild must. Speeds wander by nearly
+	// as much. One that is truly a little slow passes that mark later, while it still has enough to give away.
+	lateBy = 0.25
 	// sourceSpeed is how fast a source is taken to be, where the median receiver has 1. Requests leave more of a disk's reads than of its writes.
 	sourceSpeed = 1.25
-	// A receiver has begun the work of underWaySeconds, and will finish it. An idle one takes startSeconds to begin.
-	underWaySeconds, startSeconds = 2.0, 0.5
+	// A receiver has begun the work of underWaySeconds, or underWayBytes, and will finish it. An idle one takes startSeconds to begin.
+	underWaySeconds, underWayBytes, startSeconds = 2.0, 1 << 20, 1.0
 	// halfBetterBy is the share of the time that halving a shelf must save beyond moving a whole one. Its parts have to be cut.
 	halfBetterBy = 0.1
 	// maxFormer ends the dealing of one shelf. If its sources are what is slow, it makes any receiver seem so.
@@ -202,7 +203,7 @@ type handover struct {
 // lighten gives one of a receiver's shelves, or half of one, to another, and reports whether that was worth doing.
 func (p *planner) lighten(late *receiver, receivers []*receiver) bool {
 	best := handover{ends: min(late.ends(0)*(1-leastSavedShare), late.ends(0)-leastSaving)}
-	unbegun := max(1-underWaySeconds/late.ends(0), 0)
+	unbegun := max(1-max(underWaySeconds, underWayBytes/late.speed)/late.ends(0), 0)
 	consider := func(t task, halved bool, betterBy float64) {
 		if to := taker(t, late.node, receivers); to != nil {
 			if ends := max(late.ends(-t.left*unbegun), max(to.ends(0), startSeconds)+t.left/to.speed); ends < best.ends*(1-betterBy) {

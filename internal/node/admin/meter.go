@@ -14,7 +14,8 @@ const (
 	// minRateSpan is the least time over which a rate is given.
 	minRateSpan = 50 * time.Millisecond
 	// provenSpan is how long a node must have been busy for control to deal a rebuild by its speed.
-	provenSpan = 3 * time.Second
+	// For the first unsettledSpan, its speed mostly shows how soon its sources answered.
+	provenSpan, unsettledSpan = 3 * time.Second, 8 * time.Second
 	// After stalledAfter with no byte, it has stalled. The speed of an idle node doubles every doubledEvery, so that it is tried again.
 	stalledAfter, doubledEvery = 10 * time.Second, 10 * time.Second
 	// readingGap is the least time between the readings that are kept.
@@ -98,7 +99,7 @@ func (m *meter) prove(now reading, speed int64, busy time.Duration) int64 {
 		m.shortSince = now.at
 	case now.at-max(m.moved, m.shortSince) >= stalledAfter:
 		m.proven, m.provenAt = shelving.Stalled, now.at
-	case busy >= provenSpan && speed > 0:
+	case busy >= provenSpan && speed > 0 && now.at-m.shortSince >= unsettledSpan:
 		m.proven, m.provenAt = speed, now.at
 	}
 	const maxDoublings = 20

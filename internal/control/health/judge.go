@@ -36,6 +36,8 @@ type nodeCase struct {
 	zone string
 	// answers says that it is in touch, and that other nodes reach it.
 	answers bool
+	// stuck says that its disk hangs now, and that no rebuild explains it.
+	stuck bool
 	// inTouchFor is 0 while the node is not in touch with control.
 	inTouchFor time.Duration
 	// unwellFor grows while there is a fault, and shrinks half as fast while there is none, so that one which comes and goes adds up.
@@ -44,7 +46,7 @@ type nodeCase struct {
 	evictedFor time.Duration
 }
 
-// Review takes in the evidence after some more time has passed. A node is evicted once it has been unwell for evictAfter.
+// Review takes in the evidence after some more time has passed. A node is evicted once it has been unwell for evictAfter, or at once if only its disk hangs.
 // The result has the nodes that are not OK or have strikes, in the order of nodes.
 func (j *Judge) Review(nodes []Node, passed, evictAfter time.Duration) []Verdict {
 	e, known := gather(nodes), j.cases
@@ -74,7 +76,7 @@ func (j *Judge) Review(nodes []Node, passed, evictAfter time.Duration) []Verdict
 		if disk := n.Report.Disk; c.State == Failed && (disk.Failure != "" || n.Exhausted) {
 			c.Hung = disk.Hung
 		}
-		c.answers = e.answers(n.ID)
+		c.answers, c.stuck = e.answers(n.ID), c.Hung && n.Report.Disk.Hung && !n.Refilling
 		inTouch = append(inTouch, c)
 	}
 	evict(inTouch, len(nodes), evictAfter)
@@ -146,7 +148,7 @@ func (c *nodeCase) hear(f finding, step, evictAfter time.Duration) {
 func evict(cases []*nodeCase, nodes int, evictAfter time.Duration) {
 	var due []*nodeCase
 	for _, c := range cases {
-		if c.Evicted || (c.State != OK && c.unwellFor >= evictAfter && !c.sharesFault(cases)) {
+		if c.Evicted || (c.State != OK && (c.unwellFor >= evictAfter || c.hangsAlone(cases)) && !c.sharesFault(cases)) {
 			due = append(due, c)
 		}
 	}
@@ -160,6 +162,12 @@ func evict(cases []*nodeCase, nodes int, evictAfter time.Duration) {
 			c.Evicted, c.Strikes = true, min(c.Strikes+1, maxStrikes)
 		}
 	}
+}
+
+// hangsAlone reports whether the node's disk is stuck while no other has failed. There is then nothing to wait for.
+// Several that hang together are usually overloaded, and moving their seats would spread that.
+func (c *nodeCase) hangsAlone(cases []*nodeCase) bool {
+	return c.stuck && !slices.ContainsFunc(cases, func(other *nodeCase) bool { return other != c && other.State == Failed })
 }
 
 // urgency orders the nodes that deserve eviction. Of two alike, the one that is out already stays out.

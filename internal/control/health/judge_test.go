@@ -57,6 +57,26 @@ func TestAtMostATenthAreEvicted(t *testing.T) {
 	}
 }
 
+func TestADiskThatHangsAloneIsEvictedAsSoonAsThatIsConfirmed(t *testing.T) {
+	hanging := func(disks ...int) *fleet {
+		f := newFleet(30)
+		for _, i := range disks {
+			*f.disk(i) = health.Disk{Failure: "a write has hung", Hung: true}
+		}
+		return f
+	}
+	alone := hanging(0)
+	require.Empty(t, alone.after(2))
+	require.Equal(t, []quorum.NodeID{"n0"}, alone.after(1))
+
+	receiver := hanging(0)
+	receiver.nodes[0].Refilling = true
+	for _, overloaded := range []*fleet{hanging(0, 1), receiver} {
+		require.Empty(t, overloaded.after(14))
+		require.NotEmpty(t, overloaded.after(1))
+	}
+}
+
 func TestAPassingFaultEvictsNobodyUnlessItKeepsComing(t *testing.T) {
 	episodes := func(bad, good int) []quorum.NodeID {
 		f := newFleet(6)

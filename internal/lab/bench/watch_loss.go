@@ -48,6 +48,7 @@ func WatchLoss(
 			env.say("%d bytes are on two copies; %s", status.BytesOnTwoCopies, strings.Join(status.Reasons[:min(len(status.Reasons), 3)], "; "))
 		}
 		if clock.stage == rebuilt {
+			env.say("%s", clock.trace.course(clock.rebuild.from))
 			return clock.report(diskRate), nil
 		}
 	}

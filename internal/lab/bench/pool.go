@@ -81,6 +81,8 @@ type pool struct {
 	calm    window
 	calmP99 time.Duration // of writes or of queries, whichever is higher
 	heals   []window
+	// away says that the victims have left, and have yet to return.
+	away bool
 	// overloaded says that catchUp has run out of patience.
 	overloaded bool
 }
@@ -120,6 +122,11 @@ func (p *pool) watchCalm(ctx context.Context, d time.Duration) error {
 			return err
 		}
 	}
+	if !p.away {
+		if _, err := converged.await(ctx, p.c.Nodes[0].Admin); err != nil {
+			return err
+		}
+	}
 	if err := p.settle(ctx, d/3); err != nil {
 		return err
 	}
@@ -130,12 +137,9 @@ func (p *pool) watchCalm(ctx context.Context, d time.Duration) error {
 	return err
 }
 
-// settle waits until the cluster has converged and the p99s have stopped falling. A slow calm would flatter every ratio to it.
+// settle waits until the p99s have stopped falling. A slow calm would flatter every ratio to it.
 func (p *pool) settle(ctx context.Context, look time.Duration) error {
 	const looks, steady = 10, 0.8
-	if _, err := converged.await(ctx, p.c.Nodes[0].Admin); err != nil {
-		return err
-	}
 	var bestWrites, bestQueries float64
 	for i := range looks {
 		w := wait(ctx, look)
@@ -161,6 +165,7 @@ func (p *pool) timeForEnough(ctx context.Context, look time.Duration) time.Durat
 
 // leave takes clients away from the victims, as a load balancer would.
 func (p *pool) leave(ctx context.Context) {
+	p.away = true
 	p.use(p.c.Without(p.victims...))
 	wait(ctx, drainTime)
 }
@@ -169,6 +174,7 @@ func (p *pool) leave(ctx context.Context) {
 // Each victim gets its share of the clients as soon as it passes its probe. see is as for goal.seenBy.
 func (p *pool) timeHeal(ctx context.Context, see func(admin.Status), begin func() error) (float64, admin.Status, error) {
 	p.catchUp(ctx)
+	p.away = false
 	healing := window{from: time.Now()}
 	if err := begin(); err != nil {
 		return 0, admin.Status{}, err

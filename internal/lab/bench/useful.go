@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 )
 
 // usefulStep is how finely the time until a node is useful is measured.
@@ -58,4 +59,12 @@ func (r *Report) addUseful(t traffic, calm window, heals []window, returned []st
 		}
 	}
 	r.atMost("useful_seconds", longest.Seconds(), maxSeconds)
+
+	// Work that a heal has only put off would show here.
+	var aftermaths []window
+	for _, heal := range heals {
+		aftermaths = append(aftermaths, window{heal.to, heal.to.Add(span)})
+	}
+	r.add("after_write_p99_ms", loadgen.Summarize(t.writes.during(aftermaths...), nil).P99)
+	r.add("after_query_p99_ms", loadgen.Summarize(t.queries.during(aftermaths...), nil).P99)
 }

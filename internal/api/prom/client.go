@@ -2,6 +2,7 @@ package prom
 
 import (
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -33,8 +34,15 @@ type client struct {
 
 func (w client) Write(p []byte) (n int, err error) {
 	err = w.wait(func() error {
-		n, err = w.ResponseWriter.Write(p)
-		return err
+		yield := w.call.Yielder()
+		for piece := range slices.Chunk(p, flushBytes) { // each may be compressed
+			yield()
+			written, err := w.ResponseWriter.Write(piece)
+			if n += written; err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	return n, err
 }

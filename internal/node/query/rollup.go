@@ -90,8 +90,10 @@ func (ru *rollup) evaluate(ctx context.Context, req Request, l leg) (Gaps, error
 	sel := req.selection()
 	sel.Plan = l.plan.ForReplicas()
 	return ru.run(ctx, req, sel, shardWidth, func(p *scan.Page) error {
+		yield := ru.cfg.Shares.Yielder(req.Tenant)
 		if p.Rolled != nil {
 			for _, g := range p.Rolled.Groups {
+				yield()
 				g.From += l.first
 				ru.table.Merge(g)
 			}
@@ -101,6 +103,7 @@ func (ru *rollup) evaluate(ctx context.Context, req Request, l leg) (Gaps, error
 		}
 		evaluator := ru.table.NewEvaluatorOf(l.plan, ctx.Err)
 		for i := range p.Series {
+			yield()
 			if err := cmp.Or(evaluator.Add(p.Series[i].Labels, &p.Series[i].Samples), ru.chargeGrowth(), ctx.Err()); err != nil {
 				return err
 			}

@@ -65,3 +65,21 @@ func TestAColdNodeGivesWayBeforeItsFirstCommit(t *testing.T) {
 		require.False(t, budget.Bypassed())
 	}))
 }
+
+func TestLongWorkWithoutATurnGivesWayOnlyToOtherTenants(t *testing.T) {
+	require.NoError(t, simsched.New(1).Run(func(p *simsched.Process) {
+		rt := &watchedWay{Runtime: p}
+		shares := pace.NewShares(rt, 4)
+		givesWayAfter := func(d time.Duration) bool {
+			yield := shares.Yielder("acme")
+			sched.Sleep(context.Background(), p, d)
+			rt.gave = false
+			yield()
+			return rt.gave
+		}
+		require.False(t, givesWayAfter(time.Second))
+		shares.Standing("other")
+		require.False(t, givesWayAfter(2*time.Millisecond))
+		require.True(t, givesWayAfter(10*time.Millisecond))
+	}))
+}

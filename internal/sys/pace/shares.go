@@ -238,6 +238,19 @@ func (t *Turn) GiveWay() {
 	}
 }
 
+// Yielder returns a function like Turn.GiveWay for one task that computes for a tenant without a turn, because it may also wait.
+func (s *Shares) Yielder(tenant string) func() {
+	if s == nil {
+		return func() {}
+	}
+	began, standing := s.rt.Uptime(), sync.OnceValue(func() Standing { return s.Standing(tenant) })
+	return func() {
+		if took := s.rt.Uptime() - began; took > shortWork[Heavy] && standing() != Alone && took > shortWork[standing()] {
+			s.rt.GiveWay(sliceTime)
+		}
+	}
+}
+
 // Spend charges for work that the task has set off elsewhere, and that will take about so long.
 // A heavy tenant keeps its processor idle meanwhile, but not once done is closed.
 func (t *Turn) Spend(ctx context.Context, work time.Duration, done <-chan struct{}) {

@@ -147,7 +147,8 @@ func (c *Call) push(ctx context.Context, p *pushedQuery) error {
 		table, gaps, err = c.reader.RollupTwins(ctx, req, p.sent())
 	}
 	if err == nil {
-		p.result, err = p.finish(table.Groups())
+		yield := c.Yielder()
+		p.result, err = p.finish(table.GroupsYielding(yield), yield)
 	}
 	if errors.Is(err, pushdown.ErrDeclined) {
 		share.refund()
@@ -164,7 +165,7 @@ func (c *Call) push(ctx context.Context, p *pushedQuery) error {
 }
 
 // finish turns complete groups into series, sorted by their labels. It empties the groups.
-func (p *pushedQuery) finish(groups []*pushdown.Group) (promql.Matrix, error) {
+func (p *pushedQuery) finish(groups []*pushdown.Group, yield func()) (promql.Matrix, error) {
 	if p.metrics = map[string]bool{}; p.sent().KeepName {
 		for _, g := range groups {
 			p.metrics[rows.LabelValue(g.Labels, rows.MetricName)] = true
@@ -173,17 +174,18 @@ func (p *pushedQuery) finish(groups []*pushdown.Group) (promql.Matrix, error) {
 		if err := table.AddNamed(groups); err != nil {
 			return nil, err
 		}
-		groups = table.Groups()
+		groups = table.GroupsYielding(yield)
 	} else if len(groups) > 0 {
 		p.metrics[p.metric()] = true
 	}
-	return asMatrix(&p.plan, p.plan.Start+p.plan.Offset, groups)
+	return asMatrix(&p.plan, p.plan.Start+p.plan.Offset, groups, yield)
 }
 
 // asMatrix is finish for the groups of any plan, whose first step is shown at start.
-func asMatrix(plan *pushdown.Plan, start int64, groups []*pushdown.Group) (promql.Matrix, error) {
+func asMatrix(plan *pushdown.Plan, start int64, groups []*pushdown.Group, yield func()) (promql.Matrix, error) {
 	result := make(promql.Matrix, len(groups))
 	for i, g := range groups {
+		yield()
 		points := make([]promql.FPoint, 0, len(g.Aggregates))
 		for j, aggregate := range g.Aggregates {
 			if aggregate.Count == 0 {
@@ -197,7 +199,7 @@ func asMatrix(plan *pushdown.Plan, start int64, groups []*pushdown.Group) (promq
 		}
 		result[i], g.Aggregates = promql.Series{Metric: rows.DecodeLabels(g.Labels), Floats: points}, nil
 	}
-	slices.SortFunc(result, byLabels)
+	pushdown.SortYielding(result, byLabels, yield)
 	return result, nil
 }
 

@@ -54,7 +54,7 @@ func (c *Call) execCached(ctx context.Context, q promql.Query) *promql.Result {
 		*k.stmt, c.notes, c.conflicts, c.piece = asked, nil, rows.Conflicts{}, piece{pieceRows: c.pieceRows}
 		return c.execInPieces(ctx, q)
 	}
-	answer, err := asMatrix(&expression.Windows, all.start, table.Groups())
+	answer, err := asMatrix(&expression.Windows, all.start, table.Groups(), c.Yielder())
 	cost := query.Cost{Points: int64(answer.TotalSamples()), Bytes: ResultBytes(answer) - held.taken.Bytes}
 	return &promql.Result{Value: answer, Err: cmp.Or(err, held.charge(cost))}
 }

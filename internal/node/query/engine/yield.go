@@ -50,3 +50,6 @@ func yielding(function promql.FunctionCall) promql.FunctionCall {
 		return function(vectors, window, args, helper)
 	}
 }
+
+// Yielder returns a function with which one task of the call lets other tenants go first, while it has no turn.
+func (c *Call) Yielder() func() { return c.shares.Yielder(c.tenant) }

@@ -223,11 +223,25 @@ func (acc *Accumulator) Size() (aggregates, bytes int64) {
 }
 
 // Groups returns the groups, in a fixed order. Nothing may be added afterwards.
-func (acc *Accumulator) Groups() []*Group {
+func (acc *Accumulator) Groups() []*Group { return acc.GroupsYielding(func() {}) }
+
+// GroupsYielding is Groups with many calls of yield.
+func (acc *Accumulator) GroupsYielding(yield func()) []*Group {
 	groups := make([]*Group, 0, len(acc.groups))
 	for g := range maps.Values(acc.groups) {
 		groups = append(groups, &g.Group)
 	}
-	slices.SortFunc(groups, func(a, b *Group) int { return strings.Compare(a.Labels, b.Labels) })
+	SortYielding(groups, func(a, b *Group) int { return strings.Compare(a.Labels, b.Labels) }, yield)
 	return groups
+}
+
+// SortYielding is slices.SortFunc with a call of yield after every few hundred comparisons.
+func SortYielding[S ~[]E, E any](list S, compare func(a, b E) int, yield func()) {
+	var compared uint8
+	slices.SortFunc(list, func(a, b E) int {
+		if compared++; compared == 0 {
+			yield()
+		}
+		return compare(a, b)
+	})
 }

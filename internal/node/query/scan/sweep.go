@@ -130,7 +130,8 @@ func (sc *scan) tableRows() int64 {
 func (sc *scan) assemble(done []*gather, cuts []extent.Range) *Page {
 	p := &Page{Words: sc.foundWords.sorted()} // of all slices, since each passes over what the others found
 	if sc.table != nil {
-		p.Rolled = &Rolled{Groups: sc.table.Groups(), Conflicts: sc.table.Conflicts(), Samples: sc.table.Count(pushdown.Counts{})}
+		groups := sc.table.GroupsYielding(sc.cfg.Shares.Yielder(sc.sel.Tenant))
+		p.Rolled = &Rolled{Groups: groups, Conflicts: sc.table.Conflicts(), Samples: sc.table.Count(pushdown.Counts{})}
 	}
 	var size int64
 	for i, g := range done {

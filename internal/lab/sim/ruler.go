@@ -62,6 +62,8 @@ type Rulers struct {
 	Interval, Offset time.Duration
 	// Slow is how long each query takes.
 	Slow time.Duration
+	// Running counts the queries that are under way.
+	Running int
 	// AnnexWrites counts the writes that changes of groups have begun.
 	AnnexWrites int
 	// Counts has the answers to each query of a range, which is the number of its rows.
@@ -167,6 +169,8 @@ func (r *Rulers) isOn(at time.Time) bool {
 }
 
 func (r *Rulers) query(ctx context.Context, rt sched.Runtime, n *node.Node, text string, at time.Time) (promql.Vector, []string, error) {
+	r.Running++
+	defer func() { r.Running-- }()
 	if r.halted || slices.Contains(r.Refused, text) || (r.Slow > 0 && !sched.Sleep(ctx, rt, r.Slow)) {
 		return nil, nil, &ruler.RefusedError{Err: errors.New("the story refuses it, or it was cancelled")}
 	}

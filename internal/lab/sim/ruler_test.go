@@ -220,6 +220,22 @@ func TestAGroupMovesOnceEachWayAndMissesNoSlotWhenAStandInComesAndGoes(t *testin
 	}, func(s *sim.Settings) { s.Nodes = 6 })
 }
 
+func TestGroupsWaitForEachOtherWhileQueriesAreSlow(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		for len(r.groups) < 150 {
+			r.groups = append(r.groups, fmt.Sprint("g", len(r.groups)))
+			r.NoError(r.Load(r.a, r.groups[len(r.groups)-1]))
+		}
+		r.Slow = 3 * sim.RuleInterval
+		r.Sleep(r.Slow)
+		r.Less(r.Running, 100)
+		r.Slow = 0
+		r.Sleep(takeover)
+		r.CheckCalm(r.groups)
+		r.recordedWithoutGaps(r.a)
+	})
+}
+
 func TestARuleWaitsForTheRecordingsThatItLooksBackOn(t *testing.T) {
 	playRuled(t, func(r *ruled) {
 		r.NoError(r.LoadRules(r.a, "counting", rulefile.Rule{Record: "beat", Expr: "signal"}, rulefile.Rule{Record: "copy:counting", Expr: "count_over_time(beat[1m])"}))

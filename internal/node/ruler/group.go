@@ -135,8 +135,7 @@ func (g *group) step(ctx context.Context) time.Duration {
 		return min(tick, g.stored.Every()/2)
 	}
 	if slot > g.done {
-		g.makeUpFirst(ctx, slot)
-		g.evaluate(g.outer, slot) // it is finished even if the group moves, since its next evaluator may come too late for this slot
+		g.evaluateInTurn(ctx, slot)
 		g.done = slot
 	}
 	untilNext := func() time.Duration {
@@ -148,6 +147,16 @@ func (g *group) step(ctx context.Context) time.Duration {
 		return max(min(untilNext(), retryEvery), 0)
 	}
 	return max(untilNext(), 0)
+}
+
+func (g *group) evaluateInTurn(ctx context.Context, slot int64) {
+	place, err := g.r.evaluating.Take(ctx, g.Tenant)
+	if err != nil {
+		return // the group has moved, with this slot
+	}
+	defer place.Leave()
+	g.makeUpFirst(ctx, slot)
+	g.evaluate(g.outer, slot) // it is finished even if the group moves, since its next evaluator may come too late for this slot
 }
 
 func (g *group) setTrouble(err error) { g.locked(func() { g.trouble = err }) }

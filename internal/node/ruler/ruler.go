@@ -34,6 +34,8 @@ const (
 	DefaultMemoryBytes = 256 << 20
 	// maxLoading is how many groups a node reads at once, with their state.
 	maxLoading = 16
+	// maxEvaluating is how many it evaluates at once. The rest wait here, where that costs nothing, and not in the queues of replicas.
+	maxEvaluating = 64
 	// maxMakingUp is how many missed evaluations it makes up at once.
 	maxMakingUp = 4
 )
@@ -78,6 +80,7 @@ type Ruler struct {
 	rt                sched.Runtime
 	tasks             *sched.Group
 	loading, makingUp *pace.Places
+	evaluating        *pace.Places
 	memory            *holdings
 	metrics           metrics
 	// replan asks for the groups to be dealt again without waiting for the next tick.
@@ -103,6 +106,7 @@ func New(cfg Config) *Ruler {
 		loading: cfg.Shares.NewHalves(maxLoading), makingUp: cfg.Shares.NewHalves(maxMakingUp), memory: newHoldings(cfg.Memory, cfg.MemoryBytes),
 		peers: map[quorum.NodeID]*peer{}, groups: map[string]map[ID]*group{},
 	}
+	r.evaluating = cfg.Shares.NewPlaces(maxEvaluating, pace.Most{pace.Alone: maxEvaluating / 2, pace.Light: maxEvaluating / 4, pace.Heavy: maxEvaluating / 8})
 	r.metrics = newMetrics(r)
 	offerMethod.Handle(cfg.Endpoint, r.serveOffer)
 	reportMethod.Handle(cfg.Endpoint, r.serveReport)

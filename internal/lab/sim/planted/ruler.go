@@ -27,6 +27,9 @@ var rulerBugs = []bug{
 	{"ruler: a slot that is handed over counts as evaluated", "TestAGroupMovesOnceEachWayAndMissesNoSlotWhenAStandInComesAndGoes", []edit{
 		{"node/ruler/recall.go", "changed)), due-g.interval())", "changed)), due)"},
 	}},
+	{"ruler: all groups are evaluated at once", "TestGroupsWaitForEachOtherWhileQueriesAreSlow", []edit{
+		{"node/ruler/group.go", "g.makeUpFirst(ctx, slot)", "place.Leave()\ng.makeUpFirst(ctx, slot)"},
+	}},
 	{"ruler: a stand-in takes groups", "TestAGroupMovesOnceEachWayAndMissesNoSlotWhenAStandInComesAndGoes", []edit{
 		{"node/ruler/owners.go", "willing = standsIn", "willing = evaluates"},
 	}},

@@ -42,7 +42,7 @@ With Prometheus's `rules` and `notifier` packages and what they import, the bina
 
 The benchmark missed 1.2 to 2.4% of its evaluations through a lost zone, nearly all just after the zone returned. Slow evaluations were blamed at first. Neither finishing those under way nor having the old evaluator do a last slot helped: that run missed 1.9%.
 
-Each slot belonged to whoever should have had the group at its instant, judged by the *present* members and offers. But a group moved several times as a seat came back: from the stand-in to the two others,
+The cause was found by reading the code. Each slot belonged to whoever should have had the group at its instant, judged by the *present* members and offers. But a group moved several times as a seat came back: from the stand-in to the two others,
 to a member that had yet to answer, back when it answered with no offer, and to it again. Each node was stopped while it was still reading the group's state, and the last left the slot to one that no longer had it.
 
 243e88ef made three changes, which were measured only together:
@@ -51,8 +51,22 @@ to a member that had yet to answer, back when it answered with no offer, and to 
 - A stand-in ranks after the other members, so a lost zone moves a group once out and once back. Ranking it as the member that it stands in for was considered, and would still have moved each group four times.
 - A member that has yet to answer gets no groups from one that is evaluating.
 
-The lost zone then missed 0.19% or nothing. One more run shared its three cores with a history checker's cluster and three tests, by mistake. It made 1,365 evaluations a second at 1,154 µs each,
-and missed 38% in the calm, 90% through the kill and 59% through the lost zone. Why an evaluation costs three times as much in such an overload was not looked into. Making up recordings may be part of it.
+The lost zone then missed 0.19% in one run and nothing in another.
+
+## Overload
+
+Two other runs shared their three cores with a history checker's cluster. One missed 38% in the calm, 90% through the kill and 59% through the lost zone, and an evaluation cost 1,154 µs.
+In the other the lost zone missed 61% among the tenants that could be checked, and two minutes later clients were still refused with "too many reads at once". The first was put down to the neighbour. The second showed a real fault.
+
+Every group that was due began its queries at once. After any spell without CPU, thousands waited in the replicas' queues, many were refused there, and those became recordings to make up.
+A node now evaluates 64 groups at once, and the rest wait for a place. No other number was tried.
+
+| After | With no limit | With it |
+|---|---|---|
+| 24 busy loops on the same cores for 20 s | 45 s later, 1,600 evaluations a second, half of them refused | None missed or refused |
+| All nodes stopped for 85% of each second, for 25 s | Not run | Caught up within 15 s. None skipped or refused |
+
+Each is one run. The cost is that a node keeps up only while its groups' evaluations take under 64 seconds in all for each second.
 
 ## What went wrong
 

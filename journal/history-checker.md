@@ -42,3 +42,8 @@ Both came from a drain that had just been undone.
 
 - That `converged` must be false while any node is down. A node with no shards is no member. The check now counts seats.
 - That a converged shard has one member in each zone. For some seconds it may not, and the proof then wiped all three.
+
+## Rules
+
+The checks of rules were tried on a build whose takeovers forget their alerts. With one group, a run of a minute passed it. With eight groups and three nodes, a run of 40 s named the promise.
+That trial was by hand. The package's test doctors a record in each way that the checks cover.

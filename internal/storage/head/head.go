@@ -127,7 +127,7 @@ func (h *Head) mergeRuns(yield func()) {
 		if i < 0 {
 			return
 		}
-		merged := seriesOf(h.series).mergeYielding(runs[i], runs[i+1], yield)
+		merged := seriesOf(h.series).merge(runs[i], runs[i+1], yield)
 		h.sorting.Lock()
 		h.mu.Lock()
 		if now := h.columns.order.runs; len(now) > i+1 && &now[i][0] == &runs[i][0] && &now[i+1][0] == &runs[i+1][0] {
@@ -158,12 +158,20 @@ func (h *Head) HandlesIn(keys extent.Range) []*rows.Handle {
 		defer h.mu.RUnlock()
 		return h.columns.withKey(keys.First)
 	}
-	entries := h.entriesIn(keys)
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	series := make([]*rows.Handle, len(entries))
-	for i, e := range entries {
-		series[i] = h.columns.owner(e.id)
+	return h.HandlesYielding(keys, never)
+}
+
+// HandlesYielding is HandlesIn for the background. It calls yield as Tidy does.
+func (h *Head) HandlesYielding(keys extent.Range, yield func()) []*rows.Handle {
+	entries := h.entriesIn(keys, yield)
+	series := make([]*rows.Handle, 0, len(entries))
+	for some := range slices.Chunk(entries, shortRun) {
+		h.mu.RLock()
+		for _, e := range some {
+			series = append(series, h.columns.owner(e.id))
+		}
+		h.mu.RUnlock()
+		yield()
 	}
 	return series
 }
@@ -206,7 +214,7 @@ func (h *Head) Sorted(keys extent.Range) iter.Seq2[*rows.Series, *rows.Samples] 
 	return func(yield func(*rows.Series, *rows.Samples) bool) {
 		var group [prefetchRows]readSeries
 		var names rows.Speller
-		for entries := h.entriesIn(keys); len(entries) > 0; {
+		for entries := h.entriesIn(keys, never); len(entries) > 0; {
 			n := h.readGroup(entries[:min(len(entries), len(group))], group[:])
 			if n == 0 {
 				if !h.yieldLong(entries[0].id, math.MinInt64, math.MaxInt64, &group[0].Samples, yield) {
@@ -249,8 +257,8 @@ func (h *Head) readGroup(entries []entry, into []readSeries) (n int) {
 }
 
 // entriesIn returns the columns whose key is in keys, sorted by series.
-func (h *Head) entriesIn(keys extent.Range) []entry {
+func (h *Head) entriesIn(keys extent.Range, yield func()) []entry {
 	h.Index()
 	h.sortArrivals(1)
-	return h.order().within(h.series, keys)
+	return h.order().within(h.series, keys, yield)
 }

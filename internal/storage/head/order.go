@@ -51,7 +51,7 @@ func (o keyOrder) sorted(series seriesOf) [][]entry {
 	runs, run := o.runs, slices.Clone(o.arrivals)
 	slices.SortFunc(run, series.compare)
 	for last := len(runs) - 1; last >= 0 && len(runs[last]) < min(runRatio*len(run), shortRun); last-- {
-		run, runs = series.merge(runs[last], run), runs[:last]
+		run, runs = series.merge(runs[last], run, never), runs[:last]
 	}
 	return append(slices.Clip(runs), run)
 }
@@ -69,7 +69,7 @@ func nextMerge(runs [][]entry) int {
 
 // within returns the sorted columns with a key in keys, leaving out arrivals.
 // The caller must not change the result.
-func (o keyOrder) within(series seriesOf, keys extent.Range) []entry {
+func (o keyOrder) within(series seriesOf, keys extent.Range, yield func()) []entry {
 	switch len(o.runs) {
 	case 0:
 		return nil
@@ -81,7 +81,8 @@ func (o keyOrder) within(series seriesOf, keys extent.Range) []entry {
 	if len(o.runs[0]) >= runRatio*len(o.runs[1]) {
 		cut = 1
 	}
-	return series.merge(keyOrder{runs: o.runs[:cut]}.within(series, keys), keyOrder{runs: o.runs[cut:]}.within(series, keys))
+	older, newer := keyOrder{runs: o.runs[:cut]}, keyOrder{runs: o.runs[cut:]}
+	return series.merge(older.within(series, keys, yield), newer.within(series, keys, yield), yield)
 }
 
 // since returns the columns from first on that have a key in keys, in no order.
@@ -126,25 +127,28 @@ func (series seriesOf) compare(a, b entry) int {
 	return series(a.id).Compare(series(b.id))
 }
 
-// merge merges two sorted runs.
-func (series seriesOf) merge(a, b []entry) []entry {
+// never is the yield of a reader.
+func never() {}
+
+// merge merges two sorted runs, with a call of yield after every shortRun entries.
+func (series seriesOf) merge(a, b []entry, yield func()) []entry {
 	if len(a) == 0 {
 		return b
 	}
 	if len(b) == 0 {
 		return a
 	}
-	merged, a, b := series.mergeSome(make([]entry, 0, len(a)+len(b)), a, b, math.MaxInt)
-	return append(append(merged, a...), b...)
-}
-
-// mergeYielding is merge with a call of yield after every shortRun entries.
-func (series seriesOf) mergeYielding(a, b []entry, yield func()) []entry {
 	merged := make([]entry, 0, len(a)+len(b))
 	for ; len(a) > 0 && len(b) > 0; yield() {
 		merged, a, b = series.mergeSome(merged, a, b, shortRun)
 	}
-	return append(append(merged, a...), b...)
+	for _, rest := range [][]entry{a, b} {
+		for some := range slices.Chunk(rest, shortRun) {
+			merged = append(merged, some...)
+			yield()
+		}
+	}
+	return merged
 }
 
 // mergeSome appends the least entries of two runs to merged, until one ends or it has taken most. It also returns what is left of them.

@@ -223,7 +223,7 @@ func (s *Store) flushHead(ctx context.Context, h *dayHead) error {
 		return err
 	}
 	start := s.rt.Uptime()
-	guess := Flush{Day: h.day, Series: h.HandlesIn(h.keys), MinTime: h.minTime, MaxTime: h.maxTime}
+	guess := Flush{Day: h.day, Series: h.handles(ctx, h.keys), MinTime: h.minTime, MaxTime: h.maxTime}
 	guess.Bytes = leastSeriesBytes * int64(len(guess.Series))
 	var keys extent.Ranges
 	s.locked(func() { guess.Extent, keys = h.extent(), s.unwritten(h) })
@@ -250,6 +250,11 @@ func (s *Store) flushHead(ctx context.Context, h *dayHead) error {
 	}
 	s.metrics.flushSeconds.Observe((s.rt.Uptime() - start).Seconds())
 	return nil
+}
+
+// handles returns the head's series on some keys, in order, and gives way to requests meanwhile.
+func (h *dayHead) handles(ctx context.Context, keys extent.Range) []*rows.Handle {
+	return h.HandlesYielding(keys, func() { pace.Yield(ctx) })
 }
 
 var errLostPiece = errors.New("a part that had some of the flushed rows has gone meanwhile")
@@ -303,7 +308,7 @@ func (s *Store) announce(ctx context.Context, guess Flush, edit *index.Day, writ
 // writeHead writes the parts for some keys of a frozen head that has these writes, and returns their claims.
 func (s *Store) writeHead(ctx context.Context, job *job, h *dayHead, writes extent.Extent, keys extent.Range) ([]lineage.Claim, error) {
 	var claims []lineage.Claim
-	w := headWriter{store: s, head: h, keys: keys, series: h.HandlesIn(keys)}
+	w := headWriter{store: s, head: h, keys: keys, series: h.handles(ctx, keys)}
 	w.seriesBytes = h.Bytes()/(h.SeriesCount()+1) + 1
 	for !w.done {
 		id := s.newID()

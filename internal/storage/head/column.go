@@ -119,17 +119,17 @@ func (st *sampleStore) append(c *column, t int64, value uint64, extra string) (g
 	return grown
 }
 
-// appendSteady appends one row to each of the columns in turn, for as long as they are the
-// rows' own and only the value is news. It returns how many it took. The rows have no extras.
-func appendSteady(columns []column, owners, series []*rows.Handle, times []int64, values []uint64) int {
-	n := min(len(columns), len(series))
-	columns, owners, series, times, values = columns[:n], owners[:n], series[:n], times[:n], values[:n]
+// appendSteady appends one row to each of the columns in turn, for as long as only the value is news.
+// It returns how many it took. The rows have no extras.
+func appendSteady(columns []column, times []int64, values []uint64) int {
+	n := min(len(columns), len(times))
+	columns, times, values = columns[:n], times[:n], values[:n]
 	for i := range columns {
 		if i%columnsAhead == 1 { // not at 0, where a client that shuffles its series stops
 			prefetch.Slice(columns[min(i+columnsAhead, n):min(i+2*columnsAhead, n)])
 		}
 		c := &columns[i]
-		if owners[i] != series[i] || c.step == 0 || times[i]-c.time != c.step || c.extra != 0 || c.tail.used > chunkBytes-1-wordBytes {
+		if c.step == 0 || times[i]-c.time != c.step || c.extra != 0 || c.tail.used > chunkBytes-1-wordBytes {
 			return i
 		}
 		c.tail.used += uint8(putChange(c.tail.bytes[c.tail.used:], 0, values[i]^c.value))

@@ -16,7 +16,7 @@ const (
 	// prefetchRows is how far ahead memory is fetched.
 	prefetchRows = 32
 	// seriesOverheadBytes is what a series costs beyond its column and the labels that it does not share: its
-	// pointer, two slots and a place in the key order. The table counts the rest.
+	// handle, two slots and a place in the key order. The table counts the rest.
 	seriesOverheadBytes = 8 + 16 + 16
 )
 
@@ -25,8 +25,8 @@ type columnID uint32
 
 // columnSet holds exactly one column for each series.
 type columnSet struct {
-	// series has that of each column. They are apart, so that the collector need not look into the columns.
-	series      paged[*rows.Handle]
+	// series has that of each column.
+	series      rows.List
 	columns     paged[column]
 	samples     sampleStore
 	seriesBytes int64
@@ -50,7 +50,7 @@ type slot struct {
 
 func (cs *columnSet) at(id columnID) *column { return cs.columns.at(uint32(id)) }
 
-func (cs *columnSet) owner(id columnID) *rows.Handle { return *cs.series.at(uint32(id)) }
+func (cs *columnSet) owner(id columnID) *rows.Handle { return cs.series.At(uint32(id)) }
 
 func (cs *columnSet) count() columnID { return columnID(cs.columns.count) }
 
@@ -64,11 +64,15 @@ func (cs *columnSet) bytes() int64 {
 // belongs to the column after the previous row's. Trying that first walks
 // memory in order and touches neither the hash table nor the handle.
 func (cs *columnSet) addBatch(b *rows.Batch) {
-	var prefetched int
+	// The rows from the current one up to matched belong to consecutive columns.
+	var prefetched, matched int
 	var next columnID
 	for i := 0; i < b.Len(); i++ {
 		if len(b.Extras) == 0 && (i == 0 || b.Series[i] != b.Series[i-1]) {
-			n := appendSteady(cs.columns.from(uint32(next)), cs.series.from(uint32(next)), b.Series[i:], b.Times[i:], b.Values[i:])
+			if i >= matched {
+				matched = i + cs.series.Match(uint32(next), b.Series[i:])
+			}
+			n := appendSteady(cs.columns.from(uint32(next)), b.Times[i:matched], b.Values[i:matched])
 			cs.noteTimes(next, b.Times[i:i+n])
 			if i, next = i+n, next+columnID(n); i == b.Len() {
 				return
@@ -85,8 +89,9 @@ func (cs *columnSet) addBatch(b *rows.Batch) {
 			var found bool
 			if id, found = cs.find(s); !found {
 				id = cs.add(s)
+			} else if cs.owner(id) != s {
+				cs.series.Set(uint32(id), s) // it was interned anew, and later rows will use this pointer
 			}
-			*cs.series.at(uint32(id)) = s // if it was interned anew, later rows will use this pointer
 		}
 		if grown := cs.samples.append(cs.at(id), b.Times[i], b.Values[i], b.Extra(i)); grown > 0 {
 			size := cs.sizes.at(uint32(id))
@@ -119,7 +124,7 @@ func (cs *columnSet) prefetchColumns(entries []entry) {
 	var chunks [prefetchRows]chunkID
 	for _, e := range entries {
 		prefetch.Value(cs.at(e.id))
-		prefetch.Value(cs.series.at(uint32(e.id)))
+		cs.series.Prefetch(uint32(e.id))
 	}
 	for i, e := range entries {
 		series[i], chunks[i] = cs.owner(e.id), cs.at(e.id).tail.previous
@@ -177,7 +182,7 @@ func (cs *columnSet) candidates(key extent.Key) iter.Seq[columnID] {
 
 func (cs *columnSet) add(s *rows.Handle) columnID {
 	id := columnID(cs.columns.add(column{}))
-	cs.series.add(s)
+	cs.series.Add(s)
 	cs.sizes.add(0)
 	cs.order.arrivals = append(cs.order.arrivals, entryOf(s.Key, id))
 	cs.seriesBytes += seriesOverheadBytes + s.OwnBytes()

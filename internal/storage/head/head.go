@@ -158,20 +158,28 @@ func (h *Head) HandlesIn(keys extent.Range) []*rows.Handle {
 		defer h.mu.RUnlock()
 		return h.columns.withKey(keys.First)
 	}
-	return h.HandlesYielding(keys, never)
+	ordered := h.Ordered(keys, never)
+	return ordered.Slice(0, ordered.Len())
 }
 
-// HandlesYielding is HandlesIn for the background. It calls yield as Tidy does.
-func (h *Head) HandlesYielding(keys extent.Range, yield func()) []*rows.Handle {
-	entries := h.entriesIn(keys, yield)
-	series := make([]*rows.Handle, 0, len(entries))
-	for some := range slices.Chunk(entries, shortRun) {
-		h.mu.RLock()
-		for _, e := range some {
-			series = append(series, h.columns.owner(e.id))
-		}
-		h.mu.RUnlock()
-		yield()
+// Ordered is HandlesIn for any number of series. It calls yield as Tidy does.
+func (h *Head) Ordered(keys extent.Range, yield func()) rows.Sequence {
+	return sequence{h, h.entriesIn(keys, yield)}
+}
+
+type sequence struct {
+	head    *Head
+	entries []entry
+}
+
+func (s sequence) Len() int { return len(s.entries) }
+
+func (s sequence) Slice(from, to int) []*rows.Handle {
+	series := make([]*rows.Handle, to-from)
+	s.head.mu.RLock()
+	defer s.head.mu.RUnlock()
+	for i, e := range s.entries[from:to] {
+		series[i] = s.head.columns.owner(e.id)
 	}
 	return series
 }

@@ -47,10 +47,12 @@ func (h *Head) CountSince(cursor int, keys extent.Range) int {
 
 // Arrivals returns the series between two cursors, in the order in which they came.
 func (h *Head) Arrivals(from, to int) []*rows.Handle {
-	series := make([]*rows.Handle, to-from)
-	for rest := series; len(rest) > 0; {
+	series := make([]*rows.Handle, 0, to-from)
+	for from < to {
 		h.mu.RLock()
-		rest = rest[copy(rest, h.columns.series.from(uint32(to-len(rest)))):]
+		for end := min(from+pageItems, to); from < end; from++ {
+			series = append(series, h.columns.owner(columnID(from)))
+		}
 		h.mu.RUnlock()
 	}
 	return series
@@ -82,7 +84,7 @@ func (h *Head) appendGroup(series []*rows.Handle, keys []extent.Key, minT, maxT 
 	keys = slices.DeleteFunc(keys, func(key extent.Key) bool {
 		for id := range cs.candidates(key) {
 			if cs.spans[id/pageItems].overlaps(minT, maxT) {
-				prefetch.Value(cs.series.at(uint32(id)))
+				cs.series.Prefetch(uint32(id))
 				prefetch.Value(cs.at(id))
 				return false
 			}

@@ -22,7 +22,7 @@ const (
 
 // Flushed writes the delta of a flush, so that its parts are indexed from the moment that they are read. It is for store.Config.Flushed.
 func (b *Builder) Flushed(ctx context.Context, f store.Flush) {
-	if b.cfg.Closed(f.Day) || len(f.Series) == 0 {
+	if b.cfg.Closed(f.Day) || f.Series.Len() == 0 {
 		return
 	}
 	listings, _ := b.cfg.Index.on(ctx, f.Day).open()
@@ -43,7 +43,7 @@ func (b *Builder) writeDelta(ctx context.Context, f store.Flush) error {
 	if last == nil {
 		last = &Listing{}
 	}
-	found, err := b.locate(ctx, lookup{bases: basesOf(last.Files), width: pace.Width(ctx), yield: func() { pace.Yield(ctx) }}, f.Series)
+	found, err := b.locateAll(ctx, lookup{bases: basesOf(last.Files), width: pace.Width(ctx), yield: func() { pace.Yield(ctx) }}, f.Series)
 	if err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (b *Builder) writeDelta(ctx context.Context, f store.Flush) error {
 			uses[place].live++
 		}
 	}
-	keepUseful(uses, len(f.Series), f.MaxTime-f.MinTime < briefMillis)
+	keepUseful(uses, f.Series.Len(), f.MaxTime-f.MinTime < briefMillis)
 
 	delta := &labelfile.Delta{MinTime: f.MinTime, MaxTime: f.MaxTime}
 	for i, u := range uses {
@@ -69,10 +69,13 @@ func (b *Builder) writeDelta(ctx context.Context, f store.Flush) error {
 	}
 	delta.Distinct = len(delta.Needs) == 0 || (last.Distinct && !found.clash.Load())
 	var fresh []*rows.Handle
-	for i, s := range f.Series {
-		if place := found.places[i]; place == nowhere || !uses[place].kept {
-			delta.Distinct = delta.Distinct && (len(fresh) == 0 || fresh[len(fresh)-1].Key != s.Key)
-			fresh = append(fresh, s)
+	for first, some := range rows.Steps(f.Series, stepSeries) {
+		pace.Yield(ctx)
+		for i, s := range some {
+			if place := found.places[first+i]; place == nowhere || !uses[place].kept {
+				delta.Distinct = delta.Distinct && (len(fresh) == 0 || fresh[len(fresh)-1].Key != s.Key)
+				fresh = append(fresh, s)
+			}
 		}
 	}
 	if err := b.drafting.Acquire(ctx); err != nil {

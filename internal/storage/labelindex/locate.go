@@ -66,14 +66,18 @@ type located struct {
 }
 
 // locate looks for some sorted series. A file that cannot be read lists nothing more.
-func (b *Builder) locate(ctx context.Context, l lookup, series []*rows.Handle) (*located, error) {
+func (b *Builder) locate(ctx context.Context, l lookup, series rows.Handles) (*located, error) {
+	return b.locateAll(ctx, l, series)
+}
+
+func (b *Builder) locateAll(ctx context.Context, l lookup, series rows.Sequence) (*located, error) {
 	passed := func(s base) bool { return l.hasty && s.handles != nil }
 	reads := slices.ContainsFunc(l.bases, func(s base) bool { return !passed(s) })
-	places := make([]int16, len(series))
+	places := make([]int16, series.Len())
 	found := &located{places: places, read: make([]atomic.Int64, len(l.bases))}
 	failed := make([]atomic.Bool, len(l.bases))
-	return found, sched.Each(b.rt, (len(series)+stepSeries-1)/stepSeries, l.width, func(step int) error {
-		first, end := step*stepSeries, min((step+1)*stepSeries, len(series))
+	return found, sched.Each(b.rt, (len(places)+stepSeries-1)/stepSeries, l.width, func(step int) error {
+		first, end := step*stepSeries, min((step+1)*stepSeries, len(places))
 		var (
 			left      []int
 			strangers []*rows.Handle
@@ -81,10 +85,11 @@ func (b *Builder) locate(ctx context.Context, l lookup, series []*rows.Handle) (
 		)
 		err := pace.Compute(ctx, func() error {
 			l.yield()
-			recognise(l.bases, series[first:end], places[first:end])
+			some := series.Slice(first, end)
+			recognise(l.bases, some, places[first:end])
 			for i := first; reads && i < end; i++ {
 				if places[i] == nowhere {
-					left, strangers = append(slices.Grow(left, end-i), i), append(slices.Grow(strangers, end-i), series[i])
+					left, strangers = append(slices.Grow(left, end-i), i), append(slices.Grow(strangers, end-i), some[i-first])
 				}
 			}
 			entries = labelfile.AppendEntriesOf(make([]labelfile.Entry, 0, len(left)), strangers)
@@ -109,18 +114,18 @@ func (b *Builder) locate(ctx context.Context, l lookup, series []*rows.Handle) (
 }
 
 // remember notes anew which handles a base lists, if many of its live series had to be read: after a start, or once they were interned again.
-func (l *located) remember(ctx context.Context, s *Stored, place, live int, series []*rows.Handle) {
+func (l *located) remember(ctx context.Context, s *Stored, place, live int, series rows.Sequence) {
 	const fewRead = 16 // one in so many
 	if int(l.read[place].Load())*fewRead <= live || 2*int64(live) < s.File().Series() {
 		return
 	}
 	handles := new(rows.HandleSet)
-	for i, at := range l.places {
-		if i%stepSeries == 0 {
-			pace.Yield(ctx)
-		}
-		if int(at) == place {
-			handles.Add(series[i : i+1])
+	for first, some := range rows.Steps(series, stepSeries) {
+		pace.Yield(ctx)
+		for i := range some {
+			if int(l.places[first+i]) == place {
+				handles.Add(some[i : i+1])
+			}
 		}
 	}
 	s.handles.Store(handles)

@@ -15,13 +15,13 @@ import (
 // when series are short, since each task ends with a short block.
 const seriesPerCut = 4096
 
-// Cuts tiles keys with ranges that hold about equally many of the sorted series.
+// Cuts tiles keys with ranges that hold about equally many of the sorted series from one position up to another.
 // Cutting keys evenly would not do, as one tenant's series share a sliver of them.
-func Cuts(keys extent.Range, series []*rows.Handle) []extent.Range {
+func Cuts(keys extent.Range, series rows.Sequence, from, to int) []extent.Range {
 	var cuts []extent.Range
-	n := len(series) / seriesPerCut
+	n := (to - from) / seriesPerCut
 	for i := 1; i < n; i++ {
-		if at := series[i*len(series)/n].Key; keys.First.Less(at) && keys.Contains(at) {
+		if at := rows.KeyAt(series, from+i*(to-from)/n); keys.First.Less(at) && keys.Contains(at) {
 			cuts = append(cuts, extent.Range{First: keys.First, Last: at.Prev()})
 			keys.First = at
 		}

@@ -34,12 +34,12 @@ func add(w *part.Writer, all []parttest.Series) error {
 }
 
 func addParallel(w *part.Writer, rt sched.Runtime, width int, all []parttest.Series) error {
-	series := make([]*rows.Handle, len(all))
+	series := make(rows.Handles, len(all))
 	for i := range all {
 		series[i] = all[i].Handle()
 	}
 	ctx := pace.New(pace.Config{Runtime: rt, Processors: width}).For(context.Background(), pace.Flush)
-	return w.Parallel(ctx, rt, part.Cuts(extent.All, series), func(keys extent.Range, w *part.Writer) error {
+	return w.Parallel(ctx, rt, part.Cuts(extent.All, series, 0, len(series)), func(keys extent.Range, w *part.Writer) error {
 		from := sort.Search(len(all), func(i int) bool { return !all[i].Key.Less(keys.First) })
 		to := sort.Search(len(all), func(i int) bool { return keys.Last.Less(all[i].Key) })
 		return add(w, all[from:to])

@@ -224,7 +224,7 @@ func (s *Store) flushHead(ctx context.Context, h *dayHead) error {
 	}
 	start := s.rt.Uptime()
 	guess := Flush{Day: h.day, Series: h.handles(ctx, h.keys), MinTime: h.minTime, MaxTime: h.maxTime}
-	guess.Bytes = leastSeriesBytes * int64(len(guess.Series))
+	guess.Bytes = leastSeriesBytes * int64(guess.Series.Len())
 	var keys extent.Ranges
 	s.locked(func() { guess.Extent, keys = h.extent(), s.unwritten(h) })
 	if h.pieced.Load() {
@@ -253,8 +253,8 @@ func (s *Store) flushHead(ctx context.Context, h *dayHead) error {
 }
 
 // handles returns the head's series on some keys, in order, and gives way to requests meanwhile.
-func (h *dayHead) handles(ctx context.Context, keys extent.Range) []*rows.Handle {
-	return h.HandlesYielding(keys, func() { pace.Yield(ctx) })
+func (h *dayHead) handles(ctx context.Context, keys extent.Range) rows.Sequence {
+	return h.Ordered(keys, func() { pace.Yield(ctx) })
 }
 
 var errLostPiece = errors.New("a part that had some of the flushed rows has gone meanwhile")
@@ -332,8 +332,10 @@ type headWriter struct {
 	head        *dayHead
 	seriesBytes int64 // on average
 
-	keys   extent.Range   // what is left to write
-	series []*rows.Handle // those in keys
+	// keys is what is left to write, and its series are those from next on.
+	keys   extent.Range
+	series rows.Sequence
+	next   int
 	done   bool
 }
 
@@ -342,15 +344,17 @@ func (w *headWriter) fill(ctx context.Context, out *part.Writer, written func() 
 	keys, limit := w.keys, w.store.cfg.MaxPartBytes
 	for !w.done && written() < limit-limit/2 {
 		width := pace.Width(ctx)
-		n := min(int(max(min(limit/4, int64(width)*workerBytes)/w.seriesBytes, 1)), width*workerSeries, len(w.series))
-		for n < len(w.series) && w.series[n].Key == w.series[n-1].Key {
-			n++
+		n := min(int(max(min(limit/4, int64(width)*workerBytes)/w.seriesBytes, 1)), width*workerSeries)
+		end := min(w.next+n, w.series.Len())
+		for end < w.series.Len() && rows.KeyAt(w.series, end) == rows.KeyAt(w.series, end-1) {
+			end++
 		}
 		wave := w.keys
-		if w.done = n == len(w.series); !w.done {
-			wave.Last, w.keys.First = w.series[n].Key.Prev(), w.series[n].Key
+		if w.done = end == w.series.Len(); !w.done {
+			w.keys.First = rows.KeyAt(w.series, end)
+			wave.Last = w.keys.First.Prev()
 		}
-		err := out.Parallel(ctx, w.store.rt, part.Cuts(wave, w.series[:n]), func(cut extent.Range, out *part.Writer) error {
+		err := out.Parallel(ctx, w.store.rt, part.Cuts(wave, w.series, w.next, end), func(cut extent.Range, out *part.Writer) error {
 			for series, samples := range w.head.Sorted(cut) {
 				if err := out.Extend(series, samples); err != nil {
 					return err
@@ -361,7 +365,7 @@ func (w *headWriter) fill(ctx context.Context, out *part.Writer, written func() 
 		if err != nil {
 			return keys, err
 		}
-		keys.Last, w.series = wave.Last, w.series[n:]
+		keys.Last, w.next = wave.Last, end
 	}
 	return keys, nil
 }

@@ -29,12 +29,12 @@ type Flush struct {
 	Day    extent.Day
 	Extent extent.Extent
 	// Series is in key order.
-	Series []*rows.Handle
+	Series rows.Sequence
 	// MinTime and MaxTime bound the rows, and Bytes is the size of the parts, or a low guess if they are not written yet.
 	MinTime, MaxTime, Bytes int64
 }
 
-func flushOf(edit *index.Day, e extent.Extent, series []*rows.Handle) Flush {
+func flushOf(edit *index.Day, e extent.Extent, series rows.Sequence) Flush {
 	f := Flush{Day: edit.Day, Extent: e, Series: series, MinTime: math.MaxInt64, MaxTime: math.MinInt64}
 	for _, p := range edit.Parts {
 		f.MinTime, f.MaxTime, f.Bytes = min(f.MinTime, p.MinTime), max(f.MaxTime, p.MaxTime), f.Bytes+p.Size

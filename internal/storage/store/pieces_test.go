@@ -57,7 +57,7 @@ func TestAHeadIsFlushedInPiecesAndThenItsRest(t *testing.T) {
 		require.Empty(t, n.Heads())
 		require.EqualValues(t, 1200, n.rowsInParts())
 		require.Len(t, told, 1)
-		require.Len(t, told[0].Series, 400)
+		require.Equal(t, 400, told[0].Series.Len())
 		requireExtent(t, ids(1, 3), told[0].Extent)
 		n.checkWhole()
 	})

@@ -6,11 +6,16 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// coldFor is how long a node counts as cold once it has replayed its log. By then it knows whether it has rows to fetch.
-const coldFor = 2 * time.Second
+const (
+	// coldFor is how long a node counts as cold once it has replayed its log. By then it knows whether it has rows to fetch.
+	coldFor = 2 * time.Second
+	// longestWarmUp is how much longer it may stay so, after that or after a heal, for its label index to catch up.
+	longestWarmUp = 30 * time.Second
+)
 
 // sayCold has requests go round the node for a while, its own clients' too.
 func (n *Node) sayCold() {
@@ -18,11 +23,29 @@ func (n *Node) sayCold() {
 	n.Budget.Cold(coldFor)
 }
 
-// stayCold repeats that until the node has replayed its log.
+// stayCold repeats that until the node has replayed its log, and then whenever it must warm up.
 func (n *Node) stayCold() {
 	for replayed := false; !replayed; {
 		replayed = n.Store.Replayed(extent.All, extent.MinDay, extent.MaxDay)
 		if n.sayCold(); !replayed && !sched.Sleep(n.life, n.rt, coldFor/4) {
+			return
+		}
+	}
+	for healed := true; healed; healed = n.rt.Wait(n.life, n.Fetcher.Healing(), sched.Forever) {
+		n.warmUp()
+	}
+}
+
+// warmUp keeps the node cold until it has indexed most of what it has replayed or fetched. Its queries would check every series meanwhile.
+func (n *Node) warmUp() {
+	ctx := n.Budget.For(n.life, pace.Flush)
+	for end := n.rt.Uptime() + longestWarmUp; n.rt.Uptime() < end && sched.Sleep(ctx, n.rt, coldFor/4); {
+		switch {
+		case n.Fetcher.Repairing() && n.Endpoint.Healing(n.View.Self()):
+			end = n.rt.Uptime() + longestWarmUp
+		case n.labeller.CatchUp(ctx, n.View.History().Open):
+			n.sayCold()
+		default:
 			return
 		}
 	}

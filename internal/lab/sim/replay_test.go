@@ -63,3 +63,23 @@ func TestAReadGoesRoundANodeThatIsReplaying(t *testing.T) {
 		stalled = false
 	})
 }
+
+// Its rows are back within a second, but without their label files each of its queries would read them all.
+func TestARefilledNodeStaysColdUntilItHasItsLabelFiles(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(3, s.Hosts...)
+		cold := func() bool { return s.c.Node.Endpoint.Healing(s.c.ID) }
+		s.c.Wipe()
+		lift := s.delay(6*time.Second, calls(s.c, "labels."))
+		s.c.AwaitServing()
+		s.Sleep(5 * time.Second)
+		s.True(holdsAll(s.c, s.a))
+		s.True(cold())
+
+		lift()
+		s.Sleep(3 * time.Second)
+		s.NotEmpty(s.c.LabelFiles(), "they do not wait for the first routine look")
+		s.Sleep(3 * time.Second)
+		s.False(cold())
+	}, idleCompactor, func(s *sim.Settings) { s.SeriesPerTenant = 1000 })
+}

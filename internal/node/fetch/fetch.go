@@ -106,6 +106,7 @@ type Fetcher struct {
 
 	// work has the wants listed again, and changed has the queue looked at.
 	work, changed sched.Signal
+	healing       sched.Signal
 	// repaired is notified while the node is not Repairing.
 	repaired sched.Broadcast
 	// Calls take turns only with their like, so that none waits behind those that the budget holds back.
@@ -127,7 +128,7 @@ func New(cfg Config) *Fetcher {
 	cfg.CycleBytes = cmp.Or(cfg.CycleBytes, DefaultCycleBytes)
 	f := &Fetcher{
 		cfg: cfg, rt: cfg.Runtime, view: cfg.View, store: cfg.Store,
-		work: sched.NewSignal(), changed: sched.NewSignal(),
+		work: sched.NewSignal(), changed: sched.NewSignal(), healing: sched.NewSignal(),
 		servingLog: sched.NewSemaphore(cfg.Runtime, servedAtOnce), offering: sched.NewSemaphore(cfg.Runtime, servedAtOnce),
 		queue: queue{budget: cfg.CycleBytes, records: map[quorum.NodeID]*record{}, mayLack: true, repairing: true, repairBegan: cfg.Runtime.Uptime()},
 	}
@@ -149,6 +150,9 @@ func New(cfg Config) *Fetcher {
 
 // Work returns the signal to set when there may be new wants.
 func (f *Fetcher) Work() sched.Signal { return f.work }
+
+// Healing returns a signal that is set whenever the node has so much to fetch that requests go round it.
+func (f *Fetcher) Healing() sched.Signal { return f.healing }
 
 // BytesIn returns how much has been fetched since the node started.
 func (f *Fetcher) BytesIn() int64 { return f.bytesIn.Load() }

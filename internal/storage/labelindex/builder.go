@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,6 +58,9 @@ type Builder struct {
 	days    map[extent.Day]*dayState
 	purging purging
 	heads   []*followed
+	// hurry has the peers' files for the days from firstOpen on copied before the next Step.
+	hurry     sched.Signal
+	firstOpen atomic.Int64
 	// drafting has a place for each of the flushes' drafts that there is memory for, at draftBytes each.
 	drafting           *sched.Semaphore
 	drafts, draftBytes int
@@ -89,7 +93,7 @@ func NewBuilder(cfg BuilderConfig) *Builder {
 	draftBytes := min(room, labelfile.MaxSectionBytes)
 	return &Builder{
 		drafting: sched.NewSemaphore(cfg.Index.cfg.Runtime, room/draftBytes), drafts: room / draftBytes, draftBytes: draftBytes,
-		cfg: cfg, rt: cfg.Index.cfg.Runtime, days: map[extent.Day]*dayState{},
+		cfg: cfg, rt: cfg.Index.cfg.Runtime, days: map[extent.Day]*dayState{}, hurry: sched.NewSignal(),
 		written:     metrics.NewCounter(prometheus.CounterOpts{Name: "stemma_label_files_written_total", Help: "Label files that were written."}),
 		failed:      metrics.NewCounter(prometheus.CounterOpts{Name: "stemma_label_files_failures_total", Help: "Label files that could not be written."}),
 		copiedBytes: metrics.NewCounter(prometheus.CounterOpts{Name: "stemma_label_files_copied_bytes_total", Help: "Bytes of label files that were copied from peers."}),
@@ -101,9 +105,21 @@ func NewBuilder(cfg BuilderConfig) *Builder {
 
 // Run keeps the files up to date until ctx ends. It is the least urgent of a node's work.
 func (b *Builder) Run(ctx context.Context) {
-	ctx = b.cfg.Budget.For(ctx, pace.Balance)
-	for sched.Sleep(ctx, b.rt, b.cfg.Interval) {
-		b.Step(ctx)
+	for due := b.rt.Uptime() + b.cfg.Interval; ; {
+		hurried := b.rt.Wait(ctx, b.hurry, max(due-b.rt.Uptime(), 0))
+		if ctx.Err() != nil {
+			return
+		}
+		if hurried {
+			paced := b.cfg.Budget.For(ctx, pace.Flush)
+			for day, parts := range b.openAndUnindexed(paced) {
+				b.copyDeltas(paced, day, parts)
+			}
+		}
+		if b.rt.Uptime() >= due {
+			b.Step(b.cfg.Budget.For(ctx, pace.Balance))
+			due = b.rt.Uptime() + b.cfg.Interval
+		}
 	}
 }
 

@@ -8,4 +8,7 @@ var replayBugs = []bug{
 	{"replay: a read waits for it, though another member has the rows", "TestAReadGoesRoundANodeThatIsReplaying", []edit{
 		{"node/query/page.go", "maxDetours = 4", "maxDetours = 0"},
 	}},
+	{"cold: a node takes queries before it has its label files", "TestARefilledNodeStaysColdUntilItHasItsLabelFiles", []edit{
+		{"storage/labelindex/behind.go", "b.hurry.Notify()\n\t\treturn true", "b.hurry.Notify()"},
+	}},
 }

@@ -1,0 +1,51 @@
+package labelindex
+
+import (
+	"context"
+	"iter"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+)
+
+// behindFactor is how many times more than is worth indexing at all must wait for the index to be far behind.
+// By default that is 16 MiB of parts, or a quarter of a million series in heads.
+const behindFactor = 256
+
+// CatchUp reports whether so much of the days from the first open one is unindexed that queries are better off on another node.
+// If that is parts, it has Run look for the peers' files now.
+func (b *Builder) CatchUp(ctx context.Context, open extent.Day) (behind bool) {
+	b.firstOpen.Store(int64(open))
+	var bytes, series int64
+	for _, parts := range b.openAndUnindexed(ctx) {
+		bytes += bytesIn(parts)
+	}
+	if bytes >= behindFactor*b.cfg.MinBytes {
+		b.hurry.Notify()
+		return true
+	}
+	for _, day := range b.cfg.Store.Heads() {
+		for _, h := range day.Heads {
+			if waiting := h.SeriesCount() - int64(b.cfg.Index.OfHead(h.Head).Cursor); waiting >= b.fewSeries() {
+				series += waiting
+			}
+		}
+	}
+	return series >= behindFactor*b.fewSeries()
+}
+
+// openAndUnindexed yields the parts of each open day that wait for a file.
+func (b *Builder) openAndUnindexed(ctx context.Context) iter.Seq2[extent.Day, []*store.Part] {
+	return func(yield func(extent.Day, []*store.Part) bool) {
+		snapshot := b.cfg.Store.SnapshotParts(extent.All, extent.Day(b.firstOpen.Load()), extent.MaxDay)
+		snapshot.Close() // none of them is read
+		for _, view := range snapshot.Days {
+			if b.cfg.Closed(view.Day) {
+				continue
+			}
+			if p, err := b.plan(ctx, view.Day, view.Parts); err == nil && len(p.parts) > 0 && !yield(view.Day, p.parts) {
+				return
+			}
+		}
+	}
+}

@@ -43,7 +43,7 @@ func (b *Builder) writeDelta(ctx context.Context, f store.Flush) error {
 	if last == nil {
 		last = &Listing{}
 	}
-	found, err := b.locateAll(ctx, lookup{bases: basesOf(last.Files), width: pace.Width(ctx), yield: func() { pace.Yield(ctx) }}, f.Series)
+	found, err := b.locate(ctx, lookup{bases: basesOf(last.Files), width: pace.Width(ctx), yield: func() { pace.Yield(ctx) }}, f.Series)
 	if err != nil {
 		return err
 	}

@@ -148,6 +148,7 @@ func (b *Builder) listHeads(ctx context.Context) {
 			h.Tidy(b.giveWay)
 			if i >= 0 && !before[i].hasLostAFile() {
 				b.heads = append(b.heads, before[i])
+				b.findBases(ctx, day.Day, before[i])
 			} else if h.SeriesCount() >= b.fewSeries() {
 				b.heads = append(b.heads, b.beginToFollow(ctx, day.Day, h, before))
 			}
@@ -180,12 +181,8 @@ func (b *Builder) fewSeries() int64 { return max(b.cfg.MinBytes/partBytesPerSeri
 // in the files of the last flush on its keys, and in the segments of a head that is being flushed now.
 func (b *Builder) beginToFollow(ctx context.Context, day extent.Day, h store.HeadView, others []*followed) *followed {
 	f := &followed{HeadView: h, began: b.rt.Uptime()}
-	for _, day := range []extent.Day{day, day - 1} {
-		if last := b.cfg.Index.latest(ctx, day, h.Keys); last != nil {
-			f.bases = basesOf(last.Files)
-			break
-		}
-	}
+	b.findBases(ctx, day, f)
+	b.findBases(ctx, day-1, f)
 	for _, other := range slices.Backward(others) {
 		if other.Head != h.Head && other.Keys.Overlaps(h.Keys) && slices.Contains(b.heads, other) {
 			for _, s := range other.own {
@@ -195,6 +192,16 @@ func (b *Builder) beginToFollow(ctx context.Context, day extent.Day, h store.Hea
 		}
 	}
 	return f
+}
+
+// findBases gives a head that has none the files of a day's last flush. On a new disk, those are copied only after it has begun.
+func (b *Builder) findBases(ctx context.Context, day extent.Day, f *followed) {
+	if len(f.bases) > 0 {
+		return
+	}
+	if last := b.cfg.Index.latest(ctx, day, f.Keys); last != nil {
+		f.bases = basesOf(last.Files)
+	}
 }
 
 func (f *followed) hasLostAFile() bool {
@@ -212,7 +219,7 @@ func (b *Builder) advance(ctx context.Context, f *followed) error {
 	}
 	series = f.unplaced(series, places)
 	sortSeries(series, b.giveWay)
-	found, err := b.locate(ctx, lookup{bases: f.bases, hasty: true, width: 1, yield: b.giveWay}, series)
+	found, err := b.locate(ctx, lookup{bases: f.bases, hasty: true, width: 1, yield: b.giveWay}, rows.Handles(series))
 	if err != nil {
 		return err
 	}

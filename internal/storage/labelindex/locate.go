@@ -66,11 +66,7 @@ type located struct {
 }
 
 // locate looks for some sorted series. A file that cannot be read lists nothing more.
-func (b *Builder) locate(ctx context.Context, l lookup, series rows.Handles) (*located, error) {
-	return b.locateAll(ctx, l, series)
-}
-
-func (b *Builder) locateAll(ctx context.Context, l lookup, series rows.Sequence) (*located, error) {
+func (b *Builder) locate(ctx context.Context, l lookup, series rows.Sequence) (*located, error) {
 	passed := func(s base) bool { return l.hasty && s.handles != nil }
 	reads := slices.ContainsFunc(l.bases, func(s base) bool { return !passed(s) })
 	places := make([]int16, series.Len())

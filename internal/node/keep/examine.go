@@ -9,6 +9,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
+// judgedAtOnce is how many shelves are judged side by side when a repair waits for them.
+const judgedAtOnce = 4
+
 // verdict is what the answers about a shelf leave this node to do.
 type verdict struct {
 	// shortfall is empty unless it is a keeper.
@@ -44,9 +47,16 @@ func (k *Keeper) examine() (next time.Duration) {
 	})
 	var wanting, unkept bool
 	backfilling := len(due) > 0 && k.backfilling(history)
-	for _, h := range due {
-		sched.Yield(k.rt)
-		v := k.judge(history, h)
+	verdicts, width := make([]verdict, len(due)), 1
+	if k.Fetcher.Repairing() {
+		width = judgedAtOnce
+	}
+	_ = sched.Each(k.rt, len(due), width, func(i int) error {
+		verdicts[i] = k.judge(history, due[i])
+		return nil
+	})
+	for i, h := range due {
+		v := verdicts[i]
 		wanting, unkept = wanting || len(v.wants) > 0, unkept || v.unkept
 		k.update(h.Keys, func(s *shelf) {
 			s.noteShortfall(now, v.shortfall, patienceIntervals*k.SyncInterval)

@@ -54,7 +54,7 @@ func (t Times) Equal(o Times) bool {
 func (t Times) With(ids IDs, minT, maxT int64) Times {
 	b := TimesBuilder{built: t}
 	for _, r := range ids.runs {
-		b.addRun(r, minT, maxT)
+		b.AddRun(r, minT, maxT)
 	}
 	return b.Build()
 }
@@ -186,7 +186,7 @@ type TimesBuilder struct {
 
 // Add records that the write has rows from minT to maxT.
 func (b *TimesBuilder) Add(id WriteID, minT, maxT int64) {
-	b.addRun(Run{id.Stream, id.Seq, id.Seq}, minT, maxT)
+	b.AddRun(Run{id.Stream, id.Seq, id.Seq}, minT, maxT)
 }
 
 // Merge records everything in t.
@@ -198,7 +198,11 @@ func (b *TimesBuilder) Build() Times {
 	return b.built
 }
 
-func (b *TimesBuilder) addRun(r Run, minT, maxT int64) {
+// SameSlot reports whether time bounds cannot tell two times apart.
+func SameSlot(a, b int64) bool { return slotOf(a) == slotOf(b) }
+
+// AddRun is Add for each write of a run.
+func (b *TimesBuilder) AddRun(r Run, minT, maxT int64) {
 	switch {
 	case maxT < minT:
 	case slotOf(maxT)-slotOf(minT) >= dayMillis/SlotMillis:

@@ -32,6 +32,9 @@ const (
 	promiseBytes = datedBytes + 8 + 4 + 32
 )
 
+// workers is how many tasks read a mirror. That of 90 days has megabytes of time bounds.
+const workers = 4
+
 var errRecord = errors.New("malformed mirror record")
 
 // storedSeal also says whether the mirror's time bounds count. Those of release 0.6.0 and earlier may be too narrow.
@@ -128,7 +131,7 @@ type Contents struct {
 // Read returns the mirror in dir. It fails unless every byte is intact: unlike
 // a log, a mirror has no way to tell a torn tail from a lost acknowledgement.
 func Read(dir disk.Dir, rt sched.Runtime) (*Contents, error) {
-	file, err := wal.Scanner{Magic: Magic, Runtime: rt}.Open(dir, FileName, 0)
+	file, err := wal.Scanner{Magic: Magic, Runtime: rt, Workers: workers}.Open(dir, FileName, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -139,11 +142,17 @@ func Read(dir disk.Dir, rt sched.Runtime) (*Contents, error) {
 	var c Contents
 	var trusted bool
 	days, highest := map[extent.Day][]Day{}, promises{}
-	for _, r := range file.Records {
-		value, err := decode(r.Head)
-		if err != nil {
-			return nil, fmt.Errorf("mirror, offset %d: %w", r.Offset, err)
+	values := make([]any, len(file.Records))
+	err = sched.Each(rt, len(values), workers, func(i int) (err error) {
+		if values[i], err = decode(file.Records[i].Head); err != nil {
+			return fmt.Errorf("mirror, offset %d: %w", file.Records[i].Offset, err)
 		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, value := range values {
 		switch value := value.(type) {
 		case storedSeal:
 			c.Seal, trusted = value.Seal, value.Trusted
@@ -158,14 +167,16 @@ func Read(dir disk.Dir, rt sched.Runtime) (*Contents, error) {
 	for _, m := range highest.sorted() {
 		days[m.Day] = append(days[m.Day], Day{Day: m.Day, Abandoned: m.abandoned()})
 	}
-	for _, day := range slices.Sorted(maps.Keys(days)) {
-		d := unionAll(days[day])
+	sorted := slices.Sorted(maps.Keys(days))
+	c.Days = slices.Grow(c.Days, len(sorted))[:len(sorted)]
+	return &c, sched.Each(rt, len(sorted), workers, func(i int) error {
+		d := unionAll(days[sorted[i]])
 		if !trusted {
 			d.Known = extent.AllDay(d.Known.Extent)
 		}
-		c.Days = append(c.Days, d)
-	}
-	return &c, nil
+		c.Days[i] = d
+		return nil
+	})
 }
 
 // unionAll merges the records of one day.

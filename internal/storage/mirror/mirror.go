@@ -65,7 +65,12 @@ func (w *Writer) Intact() bool { return w.file != nil }
 
 // Add mirrors newly durable writes. If it fails, a stale mirror may be left,
 // and the writes must not be acknowledged.
-func (w *Writer) Add(days []Day) error { return w.update(encodeDays(days)) }
+func (w *Writer) Add(days []Day) error {
+	if w.dir == nil {
+		return nil
+	}
+	return w.update(encodeDays(days))
+}
 
 // Raise mirrors promises. If it fails, their writes must not be reported as saved.
 func (w *Writer) Raise(promises []Promise) error {

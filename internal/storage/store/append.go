@@ -115,7 +115,7 @@ func (s *Store) commit(writes []rows.Write) commit.Outcome {
 	s.cfg.Budget.Committed(took)
 	var grown []mirror.Day
 	if s.cfg.Seal != nil {
-		grown = knownOf(entries)
+		grown = knownOf(entries, func(int) bool { return true })
 	}
 	err = s.publish(grown, func() {
 		seg := s.segments[len(s.segments)-1]
@@ -178,8 +178,8 @@ func (s *Store) addToHead(segment uint64, e *segment.Entry, batch *rows.Packed) 
 	return h
 }
 
-// knownOf returns the entries' writes, with their time bounds, cell by cell.
-func knownOf(entries []segment.Entry) []mirror.Day {
+// knownOf returns the writes of the entries that count, with their time bounds, cell by cell.
+func knownOf(entries []segment.Entry, counts func(i int) bool) []mirror.Day {
 	type cell struct {
 		day  extent.Day
 		keys extent.Range
@@ -191,19 +191,49 @@ func knownOf(entries []segment.Entry) []mirror.Day {
 	}
 	var cells []*gathered
 	byCell := map[cell]*gathered{}
-	for i := range entries {
-		e := &entries[i]
+	for _, s := range stretchesOf(entries, counts) {
+		e := s.first
 		g := byCell[cell{e.Day, e.Keys}]
 		if g == nil {
 			g = &gathered{cell: cell{e.Day, e.Keys}}
 			cells, byCell[g.cell] = append(cells, g), g
 		}
-		g.runs = append(g.runs, extent.Run{Stream: e.ID.Stream, First: e.ID.Seq, Last: e.ID.Seq})
-		g.times.Add(e.ID, e.MinTime, e.MaxTime)
+		run := extent.Run{Stream: e.ID.Stream, First: e.ID.Seq, Last: s.last}
+		g.runs = append(g.runs, run)
+		g.times.AddRun(run, e.MinTime, e.MaxTime)
 	}
 	days := make([]mirror.Day, len(cells))
 	for i, g := range cells {
 		days[i] = mirror.Day{Day: g.day, Known: extent.Known{Extent: extent.Of(g.keys, extent.IDsOf(g.runs...)), Times: g.times.Build()}}
 	}
 	return days
+}
+
+// stretch is consecutive writes of one stream that have the same cell and time bounds.
+type stretch struct {
+	first *segment.Entry
+	last  uint32
+}
+
+func (s stretch) isFollowedBy(e *segment.Entry) bool {
+	f := s.first
+	return e.ID.Seq == s.last+1 && e.Day == f.Day && e.Keys == f.Keys && f.MinTime <= f.MaxTime &&
+		extent.SameSlot(e.MinTime, f.MinTime) && extent.SameSlot(e.MaxTime, f.MaxTime)
+}
+
+// stretchesOf joins the entries that count. A start has a hundred thousand, which make a few hundred stretches.
+func stretchesOf(entries []segment.Entry, counts func(i int) bool) (stretches []stretch) {
+	latest := map[extent.StreamID]int{}
+	for i := range entries {
+		if !counts(i) {
+			continue
+		}
+		e := &entries[i]
+		if at, ok := latest[e.ID.Stream]; ok && stretches[at].isFollowedBy(e) {
+			stretches[at].last++
+		} else {
+			latest[e.ID.Stream], stretches = len(stretches), append(stretches, stretch{e, e.ID.Seq})
+		}
+	}
+	return stretches
 }

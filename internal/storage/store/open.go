@@ -141,8 +141,10 @@ func (s *Store) readDir(ctx context.Context) error {
 		if loaded.Damaged {
 			keepOnlyKnown(e)
 		}
+		if e.Log != nil {
+			s.listed, s.unread = *e.Log, e.Unread
+		}
 	}
-	s.applyLoaded(loaded.Edits)
 	if s.boot.Damaged = loaded.Damaged; loaded.Damaged {
 		s.cfg.Log.Error("the index is damaged, and will be rebuilt from the parts' footers", "err", loaded.Unreadable)
 	}
@@ -215,7 +217,7 @@ func keepOnlyKnown(e *index.Edit) {
 	}
 }
 
-// readLog scans the segments that the index lists, and any that it may have forgotten.
+// readLog scans the segments that the index lists, and any that it may have forgotten. The index is applied meanwhile.
 func (s *Store) readLog(ctx context.Context, entries []disk.Entry, loaded index.Loaded) error {
 	toScan := slices.Clone(s.listed.Segments)
 	for _, e := range entries {
@@ -236,6 +238,8 @@ func (s *Store) readLog(ctx context.Context, entries []disk.Entry, loaded index.
 	}
 	slices.SortFunc(s.found.retired, func(a, b index.Segment) int { return cmp.Compare(a.Number, b.Number) })
 	scanned, failures := make([]*segment.Scanned, len(toScan)), make([]error, len(toScan))
+	applying := sched.NewGroup(s.rt)
+	applying.Go(func() { s.applyLoaded(loaded.Edits) })
 	err := sched.Each(s.rt, len(toScan), s.cfg.Workers, func(i int) error {
 		scanned[i], failures[i] = s.scanPatiently(ctx, toScan[i])
 		if errors.Is(failures[i], fs.ErrNotExist) || errors.Is(failures[i], wal.ErrUnreadable) {
@@ -243,6 +247,7 @@ func (s *Store) readLog(ctx context.Context, entries []disk.Entry, loaded index.
 		}
 		return failures[i]
 	})
+	applying.Wait()
 	s.lastCommit = s.listed.Commit
 	for i, file := range scanned {
 		if file != nil {
@@ -315,14 +320,10 @@ func (s *Store) addScanned(file *segment.Scanned) {
 	if seg.unread = file.Unreadable != nil; file.Damaged {
 		seg.hurry(hurried) // the scan has found which writes are intact, so it can still serve those
 	}
-	counted := make([]segment.Entry, 0, len(file.Entries))
 	for i := range file.Entries {
-		e := &file.Entries[i]
-		if seg.note(e); s.counts(e) {
-			counted = append(counted, *e)
-		}
+		seg.note(&file.Entries[i])
 	}
-	for _, cell := range knownOf(counted) {
+	for _, cell := range knownOf(file.Entries, func(i int) bool { return s.counts(&file.Entries[i]) }) {
 		d := s.day(cell.Day)
 		d.known = d.known.Union(cell.Known)
 		s.found.timeless.drop(cell.Day, cell.Known.Extent)

@@ -40,13 +40,15 @@ func (s *Store) planReplay(jobs []replayJob) {
 	for i := range jobs {
 		job := &jobs[i]
 		job.unflushed = make([]bool, len(job.entries))
-		var pending []segment.Entry
-		for j, e := range job.entries {
-			if !e.Lost && s.counts(&e) && !s.dayIfAny(e.Day).inParts.HasWrite(e.Keys, e.ID) {
-				job.unflushed[j], pending = true, append(pending, e)
+		last := s.dayIfAny(0)
+		for j := range job.entries {
+			e := &job.entries[j]
+			if e.Day != last.number {
+				last = s.dayIfAny(e.Day)
 			}
+			job.unflushed[j] = !e.Lost && !last.inParts.HasWrite(e.Keys, e.ID) && s.counts(e)
 		}
-		for _, cell := range knownOf(pending) {
+		for _, cell := range knownOf(job.entries, func(j int) bool { return job.unflushed[j] }) {
 			d := s.day(cell.Day)
 			d.unreplayed, d.held = d.unreplayed.Union(cell.Known.Extent), d.held.Union(cell.Known.Extent)
 		}

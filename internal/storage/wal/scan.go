@@ -148,12 +148,12 @@ func (s Scanner) Scan(file disk.File, length int64) (*Contents, error) {
 		stripes[i].scan(max(int64(i)*stripeBytes, HeaderBytes), int64(i+1)*stripeBytes)
 		return nil
 	})
-	var found []Record
-	durable := max(header.base, length)
-	for _, st := range stripes {
-		found = append(found, st.found...)
+	byStripe, durable := make([][]Record, len(stripes)), max(header.base, length)
+	for i, st := range stripes {
+		byStripe[i] = st.found
 		durable, c.Unreadable = max(durable, st.unreadableEnd), cmp.Or(c.Unreadable, st.unreadable)
 	}
+	found := slices.Concat(byStripe...)
 	for _, r := range found {
 		durable = max(durable, r.durable)
 	}

@@ -14,7 +14,7 @@ import (
 
 // namesPerTask is how many files one goroutine of List looks up. A start lists
 // the whole bucket, and a size costs a system call.
-const namesPerTask = 2048
+const namesPerTask = 512
 
 func (d osDir) List() ([]Entry, error) {
 	dir, err := os.Open(string(d))

@@ -60,3 +60,23 @@ func TestAFollowerThatMissesAWriteIsNoThirdCopy(t *testing.T) {
 		s.False(s.Status(s.a).ThreeCopies)
 	}, manyShards, pacedMoves)
 }
+
+func TestLateRowsThatAFollowerHasMissedDoNotWaitForTheKeepersNextLook(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		s.handOver()
+		s.cutZone(s.c)
+		for s.Status(s.a).StandIns < len(s.Table()) {
+			s.save(s.a)
+			s.Sleep(time.Second)
+		}
+		s.heal()
+		lift := s.drop(func(p simnet.Packet) bool { return p.Method == "repair.survey" && !p.Reply && p.From == s.c.Addr })
+		s.Sleep(3 * time.Second) // the zone's keepers catch up, and c cannot ask to follow
+		s.saveLate(s.a)
+		s.drop(func(p simnet.Packet) bool { return p.Method == "control.propose" })
+		s.False(s.Status(s.a).ThreeCopies)
+		lift()
+		s.soon(12*time.Second, "three copies", func() bool { return s.Status(s.a).ThreeCopies })
+		s.Equal(len(s.Table()), s.Status(s.a).StandIns)
+	}, pacedMoves, func(s *sim.Settings) { s.Tuning.SyncInterval = 45 * time.Second })
+}

@@ -142,3 +142,21 @@ func (r *Repairer) keepsUp(rec *quorum.Record) bool {
 	defer r.mu.Unlock()
 	return r.following[rec.Keys] == keepingUp && rec.MayFollow(r.view.Self())
 }
+
+// setFollowed replaces the keys on which a peer follows this node's writes. Late rows have three copies from
+// then on, so the keepers are told at once of those that came before, which the follower does not fetch.
+func (r *Repairer) setFollowed(peer quorum.NodeID, keys extent.Ranges) {
+	r.cfg.Writes.SetFollowed(peer, keys)
+	var begun extent.Ranges
+	r.mu.Lock()
+	if p := r.partners[peer]; p != nil {
+		begun, p.followed = keys.Subtract(p.followed), keys
+	}
+	r.mu.Unlock()
+	for _, shard := range begun {
+		if late := r.store.Held(shard, r.view.PurgeLine(), r.view.History().Open-1); len(late) > 0 {
+			r.cfg.Keeper.Recheck()
+			r.cfg.Keeper.Survey(late.Keys())
+		}
+	}
+}

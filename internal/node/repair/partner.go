@@ -35,6 +35,8 @@ type partner struct {
 	holdings map[extent.Range]*holding
 	contact  contact
 	followUp followUp
+	// followed is the keys on which it follows this node's writes.
+	followed extent.Ranges
 	// untold is what the next survey will tell it.
 	untold news
 	// cut is what this node held when the partner last began to miss writes.
@@ -155,7 +157,7 @@ func (r *Repairer) surveyPartner(p *partner, shared []*quorum.Record) ([]*holdin
 
 	holdings, err := r.ask(p.life, p.id, shared, func(rec *quorum.Record) purpose { return r.purposeOf(rec, p.id) }, tell)
 	if err != nil && r.cfg.Endpoint.Unreachable(p.id) {
-		r.cfg.Writes.SetFollowed(p.id, nil) // it asks again, shard by shard, when it is back
+		r.setFollowed(p.id, nil) // it asks again, shard by shard, when it is back
 	}
 	r.file(p, holdings, err, tell)
 	r.cfg.Keeper.Survey(r.closedNews(holdings))

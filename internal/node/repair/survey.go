@@ -252,7 +252,7 @@ func (r *Repairer) serveSurvey(ctx context.Context, req *surveyRequest) (*survey
 	asker := rpc.Caller(ctx)
 	r.view.Adopt(req.Records...)
 	r.view.AdoptHistory(req.Open)
-	r.cfg.Writes.SetFollowed(asker, extent.RangesOf(req.Followed...))
+	r.setFollowed(asker, extent.RangesOf(req.Followed...))
 	r.heard(asker, req.news)
 
 	// The epoch and the proof are taken before the wait, so that the answer has every

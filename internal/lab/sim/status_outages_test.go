@@ -95,6 +95,7 @@ func TestAnEmptyControlThatHasHeardNoNodeShowsAsRebuilding(t *testing.T) {
 		lift := s.drop(func(p simnet.Packet) bool {
 			return strings.HasPrefix(p.Method, "control.") && p.Method != "control.overview"
 		})
+		s.Sleep(time.Second) // or a may reuse an answer of the old control
 		s.Control.Wipe()
 		s.Control.Start()
 		s.Await("control answers", func() bool { return s.Status(s.a).Control.Up })

@@ -87,3 +87,37 @@ func TestAWipedNodeOfThreeIsRefilledAtOnceWhileLateRowsArrive(t *testing.T) {
 		s.Less(s.World.Now().Sub(began), 5*time.Second)
 	}, idleCompactor, func(s *sim.Settings) { s.Tuning.SyncInterval, s.Tuning.BlockBytes = 15*time.Second, 200 })
 }
+
+func TestOneStatusSeesABriefRepairThroughAndCountsNothingMeanwhile(t *testing.T) {
+	play(t, func(s *story) {
+		s.fillDays(5)
+		s.c.Kill()
+		s.save(s.a)
+		s.NoError(s.Write(s.a, s.NewRows(s.World.Now().AddDate(0, 0, -3), s.Series...)))
+		s.Sleep(3 * time.Second)
+		s.delay(300*time.Millisecond, fetches(s.c))
+		s.c.Start()
+		s.c.AwaitServing()
+		reports := s.countCalls("admin.report")
+		answered := s.Go(func() { s.True(s.Status(s.a).ThreeCopies) })
+		s.Sleep(200 * time.Millisecond)
+		s.Zero(*reports)
+		answered()
+	})
+}
+
+func TestStatusDoesNotWaitLongForARepairThatHangs(t *testing.T) {
+	play(t, func(s *story) {
+		s.c.Kill()
+		s.save(s.a)
+		s.drop(fetches(s.c))
+		s.c.Start()
+		s.c.AwaitServing()
+		for _, limit := range []time.Duration{1500 * time.Millisecond, 600 * time.Millisecond} {
+			began := s.World.Elapsed()
+			s.False(s.Status(s.a).ThreeCopies)
+			s.Less(s.World.Elapsed()-began, limit)
+			s.Sleep(2 * time.Second)
+		}
+	})
+}

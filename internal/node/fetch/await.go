@@ -39,7 +39,7 @@ func (f *Fetcher) AwaitRepairs(ctx context.Context) {
 // A repair lasts until a listing shows that nothing is left, unless it is getting nowhere.
 func (q *queue) noteRepairing(now time.Duration) {
 	stuck := q.asks+len(q.batches) == 0 && len(q.cycles) > 0 || q.retry > 0 && len(q.batches) == 0
-	if !q.repairing {
+	if !q.repairing && q.retry == 0 { // another attempt is no new repair
 		q.repairBegan = now
 	}
 	q.repairing = q.mayLack && !stuck

@@ -293,3 +293,24 @@ func TestAnAnswerWatchesTheShardsOfAllItsSelectors(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+// The rows are all of the middle day, which the poll of a refresh leaves out while it is unchanged.
+func TestALateRowOrAHoleShowsOnAClosedDay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := twoDays{querytest.New(t, schedtest.InBubble(), querytest.Options{}), t, plainCount}
+		defer d.Close()
+		d.Write(d.rows("a", 1501, 2500))
+		d.Shelve(d.Nodes, 3, querytest.Shelf(extent.All, d.Nodes[:quorum.Replicas]...))
+		d.counts(3, 1000, 1000)
+		d.counts(0, 1000, 0)
+		d.Write(d.rows("late", 1530, 1530))
+		d.counts(3, 1001, 61)
+		d.counts(3, 1001, 0)
+		for _, n := range d.Nodes {
+			n.Drop(extent.All, 2)
+		}
+		_, _, err := d.graph(3, "t")
+		require.ErrorContains(t, err, "no replica holds")
+		time.Sleep(time.Minute)
+	})
+}

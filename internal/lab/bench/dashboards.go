@@ -262,7 +262,7 @@ func (b *board) timeFirst(ctx context.Context, s shown) (err error) {
 
 // timeRefreshes records the mean of the refreshes, each of which goes to another node.
 func (b *board) timeRefreshes(ctx context.Context, all []shown) error {
-	sums := make([]float64, len(all))
+	sums, costs := make([]float64, len(all)), make([][]float64, len(all))
 	for round := range refreshes {
 		if err := b.write(ctx, boardTenant, b.scrapes, b.scrapes+2); err != nil {
 			return err
@@ -271,7 +271,7 @@ func (b *board) timeRefreshes(ctx context.Context, all []shown) error {
 		loadgen.Sleep(ctx, afterWrite)
 		for i, s := range all {
 			cost, err := b.cost(ctx, s, b.Runs-1, round == refreshes-1)
-			if sums[i] += cost; err != nil {
+			if sums[i], costs[i] = sums[i]+cost, append(costs[i], cost); err != nil {
 				return err
 			}
 		}
@@ -280,6 +280,7 @@ func (b *board) timeRefreshes(ctx context.Context, all []shown) error {
 		}
 	}
 	for i, s := range all {
+		b.env.say("%s again took %.1f ms of CPU", s.name, costs[i])
 		b.costs.add(s.name+"_again", sums[i]/refreshes)
 	}
 	return nil

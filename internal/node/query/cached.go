@@ -52,7 +52,7 @@ func (ru *rollup) cached(ctx context.Context, evaluate func(context.Context, []l
 	all, found := ru.request(ru.plan), slot.Basis != nil && slot.Steps > 0
 	var due *owed
 	if found {
-		if due = ru.findOwed(ctx, all, slot.Covered); due != nil {
+		if due = ru.findOwed(ctx, all); due != nil {
 			stale = ru.reuse(ctx, slot.Result, due)
 		}
 		if slot.Groups = nil; due != nil && noted.outer != nil {
@@ -71,7 +71,7 @@ func (ru *rollup) cached(ctx context.Context, evaluate func(context.Context, []l
 		return gaps, err
 	}
 	if !found {
-		due = ru.findOwed(ctx, all, nil)
+		due = ru.findOwed(ctx, all)
 	}
 	if due == nil {
 		return gaps, nil

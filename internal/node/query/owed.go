@@ -22,8 +22,6 @@ var errNotWhole = errors.New("the selection may have a gap")
 type owed struct {
 	// from is the earliest of its times that is not hidden.
 	from int64
-	// likely is most of what the members are expected to know.
-	likely extent.ByDay
 
 	mu     sync.Mutex
 	shards []*shardRead
@@ -31,10 +29,10 @@ type owed struct {
 
 // findOwed polls the shards as a read does, and reads nothing. It returns nil unless a read would be whole:
 // each shard is vouched for, has no doubt or loss there, and somebody holds each write.
-func (r *Reader) findOwed(ctx context.Context, req Request, likely extent.ByDay) *owed {
+func (r *Reader) findOwed(ctx context.Context, req Request) *owed {
 	ctx, cancel := r.rt.WithTimeout(ctx, owedPatience)
 	defer cancel()
-	all := &owed{likely: likely}
+	all := new(owed)
 	req.owed, req.Partial = all, true
 	if gaps, err := r.run(ctx, req, req.selection(), shardWidth, nil); err != nil || !gaps.IsEmpty() || len(all.shards) == 0 {
 		return nil
@@ -48,7 +46,6 @@ func (s *shardRead) addOwed(ctx context.Context, all *owed) error {
 		return errNotWhole
 	}
 	s.prepare(s.rec.Voters(), false)
-	s.poll.req.Presumed = s.presume(all.likely)
 	s.askTwo(ctx)
 	heard, err := s.hear(ctx, answers.quorate)
 	want, vouched := heard.required()
@@ -100,7 +97,7 @@ func (o *owed) eachDay(ctx context.Context, some func(want extent.ByDay) extent.
 		}
 		for days := range slices.Chunk(writes, together) {
 			req := s.poll.req
-			req.MinTime, req.MaxTime, req.Times, req.Presumed = days[0].Day.Start(), days[len(days)-1].Day.End(), true, nil
+			req.MinTime, req.MaxTime, req.Times = days[0].Day.Start(), days[len(days)-1].Day.End(), true
 			p := s.newPoll(s.rec, req, s.rec.Voters())
 			knowsAll := func(heard answers) bool { return len(days.Subtract(heard.known())) == 0 }
 			if p.hearSome(ctx, s.whoKnows(days)...); !knowsAll(p.answers()) {

@@ -20,9 +20,6 @@ var queryBugs = []bug{
 	{"cache: a whole answer is checked only at its last step", "TestAComputedPanelIsNeverStale", []edit{
 		{"node/query/cached.go", "	runs := runsOf(plan, stale)", "if ru.expression != \"\" {\nclear(stale[:len(stale)-1])\n}\nruns := runsOf(plan, stale)"},
 	}},
-	{"cache: closed days are presumed not to change", "TestAPanelIsNeverStale", []edit{
-		{"node/query/presumed.go", " || p.days(reply.Known).Digest() != p.Digest", ""},
-	}},
 	{"cache: a new retention changes no step", "TestAPanelIsNeverStale", []edit{
 		{"node/query/cached.go", "; was != is {", "; false {"},
 	}},

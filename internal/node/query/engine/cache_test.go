@@ -294,7 +294,7 @@ func TestAnAnswerWatchesTheShardsOfAllItsSelectors(t *testing.T) {
 	})
 }
 
-// The rows are all of the middle day, which the poll of a refresh leaves out while it is unchanged.
+// The rows are all of the middle day, on which neither end of the range lies.
 func TestALateRowOrAHoleShowsOnAClosedDay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := twoDays{querytest.New(t, schedtest.InBubble(), querytest.Options{}), t, plainCount}

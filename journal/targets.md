@@ -76,10 +76,10 @@ These have musts and no aims. Besides the figures, rules must give the same seri
 
 | Measure | Must | Figure | Verdict |
 |---|---|---|---|
-| Evaluations a second, of 12,000 tenants on one machine | 3,000 | 3,005 and 3,036, with no rows being sent | Met |
-| Missed in the calm | Under 0.1% | None of 180,000, twice | Met, [given the cores](evaluating-rules.md#hand-overs) |
-| Missed through a killed node | Under 1% | 0.007% and none | Met |
-| Missed through a lost zone | Under 1% | 0.19% and none | Met |
+| Evaluations a second, of 12,000 tenants on one machine | 3,000 | 3,005, 3,036 and 3,003, with no rows being sent | Met |
+| Missed in the calm | Under 0.1% | None of 180,000, three times | Met, [given the cores](evaluating-rules.md#overload) |
+| Missed through a killed node | Under 1% | 0.007%, none and none | Met |
+| Missed through a lost zone | Under 1% | 0.19%, none and none | Met |
 | CPU for an evaluation ÷ vmalert's, the store's included | 0.5 | 0.35 at the full rate, in one run | Met |
 | Until another node takes a group over | Two intervals, or 30 s if that is longer | Not measured by itself | |
 

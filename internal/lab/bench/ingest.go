@@ -22,6 +22,8 @@ type Ingest struct {
 	Rate               float64
 	// Queries a second are asked, and checked, while the paced steps are sent to Stemma.
 	Queries float64
+	// Settled has the store flush and merge before the paced steps, so that those do not pay for the others.
+	Settled bool
 	// Disorder applies to all steps. Those before its History are sent only as backfill.
 	Disorder loadgen.Disorder
 	// Cold restarts the nodes, and drops their files from the page cache, before each query.
@@ -147,6 +149,12 @@ func (in Ingest) send(ctx context.Context, env Env, r *Report, s store, d *loadg
 		return ctx.Err()
 	}
 
+	if in.Settled {
+		env.say("settling")
+		if err := s.Settle(ctx); err != nil {
+			return err
+		}
+	}
 	const rest = 3 * time.Second // for the bulk's queues to drain
 	wait(ctx, rest)
 	env.say("sending %d steps at %.0f rows/s", in.Paced, in.Rate)
@@ -203,7 +211,7 @@ func IngestCases(scale float64) []Ingest {
 			Steps: 300, Paced: 290, Rate: float64(n(500_000)), Queries: 200,
 		}, {
 			Name: "dense", Workload: loadgen.Config{Series: n(7_500_000), Tenants: 200, RequestRows: 187, Lifetime: 720},
-			Steps: 8, Paced: 4, Rate: float64(n(375_000)),
+			Steps: 8, Paced: 4, Rate: float64(n(375_000)), Settled: true,
 		}, {
 			Name: "backfill", Workload: loadgen.Config{Series: n(300_000)},
 			Steps: 12_060, Paced: 10, Rate: rate,

@@ -58,41 +58,55 @@ func (b *Builder) writeDelta(ctx context.Context, f store.Flush) error {
 	}
 	keepUseful(uses, f.Series.Len(), f.MaxTime-f.MinTime < briefMillis)
 
-	delta := &labelfile.Delta{MinTime: f.MinTime, MaxTime: f.MaxTime}
+	delta, fresh := &labelfile.Delta{MinTime: f.MinTime, MaxTime: f.MaxTime}, f.Series.Len()
 	for i, u := range uses {
 		if u.kept {
-			delta.Needs = append(delta.Needs, last.Files[i].File().ID)
+			delta.Needs, fresh = append(delta.Needs, last.Files[i].File().ID), fresh-u.live
 			found.remember(ctx, last.Files[i], i, u.live, f.Series)
 		} else if s := last.Files[i]; f.Extent.Hull().Covers(s.File().Extent.Hull()) {
 			s.handles.Store(nil) // no later flush will look in it
 		}
 	}
 	delta.Distinct = len(delta.Needs) == 0 || (last.Distinct && !found.clash.Load())
-	var fresh []*rows.Handle
-	for first, some := range rows.Steps(f.Series, stepSeries) {
-		pace.Yield(ctx)
-		for i, s := range some {
-			if place := found.places[first+i]; place == nowhere || !uses[place].kept {
-				delta.Distinct = delta.Distinct && (len(fresh) == 0 || fresh[len(fresh)-1].Key != s.Key)
-				fresh = append(fresh, s)
-			}
-		}
-	}
 	if err := b.drafting.Acquire(ctx); err != nil {
 		return err
 	}
 	release := sync.OnceFunc(b.drafting.Release)
 	defer release()
-	return b.create(ctx, labelfile.Footer{Day: f.Day, Extent: f.Extent, Delta: delta}, int64(len(fresh)), func(o *output) error {
+	return b.create(ctx, labelfile.Footer{Day: f.Day, Extent: f.Extent, Delta: delta}, int64(fresh), func(o *output) error {
 		defer release() // before the sync
 		o.writer.SectionBytes, o.handles = b.draftBytes, new(rows.HandleSet)
-		for some := range slices.Chunk(fresh, stepSeries) {
-			if err := o.step(ctx, func() error { o.writer.Add(some); o.handles.Add(some); return nil }); err != nil {
-				return err
+		if fresh == 0 {
+			return nil
+		}
+		return o.addSeries(ctx, f.Series, func(i int) bool { return found.places[i] == nowhere || !uses[found.places[i]].kept })
+	})
+}
+
+// addSeries lists the chosen ones of some sorted series in a delta. It never collects them: to grow
+// a slice of millions of handles takes a second that the runtime cannot interrupt, and a collection then stops the node.
+func (o *output) addSeries(ctx context.Context, series rows.Sequence, chosen func(i int) bool) error {
+	var last *rows.Handle
+	delta, some := o.writer.Footer.Delta, make([]*rows.Handle, 0, min(stepSeries, series.Len()))
+	for first, step := range rows.Steps(series, stepSeries) {
+		pace.Yield(ctx)
+		for i, s := range step {
+			if chosen(first + i) {
+				some = append(some, s)
 			}
 		}
-		return o.step(ctx, func() error { o.writer.Rest(); return nil })
-	})
+		if len(some) < stepSeries && first+len(step) < series.Len() {
+			continue
+		}
+		if err := o.step(ctx, func() error { o.writer.Add(some); o.handles.Add(some); return nil }); err != nil {
+			return err
+		}
+		for _, s := range some {
+			delta.Distinct, last = delta.Distinct && (last == nil || last.Key != s.Key), s
+		}
+		some = some[:0]
+	}
+	return o.step(ctx, func() error { o.writer.Rest(); return nil })
 }
 
 // use is how many series a file lists, and how many of those a flush has.

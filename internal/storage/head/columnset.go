@@ -3,7 +3,6 @@ package head
 import (
 	"iter"
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -12,7 +11,6 @@ import (
 )
 
 const (
-	minSlots = 16
 	// prefetchRows is how far ahead memory is fetched.
 	prefetchRows = 32
 	// seriesOverheadBytes is what a series costs beyond its column and the labels that it does not share: its
@@ -35,17 +33,8 @@ type columnSet struct {
 	longest int64
 	// spans has the times of each page of columns.
 	spans []span
-	// slots is a hash table with linear probing, a power of two long and at
-	// most three quarters full.
-	slots []slot
-	// expected is how many series the first slots are made for.
-	expected int
-	order    keyOrder
-}
-
-type slot struct {
-	hash uint32
-	next columnID // the column's id plus one; 0 in an empty slot
+	slots slotIndex
+	order keyOrder
 }
 
 func (cs *columnSet) at(id columnID) *column { return cs.columns.at(uint32(id)) }
@@ -112,7 +101,7 @@ func (cs *columnSet) prefetchSlots(series []*rows.Handle) {
 		prefetch.Value(s)
 	}
 	for _, s := range series {
-		prefetch.Value(&cs.slots[hashOf(s.Key)&uint32(len(cs.slots)-1)])
+		cs.slots.prefetch(hashOf(s.Key))
 	}
 }
 
@@ -171,8 +160,8 @@ func (cs *columnSet) withKey(key extent.Key) []*rows.Handle {
 func (cs *columnSet) candidates(key extent.Key) iter.Seq[columnID] {
 	return func(yield func(columnID) bool) {
 		hash := hashOf(key)
-		for i := hash; len(cs.slots) > 0; i++ {
-			slot := cs.slots[i&uint32(len(cs.slots)-1)]
+		for i, slots := hash, cs.slots.of(hash); len(slots) > 0; i++ {
+			slot := slots[i&uint32(len(slots)-1)]
 			if slot.next == 0 || slot.hash == hash && !yield(slot.next-1) {
 				return
 			}
@@ -186,30 +175,6 @@ func (cs *columnSet) add(s *rows.Handle) columnID {
 	cs.sizes.add(0)
 	cs.order.arrivals = append(cs.order.arrivals, entryOf(s.Key, id))
 	cs.seriesBytes += seriesOverheadBytes + s.OwnBytes()
-
-	if 4*int(cs.count()) > 3*len(cs.slots) {
-		old := cs.slots
-		cs.slots = make([]slot, max(2*len(old), minSlots, 1<<bits.Len(uint(cs.expected*3/2))))
-		for _, slot := range old {
-			if slot.next != 0 {
-				cs.insert(slot)
-			}
-		}
-	}
-	cs.insert(slot{hash: hashOf(s.Key), next: id + 1})
+	cs.slots.add(slot{hash: hashOf(s.Key), next: id + 1})
 	return id
-}
-
-func (cs *columnSet) insert(s slot) {
-	for i := s.hash; ; i++ {
-		if free := &cs.slots[i&uint32(len(cs.slots)-1)]; free.next == 0 {
-			*free = s
-			return
-		}
-	}
-}
-
-// hashOf folds the hashes of the labels and the tenant that the key holds.
-func hashOf(key extent.Key) uint32 {
-	return uint32(key.Lo ^ bits.RotateLeft64(key.Hi, 32))
 }

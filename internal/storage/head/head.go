@@ -36,9 +36,6 @@ type Head struct {
 // New returns an empty head.
 func New() *Head { return new(Head) }
 
-// Next returns an empty head that expects as many series as h has. Growing to millions would hold up its readers.
-func (h *Head) Next() *Head { return &Head{columns: columnSet{expected: int(h.SeriesCount())}} }
-
 // Add queues a batch. It never waits for indexing or for a reader.
 func (h *Head) Add(b *rows.Packed) {
 	h.rows.Add(int64(b.Len()))
@@ -93,12 +90,17 @@ func (h *Head) indexNext(enough int64) {
 // Tidy is Index for the background, and also puts new series in order ahead of the next reader.
 // It calls yield between short steps, under no lock, and no reader waits for more than one step.
 func (h *Head) Tidy(yield func()) {
+	h.TidyArrivals(yield)
+	h.mergeRuns(yield)
+}
+
+// TidyArrivals is the part of Tidy whose time does not grow with the head.
+func (h *Head) TidyArrivals(yield func()) {
 	for added := h.added.Load(); h.indexed.Load() < added; yield() {
 		h.indexNext(added)
 		h.sortArrivals(shortRun / runRatio)
 	}
 	h.sortArrivals(1)
-	h.mergeRuns(yield)
 }
 
 // sortArrivals sorts the new series, if there are at least so many.

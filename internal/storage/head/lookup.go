@@ -79,7 +79,7 @@ func (h *Head) appendGroup(series []*rows.Handle, keys []extent.Key, minT, maxT 
 		return series
 	}
 	for _, key := range keys {
-		prefetch.Value(&cs.slots[hashOf(key)&uint32(len(cs.slots)-1)])
+		cs.slots.prefetch(hashOf(key))
 	}
 	keys = slices.DeleteFunc(keys, func(key extent.Key) bool {
 		for id := range cs.candidates(key) {

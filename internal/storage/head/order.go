@@ -3,6 +3,7 @@ package head
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -153,12 +154,17 @@ func (series seriesOf) merge(a, b []entry, yield func()) []entry {
 
 // mergeSome appends the least entries of two runs to merged, until one ends or it has taken most. It also returns what is left of them.
 func (series seriesOf) mergeSome(merged, a, b []entry, most int) (_, restA, restB []entry) {
-	for ; len(a) > 0 && len(b) > 0 && most > 0; most-- {
-		if c := a[0].comparePrefix(b[0]); c < 0 || c == 0 && series.compare(a[0], b[0]) < 0 {
-			merged, a = append(merged, a[0]), a[1:]
-		} else {
-			merged, b = append(merged, b[0]), b[1:]
+	out, i, j := merged[len(merged):min(len(merged)+most, cap(merged))], 0, 0
+	for i < len(a) && j < len(b) && i+j < len(out) {
+		// Which run comes next cannot be predicted, so no branch depends on it.
+		next := [2]entry{a[i], b[j]}
+		_, fromB := bits.Sub64(uint64(next[1].mid), uint64(next[0].mid), 0)
+		_, fromB = bits.Sub64(next[1].hi, next[0].hi, fromB)
+		if next[0].mid == next[1].mid && series.compare(next[0], next[1]) > 0 {
+			fromB = 1
 		}
+		out[i+j] = next[fromB&1]
+		i, j = i+1-int(fromB), j+int(fromB)
 	}
-	return merged, a, b
+	return merged[:len(merged)+i+j], a[i:], b[j:]
 }

@@ -150,12 +150,9 @@ func (s *Store) addToHead(segment uint64, e *segment.Entry, batch *rows.Packed) 
 	d := s.day(e.Day)
 	i := slices.IndexFunc(d.heads, func(h *dayHead) bool { return h.keys == e.Keys && !h.frozen })
 	if i < 0 {
-		due, fresh := s.rt.Uptime()+s.headWait(), head.New()
-		if frozen := slices.IndexFunc(d.heads, func(h *dayHead) bool { return h.keys == e.Keys }); frozen >= 0 {
-			fresh = d.heads[frozen].Next()
-		}
+		due := s.rt.Uptime() + s.headWait()
 		i, d.heads = len(d.heads), append(d.heads, &dayHead{
-			Head: fresh, day: e.Day, keys: e.Keys, segment: segment, due: due, minTime: e.MinTime, maxTime: e.MaxTime,
+			Head: head.New(), day: e.Day, keys: e.Keys, segment: segment, due: due, minTime: e.MinTime, maxTime: e.MaxTime,
 		})
 		s.wakeFlusher.Notify()
 	}

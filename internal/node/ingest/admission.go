@@ -52,6 +52,8 @@ type ticket struct {
 	amongFew, alone, dipped bool
 	// behind is the cost that was under way once it had begun, its own included.
 	behind int
+	// cold says that the node is, so that series which are new here are not to the replicas.
+	cold bool
 	// door and turn are its tenant's share of the node. They belong to the request's own task.
 	door pace.Place
 	turn pace.Turn

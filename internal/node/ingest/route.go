@@ -43,6 +43,7 @@ func (r *Router) Write(ctx context.Context, batch *rows.Batch) error {
 	return r.admitted(ctx, batch.Series[0].Tenant(), batch.Len(), func(t *ticket) error {
 		ctx, cancel := r.rt.WithTimeout(ctx, writeTimeout)
 		defer cancel()
+		t.cold = r.endpoint.Healing(r.view.Self())
 		return r.route(ctx, t, batch)
 	})
 }

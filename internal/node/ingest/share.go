@@ -65,7 +65,10 @@ func (t *ticket) endTurn() {
 
 // dispatch saves a request's pieces side by side, and ends its turn once all are under way.
 func (r *Router) dispatch(ctx context.Context, t *ticket, pieces []piece, save func(piece) error) []error {
-	perRow := rowTime + parseFactor*(t.parsed+t.turn.Took())/time.Duration(t.rows)
+	perRow := rowTime
+	if !t.cold {
+		perRow += parseFactor * (t.parsed + t.turn.Took()) / time.Duration(t.rows)
+	}
 	work := func(rows, pieces int) time.Duration {
 		return time.Duration(rows)*perRow + time.Duration(pieces)*pieceTime
 	}

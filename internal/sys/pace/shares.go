@@ -22,6 +22,8 @@ const (
 	sliceTime = time.Millisecond
 	// A tenant that has used half of the processors over burstTime is heavy too. Otherwise a flood would begin unchecked.
 	burstTime = 25 * time.Millisecond
+	// mostOverpaid is how much a tenant may be credited for waits that ran over.
+	mostOverpaid = 4 * sliceTime
 )
 
 // shortWork is how long one task computes before it gives way, by its tenant's standing.
@@ -266,8 +268,14 @@ func (t *Turn) Spend(ctx context.Context, work time.Duration, done <-chan struct
 		delay, a.owed = a.owed, 0
 	}
 	s.mu.Unlock()
-	if delay > 0 {
-		s.rt.Wait(ctx, done, delay)
-		t.GiveWay()
+	if delay == 0 {
+		return
 	}
+	due := s.rt.Uptime() + delay
+	s.rt.Wait(ctx, done, delay)
+	t.GiveWay()
+	// Beside background work a task wakes late, which would otherwise double what the tenant pays.
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	a.owed = max(a.owed-max(s.rt.Uptime()-due, 0), -mostOverpaid)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched/schedtest"
 )
 
@@ -137,6 +138,26 @@ func TestOnlyAHeavyTenantWaitsOffWhatItSpends(t *testing.T) {
 		close(done)
 		turn.Spend(n.t.Context(), time.Hour, done)
 		require.Equal(t, 10*sliceTime, time.Since(began))
+	})
+}
+
+// lateRuntime wakes every task a millisecond late.
+type lateRuntime struct{ sched.Runtime }
+
+func (r lateRuntime) Wait(ctx context.Context, done <-chan struct{}, d time.Duration) bool {
+	return r.Runtime.Wait(ctx, done, d+time.Millisecond)
+}
+
+func TestAHeavyTenantDoesNotPayForWakingLate(t *testing.T) {
+	onSixProcessors(t, func(n tenants) {
+		n.use("other", 0)
+		turn, began := <-n.ask("t", 1), time.Now()
+		turn.Spend(n.t.Context(), 10*time.Second, nil)
+		n.Shares.rt = lateRuntime{n.Shares.rt}
+		for range 100 {
+			turn.Spend(n.t.Context(), sliceTime, nil)
+		}
+		require.InDelta(t, 100*sliceTime, time.Since(began), float64(sliceTime))
 	})
 }
 

@@ -15,6 +15,8 @@ const (
 	coldFor = 2 * time.Second
 	// longestWarmUp is how much longer it may stay so, after that or after a heal, for its label index to catch up.
 	longestWarmUp = 30 * time.Second
+	// A node that meets fillingSeries a second for the first time spends about a quarter of a core on that.
+	fillingSeries = 50_000
 )
 
 // sayCold has requests go round the node for a while, its own clients' too.
@@ -37,13 +39,17 @@ func (n *Node) stayCold() {
 }
 
 // warmUp keeps the node cold until it has indexed most of what it has replayed or fetched. Its queries would check every series meanwhile.
+// A node with millions also stays so for the first scrape of them all, in which a row costs it several times as much as its peers.
 func (n *Node) warmUp() {
 	ctx := n.Budget.For(n.life, pace.Flush)
-	for end := n.rt.Uptime() + longestWarmUp; n.rt.Uptime() < end && sched.Sleep(ctx, n.rt, coldFor/4); {
-		switch {
+	const look = coldFor / 4
+	for end := n.rt.Uptime() + longestWarmUp; n.rt.Uptime() < end; {
+		switch before := n.labeller.Followed(); {
+		case !sched.Sleep(ctx, n.rt, look):
+			return
 		case n.Fetcher.Repairing() && n.Endpoint.Healing(n.View.Self()):
 			end = n.rt.Uptime() + longestWarmUp
-		case n.labeller.CatchUp(ctx, n.View.History().Open):
+		case n.labeller.CatchUp(ctx, n.View.History().Open), float64(n.labeller.Followed()-before) >= fillingSeries*look.Seconds():
 			n.sayCold()
 		default:
 			return

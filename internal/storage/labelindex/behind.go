@@ -34,6 +34,9 @@ func (b *Builder) CatchUp(ctx context.Context, open extent.Day) (behind bool) {
 	return series >= behindFactor*b.fewSeries()
 }
 
+// Followed returns how many series have come to heads, and been indexed, since the node started.
+func (b *Builder) Followed() int64 { return b.followedSeries.Load() }
+
 // openAndUnindexed yields the parts of each open day that wait for a file.
 func (b *Builder) openAndUnindexed(ctx context.Context) iter.Seq2[extent.Day, []*store.Part] {
 	return func(yield func(extent.Day, []*store.Part) bool) {

@@ -58,6 +58,8 @@ type Builder struct {
 	days    map[extent.Day]*dayState
 	purging purging
 	heads   []*followed
+	// followedSeries counts the series of all heads that have been indexed.
+	followedSeries atomic.Int64
 	// hurry has the peers' files for the days from firstOpen on copied before the next Step.
 	hurry     sched.Signal
 	firstOpen atomic.Int64

@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	// followGap is the least time between two looks at the heads.
-	followGap = 100 * time.Millisecond
+	// followGap is the time between two looks at the heads. Queries check each series that comes meanwhile,
+	// so it is quickGap after a look that has found busySeries, as those at new heads do.
+	followGap, quickGap = 100 * time.Millisecond, 20 * time.Millisecond
+	busySeries          = 2048
 	// Most live series come to a new head within returnTime.
 	returnTime = 30 * time.Second
 	// mergedSegments of like size are made into one, unless that would have more than maxSegmentSeries.
@@ -81,10 +83,16 @@ type segment struct {
 
 // RunHeads indexes the series that come to the store's heads, until ctx ends.
 func (b *Builder) RunHeads(ctx context.Context) {
-	for st := b.cfg.Store; ctx.Err() == nil; sched.Sleep(ctx, b.rt, followGap) {
+	for st := b.cfg.Store; ctx.Err() == nil; {
 		grown, replayed := st.Changes(), st.Replayed(extent.All, extent.MinDay, extent.MaxDay)
+		before := b.followedSeries.Load()
 		if b.Follow(ctx); replayed {
 			b.rt.Wait(ctx, grown, sched.Forever)
+		}
+		if b.followedSeries.Load()-before >= busySeries {
+			sched.Sleep(ctx, b.rt, quickGap)
+		} else {
+			sched.Sleep(ctx, b.rt, followGap)
 		}
 	}
 }
@@ -145,7 +153,7 @@ func (b *Builder) listHeads(ctx context.Context) {
 	for _, day := range b.cfg.Store.Heads() {
 		for _, h := range day.Heads {
 			i := slices.IndexFunc(before, func(f *followed) bool { return f.Head == h.Head })
-			h.Tidy(b.giveWay)
+			h.TidyArrivals(b.giveWay)
 			if i >= 0 && !before[i].hasLostAFile() {
 				b.heads = append(b.heads, before[i])
 				b.findBases(ctx, day.Day, before[i])
@@ -232,6 +240,7 @@ func (b *Builder) advance(ctx context.Context, f *followed) error {
 		s.from, s.to = f.cursor, next
 		f.own = append(f.own, s)
 	}
+	b.followedSeries.Add(int64(next - f.cursor))
 	f.cursor = next
 	return nil
 }

@@ -94,9 +94,17 @@ func (s *Store) flushContext(ctx context.Context) context.Context {
 func (s *Store) runIndexer(ctx context.Context) {
 	for ctx.Err() == nil && s.rt.Wait(ctx, s.wakeIndexer, sched.Forever) {
 		var heads []*dayHead
-		s.locked(func() { heads, s.unindexedBytes = s.allHeads(), 0 })
+		class := pace.Blocking
+		s.locked(func() {
+			// While queries go to other nodes, nobody waits for this until it is far behind.
+			const farBehindShare = 8
+			if s.unindexedBytes*indexGrowth < s.cfg.MaxHeadBytes/farBehindShare && s.cfg.Budget.Bypassed() {
+				class = pace.Flush
+			}
+			heads, s.unindexedBytes = s.allHeads(), 0
+		})
 		_ = sched.Each(s.rt, len(heads), s.cfg.Workers, func(i int) error {
-			heads[i].Tidy(func() { s.cfg.Budget.Yield(pace.Blocking) })
+			heads[i].Tidy(func() { s.cfg.Budget.Yield(class) })
 			return nil
 		})
 		s.locked(s.recountHeads)

@@ -19,8 +19,8 @@ import (
 const (
 	// followGap is the time between two looks at the heads. Queries check each series that comes meanwhile,
 	// so it is quickGap after a look that has found busySeries, as those at new heads do.
-	followGap, quickGap = 100 * time.Millisecond, 20 * time.Millisecond
-	busySeries          = 2048
+	followGap, quickGap = 100 * time.Millisecond, 10 * time.Millisecond
+	busySeries          = 1024
 	// Most live series come to a new head within returnTime.
 	returnTime = 30 * time.Second
 	// mergedSegments of like size are made into one, unless that would have more than maxSegmentSeries.

@@ -2,6 +2,7 @@ package memory
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -16,6 +17,10 @@ const (
 	leastGrowthBytes  = 256 << 20
 	// putOffBytes is how much more it may grow while collections are put off, within the same share of the budget.
 	putOffBytes = 512 << 20
+	// The bursts of a heap that is larger than that are larger and longer in proportion. It may grow as far as
+	// putOffPercent of the budget, for up to longestPutOff.
+	putOffPercent = 70
+	longestPutOff = 15 * time.Second
 	// The runtime takes any heap to have at least smallestHeapBytes.
 	smallestHeapBytes = 4 << 20
 )
@@ -24,7 +29,11 @@ const (
 // so it should run seldom while there is memory to spare.
 func growthPercent(live, extra, budget int64) int64 {
 	live = max(live, smallestHeapBytes)
-	growth := min(budget/100*roomyPercent-live, live*mostGrowthPercent/100+extra)
+	room := budget / 100 * roomyPercent
+	if extra > 0 {
+		room = min(room+max(live-putOffBytes, 0), budget/100*putOffPercent)
+	}
+	growth := min(room-live, live*mostGrowthPercent/100+extra)
 	return max(100*growth/live, min(100*leastGrowthBytes/live, 100), 50)
 }
 
@@ -34,9 +43,22 @@ func (g *Guard) PutOff(d time.Duration) {
 	if g.budget/100*roomyPercent < putOffBytes {
 		return // a small budget has none
 	}
+	d = max(d, min(d*time.Duration(liveBytes()/putOffBytes), longestPutOff))
 	g.putOffTill.Store(int64(sched.Real.Uptime() + d))
 	g.pace()
-	time.AfterFunc(d, g.pace)
+	time.AfterFunc(d, g.endPutOff)
+}
+
+// endPutOff collects before it lowers the collector's goal. In a collection that began beyond its goal, every request would have to help.
+func (g *Guard) endPutOff() {
+	if int64(sched.Real.Uptime()) < g.putOffTill.Load() {
+		return
+	}
+	live := max(liveBytes(), smallestHeapBytes)
+	if read("/memory/classes/heap/objects:bytes") > live+live/100*growthPercent(live, 0, g.budget) && os.Getenv("GOGC") == "" {
+		runtime.GC()
+	}
+	g.pace()
 }
 
 // pace tells the collector how far the heap may grow, unless GOGC is set.

@@ -13,5 +13,6 @@ func TestTheHeapGrowsFastOnlyIntoSpareMemory(t *testing.T) {
 	}
 	require.EqualValues(t, 100, growthPercent(120*mib, putOffBytes, 256*mib), "a small budget")
 	require.EqualValues(t, 912, growthPercent(100*mib, putOffBytes, 4000*mib), "put off")
-	require.InDelta(t, 100, growthPercent(1000*mib, putOffBytes, 4000*mib), 1, "put off, with none to spare")
+	require.InDelta(t, 100, growthPercent(500*mib, putOffBytes, 2000*mib), 1, "put off, with none to spare")
+	require.InDelta(t, 180, growthPercent(4000*mib, putOffBytes, 16000*mib), 1, "put off, with a large heap")
 }

@@ -2,7 +2,6 @@ package memory
 
 import (
 	"os"
-	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -46,19 +45,7 @@ func (g *Guard) PutOff(d time.Duration) {
 	d = max(d, min(d*time.Duration(liveBytes()/putOffBytes), longestPutOff))
 	g.putOffTill.Store(int64(sched.Real.Uptime() + d))
 	g.pace()
-	time.AfterFunc(d, g.endPutOff)
-}
-
-// endPutOff collects before it lowers the collector's goal. In a collection that began beyond its goal, every request would have to help.
-func (g *Guard) endPutOff() {
-	if int64(sched.Real.Uptime()) < g.putOffTill.Load() {
-		return
-	}
-	live := max(liveBytes(), smallestHeapBytes)
-	if read("/memory/classes/heap/objects:bytes") > live+live/100*growthPercent(live, 0, g.budget) && os.Getenv("GOGC") == "" {
-		runtime.GC()
-	}
-	g.pace()
+	time.AfterFunc(d, g.pace)
 }
 
 // pace tells the collector how far the heap may grow, unless GOGC is set.
@@ -69,8 +56,20 @@ func (g *Guard) pace() {
 	if int64(sched.Real.Uptime()) < g.putOffTill.Load() {
 		extra = putOffBytes
 	}
-	percent := growthPercent(liveBytes(), extra, g.budget)
-	if os.Getenv("GOGC") == "" && percent != read("/gc/gogc:percent") {
+	live, before, cycles := liveBytes(), read("/gc/gogc:percent"), read("/gc/cycles/total:gc-cycles")
+	percent := growthPercent(live, extra, g.budget)
+	if cycles == g.pacedCycles {
+		percent = max(percent, min(before, reachablePercent(live, read("/memory/classes/heap/objects:bytes"))))
+	}
+	if g.pacedCycles = cycles; os.Getenv("GOGC") == "" && percent != before {
 		debug.SetGCPercent(int(percent))
 	}
+}
+
+// reachablePercent returns the least to which growth can be lowered between two collections, given the heap's size by then.
+// In a collection that began at its goal, or beyond, every request would have to help.
+func reachablePercent(live, heap int64) int64 {
+	const earliestPercent = 70 // of the way to its goal, at which the collector may begin
+	live = max(live, smallestHeapBytes)
+	return 100 * (heap - live) / live * 100 / earliestPercent
 }

@@ -16,3 +16,8 @@ func TestTheHeapGrowsFastOnlyIntoSpareMemory(t *testing.T) {
 	require.InDelta(t, 100, growthPercent(500*mib, putOffBytes, 2000*mib), 1, "put off, with none to spare")
 	require.InDelta(t, 180, growthPercent(4000*mib, putOffBytes, 16000*mib), 1, "put off, with a large heap")
 }
+
+func TestAGoalThatIsLoweredStaysAheadOfTheHeap(t *testing.T) {
+	const mib = 1 << 20
+	require.EqualValues(t, 1000, reachablePercent(100*mib, 800*mib))
+}

@@ -43,12 +43,15 @@ func (n *Node) stayCold() {
 func (n *Node) warmUp() {
 	ctx := n.Budget.For(n.life, pace.Flush)
 	const look = coldFor / 4
-	for end := n.rt.Uptime() + longestWarmUp; n.rt.Uptime() < end; {
+	began := n.rt.Uptime()
+	for end := began + longestWarmUp; n.rt.Uptime() < end; {
 		switch before := n.labeller.Followed(); {
 		case !sched.Sleep(ctx, n.rt, look):
 			return
 		case n.Fetcher.Repairing() && n.Endpoint.Healing(n.View.Self()):
-			end = n.rt.Uptime() + longestWarmUp
+			if end = n.rt.Uptime() + longestWarmUp; n.rt.Uptime()-began >= coldFor {
+				n.labeller.CatchUp(ctx, n.View.History().Open) // a long heal's heads would index all their series again without those files
+			}
 		case n.labeller.CatchUp(ctx, n.View.History().Open), float64(n.labeller.Followed()-before) >= fillingSeries*look.Seconds():
 			n.sayCold()
 		default:

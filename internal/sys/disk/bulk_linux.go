@@ -21,6 +21,8 @@ const (
 	syncBytes = 16 << 10
 	// maxRestBytes is the most that is left for the sync to write. More would hold room at the disk while it flushes.
 	maxRestBytes = 128 << 10
+	// leastDirectBytes is the smallest piece that is written directly. Those go one at a time, so small ones would leave a slow disk to the commits.
+	leastDirectBytes = 128 << 10
 )
 
 // Bulk returns f for being written from start to end, by one task, and then synced. Left to that fsync,
@@ -60,10 +62,11 @@ type bulkFile struct {
 func (f *bulkFile) WriteAt(p []byte, offset int64) (written int, err error) {
 	for written < len(p) && err == nil {
 		at := offset + int64(written)
-		if f.skipCache && at == f.handed && f.stage == nil && !f.indirect.Load() {
+		piece := min(pace.WriteBytes(f.ctx), stageBytes)
+		if f.skipCache && piece >= leastDirectBytes && at == f.handed && f.stage == nil && !f.indirect.Load() {
 			f.stage = stages.take()
 		}
-		end := max(f.handed+min(pace.WriteBytes(f.ctx), stageBytes), at+pageBytes) / pageBytes * pageBytes
+		end := max(f.handed+piece, at+pageBytes) / pageBytes * pageBytes
 		some := p[written:min(len(p), int(end-offset))]
 		n := len(some)
 		if f.stage != nil {

@@ -3,6 +3,7 @@ package pace
 import (
 	"context"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -17,6 +18,8 @@ const lateCredit, maxCredit = 4 * time.Millisecond, 200 * time.Millisecond
 type step struct {
 	class Class
 	cost  int64
+	// rank orders the steps of its class, the lowest first. Equals go in the order of their arrival.
+	rank time.Duration
 	// room is the cost under way at which it must wait. With alone set, it need not if none of that is of its class.
 	room  int64
 	alone bool
@@ -57,7 +60,8 @@ func (g *gate) pass(ctx context.Context, s *step) error {
 	s.admitted = make(chan struct{})
 	g.mu.Lock()
 	g.served[s.class] = max(g.served[s.class], g.front)
-	g.lines[s.class] = append(g.lines[s.class], s)
+	line := g.lines[s.class]
+	g.lines[s.class] = slices.Insert(line, sort.Search(len(line), func(i int) bool { return line[i].rank > s.rank }), s)
 	g.admit()
 	g.mu.Unlock()
 	if g.rt.Wait(ctx, s.admitted, sched.Forever) {

@@ -23,7 +23,7 @@ func (n *Node) reports(heavy placement.Heavy) ([]control.ShardReport, *control.S
 	var copying control.Copying
 	if speed := n.Admin.CopySpeed(); heavy.MovingShelfBytes > 0 {
 		copying = n.Keeper.Copying()
-		copying.BytesPerSecond = speed
+		copying.BytesPerSecond, copying.Unwanted = speed, n.Fetcher.Unwanted()
 	}
 	return reports, n.gauge.Shelves(n.Keeper.Progress), copying
 }

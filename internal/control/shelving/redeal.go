@@ -20,8 +20,8 @@ const (
 	lateBy = 0.25
 	// sourceSpeed is how fast a source is taken to be, where the median receiver has 1. Requests leave more of a disk's reads than of its writes.
 	sourceSpeed = 1.25
-	// A receiver has begun the work of underWaySeconds, or underWayBytes, and will finish it. An idle one takes startSeconds to begin.
-	underWaySeconds, underWayBytes, startSeconds = 2.0, 1 << 20, 1.0
+	// An idle receiver takes startSeconds to hear of a shelf, ask for it and commit it, beyond the time for its bytes.
+	startSeconds = 2.0
 	// halfBetterBy is the share of the time that halving a shelf must save beyond moving a whole one. Its parts have to be cut.
 	halfBetterBy = 0.1
 	// maxFormer ends the dealing of one shelf. If its sources are what is slow, it makes any receiver seem so.
@@ -40,6 +40,8 @@ type Copying struct {
 	Seen quorum.Epoch
 	// BytesPerSecond is its recent speed, or 0 if that is not known.
 	BytesPerSecond int64
+	// Unwanted is the bytes that it has under way of shelves that have gone to others.
+	Unwanted int64 `cbor:",omitempty"`
 	// Shelves are in key order.
 	Shelves []Short
 }
@@ -102,7 +104,7 @@ func (p *planner) receivers() (all []*receiver) {
 		if !n.Works() || n.Copying.BytesPerSecond == Stalled || n.Copying.Seen < max(n.newest, 1) {
 			continue
 		}
-		r := &receiver{node: n, left: float64(n.SeatBytes), speed: float64(cmp.Or(n.Copying.BytesPerSecond, usual))}
+		r := &receiver{node: n, left: float64(n.SeatBytes + n.Copying.Unwanted), speed: float64(cmp.Or(n.Copying.BytesPerSecond, usual))}
 		for _, t := range n.tasks {
 			r.left += t.left
 		}
@@ -202,11 +204,14 @@ type handover struct {
 
 // lighten gives one of a receiver's shelves, or half of one, to another, and reports whether that was worth doing.
 func (p *planner) lighten(late *receiver, receivers []*receiver) bool {
-	best := handover{ends: min(late.ends(0)*(1-leastSavedShare), late.ends(0)-leastSaving)}
-	unbegun := max(1-max(underWaySeconds, underWayBytes/late.speed)/late.ends(0), 0)
+	best := handover{ends: late.ends(0) - max(leastSavedShare*late.ends(-float64(late.Copying.Unwanted)), leastSaving)}
 	consider := func(t task, halved bool, betterBy float64) {
 		if to := taker(t, late.node, receivers); to != nil {
-			if ends := max(late.ends(-t.left*unbegun), max(to.ends(0), startSeconds)+t.left/to.speed); ends < best.ends*(1-betterBy) {
+			rest := late.ends(-t.left)
+			if !halved && late.SeatBytes == 0 && !slices.ContainsFunc(late.tasks, func(o task) bool { return o.shelf != t.shelf && !o.planned }) {
+				rest = 0 // nobody waits for what is unwanted
+			}
+			if ends := max(rest, max(to.ends(0), startSeconds)+t.left/to.speed); ends < best.ends*(1-betterBy) {
 				best = handover{t, to, halved, ends}
 			}
 		}

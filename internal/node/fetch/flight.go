@@ -46,13 +46,34 @@ func (j job) smallBytes() int64 {
 	return j.bytes
 }
 
-// inFlight returns the bytes of small parts that the batch counts for. Those that are
-// written already, or that a source is late with, count for nothing.
-func (b *batch) inFlight(now time.Duration) int64 {
-	if b.state == committing || b.state == waiting && now-b.waitingSince > flightTime {
-		return 0
+// inFlight returns the bytes of small parts that have yet to be written, by urgency. Those that a source is late
+// with do not count, up to the bound: if all sources are late, their answers will come together.
+func (q *queue) inFlight(now time.Duration) (small [Bulk + 1]int64) {
+	var excused int64
+	for _, b := range q.batches {
+		switch {
+		case b.state == committing:
+		case b.state == waiting && now-b.waitingSince > flightTime && excused < q.flight.limit():
+			excused += b.small
+		default:
+			small[b.urgency] += b.small
+		}
 	}
-	return b.small
+	return small
+}
+
+// Unwanted returns the bytes that are on their way although they are no longer wanted. What is wanted waits behind them.
+func (f *Fetcher) Unwanted() (bytes int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, b := range f.queue.batches {
+		for _, j := range b.jobs[b.done:] {
+			if j.cycle.withdrawn && b.state != committing {
+				bytes += j.bytes
+			}
+		}
+	}
+	return bytes
 }
 
 // Stored returns the size of all that has been fetched and written since the node started, and how much of it is not held yet.

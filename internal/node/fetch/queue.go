@@ -127,9 +127,7 @@ func (q *queue) load() map[quorum.NodeID]int64 {
 // jobs, the most urgent first, and then those that others have not got round to.
 func (q *queue) nextBatches(now time.Duration, least Urgency) []*batch {
 	d := q.newDeal(least)
-	for _, b := range q.batches {
-		d.small[b.urgency] += b.inFlight(now)
-	}
+	d.small = q.inFlight(now)
 	d.handFlushes(now)
 	d.hand(batchesPerSource, maxBatches)
 	if q.relieve(now, d) {

@@ -63,7 +63,7 @@ func (u *upkeep) doubtAddresses(s *state, nodes []placement.Node) {
 // for up to refillPatience. Evicting it for being slow would only have stand-ins copy the same rows. The caller holds u.mu.
 func (u *upkeep) refilling(n placement.Node) bool {
 	k := &u.keepers
-	if k.rebuilding && k.mending[n.ID] {
+	if k.rebuilding && k.tookPart[n.ID] {
 		return true
 	}
 	if n.Wiped {

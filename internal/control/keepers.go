@@ -31,6 +31,8 @@ type keepers struct {
 	changed time.Duration
 	// rebuilding says that keepers have been replaced, and that some shelves are still short of a copy.
 	rebuilding bool
+	// tookPart has all the sources and receivers of that. One that is relieved of its shelves still has some to write.
+	tookPart map[quorum.NodeID]bool
 	// advanced is when a rebuild was last seen to be getting on.
 	advanced time.Duration
 	// The mean node has had about steadyBytes since the time shifted.
@@ -145,6 +147,10 @@ func (u *upkeep) planShelves(s *state, seats placement.Fleet, copying map[quorum
 	k := &u.keepers
 	k.filling, k.mending, k.stuck, k.nodeBytes = plan.Filling, plan.Mending, plan.Stuck, plan.NodeBytes
 	k.undealt, k.moving = plan.Undealt, plan.Moving
+	if !k.rebuilding {
+		k.tookPart = map[quorum.NodeID]bool{}
+	}
+	maps.Copy(k.tookPart, plan.Mending)
 	// Moves by choice wait for a rebuild. They would compete with its last receivers, and with the empty disk's seats.
 	if k.rebuilding = plan.Replacing || (k.rebuilding && len(plan.Mending) > 0); k.rebuilding {
 		k.changed = u.lastRound

@@ -93,6 +93,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Evaluating on the replica](pushdown.md) |
 | | [Panels of ninety days](long-panels.md) |
 | | [A result cache that is never stale](result-cache.md) |
+| | [The fixed cost of a small query](small-queries.md) |
 | | [Counting a pair of agents once](pairs.md) |
 | | [A cut export must not look whole](cut-exports.md) |
 | Rules | [Rule groups are rows on a day that never ends](rule-groups-as-rows.md) |

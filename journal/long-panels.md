@@ -11,7 +11,10 @@ part twins, so a subset goes by a hash that leaves out the replica label.
 A size is known only by reading, so the first attempts are thrown away. Over 30 days of 200 pairs, 69 million rows, a panel and a 30-day `increase` each took 4 s in one process.
 A refresh repeats those first attempts even when its pieces are cached.
 
-Plans are cut by time in `query/legs.go`, and expressions in the engine. The two were not merged: only the first knows where days are kept, and only the second what PromQL holds.
+The engine had three loops that cut by time, for pieces, for runs that share their subqueries, and for stretches. They now share one, in `engine/steps.go`, and each keeps only its own rule for what fits.
+Stretches were not replaced by pieces, because they reuse rows that pieces would read again. A query with a bulky operand used to start again without the replicas, and is now cut like any other.
+
+Plans are still cut in `query/legs.go`. That was not merged with the engine's cut: only the first knows where days are kept, and only the second what PromQL holds.
 
 ## Reading less
 

@@ -31,7 +31,7 @@ In a fleet nearly every shard of a query is remote, and a large tenant's metric 
 
 | Option | Calls | |
 |---|---|---|
-| Ask all three, then read one | 4 | A member that has just frozen delays nobody. Kept for a selection of one shard, such as most alerts |
+| Ask all three, then read one | 4 | A member that has just frozen delays nobody. Kept at first for a selection of one shard, such as most alerts, and [then replaced](small-queries.md) |
 | Ask one, and at the same time have another answer and read what it knows | 2 | One round trip. Not built: a write in flight that only the first knows would waste the read, and busy shards nearly always have one |
 | Ask one, then have another answer and read what both know | 2 | Built, for selections of several shards. Two round trips, as before. A frozen member costs up to 10 ms until it is suspect |
 

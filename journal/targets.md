@@ -93,14 +93,18 @@ These have musts and no aims. Besides the figures, rules must give the same seri
 
 ### Ninety-day dashboards
 
-These are ratios of CPU time to a single VictoriaMetrics', from [two runs](../docs/performance.md#dashboards) on shared cores, at a fifth of the intended series.
+These are ratios of CPU time to a single VictoriaMetrics', from [four runs](../docs/performance.md#dashboards) on two cores of a very busy machine. Two had a fifth of the intended series.
+Two had all of them, but only 30 days. No run had both the series and the 88 days.
 
-| Measure | Must | Aim | Figure | Verdict |
-|---|---|---|---|---|
-| A panel's first run: the worst, and the median | 1; 0.5 | 0.25 | 0.75 and 0.55; 0.48 and 0.42 | Met at that size |
-| A refresh | 2 | 1 | Within 2 for 7 and for 16 of 22 panels. Subqueries 10 to 23 | **Missed** |
-| A rule over 30 days ÷ its own first run | 0.1 | | 0.14 and 0.11 | **Missed** |
-| The five alerts | 2 | 1 | Ratio and quantile 0.7 to 1.3, join 2.3 to 2.7, threshold and `absent` 19 to 35 | **Missed for three** |
+| Measure | Must | Aim | A fifth of the series | All series, 30 days | Verdict |
+|---|---|---|---|---|---|
+| A panel's first run: the worst | 1 | 0.25 | 0.81, 0.99 | 0.66, 0.80 | Met |
+| The median | 0.5 | 0.25 | 0.48, 0.58 | 0.48, 0.49 | Met in three runs of four |
+| A refresh | 2 | 1 | Within 2 for 20 of 22, twice. Subqueries 2.2 to 4.4 | For 5 and for 10 of 11. Subqueries 4.8 and 13; [the others](result-cache.md#at-a-thousand-series) | **Missed** |
+| A rule over 30 days ÷ its own first run | 0.1 | | 0.082, 0.057 | 0.053, 0.055 | Met, [partly by a fairer measure](result-cache.md#what-the-benchmark-got-wrong) |
+| Alerts: ratio and quantile | 2 | 1 | 0.57 to 0.69 | 0.73 to 1.04 | Met |
+| A join | 2 | 1 | 1.9, 1.6 | 2.8, 2.2 | **Missed** at full size |
+| Threshold and `absent` | 2 | 1 | 11 to 17 | 8.6 to 23 | **[Missed](small-queries.md)** |
 
 ## Earlier targets
 

@@ -39,9 +39,9 @@ func TestControlsMetricsTakeATokenInEitherForm(t *testing.T) {
 	config, err := creds.ClientTLS(f.caFile())
 	f.must(err)
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}
-	scrape := func(authorize func(*http.Request)) (status int) {
+	scrape := func(path string, authorize func(*http.Request)) (status int) {
 		f.must(harness.Await(f.ctx, "control's metrics", 10*time.Millisecond, func(ctx context.Context) error {
-			request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+addr+"/metrics", nil)
+			request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+addr+path, nil)
 			f.must(err)
 			authorize(request)
 			response, err := client.Do(request)
@@ -54,8 +54,12 @@ func TestControlsMetricsTakeATokenInEitherForm(t *testing.T) {
 		return status
 	}
 	for token, want := range map[string]int{f.adminToken(): http.StatusOK, "guess": http.StatusUnauthorized} {
-		require.Equal(t, want, scrape(func(r *http.Request) { r.SetBasicAuth("prometheus", token) }))
-		require.Equal(t, want, scrape(func(r *http.Request) { r.Header.Set("Authorization", "Bearer "+token) }))
+		require.Equal(t, want, scrape("/metrics", func(r *http.Request) { r.SetBasicAuth("prometheus", token) }))
+		require.Equal(t, want, scrape("/metrics", func(r *http.Request) { r.Header.Set("Authorization", "Bearer "+token) }))
+	}
+	tenants := f.d.Client.Tokens[f.d.Workload.Tenant(0)].Read
+	for token, want := range map[string]int{f.adminToken(): http.StatusOK, tenants: http.StatusForbidden, "guess": http.StatusUnauthorized} {
+		require.Equal(t, want, scrape("/debug/pprof/heap", func(r *http.Request) { r.SetBasicAuth("operator", token) }))
 	}
 }
 

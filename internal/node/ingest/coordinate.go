@@ -191,7 +191,15 @@ func (r *Router) serveForward(ctx context.Context, msg *shipment) (*receipt, err
 	if err := ctx.Err(); err != nil {
 		return nil, err // the router has given up, and has handed the writes to another member
 	}
-	parcels, err := r.receive(rpc.Caller(ctx), msg)
+	if len(msg.Records) > 0 { // a ping never waits
+		place := r.forwarded.enter(ctx, string(msg.Records[0]), len(msg.Bytes))
+		if place == nil {
+			r.busy.Inc()
+			return nil, errBusy
+		}
+		defer r.forwarded.leave(place)
+	}
+	parcels, err := r.receiveInTurn(ctx, r.forwardTurns, msg)
 	if err != nil {
 		return nil, err
 	}
@@ -215,8 +223,19 @@ func (r *Router) serveForward(ctx context.Context, msg *shipment) (*receipt, err
 	return answer, nil
 }
 
+// receiveInTurn is receive for one shipment on each processor. More at once would end no sooner, and delay all else.
+func (r *Router) receiveInTurn(ctx context.Context, turns *sched.Semaphore, msg *shipment) ([]parcel, error) {
+	if len(msg.Bytes) > callBytes {
+		if err := turns.Acquire(ctx); err != nil {
+			return nil, err
+		}
+		defer turns.Release()
+	}
+	return r.receive(rpc.Caller(ctx), msg)
+}
+
 func (r *Router) serveReplicate(ctx context.Context, msg *shipment) (*receipt, error) {
-	parcels, err := r.receive(rpc.Caller(ctx), msg)
+	parcels, err := r.receiveInTurn(ctx, r.replicateTurns, msg)
 	if err != nil {
 		return nil, err
 	}

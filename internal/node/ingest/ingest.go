@@ -35,7 +35,7 @@ const (
 	// replicateTimeout is how long a peer may take to commit before the link to it stops.
 	replicateTimeout = 3 * time.Second
 	// forwardTimeout covers a coordinator's wait for its peers.
-	forwardTimeout = replicateTimeout + time.Second
+	forwardTimeout = replicateTimeout + intakePatience
 )
 
 // Config is what the write path needs from its node.
@@ -49,6 +49,8 @@ type Config struct {
 	Metrics  prometheus.Registerer
 	// Shares divides the node's processors among tenants.
 	Shares *pace.Shares
+	// Processors is how many tasks the node can run at once.
+	Processors int
 	// SpanShards is the most of a large tenant's shards that share a relay. Zero means the default.
 	SpanShards int
 	// RelayBytes is the most that relayed rows take from Memory. Zero means the default.
@@ -100,10 +102,14 @@ type Router struct {
 	relayRoom            relayRoom
 	senders              senders
 	refusals             refusals
+	// forwarded and relayed bound what other routers have this node do.
+	forwarded, relayed *intake
+	// Shipments of each kind take turns of their own to be decoded, so that new writes do not crowd out those that are half saved.
+	forwardTurns, replicateTurns *sched.Semaphore
 	// arrears is the cost, in rows, of the writes that are kept for the members of a later epoch.
 	arrears atomic.Int64
 
-	rowsCommitted, coordinated, hedges, dropped, shed, givenUp, relayRefusals prometheus.Counter
+	rowsCommitted, coordinated, hedges, dropped, shed, givenUp, relayRefusals, busy prometheus.Counter
 
 	mu    sync.Mutex
 	peers map[quorum.NodeID]*peer
@@ -118,19 +124,24 @@ func New(life context.Context, cfg Config) *Router {
 	if cfg.Overloaded == nil {
 		cfg.Overloaded = func() error { return nil }
 	}
+	cores := max(cfg.Processors, 2)
 	r := &Router{
 		transit: transit{
 			rt: cfg.Runtime, life: life, endpoint: cfg.Endpoint, view: cfg.View, session: cfg.Runtime.Uint64(),
 			maxQueuedRows: cmp.Or(cfg.LinkRows, DefaultLinkRows),
 		},
-		born:      cfg.Runtime.Uptime(),
-		cfg:       cfg,
-		admission: newAdmission(),
-		door:      newDoor(cfg.Shares),
-		peers:     map[quorum.NodeID]*peer{},
-		relaying:  hedging{linger: relayTick},
-		pools:     pools{byTenant: map[string]*pool{}},
-		relayRoom: relayRoom{cfg.Memory.Class("relays", cmp.Or(cfg.RelayBytes, DefaultRelayBytes))},
+		born:           cfg.Runtime.Uptime(),
+		cfg:            cfg,
+		admission:      newAdmission(),
+		door:           newDoor(cfg.Shares),
+		forwarded:      newIntake(cfg.Runtime, cores*forwardIntakeBytes),
+		relayed:        newIntake(cfg.Runtime, cores*relayIntakeBytes),
+		forwardTurns:   sched.NewSemaphore(cfg.Runtime, cores),
+		replicateTurns: sched.NewSemaphore(cfg.Runtime, cores),
+		peers:          map[quorum.NodeID]*peer{},
+		relaying:       hedging{linger: relayTick},
+		pools:          pools{byTenant: map[string]*pool{}},
+		relayRoom:      relayRoom{cfg.Memory.Class("relays", cmp.Or(cfg.RelayBytes, DefaultRelayBytes))},
 
 		rowsCommitted: counter("replica_rows_total", "Rows that this node took as one of their replicas."),
 		coordinated:   counter("coordinated_writes_total", "Writes that this node coordinated. Each costs two calls and three commits."),
@@ -138,6 +149,7 @@ func New(life context.Context, cfg Config) *Router {
 		givenUp:       counter("given_up_requests_total", "Requests dropped before any work because their senders had hung up."),
 		hedges:        counter("hedges_total", "Writes also handed to a second coordinator or relay because the first was slow."),
 		dropped:       counter("dropped_writes_total", "Writes not sent to a slow or absent replica, which repair will fill."),
+		busy:          counter("busy_refusals_total", "Calls of other nodes' routers that were refused undecoded, because this node was overloaded."),
 		relayRefusals: counter("relay_refusals_total", "Calls that this node did not relay, for lack of memory."),
 	}
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{

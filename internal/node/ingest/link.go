@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -76,6 +77,8 @@ type link struct {
 	queuedAt time.Duration
 	// takenAt is the uptime at which a call last began.
 	takenAt time.Duration
+	// busy has the shards for which the peer has had no room, and the uptime until which it is sent nothing of each.
+	busy map[extent.Range]time.Duration
 }
 
 // send queues p, or fails at once without calling p.done.
@@ -85,6 +88,9 @@ func (l *link) send(p *parcel) error {
 	defer l.assertInvariants()
 	if l.queuedRows >= l.maxQueuedRows {
 		return errOverflow
+	}
+	if until, ok := l.busy[p.write.Keys]; ok && l.rt.Uptime() < until {
+		return fmt.Errorf("%s: %w", l.peer, errBusy)
 	}
 	if len(l.queue) == 0 {
 		l.queuedAt = l.rt.Uptime()
@@ -133,6 +139,9 @@ func (l *link) drain() {
 			if l.failed != nil {
 				l.failed()
 			}
+			if errors.Is(err, errBusy) {
+				l.backOff(wanted)
+			}
 			err = fmt.Errorf("%s: %w", l.peer, err)
 		}
 		// What waits behind a failed call would only wait for the same failure.
@@ -147,6 +156,21 @@ func (l *link) drain() {
 		if err == nil && l.outdated != nil && slices.ContainsFunc(answer.Failures, func(f failure) bool { return len(f.Stale) > 0 }) {
 			l.outdated(wanted, answer)
 		}
+	}
+}
+
+// backOff spares the peer the shards of refused parcels for a while. Even to read and refuse all their retries would overload it.
+func (l *link) backOff(refused []*parcel) {
+	now := l.rt.Uptime()
+	until := now + sched.Jitter(l.rt, busyFor)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.busy == nil {
+		l.busy = map[extent.Range]time.Duration{}
+	}
+	maps.DeleteFunc(l.busy, func(_ extent.Range, until time.Duration) bool { return until <= now })
+	for _, p := range refused {
+		l.busy[p.write.Keys] = until
 	}
 }
 

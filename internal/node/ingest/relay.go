@@ -33,9 +33,12 @@ const (
 )
 
 // relay asks any node to save a spelled batch together with those of other routers.
-var relay = rpc.NewMethod[relayRequest, receipt]("ingest.relay", errUnsaved).Lingering(relayTick)
+var relay = rpc.NewMethod[relayRequest, receipt]("ingest.relay", errUnsaved, errRelayBusy).Lingering(relayTick)
 
-var errUnsaved = errors.New("the relay could not save the rows")
+var (
+	errUnsaved   = errors.New("the relay could not save the rows")
+	errRelayBusy = fmt.Errorf("%w: %w", errUnsaved, errBusy)
+)
 
 type relayRequest struct {
 	rpc.Payload `cbor:"-"`
@@ -102,8 +105,13 @@ func (r *Router) relay(ctx context.Context, p piece) error {
 		if !errors.Is(err, errUnsaved) {
 			break
 		}
+		pause := relayTick
+		if errors.Is(err, errBusy) {
+			pause = busyFor
+			r.view.Refresh() // a refusal names no newer records
+		}
 		// The trouble is at some shard. Going direct would meet it too, and swamp the span's other shards.
-		if round+1 == maxRounds || !sched.Sleep(ctx, r.rt, sched.Jitter(r.rt, relayTick)) {
+		if round+1 == maxRounds || !sched.Sleep(ctx, r.rt, sched.Jitter(r.rt, pause)) {
 			return err
 		}
 	}
@@ -205,6 +213,12 @@ func (r *Router) serveRelay(ctx context.Context, req *relayRequest) (*receipt, e
 		return nil, ErrNotReady
 	}
 	r.view.OverhearLines(req.Lines)
+	place := r.relayed.enter(ctx, req.Tenant, len(req.Bytes))
+	if place == nil {
+		r.busy.Inc()
+		return nil, errRelayBusy
+	}
+	defer r.relayed.leave(place)
 	memory := req.memory()
 	if err := r.relayRoom.take(req.Tenant, memory); err != nil {
 		r.relayRefusals.Inc()

@@ -100,6 +100,9 @@ func (r *Router) persist(ctx context.Context, p piece, round int) error {
 	if r.view.Table().At(p.record.Keys.First) == p.record {
 		r.view.Refresh()
 		next, pause = r.refusals.next(p.record.Ref(), round, r.rt.Uptime())
+		if errors.Is(err, errBusy) { // it waits for room, or for the shard to be split or moved, as long as its request may
+			next, pause = round, busyFor/4
+		}
 		pause = sched.Jitter(r.rt, pause)
 	}
 	if r.hasReserve(p.record) {

@@ -15,7 +15,7 @@ import (
 
 var (
 	// forward asks a member to coordinate writes, which have no ids yet.
-	forward = rpc.NewMethod[shipment, receipt]("ingest.forward", rows.ErrUnknownSeries)
+	forward = rpc.NewMethod[shipment, receipt]("ingest.forward", rows.ErrUnknownSeries, errBusy)
 	// replicate asks a member to commit writes that the caller coordinates.
 	replicate = rpc.NewMethod[shipment, receipt]("ingest.replicate", rows.ErrUnknownSeries)
 )

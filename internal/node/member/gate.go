@@ -43,7 +43,7 @@ func (v *View) gate(rec *quorum.Record, may func(*quorum.Standing, *quorum.Recor
 		return err
 	}
 	// Two controls may give the same epoch to records with other members (rule 16).
-	if !v.active || current.Era != rec.Era || !may(v.standing, current) {
+	if !v.Active() || current.Era != rec.Era || !may(v.standing, current) {
 		return quorum.ErrUnproven
 	}
 	f()
@@ -54,7 +54,7 @@ func (v *View) gate(rec *quorum.Record, may func(*quorum.Standing, *quorum.Recor
 func (v *View) Proven(rec *quorum.Record) bool {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	return v.active && v.standing.Proven(rec)
+	return v.Active() && v.standing.Proven(rec)
 }
 
 // rebuiltUnprovenLocked reports whether r is the first news of a rebuild, and finds this start unproven. The control that
@@ -96,7 +96,7 @@ func (v *View) begin(r *control.Registered) {
 	v.seal = quorum.Seal{Generation: r.Seal.Generation, Start: r.Seal.Start}
 	v.endpoint.SetGeneration(r.Seal.Generation)
 	v.standing = quorum.NewStanding(v.Self(), r.Seal.Proofs)
-	v.active = true
+	v.active.Store(true)
 	v.mu.Unlock()
 	v.apply(&r.Update)
 }
@@ -105,7 +105,7 @@ func (v *View) begin(r *control.Registered) {
 func (v *View) end() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.active = false
+	v.active.Store(false)
 	v.changed.Notify()
 }
 

@@ -116,7 +116,7 @@ func (v *View) recordsAndHints() (records []*quorum.Record, hints []quorum.Ref) 
 func (s *Session) testify() *control.Testimony {
 	v := s.View
 	v.mu.Lock()
-	if v.active {
+	if v.Active() {
 		v.testified++
 	}
 	admitted := v.admitted

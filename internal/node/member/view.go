@@ -51,7 +51,7 @@ type View struct {
 	roster   []quorum.Node // the same, sorted by id
 	standing *quorum.Standing
 	seal     quorum.Seal // this start's generation and count
-	active   bool        // registered, and neither stopping nor superseded
+	active   atomic.Bool // registered, and neither stopping nor superseded; every call reads it, without mu
 	bulk     Bulk
 	orders   control.Orders
 	tenure   control.Tenure // of the last reply from control
@@ -187,9 +187,7 @@ func (v *View) Orders() control.Orders {
 
 // Active reports whether this start has registered, and is neither stopping nor superseded.
 func (v *View) Active() bool {
-	v.mu.RLock()
-	defer v.mu.RUnlock()
-	return v.active
+	return v.active.Load()
 }
 
 // Ready reports whether the node can route every key.
@@ -243,7 +241,8 @@ func (v *View) admissibleLocked(records []*quorum.Record, told bool) []*quorum.R
 		}
 		if seat := r.Member(v.Self()); seat != nil && seat.Fence > v.seal.Start { // rule 8
 			if seat.Fence > v.fence {
-				v.fence, v.active = seat.Fence, v.active && !seat.Supersedes(v.seal.Start)
+				v.fence = seat.Fence
+				v.active.Store(v.Active() && !seat.Supersedes(v.seal.Start))
 				v.changed.Notify() // so that the node stops, or asks control now
 			}
 			return true

@@ -53,15 +53,45 @@ At a quarter of the size, with three nodes and the load on four busy cores, `day
 ## What failed, and wrong guesses
 
 - **That indexing a head is background work.** Each series that waits makes every query dearer, and an indexer that gave way to those queries got 5% of the processors for over a minute.
-  It now gives way only while few series wait, and only one scan at a time checks many.
+  It now stops giving way while a query checks many, and only one scan at a time does that.
 - **That a fixed share of memory would hold the heads' index.** Heads became several times more compact, and the index met its bound halfway to a flush.
 - **That the indexer could share places for drafts with flushes.** A flush holds its place while it gives way to requests, just when a new head fills.
 - **That a quarter of the size would show the same.** It showed none of these three.
 
+## The second in a day of churn
+
+At full size, samples of the goroutines and a timeline showed a quick calm, and trouble from the first flush on, when a head has 4.3 million series. There were four causes.
+
+1. **Every live series came to the new head, and was sought as if it were new:** sorted, spelled, hashed and looked up in up to forty files and segments. The indexer fell behind, queries checked what it had left, and they took the processors that it needed.
+   A file now remembers the refs of the handles that it lists, in about a byte each, so a known series costs a test of one bit. A flush does the same. After a start, the first flush learns the handles again.
+2. **Dead series were candidates.** A query of one job looked up all 15 generations of its pods, at several cache misses each. A head now keeps the times of each 512 series in order of arrival, which rules out whole segments and most other candidates.
+   Times for each series would be exact, but cost 16 bytes each and another cache line for every row.
+3. **Millions of pointers in key order.** The collector took a quarter of the CPU in a flush, nearly all of it to follow two such slices. One was the delta's list of new series. The runtime cannot interrupt the growth of a slice, and the profile had 3.7 s of that,
+   beside two seconds in which even writes stood still. The list is no longer made.
+4. **A head's hash table grew under its lock.** Queries stalled for 124, 216 and 441 ms at the moments when it doubled, and for 1.8 s when a new head got all 64 MB at once. It now grows a piece at a time.
+
+The roofline of a query here is its calm cost, 2 to 3 ms at the median and about 10 for a job's widest metric. The table has one run of each step. In the first column three nodes and the load share four cores of a busy machine,
+which is a third of what the target allows and overloads them during a flush. In the second the nodes have twelve idle cores.
+
+| Query p99, ms | Four cores | Twelve |
+|---|---|---|
+| Before | 75,169 | 1,281 |
+| Causes 1 and 2, with an indexer that always gives way (fd05ed27) | 87,574 | |
+| And it stops giving way while a query checks many series (17ff5b93) | 3,757 | |
+| And heads and flushes keep no pointer for each series | 1,775 | 926 |
+| And no list of new series, a table that grows in pieces, and a shorter pause between the indexer's looks (b5105389) | 377 | |
+
+- **It was wrong that a cheap indexer could always give way.** On full processors it still got too little. The rule that works follows demand: it hurries only while a query is paying for its backlog.
+- **It was wrong that the indexer was the whole cause.** On twelve cores, curing it left most of the second. Causes 3 and 4 showed only in a timeline of an otherwise calm run, which `bench ingest --timeline` now gives.
+
+## One job's pods
+
+`BenchmarkMillion` lists the pods of one job among a million series. That took 12 CPU-ms in 0.6.0, and 57 to 66 with deltas: to show that a pod has no series in the job takes all its postings, in every section.
+But a series has one value of a label. So a section is now skipped if the values already found account for all its matching series, which gives 16 ms. The rest is mostly the walk over each section's values.
+
 ## Still open
 
-- The remaining second in `day-of-churn` has not been profiled. The suspects are the unindexed series of a new head, the single place for checking them, and the collector, which took a fifth of the CPU.
-- A head's dead series are candidates until its flush. Times for each segment would rule them out.
+- A query of a flushed range with heavy churn opens nearly every block of its metric: 35 to 47 CPU-ms for a job when none is cached.
 - A merge takes the newest flush too, so a recent query then touches up to eight times the blocks.
 - A keeper scans a day between its hand-over and its whole file.
 

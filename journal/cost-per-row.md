@@ -48,3 +48,41 @@ to compare and three columns of 128. [Adopting one replica's merges](who-compact
 
 - That encoding cost arithmetic. Over half of it was one cache miss a row, to read the series' ref, five times over.
 - That a run on the busy machine meant something. One gave 880,000, and the next, of later code, 690,000.
+
+## Dense nodes
+
+The target is twice a single VictoriaMetrics' rows per CPU-second for each copy, and the aim four times. `stemma bench ingest dense` ran at full size, 7.5 million series and 187 rows in a request,
+with the servers and the load on four cores of a busy machine. The peer is version 1.151, which keeps one copy and does not fsync before it answers. Thousands of rows per CPU-second:
+
+| | Stemma, for each copy | VictoriaMetrics | Ratio |
+|---|---|---|---|
+| Paced straight after the first rows | 467 | 191 | 2.5 |
+| After both have flushed and merged, as the case now does | 454 | 207 | 2.2 |
+
+The first row let VictoriaMetrics pay for merging its new index. Neither has a flush of Stemma's, which comes every ten minutes, but the second has the filling of new heads.
+
+| fsync | Rest of the log | HTTP, parsing, routing | Sending to peers | Receiving from them | Scheduler | Heads and their index |
+|---|---|---|---|---|---|---|
+| 11% | 11% | 24% | 15% | 19% | 13% | 4% |
+
+A request costs each replica about 330 µs, and under a quarter of that is for its rows. So the roofline, with no cost for a request, is about four times the figure, and the aim needs well over half of the rest to go.
+No function outside the kernel has over 2.1%. With Prometheus's 2,000 rows in a request, 1.5 million series and TLS, a node took the same rate on 0.42 cores, or 890,000 rows per CPU-second.
+
+Two ways to share that cost were tried, with 750,000 series. **Neither was kept, so a steady row costs what it did.**
+
+| | Cores for each node | |
+|---|---|---|
+| As it is | 0.75, 0.73 | |
+| A commit at most every millisecond | 0.73, 0.73, 0.67 | About 4%, within the noise, and it [delays every write](cheaper-calls.md) |
+| `--cores=1` | 0.60 | It shows that waking other processors costs a fifth, but a node needs them for heals and queries |
+
+Holding the third copy for a few milliseconds, so that it shares its calls and commits, would by arithmetic save up to a fifth. It was not built: a write would no longer have the quicker of two peers, and queries would wait for the copy.
+
+## Backfill
+
+One disturbed run suggested that a backfill had become half as slow again as on 0.6.0. It has not. `stemma bench past fill` wrote 17 million rows of 89 days to nine nodes on four cores, with the two builds in turn.
+
+| | Seconds | CPU-seconds of the servers |
+|---|---|---|
+| 0.6.0 | 10.4, 10.7, 11.0 | 35.9, 37.2, 38.7 |
+| This release | 10.6, 10.2, 9.9 | 37.0, 36.0, 34.1 |

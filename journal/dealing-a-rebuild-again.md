@@ -55,7 +55,7 @@ and 51% of the roofline, where 0.6.0 had 67% at the full 6,000 series on 32 idle
 
 The live load alone took 47% of the caps, where the roofline allows it a third, and the disks wrote 1.4 times the lost bytes. That explains the miss, but not whether this build is slower there than 0.6.0.
 Smaller batches do mean more edits of the index. **Run the two in turn on an idle machine before trusting either figure.** Two attempts on a 32-core machine, each with three clusters at once and a host short of CPU,
-timed out before the fault. In the second, this build took 157 s to write the history, and 0.6.0 took 102.
+timed out before the fault. In the second, this build took 157 s to write the history, and 0.6.0 took 102. That was [noise](cost-per-row.md#backfill).
 
 A run of 60 nodes did end with the proof by wiping, of 10.7 M rows. It was of f16fad78, before these changes, with `--size 1 --series 1800 --days 30 --live 2000`, which is only 4 MB on a node.
 With these changes, the 30 nodes above passed it after eight lost disks.

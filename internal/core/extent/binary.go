@@ -81,8 +81,11 @@ func (t Times) Append(b []byte) []byte {
 		b = binary.AppendUvarint(b, uint64(len(st.slots)))
 		var previous int64
 		for _, s := range st.slots {
-			b = binary.AppendUvarint(b, uint64(s.index-previous))
-			b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.first)), uint64(s.last-s.first))
+			if step, first, more := uint64(s.index-previous), uint64(s.first), uint64(s.last-s.first); step|first|more < 0x80 {
+				b = append(b, byte(step), byte(first), byte(more))
+			} else {
+				b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, step), first), more)
+			}
 			previous = s.index
 		}
 	}

@@ -105,7 +105,7 @@ func (t *Terms) lacksOnlyKeepers(seen *sightedPiece, shelf *quorum.Shelf) bool {
 }
 
 // recall returns a copy of what is remembered of a shard, less what the terms have put out of date.
-// It marks as Sized the pieces that were short of a copy.
+// It marks as Sized the pieces that were short of a copy, unless that was for lack of a keeper which is back.
 func (r *Repairer) recall(t *Terms, rec *quorum.Record, pieces []keep.Piece) *sighting {
 	old := r.sightings.of(rec)
 	s := &sighting{pieces: make(map[extent.Range]*sightedPiece, len(pieces)), losses: acceptedHoles(rec)}
@@ -130,7 +130,7 @@ func (r *Repairer) recall(t *Terms, rec *quorum.Record, pieces []keep.Piece) *si
 		case stuck && seen.whole == nil:
 			s.pieces[p.Keys] = seen
 		default:
-			pieces[i].Sized = seen != nil && seen.short
+			pieces[i].Sized = seen != nil && seen.short && (seen.stuck == nil || !r.sound(t, seen.keepers[:]))
 		}
 	}
 	if s.kept = old.kept.Since(r.view.PurgeLine()); len(valid) < len(pieces) {

@@ -121,3 +121,16 @@ func TestStatusDoesNotWaitLongForARepairThatHangs(t *testing.T) {
 		}
 	})
 }
+
+func TestStatusCountsThePastDaysOfThreeHoldersThatDiffer(t *testing.T) {
+	play(t, func(s *story) {
+		s.c.Kill()
+		s.NoError(s.Write(s.a, s.NewRows(s.World.Now().AddDate(0, 0, -3), s.Series...)))
+		s.Sleep(3 * time.Second)
+		s.drop(fetches(s.c))
+		s.c.Start()
+		s.c.AwaitServing()
+		s.Sleep(3 * time.Second)
+		s.False(s.Status(s.a).ThreeCopies)
+	})
+}

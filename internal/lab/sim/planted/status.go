@@ -23,6 +23,18 @@ var statusBugs = []bug{
 	{"status: members leave closed days to a stand-in", "TestStatusCountsLateRowsThatOnlyAStandInsPartnersHold", []edit{
 		{"node/repair/past.go", " && !slices.ContainsFunc(f.record.Members[:], isStandIn)", ""},
 	}},
+	{"status: three holders that answer need no counting", "TestStatusCountsThePastDaysOfThreeHoldersThatDiffer", []edit{
+		{"node/repair/past.go", "if c.Guessed {", "if true {"},
+	}},
+	{"status: copies are counted in the middle of a brief repair", "TestOneStatusSeesABriefRepairThroughAndCountsNothingMeanwhile", []edit{
+		{"node/admin/census.go", "if w.repairing {", "if false {"},
+	}},
+	{"status: held is not added up again after a loss", "TestStatusNoticesWhatAKeeperLosesAfterItWasSeen", []edit{
+		{"storage/store/day.go", "if len(d.stale) > 0 {", "if d.stale.Covers(extent.All) && d.inParts.IsEmpty() {"},
+	}},
+	{"followers: the keepers are not told of earlier late rows", "TestLateRowsThatAFollowerHasMissedDoNotWaitForTheKeepersNextLook", []edit{
+		{"node/repair/following.go", "; len(late) > 0 {", "; len(late) < 0 {"},
+	}},
 	{"status: a keeper answers for a day that it takes to be open", "TestAKeepersStampOutlastsAReleaseAndCoversOnlyClosedDays", []edit{
 		{"node/keep/census.go", "history.Open < req.Open", "false"},
 	}},

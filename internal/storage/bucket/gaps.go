@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
@@ -18,7 +19,7 @@ func (p openPack) clearGaps() error {
 		return nil
 	}
 	// Otherwise a power cut could bring a part back without its bytes.
-	if err := p.Sync(); err != nil {
+	if err := errors.Join(p.MarkAgain(p), p.Sync()); err != nil {
 		return err
 	}
 	for _, gap := range gaps {

@@ -50,3 +50,32 @@ func TestAPartThatHasLeftAPackLeavesNoBytes(t *testing.T) {
 		}
 	}
 }
+
+func TestAMarkWhoseSyncFailedDoesNotBringAPartBackAsZeros(t *testing.T) {
+	members := []pack.Member{{Day: 1, ID: 0xc0, Size: 5}, {Day: 1, ID: 0xc1, Offset: 5, Size: 6}, {Day: 1, ID: 0xc2, Offset: 11, Size: 4}}
+	table := pack.Table{ID: 0xc0}
+	for _, m := range members {
+		table.Add(m)
+	}
+	for seed := range uint64(8) { // a failed sync stores the mark by chance
+		d := simdisk.New(seed)
+		d.Put("bucket", table.ID.Name(), append([]byte("firstsecondrest"), table.Tail()...))
+		b := bucket.InDir(d.Dir(sched.Real, "bucket"))
+		d.SetHook(func(op simdisk.Op) error {
+			if op.Kind == simdisk.Write {
+				d.SetFaults(simdisk.Faults{SyncError: 1})
+			}
+			return nil
+		})
+		require.Error(t, b.Delete(t.Context(), members[0].Name()))
+		d.SetHook(nil)
+		d.SetFaults(simdisk.Faults{})
+		require.NoError(t, b.Delete(t.Context(), members[1].Name()))
+
+		d.DropUnsynced()
+		require.Equal(t, make([]byte, 11), d.Bytes("bucket", table.ID.Name())[:11])
+		listed, err := bucket.InDir(d.Dir(sched.Real, "bucket")).List(t.Context())
+		require.NoError(t, err)
+		require.Len(t, listed, 1)
+	}
+}

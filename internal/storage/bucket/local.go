@@ -17,7 +17,9 @@ import (
 const uploadSuffix = ".upload"
 
 // InDir returns the bucket in dir. It changes nothing there, since the directory may turn out to be another node's.
-func InDir(dir disk.Dir) Bucket { return packed{local{dir, new(atomic.Pointer[[]string])}} }
+func InDir(dir disk.Dir) Bucket {
+	return packed{local{dir, new(atomic.Pointer[[]string])}, new(atomic.Int64)}
+}
 
 // Local returns the bucket in a directory that is known to be the caller's, and clears uploads that a crash left there.
 func Local(dir disk.Dir) (Bucket, error) {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
@@ -16,12 +17,28 @@ import (
 
 // packed is a local bucket that shows each part in a pack as an object of its own.
 // A file with the part's name comes first, so a good copy can be put in the place of a bad one.
-type packed struct{ local }
+type packed struct {
+	local
+	failedSyncs *atomic.Int64
+}
 
 // openPack is a pack and its table.
 type openPack struct {
 	disk.File
 	*pack.Table
+	failedSyncs *atomic.Int64
+}
+
+// Sync also fails if that of any pack did meanwhile. Parts of one pack are deleted side by side, and a failure loses the writes of all.
+func (p openPack) Sync() error {
+	before := p.failedSyncs.Load()
+	if err := p.File.Sync(); err != nil {
+		p.failedSyncs.Add(1)
+		return err
+	} else if p.failedSyncs.Load() != before {
+		return fmt.Errorf("sync %s: another sync failed meanwhile", p.ID.Name())
+	}
+	return nil
 }
 
 func (b packed) openPack(id pack.ID) (openPack, error) {
@@ -36,7 +53,7 @@ func (b packed) openPack(id pack.ID) (openPack, error) {
 		_ = file.Close() // only read
 		return openPack{}, fmt.Errorf("read %s: %w", id.Name(), err)
 	}
-	return openPack{file, table}, nil
+	return openPack{file, table, b.failedSyncs}, nil
 }
 
 func readTable(file disk.File, id pack.ID) (*pack.Table, error) {

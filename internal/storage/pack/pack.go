@@ -76,8 +76,9 @@ type Table struct {
 	Partial error
 
 	slots [Slots]slot
-	// marksAt is where the marks begin, in a pack that has been read.
+	// marksAt is where the marks begin, in a pack that has been read, and marked says which were set.
 	marksAt int64
+	marked  [Slots]bool
 }
 
 // slot is empty if its size is zero.
@@ -130,6 +131,19 @@ func (t *Table) MarkDeleted(file io.WriterAt, id lineage.PartID) error {
 	return err
 }
 
+// MarkAgain writes the marks that were read. One whose sync has failed is only in the page cache, and no later sync would store it.
+func (t *Table) MarkAgain(file io.WriterAt) error {
+	for i, marked := range t.marked {
+		if !marked {
+			continue
+		}
+		if err := t.MarkDeleted(file, t.member(i).ID); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Tail returns the bytes that follow the members.
 func (t *Table) Tail() []byte {
 	le, table := binary.LittleEndian, make([]byte, 0, tailBytes)
@@ -165,7 +179,7 @@ func ReadTable(file io.ReaderAt, size int64) (*Table, error) {
 	t.marksAt = size - Slots
 	for i, mark := range marks {
 		if mark == deleted {
-			t.slots[i] = slot{}
+			t.slots[i], t.marked[i] = slot{}, true
 		}
 	}
 	return t, nil

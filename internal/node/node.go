@@ -280,7 +280,7 @@ func (n *Node) Start(ctx context.Context) error {
 	n.tasks.Go(func() { n.labeller.Run(n.life) })
 	n.tasks.Go(func() { n.labeller.RunHeads(n.life) })
 	n.tasks.Go(func() { n.dropUnread(n.life, n.eraser.log) })
-	n.tasks.Go(func() { n.gauge.Run(n.life) })
+	n.tasks.Go(func() { n.gauge.Run(n.Budget.For(n.life, pace.Flush)) })
 	n.tasks.Go(func() { n.Memory.Run(n.life) })
 	n.tasks.Go(func() { n.Vitals.Run(n.life) })
 	n.tasks.Go(func() { n.watchdog.run(n.life) })

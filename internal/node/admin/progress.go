@@ -10,8 +10,9 @@ import (
 // throttledAbove is the share of the throttle from which it, and no node's disk, is taken to set the rate of moves.
 const throttledAbove = 0.7
 
-// lastStepsSeconds is about how long a rebuild takes beyond its bytes, since work that has begun cannot be shared out again.
-const lastStepsSeconds = 2
+// Work that has begun cannot be shared out again. So a rebuild takes longer than its bytes do,
+// by the time that one receiver needs for lastStepsBytes, and then by lastStepsSeconds.
+const lastStepsBytes, lastStepsSeconds = 640 << 10, 0.5
 
 // readMeter returns how this node's copying goes.
 func (a *Admin) readMeter() copyPace {
@@ -102,13 +103,17 @@ func (c *census) addProgress(s *Status) {
 
 	// Nodes share a rebuild, and the throttle, so those that are done help the others. Otherwise the slowest sets the time.
 	short, all := secondsFor(total.BytesShort, total.BytesPerSecond), secondsFor(total.BytesLeft, total.BytesPerSecond)
-	pooled := short
+	pooled, usual := short, usualSpeed(loads)
+	if dealing && !s.ThreeCopies && total.BytesPerSecond > 0 {
+		short += lastStepsSeconds
+		all = max(all, short)
+	}
 	for _, load := range loads {
 		if load.all() <= total.BytesPerSecond/int64(len(loads)) {
 			continue // it has only a few late rows to fetch, so its speed means nothing
 		}
 		if dealing {
-			short = max(short, min(pooled+lastStepsSeconds, 2*secondsFor(load.short, load.speed)))
+			short = max(short, min(pooled+secondsFor(lastStepsBytes, usual), 2*secondsFor(load.short, load.speed))+lastStepsSeconds)
 			all = max(all, short)
 			continue
 		}
@@ -123,6 +128,15 @@ func (c *census) addProgress(s *Status) {
 		}
 	}
 	total.ETASeconds, total.ThreeCopiesETASeconds = all, short
+}
+
+// usualSpeed returns the mean speed of the nodes, in which each counts by its own. Those that fetch only late rows then hardly do.
+func usualSpeed(loads []workload) int64 {
+	var sum, squares float64
+	for _, load := range loads {
+		sum, squares = sum+float64(load.speed), squares+float64(load.speed)*float64(load.speed)
+	}
+	return int64(squares / max(sum, 1))
 }
 
 // secondsFor returns how long some bytes take at a rate, or 0 if there is no rate.

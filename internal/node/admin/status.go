@@ -47,7 +47,6 @@ func (c *census) status() Status {
 	if c.willMove() {
 		s.BytesToMove = max(s.BytesToMove, 1)
 	}
-	c.addProgress(&s)
 	for _, w := range c.nodes {
 		if w.err == nil {
 			s.OneCopy += w.report.Kept.OneCopy
@@ -100,6 +99,7 @@ func (c *census) status() Status {
 		}
 		blockers.add(c.shortOfCopies(r, counted, len(unconverged) > 0 || spread < zones.wanted || hasStandIn(r))...)
 	}
+	c.addProgress(&s)
 	s.Reasons = shortened(slices.Concat(s.Reasons, blockers.lines(), c.misplacedShelves(zones)))
 	s.Converged, s.Warnings = len(s.Reasons) == 0, c.warnings()
 	for i, n := range s.Nodes {

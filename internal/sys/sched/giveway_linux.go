@@ -56,6 +56,7 @@ func (goRuntime) GiveWay(patience time.Duration) {
 		// Other processes may keep the core for longer than the patience. The next slice makes up for that.
 		slice = min(max(Slice, scale(Slice, stepAside(), patience)), longestSlice)
 	} else {
+		yieldCore()
 		if over < longestStep {
 			patience += scale(patience, min(over, mostOwed), Slice)
 		}
@@ -71,13 +72,18 @@ func scale[N ~int64](d time.Duration, times, per N) time.Duration {
 	return time.Duration(float64(d) * float64(times) / float64(max(per, 1)))
 }
 
-// stepAside is enough while a processor is idle. It wakes that, since nothing else may be watching the network,
-// and lets in any thread that the kernel has queued behind this one. It returns how long that took.
+// stepAside is enough while a processor is idle. It wakes that, since nothing else may be watching the network.
+// It returns how long it took.
 func stepAside() time.Duration {
 	began := nanotime()
 	runtime.Gosched()
-	_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // it cannot fail
+	yieldCore()
 	return time.Duration(nanotime() - began)
+}
+
+// yieldCore lets in any thread that the kernel has queued behind this one, such as the log's when its fsync has ended.
+func yieldCore() {
+	_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // it cannot fail
 }
 
 // count returns how many tasks wait for a processor, and how many have or want one.

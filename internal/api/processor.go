@@ -3,10 +3,10 @@ package api
 import (
 	"io"
 	"math"
-	"runtime"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // parseSlice is how long an import computes before it lets others go first.
@@ -18,7 +18,7 @@ func newParsers(shares *pace.Shares) *pace.Places {
 	if shares == nil {
 		return nil
 	}
-	each := runtime.GOMAXPROCS(0)
+	each := sched.Cores()
 	return shares.NewPlaces(math.MaxInt, pace.Most{pace.Alone: each, pace.Light: each, pace.Heavy: each})
 }
 

@@ -107,7 +107,9 @@ func (b *Builder) Follow(ctx context.Context) {
 	if b.drafts == 1 { // with so little memory it must heed the budget's brake
 		work = paced
 	} else if waiting > backlogSeries {
-		width = min(pace.Width(paced), b.drafts)
+		if width = min(pace.Width(paced), b.drafts); x.hurried.Load() == 0 && !b.cfg.Budget.Bypassed() {
+			width = min(width, b.cfg.Budget.IndexingWidth(1))
+		}
 	}
 	for some := range slices.Chunk(slices.DeleteFunc(slices.Clone(b.heads), func(f *followed) bool { return f.waiting() < b.fewSeries() }), width) {
 		if x.HeadBytes() < x.cfg.HeadBytes {

@@ -94,16 +94,16 @@ func (s *Store) flushContext(ctx context.Context) context.Context {
 func (s *Store) runIndexer(ctx context.Context) {
 	for ctx.Err() == nil && s.rt.Wait(ctx, s.wakeIndexer, sched.Forever) {
 		var heads []*dayHead
-		class := pace.Blocking
+		class, backlog := pace.Blocking, 0
 		s.locked(func() {
 			// While queries go to other nodes, nobody waits for this until it is far behind.
 			const farBehindShare = 8
 			if s.unindexedBytes*indexGrowth < s.cfg.MaxHeadBytes/farBehindShare && s.cfg.Budget.Bypassed() {
 				class = pace.Flush
 			}
-			heads, s.unindexedBytes = s.allHeads(), 0
+			heads, backlog, s.unindexedBytes = s.allHeads(), int(s.unindexedBytes/indexBytes), 0
 		})
-		_ = sched.Each(s.rt, len(heads), s.cfg.Workers, func(i int) error {
+		_ = sched.Each(s.rt, len(heads), s.cfg.Budget.IndexingWidth(backlog), func(i int) error {
 			heads[i].Tidy(func() { s.cfg.Budget.Yield(class) })
 			return nil
 		})

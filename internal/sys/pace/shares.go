@@ -141,6 +141,13 @@ func (s *Shares) standing(a *account, now time.Duration) Standing {
 	return Light
 }
 
+// shared reports whether several tenants are present.
+func (s *Shares) shared() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.previous != nil && s.rt.Uptime()-s.previous.seen <= presentFor
+}
+
 // charge adds to an account's use. The caller holds mu.
 func (s *Shares) charge(a *account, took, now time.Duration) {
 	a.used = a.use(now) + float64(took)

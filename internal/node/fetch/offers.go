@@ -45,6 +45,7 @@ func (p *packer) offer(o *store.Offer) {
 	number(p, &o.LoggedBytes)
 	sized(p, &o.Unflushed)
 	list(p, &o.Pieces, func(p *packer, keys *extent.Range) { sized(p, keys) })
+	number(p, &o.PiecesRows)
 }
 
 func (p *packer) part(o *store.OfferedPart) {

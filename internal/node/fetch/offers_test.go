@@ -26,7 +26,8 @@ func fullOffer() store.Offer {
 			Kind: lineage.Fold, Roots: writes(2), Inputs: []lineage.PartID{1, 2},
 			Outputs: []lineage.Output{{Part: 3, Keys: extent.Ranges{keys}}}, Node: "n1", At: 4,
 		}},
-		Times: extent.AllDay(writes(3)).Times, Trusted: true, Logged: writes(4), LoggedRows: 5, LoggedBytes: 6, Pieces: []extent.Range{extent.All}, Unflushed: writes(7),
+		Times: extent.AllDay(writes(3)).Times, Trusted: true, Logged: writes(4), LoggedRows: 5, LoggedBytes: 6, Unflushed: writes(7),
+		Pieces: []extent.Range{extent.All}, PiecesRows: 8,
 	}
 }
 

@@ -180,11 +180,30 @@ func flushes(want extent.Extent, sources []*source) (jobs []job) {
 		for _, other := range sources[i+1:] {
 			only = only.Subtract(other.Unflushed)
 		}
-		if s.mayFlush && (s.rowsOf(only) > s.flushRows || !s.Logged.Contains(only)) {
+		if s.mayFlush && (s.paysToFlush(only) || !s.Logged.Contains(only)) {
+			unflushed = s.sharedOf(unflushed, sources)
 			jobs, want = append(jobs, s.flushesOf(unflushed)...), want.Subtract(unflushed)
 		}
 	}
 	return jobs
+}
+
+// paysToFlush reports whether e is too much to send by id. So is most of a head with many series, whose rows would each bring their labels.
+func (s *source) paysToFlush(e extent.Extent) bool {
+	return s.rowsOf(e) > s.flushRows || len(s.Pieces) > 1 && 2*s.rowsOf(e) > s.PiecesRows
+}
+
+// sharedOf takes out of e the few writes that keep another source from sharing its pieces. Replicas never end their heads at quite the same write.
+func (s *source) sharedOf(e extent.Extent, sources []*source) extent.Extent {
+	const fewShare = 4
+	for _, other := range sources {
+		rest := e.Subtract(other.Unflushed)
+		few := s.rowsOf(rest) <= min(s.flushRows, s.rowsOf(e)/fewShare) && s.Logged.Contains(rest)
+		if other != s && len(s.Pieces) > 1 && few && e.Overlaps(other.Unflushed) {
+			return e.Subtract(rest)
+		}
+	}
+	return e
 }
 
 // flushesOf returns the jobs that have the source flush e, in pieces if it has offered that.

@@ -85,6 +85,30 @@ func TestManyUnflushedRowsAreFlushedFirstUnlessThatFailed(t *testing.T) {
 	require.Equal(t, writes(1, 900), got)
 }
 
+func withLargeHead(node quorum.NodeID, unflushed extent.Extent, rowsPerWrite int64) *source {
+	s := sourceOf(node)
+	s.Unflushed, s.Logged, s.LoggedRows = unflushed, writes(1, 1000), 1000*rowsPerWrite
+	s.Pieces, s.PiecesRows = extent.All.Split(4), s.LoggedRows
+	return s
+}
+
+func TestAFewWritesDoNotKeepASourceFromSharingAFlush(t *testing.T) {
+	b, c := withLargeHead("b", writes(1, 1000), 1000), withLargeHead("c", writes(3, 1000), 1000)
+	jobs := plan(writes(1, 1000), []*source{b, c})
+	require.Len(t, jobs, 5)
+	for i, keys := range b.Pieces {
+		require.Equal(t, writes(3, 1000).Clip(keys), jobs[i].flush)
+	}
+	require.Equal(t, writes(1, 2), jobs[4].writes)
+}
+
+func TestFewRowsOfManySeriesAreFlushedIfTheyAreMostOfTheirHead(t *testing.T) {
+	for last, kind := range map[uint32]jobKind{400: byID, 600: flushing} {
+		jobs := plan(writes(1, last), []*source{withLargeHead("b", writes(1, last), 50)})
+		require.Equal(t, kind, jobs[0].kind())
+	}
+}
+
 func TestTwoDaysAreFlushedByDifferentSources(t *testing.T) {
 	day := func() (sources []*source) {
 		for i, node := range []quorum.NodeID{"b", "c"} {

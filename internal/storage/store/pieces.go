@@ -26,9 +26,10 @@ const (
 )
 
 // piecesOf returns the ranges in which e is best flushed. They tile all keys, unless its heads are too small to cut.
-func (s *Store) piecesOf(day extent.Day, e extent.Extent) []extent.Range {
+// It also returns the rows of the head by which it has cut them.
+func (s *Store) piecesOf(day extent.Day, e extent.Extent) (_ []extent.Range, rows int64) {
 	if e.IsEmpty() {
-		return nil
+		return nil, 0
 	}
 	var largest *dayHead
 	most := int64(1)
@@ -42,9 +43,9 @@ func (s *Store) piecesOf(day extent.Day, e extent.Extent) []extent.Range {
 		}
 	})
 	if largest == nil {
-		return nil
+		return nil, 0
 	}
-	return largest.Pieces(extent.All, int(min(most, maxPieces)))
+	return largest.Pieces(extent.All, int(min(most, maxPieces))), largest.Rows()
 }
 
 // FlushPiece is FlushWrites, but writes only the keys of e.

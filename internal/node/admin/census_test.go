@@ -238,6 +238,19 @@ func TestProgressHasMovesAndWhatControlHasYetToDeal(t *testing.T) {
 	require.Contains(t, printed(c.status()), "about 41 kB left, at 200 B/s, ETA 3m24s, three copies in 7s")
 }
 
+func TestARebuildsLastStepsTakeLongerOnSlowerDisks(t *testing.T) {
+	for speed, want := range map[int64]float64{320 << 10: 22.5, 100 << 20: 20.5} {
+		f := newFleet(6, 6)
+		for _, n := range f.nodes[:2] {
+			n.report.ShortOfPast, n.report.Rate = 20*speed, speed
+		}
+		f.nodes[2].report.Rate = 1 // late rows
+		c := f.census()
+		c.overview.Dealing = true
+		require.InDelta(t, want, c.status().Progress.ThreeCopiesETASeconds, 0.1)
+	}
+}
+
 func TestALongListOfReasonsIsCutShort(t *testing.T) {
 	f := newFleet(999, 8000)
 	for i := 0; i < 999; i += 3 {

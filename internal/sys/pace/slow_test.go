@@ -46,3 +46,23 @@ func TestWritesLeaveRoomForQueriesThatReadFromTheDisk(t *testing.T) {
 		require.Less(t, p99, 5*time.Millisecond)
 	})
 }
+
+func TestTheOldestOfARepairsBatchesEndsFirst(t *testing.T) {
+	simulate(t, disk{speed: mib, latency: time.Millisecond}, func(n *node) {
+		const batches, tasks = 4, 8
+		ends, all := make([]time.Duration, batches), sched.NewGroup(n.rt)
+		for i := range batches {
+			file := pace.ReaderAt(n.For(n.ctx, pace.TwoCopies), diskFile{n})
+			for range tasks {
+				all.Go(func() {
+					_, _ = file.ReadAt(make([]byte, mib/tasks), 0)
+					ends[i] = n.rt.Uptime()
+				})
+			}
+			n.sleep(time.Millisecond)
+		}
+		all.Wait()
+		require.IsIncreasing(t, ends)
+		require.Less(t, ends[0], ends[batches-1]/2)
+	})
+}

@@ -57,9 +57,9 @@ with the servers and the load on four cores of a busy machine. The peer is versi
 | | Stemma, for each copy | VictoriaMetrics | Ratio |
 |---|---|---|---|
 | Paced straight after the first rows | 467 | 191 | 2.5 |
-| After both have flushed and merged, as the case now does | 454 | 207 | 2.2 |
+| After both have flushed and merged, as the case now does | 454, 446 | 207, 196 | 2.2, 2.3 |
 
-The first row let VictoriaMetrics pay for merging its new index. Neither has a flush of Stemma's, which comes every ten minutes, but the second has the filling of new heads.
+These runs were stopped before the final read-back. The first row let VictoriaMetrics pay for merging its new index. Neither has a flush of Stemma's, which comes every ten minutes, but the second has the filling of new heads.
 
 | fsync | Rest of the log | HTTP, parsing, routing | Sending to peers | Receiving from them | Scheduler | Heads and their index |
 |---|---|---|---|---|---|---|

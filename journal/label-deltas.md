@@ -87,7 +87,7 @@ which is a third of what the target allows and overloads them during a flush. In
 ## One job's pods
 
 `BenchmarkMillion` lists the pods of one job among a million series. That took 12 CPU-ms in 0.6.0, and 57 to 66 with deltas: to show that a pod has no series in the job takes all its postings, in every section.
-But a series has one value of a label. So a section is now skipped if the values already found account for all its matching series, which gives 16 ms. The rest is mostly the walk over each section's values.
+But a series has one value of a label. So a section is now skipped if the values already found account for all its matching series, which gave 16 ms, and later 10.6 beside 7.2 for 0.6.0. The rest is mostly the walk over each section's values.
 
 ## Still open
 

@@ -38,7 +38,7 @@ The target is 50 M rows a second of a billion series on 400 nodes, shown first o
 | From a node's start to serving its own clients at twice the calm p99 | 10 s | 3 s | **Missed:** 15.5 s |
 | Live heap for an active series | 450 bytes | 300 bytes | 322 bytes. Met, but not the aim |
 | Query p99 with 9 M series in a day of churn | 50 ms | 15 ms | **[Missed](label-deltas.md):** 1.3 s |
-| Rows per CPU-second for each copy ÷ a single VictoriaMetrics' | 2 | 4 | 2.1 and 1.4, at a fifth of the size on shared cores. Not shown |
+| Rows per CPU-second for each copy ÷ a single VictoriaMetrics' | 2 | 4 | 2.2 and 2.3, at full size on shared cores. Met; [not the aim](cost-per-row.md#dense-nodes) |
 | Cost for a row on 24 to 48 dense machines, with a kill and a zone cut | Level | | Not measured |
 
 ### A lost 5 TB disk

@@ -61,10 +61,9 @@ A node that had just started made three to eight collections during its heal, an
 **The last row is a step back.** All of that wait is on the node that has returned, for its own clients. Its label index is `blocking` work, as is replay that anyone waits for. That class has little patience, and their steps last up to 19 ms.
 That heal also took 1.1 and 1.3 s, against 1.0 s with giving way switched off and 0.7 s before any of this work. Each is a run's first heal.
 
-## Beside the release
+## The first build was slower than the release
 
-**After a kill, clients usually wait less than in 0.6.0, but the heal takes 2.4 times as long by the medians.** That misses the goal of a heal that is no slower, and a longer heal also dilutes its own p99.
-How much of the loss comes from giving way, and how much from the new label files and replay, was not measured at this size.
+After a kill, clients usually waited less than in 0.6.0, but the heal took 2.4 times as long by the medians. A longer heal also dilutes its own p99. The next two sections have the causes.
 
 ```sh
 stemma bench heal --fault kill --backlog 150 --before 10 --span 10 --window 3s --requests 400 --pooled --node-cores 4 --skip-proof --check-rows 200000 --binary BUILD
@@ -95,6 +94,39 @@ The other cases have only single runs on a machine whose CPUs waited for their h
 | | The two early builds | 7.5; 3.1 | 41, 12; 13, 11 | 31, 11; 13, 10 |
 | Kill, tmpfs | Those two | 5.2; 2.2 | 22, 6.0; 9.9, 6.9 | 28, 7.6; 14, 9.7 |
 
+## A cold node did not give way
+
+A node gave way only if it had lately committed or read rows. One that has just started does neither: it passes its clients' requests on, and its peers have yet to resume their links.
+So for its first 200 ms its replay ran unchecked, and the index of its heads never gave way while it had a backlog. That held up its own clients, and also the survey that begins its heal.
+
+A node is now cold from before it registers, and routine work on a cold node always gives way. With one core for each node, that alone took the write p99 from 130 to 18 ms, and the heal from 1.11 to 0.88 s.
+The rest of the heal's time was [one source's flush](flush-in-pieces.md).
+
+Keeping the node unready until it has caught up would also have taken that tail out of the benchmark. It was rejected, because replay would still have held up the heal, and clients that use no probe would have gained nothing.
+
+## A core that stayed idle
+
+Sources that were flushing used only 2.9 of their four cores. A task keeps its Go processor through a short system call, and the log is in `fsync` most of the time.
+
+A small server showed the same. It has four cores, 4,000 requests a second of three hops each, a task that sleeps in the kernel as a log would, and four background tasks.
+These are three runs of 2 s each, on a shared machine. With no background work its p99 was about 1.5 ms.
+
+| Variant | p99, ms | Work, thousands of steps a second | Cores used |
+|---|---|---|---|
+| As it was | 5.7, 4.1, 5.3 | 180, 180, 190 | 3.1 |
+| `sched_yield` also when no processor is idle | 4.8, 3.0, 2.8 | 170, 170, 190 | 3.2 |
+| The log gives up its processor at once, by `entersyscallblock` | 8.5, 8.9, 9.1 | 260, 260, 210 | 3.5 |
+| Both of those | 2.9, 2.9, 3.2 | 230, 230, 210 | 3.4 |
+| **That `sched_yield`, and five processors** | 2.6, 5.3, 2.8 | 220, 150, 210 | 3.5 |
+| The same with eight | 2.8, 3.5, 3.0 | 230, 230, 200 | 3.7 |
+| At twice the load: as it was | 17, 12, 14 | 60, 70, 80 | 3.3 |
+| At twice the load: as chosen | 5.9, 6.1, 4.9 | 80, 80, 90 | 3.5 |
+
+The third and fourth rows show why `sched_yield` matters: a thread whose `fsync` has ended waits in the kernel, where Go does not see it. One spare processor was chosen because it needs none of the runtime's internals.
+A node under a CPU quota does without it, since exceeding the quota would stall all of its threads.
+
+These gained nothing: slices of 0.2 ms, which cost a quarter of the work; not counting tasks in system calls as busy; and counting exactly the tasks that are giving way, which only traded work for latency.
+
 ## Beside a bad customer
 
 A heavy tenant's parsing and scans now give way too, its writes are cut by their estimated cost, and a burst makes a tenant heavy after 25 ms. On one core a node, these together took the others' write p99
@@ -114,6 +146,22 @@ Its CPUs waited for their host for 4 to 5% of the time. Each cell is the p99 in 
 
 `quantiles` ran only on an earlier build, with ratios of 3.8 and 1.7: 6.5 and 6.4 ms, from 1.7 and 3.7.
 
+Traces then showed two kinds of work that still kept the processors.
+
+- **Large answers.** Merging, sorting and compressing them holds no turn, and ran for up to 20 ms at a time. It now gives way. On one core a node, the others' write p99 beside `answers` fell from 98 to 29 ms.
+- **Indexing a flood.** Half of a node's CPU beside `backfill` went into indexing rows and labels, with a task of each kind for every processor. Beside other tenants each now starts with a quarter of the processors.
+
+These are single runs beside `backfill`, with four cores a node on a quiet machine. The calm p99s were 2.4 to 2.9 ms for writes and 3.2 to 4.8 for queries, and the customer got 1.9 to 2.1 million rows a second in each.
+
+| Build | Write p99, ms | Query p99, ms |
+|---|---|---|
+| The label index gives way unless a query waits for it | 16 | 14 |
+| And a spare processor | 14 | 13 |
+| And indexing is as patient as a flush. Not kept | 22 | 15 |
+| And it has one task of each kind, and a heavy tenant waits off its estimate even after its write is saved. Only the first was kept | 9.3 | 6.8 |
+
+Prometheus's engine still aggregates without giving way. It holds a turn meanwhile, so that matters most on a node of one core, where `quantiles` took the others' p99 to 50 ms.
+
 ## One budget
 
 | Pacer | Now |
@@ -129,8 +177,8 @@ Starting from 4 KiB gave 58, 302 and 275 ms, and a second cut when the queue doe
 
 ## What is left to try
 
-1. Find why the heal after a kill is slower, by timing it with giving way switched off.
-2. Let a cold node's replay and label index be as patient as a repair, since its peers are serving for it, and shorten their steps.
+1. Let a lone tenant's long queries give way to its short ones. A query that counts a job's series takes several times longer once its rows are in parts.
+2. Have a heavy tenant's work wait while the collector marks. Beside `backfill` that is up to a tenth of the time.
 3. Let replicas give way with a heavy tenant's writes. Today only the router holds those back.
 4. Grow the disk's reserve outside the commit. On tmpfs that stalled the log for up to 18 ms.
 5. Cap pieces at 256 KiB on a shared disk. One noisy pair of runs of `parts` had a write p99 of 9 ms against 15, with calms of 5 and 8, and a heal that was a quarter slower. It was not kept.

@@ -46,6 +46,7 @@ func (p *packer) offer(o *store.Offer) {
 	sized(p, &o.Unflushed)
 	list(p, &o.Pieces, func(p *packer, keys *extent.Range) { sized(p, keys) })
 	number(p, &o.PiecesRows)
+	p.flag(&o.Flushing)
 }
 
 func (p *packer) part(o *store.OfferedPart) {

@@ -27,7 +27,7 @@ func fullOffer() store.Offer {
 			Outputs: []lineage.Output{{Part: 3, Keys: extent.Ranges{keys}}}, Node: "n1", At: 4,
 		}},
 		Times: extent.AllDay(writes(3)).Times, Trusted: true, Logged: writes(4), LoggedRows: 5, LoggedBytes: 6, Unflushed: writes(7),
-		Pieces: []extent.Range{extent.All}, PiecesRows: 8,
+		Pieces: []extent.Range{extent.All}, PiecesRows: 8, Flushing: true,
 	}
 }
 

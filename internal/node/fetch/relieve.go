@@ -62,7 +62,7 @@ func (d *deal) handFlushes(now time.Duration) {
 	for _, j := range waiting {
 		taken := j
 		for _, s := range j.cycle.sources {
-			if d.flushes[s.node] < d.flushes[taken.from.node] && s.mayFlush && d.mayRelieve(s, now) && s.Unflushed.Contains(j.flush) {
+			if d.flushes[s.node] < d.flushes[taken.from.node] && d.mayRelieve(s, now) && s.canFlush(j) {
 				taken.from = s
 			}
 		}
@@ -71,6 +71,12 @@ func (d *deal) handFlushes(now time.Duration) {
 			j.cycle.jobs = append(j.cycle.jobs, j)
 		}
 	}
+}
+
+// canFlush reports whether the source can do another's flush. One that would have to write a whole head takes no piece that need not wait.
+func (s *source) canFlush(j job) bool {
+	slower := j.piece && !j.from.Flushing && (s.Flushing || len(s.Pieces) == 0)
+	return s.mayFlush && !slower && s.Unflushed.Contains(j.flush)
 }
 
 func (q *queue) mayRelieve(s *source, now time.Duration) bool {

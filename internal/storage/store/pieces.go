@@ -25,27 +25,27 @@ const (
 	restWait = 3 * time.Second
 )
 
-// piecesOf returns the ranges in which e is best flushed. They tile all keys, unless its heads are too small to cut.
-// It also returns the rows of the head by which it has cut them.
-func (s *Store) piecesOf(day extent.Day, e extent.Extent) (_ []extent.Range, rows int64) {
-	if e.IsEmpty() {
-		return nil, 0
+// addPieces says in an offer how its unflushed writes are best flushed.
+func (s *Store) addPieces(day extent.Day, o *Offer) {
+	if o.Unflushed.IsEmpty() {
+		return
 	}
 	var largest *dayHead
 	most := int64(1)
 	s.locked(func() {
 		for _, h := range s.dayIfAny(day).heads {
 			n := min(h.Bytes()/pieceBlocks/s.BlockBytes(), h.SeriesCount()/fewSeries)
-			n = max(n, h.SeriesCount()*pieceBytesPerSeries/s.BlockBytes())
-			if n > most && h.extent().Overlaps(e) {
+			if n = max(n, h.SeriesCount()*pieceBytesPerSeries/s.BlockBytes()); n <= 1 || !h.extent().Overlaps(o.Unflushed) {
+				continue
+			}
+			if o.Flushing = o.Flushing || h.ending; n > most {
 				largest, most = h, n
 			}
 		}
 	})
-	if largest == nil {
-		return nil, 0
+	if largest != nil {
+		o.Pieces, o.PiecesRows = largest.Pieces(extent.All, int(min(most, maxPieces))), largest.Rows()
 	}
-	return largest.Pieces(extent.All, int(min(most, maxPieces))), largest.Rows()
 }
 
 // FlushPiece is FlushWrites, but writes only the keys of e.
@@ -59,7 +59,7 @@ func (s *Store) FlushPiece(ctx context.Context, day extent.Day, e extent.Extent)
 	defer s.piecing.Release()
 	var heads []*dayHead
 	s.locked(func() { heads = slices.Clone(s.dayIfAny(day).heads) })
-	for _, h := range heads {
+	for _, h := range slices.Backward(heads) { // an older one may be in the middle of its own flush
 		if err := s.flushPieceOf(ctx, h, e); err != nil {
 			return err
 		}

@@ -99,6 +99,22 @@ func TestAPieceThatGoesBeforeItsHeadIsWrittenAgain(t *testing.T) {
 	}
 }
 
+func TestAnOfferSaysThatItsPiecesWouldWait(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		var n *node
+		var said []bool
+		ask := func(context.Context, store.Flush) {
+			offer, err := n.Offer(ctx, today, ids(1, 3), store.Terms{MaxBytes: 1})
+			require.NoError(t, err)
+			said = append(said, offer.Flushing)
+		}
+		n, _ = w.withLargeHead(ask)
+		ask(ctx, store.Flush{})
+		n.flush()
+		require.Equal(t, []bool{false, true}, said)
+	})
+}
+
 func TestAFlushLeavesNoPieceUnderWay(t *testing.T) {
 	for seed := range uint64(20) {
 		simulate(t, seed, func(w *world) {

@@ -77,6 +77,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Copying at the disk's speed](heal-pipeline.md) |
 | | [Repair as a stream](heal-stream.md) |
 | | [Moving files, and readers without a lock](moving-files.md) |
+| | [What surrounds a brief repair](brief-repairs.md) |
 | | [Small parts share a file](packs.md) |
 | | [Fetching and writing only what was lost](only-what-was-lost.md) |
 | | [One budget for background work](background-budget.md) |

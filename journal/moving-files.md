@@ -5,7 +5,7 @@
 In release 0.6.0 a wiped node with 8,400 small parts refilled at 28% of a plain copy's rate, and 18 MB that a node had missed in 2,160 cells took 0.8 s.
 The goals were 60% and half of that time. Offers, sizes and snapshots also walked parts, and decoded claims, under the lock that commits need.
 
-**Neither goal is met.** On 32 idle cores `parts` took 0.97, 0.95 and 1.02 s, which is 41% of a plain copy's rate, before [the last change](#what-limits-it-now).
+**This work met neither goal;** [what came next](brief-repairs.md) has later figures. On 32 idle cores `parts` took 0.97, 0.95 and 1.02 s, which is 41% of a plain copy's rate, before [the last change](#what-limits-it-now).
 `cells` took 0.48 and 0.62 s, under a profiler. Queries, offers and sizes now choose their parts with no lock.
 
 The final code, 80c7110a, had one run, on a disturbed host: its virtual cores waited 410 s for the 2,334 s that they ran, and the calm p99s were 24 to 45 ms. It ran out of time before `cells`, and needs repeating.
@@ -82,10 +82,11 @@ out of the index clears that flag first, and then looks at the count. One of the
 |---|---|
 | One count for a whole view | Rejected. A long query of one shard would keep every merged part of the day on the disk. |
 | **An atomic count for each file** | Chosen. |
-| Publishing known and held too | Not built. Commits put off that set algebra until somebody reads, so either each commit or each reader would have to do it. Those readers still take the lock, for a time that does not grow with the parts. |
+| Publishing known and held too | Built later. Commits put off that set algebra, so each reader adds the ids of the heads on its own keys. One that needs their time bounds still takes the lock, since publishing those would cost each commit a copy. No gain was measured by itself. |
 
 Claims are decoded, folded and encoded under a lock of the day's own. A merge no longer has all of the day's parts added up again, since it takes nothing away.
-Damage, a release and the comparison with a listing of the bucket still walk parts under the store's lock.
+A release is planned from a copy of the day, and the comparison with a listing of the bucket takes the lock for one name at a time. After damage, only the parts on the damaged keys are added up again,
+though finding them, like taking any part out of a day, still passes over the day's list under the lock.
 
 ## What failed, and wrong guesses
 

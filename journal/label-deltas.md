@@ -4,7 +4,7 @@
 query on a dense node took 1.5 s. It never dropped a series, so a day of churn overflowed it, and the query p99 was 2.8 s. A refilled node made its
 [label files](label-files.md) again, which extrapolated to 40 minutes at 5 TB.
 
-**Outcome.** The calm p99 on a dense node meets its target. The targets for a heal and for a day of churn are missed by far.
+**Outcome.** The calm p99 on a dense node meets its target, and in one run so did [a day of churn](#the-second-in-a-day-of-churn), though not its aim. This design alone missed the target for a heal by far.
 
 ## Options
 
@@ -80,6 +80,9 @@ which is a third of what the target allows and overloads them during a flush. In
 | And it stops giving way while a query checks many series (17ff5b93) | 3,757 | |
 | And heads and flushes keep no pointer for each series | 1,775 | 926 |
 | And no list of new series, a table that grows in pieces, and a shorter pause between the indexer's looks (b5105389) | 377 | |
+| The same with later changes to scheduling (c01d6019) | | 35 |
+
+The last run's host was short of CPU, and its median was 4.2 ms where the one before had 2.6. Its writes' p99 was 40 ms, down from 1,246. What remains is mostly in the seconds of a flush, which have p99s of 20 to 70 ms.
 
 - **It was wrong that a cheap indexer could always give way.** On full processors it still got too little. The rule that works follows demand: it hurries only while a query is paying for its backlog.
 - **It was wrong that the indexer was the whole cause.** On twelve cores, curing it left most of the second. Causes 3 and 4 showed only in a timeline of an otherwise calm run, which `bench ingest --timeline` now gives.

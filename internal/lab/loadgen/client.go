@@ -193,6 +193,9 @@ func (c *Client) Export(ctx context.Context, base, tenant, selector string, minT
 		lines.Buffer(make([]byte, 256<<10), maxLineBytes)
 		var s Series
 		for lines.Scan() {
+			if bytes.HasPrefix(lines.Bytes(), []byte(`{"error":`)) {
+				return fmt.Errorf("the export failed partway: %.500s", lines.Bytes())
+			}
 			s = Series{Times: s.Times[:0], Values: s.Values[:0]}
 			if err := jsoniter.Unmarshal(lines.Bytes(), &s); err != nil || len(s.Times) != len(s.Values) {
 				return errors.Join(lines.Err(), fmt.Errorf("unreadable line in an export: %.200s", lines.Bytes()))

@@ -51,6 +51,15 @@ func (t *rebuildTrace) note(status admin.Status, at time.Time) {
 	t.totals = append(t.totals, fetchedAt{at, total, cmp.Or(status.Progress.ThreeCopiesETASeconds, status.Progress.ETASeconds)})
 }
 
+// lostBytes returns the size of the lost node's parts, or what was fetched if that is clearly less.
+// Parts still have the rows that a node has handed over until they are trimmed, and nobody rebuilds those.
+func (t *rebuildTrace) lostBytes() int64 {
+	if n := len(t.totals); n > 0 && t.totals[n-1].bytes < t.lost.Bytes*95/100 {
+		return t.totals[n-1].bytes
+	}
+	return t.lost.Bytes
+}
+
 // course says, for about twenty moments, how much had been fetched and how long the status expected the rest to take.
 func (t *rebuildTrace) course(began time.Time) string {
 	const moments = 20
@@ -71,7 +80,7 @@ func (r *Report) addRebuild(t *rebuildTrace, began time.Time, seconds float64) {
 			receivers++
 		}
 	}
-	r.add("lost_mb", float64(t.lost.Bytes)/megabyte)
+	r.add("lost_mb", float64(t.lostBytes())/megabyte)
 	r.add("fetched_mb", float64(total)/megabyte)
 	r.add("receivers", float64(receivers))
 	r.add("busiest_receiver_mb", float64(most)/megabyte)

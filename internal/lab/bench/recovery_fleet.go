@@ -63,7 +63,7 @@ func (r *recoveryRun) loseDisk(ctx context.Context) error {
 	for _, n := range r.receivers() {
 		otherDisks += r.diskShare(n)
 	}
-	r.report.addDiskSpeeds(lost, r.DiskRate, otherDisks, seconds)
+	r.report.addDiskSpeeds(trace.lostBytes(), r.DiskRate, otherDisks, seconds)
 	if r.SlowReceiver > 0 {
 		r.report.add("slow_receiver_mb", float64(trace.fetched[quorum.NodeID(r.receivers()[0].ID)])/megabyte)
 	}

@@ -118,7 +118,7 @@ func (c *lossClock) report(diskRate int64) *Report {
 	r.add("seconds_from_onset", c.rebuild.to.Sub(c.onset).Seconds())
 	r.addRebuild(c.trace, c.rebuild.from, c.rebuild.seconds())
 	if diskRate > 0 {
-		r.addDiskSpeeds(node.Bytes, diskRate, float64(len(zone)-1), c.rebuild.seconds())
+		r.addDiskSpeeds(c.trace.lostBytes(), diskRate, float64(len(zone)-1), c.rebuild.seconds())
 	}
 	return r
 }

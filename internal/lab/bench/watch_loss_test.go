@@ -37,8 +37,11 @@ func TestTheClockOfALostDisk(t *testing.T) {
 			require.NotEqual(t, rebuilt, clock.stage, statuses)
 			status := admin.AnyStatus{ThreeCopies: new(letter == 'W')}
 			status.Nodes = []admin.NodeStatus{{ID: "n0", Up: true}}
+			if i == len(statuses)-1 {
+				status.Nodes[0].RepairBytesIn = 90e6
+			}
 			if letter != 'F' {
-				bytes := map[rune]int64{'W': 90e6, 'L': 90e6}[letter]
+				bytes := map[rune]int64{'W': 180e6, 'L': 180e6}[letter] // half of it is no longer its own
 				status.Nodes = append(status.Nodes, admin.NodeStatus{ID: "n1", Up: letter != 'D', Bytes: bytes})
 			}
 			clock.note(status, window{second(float64(i)), second(float64(i) + 0.5)})

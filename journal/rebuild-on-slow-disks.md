@@ -1,0 +1,56 @@
+# Why dealing a rebuild again had made it slower
+
+[Dealing again](dealing-a-rebuild-again.md) was tuned on padded labels under a light load. The first time that the benchmark's own case ran beside the release on 32 idle cores, it had lost a third of its speed.
+The command was `bench recover lost-disk --size 0.5 --series 4000 --skip-proof`, once for each build. The release's host was short of CPU.
+
+| | 0.6.0 | 34141a14 |
+|---|---|---|
+| Seconds to 50%, 95% and all of 53 MB | 12, 24, 31 | 12, 35, 44 |
+| Share of the roofline | 71% | 50% |
+| The busiest receiver, MB | 6.0 | 9.2 |
+| Small tenants' write p99, and the calm's, ms | 158, 5 | 1,307, 18 |
+| Query p99, and the calm's, ms | 183, 127 | 436, 197 |
+
+**The roofline** is nine receivers with two thirds of 400 kB/s each. The live load takes 42 to 53% of every cap in the calm, in commits of about 8 KiB. So the roofline is within reach only because a receiver's commits become few and large once its disk is full.
+
+## Finding the causes
+
+The set-up takes three minutes, of which the fill is only 11 s on an idle machine. The rest is the hand-over and balancing, which wait on purpose. So one filled cluster of 30 nodes was stopped and copied, and each trial began from that copy.
+Each node's bytes under its cap, bytes fetched and served, and limits were sampled every two seconds. Setting those side by side found nearly everything below. The totals had shown none of it.
+
+| Seen | Cause | Change |
+|---|---|---|
+| Receivers' write limits swung between 49 and 830 kB/s | At this speed, the 0.4 s from which a capacity is measured has only a few dozen pieces | A healing node has no write limit, only a queue of a quarter of a second |
+| A batch of 18 kB took 1.2 s | A commit is a chain of syncs. The bound on what is under way took that for a slow disk, and made batches smaller still | The bound is at least 768 KiB, and batches that are committing do not count |
+| 55 shelves were dealt again, of 52 | Speeds in the first seconds show which source answered first. Each move costs offers, a release and trims | A speed counts after 8 s, and a receiver is late at 25%, not 5% |
+| Offers took up to 4.5 s | Their footers were read outside the budget, with the kernel reading ahead | They are paced |
+| The last batches, of 210 kB, took 10 s | Direct writes go one at a time. Each piece of 4 KiB waited for the cap's next tenth of a second | Pieces under 128 KiB go through the page cache |
+| No byte arrived for 4 to 6 s, and calls timed out | A source served all calls side by side | The oldest call has the disk first |
+| Sources read 2.6 MB/s, served almost nothing, and then limited themselves to a sixth of the disk | To find the middles of shelves, they read parts outside the budget | Weighing is paced |
+| A receiver at a third went on for 25 s after all others | Its sources were all late, so none of its batches counted, and it fetched 4.7 MB. Its last shelf waited behind those that had gone to others | Late sources at most double the bound, and control is told of the unwanted bytes |
+| That receiver was evicted in mid-rebuild | Once relieved of its shelves, it was no longer excused its slow syncs | The excuse lasts for the whole rebuild |
+
+These are single runs from the copy, on four cores of a busy machine. The changes within a row were not timed apart.
+
+| With | Seconds for 54.6 MB | Share of the roofline | Dealt again | ETA's error: median, worst |
+|---|---|---|---|---|
+| No write limit | 32.2 | 70% | 32 | 34%, 46% |
+| Larger batches, later dealing, paced offers | 28.7; 31.8 | 79%; 72% | 8; 4 | 24%, 71%; 50%, 55% |
+| The page cache, the oldest call first, the bound on late sources. From here the index stays cached, as in the benchmark | 25.6 | 89% | 6 | 10%, 30% |
+| Tried and dropped: steps of 8 KiB, not 32, for the zeros ahead of the log | 26.0 | 88% | 5 | 21%, 34% |
+
+Pacing the weighing was timed on 12 nodes with caps of 3 MB/s, whose shelves are large enough to be halved. It took 172 MB from 19.7 to 17.6 s.
+
+In the model of 400 nodes, a later mark costs little. These are disks' speeds, and the shelves dealt again.
+
+| Late at | Equal disks | Speeds vary by 10% | And one receiver at a third |
+|---|---|---|---|
+| 5% | 85, 112 | 83, 112 | 81, 105 |
+| **25%** | 85, 47 | 79, 49 | 81, 52 |
+| 50% | 81, 3 | 79, 22 | 78, 16 |
+
+## The ETA
+
+The rate counted the bytes that sources read, and what is left was counted in bytes stored. For sifted blocks the first is several times the second, so a drain said 15 to 27 s for 100 s. Both are now bytes stored.
+
+On caps of 400 kB/s the ETA was a steady 1 to 2 s short, and on caps of 3 MB/s over a second long. Its allowance for the last steps was 2 s. It is now half a second, and the time that one receiver takes for 640 KiB.

@@ -191,8 +191,8 @@ func (r *Router) serveForward(ctx context.Context, msg *shipment) (*receipt, err
 	if err := ctx.Err(); err != nil {
 		return nil, err // the router has given up, and has handed the writes to another member
 	}
-	if len(msg.Records) > 0 { // a ping never waits
-		place := r.forwarded.enter(ctx, string(msg.Records[0]), len(msg.Bytes))
+	if len(msg.Items) > 0 { // a ping never waits
+		place := r.forwarded.enter(ctx, msg.Line, len(msg.Bytes))
 		if place == nil {
 			r.busy.Inc()
 			return nil, errBusy

@@ -21,17 +21,17 @@ const (
 	callBytes = 2 << 10
 	// fewCalls may be under way however large they are.
 	fewCalls = 4
-	// One line may always have this part of the room, by its denominator. So many rooms' worth may wait.
+	// A line may have this part of the room, by its denominator, even if another has filled it. So many rooms' worth may wait.
 	lineShare, waitingRooms = 16, 16
 	// intakePatience is how long a call may wait. With replicateTimeout it makes forwardTimeout.
 	intakePatience = time.Second
-	// busyFor is about how long a router sends a node no rows of a shard for which the node had no room.
+	// busyFor is about how long a router sends a node no rows of a tenant for which the node had no room.
 	busyFor = time.Second
 )
 
 var errBusy = errors.New("overloaded: more rows are sent to it than it can save")
 
-// intake bounds the calls of one kind that a node works on. Calls wait in lines, and the line with the least under way goes first.
+// intake bounds the calls of one kind that a node works on. Each tenant's wait in a line, and the line with the least under way goes first.
 type intake struct {
 	rt   sched.Runtime
 	room int
@@ -83,7 +83,7 @@ func (in *intake) join(e *entry, name string) bool {
 		in.lines[name] = e.line
 	}
 	switch first := len(e.line.waiting) == 0; {
-	case in.hasRoom() || e.line.held+e.bytes <= in.room/lineShare && first:
+	case in.hasRoom() || first && e.line.held < in.room/lineShare && in.held-in.largest() < 2*in.room:
 		in.admit(e)
 		return true
 	case first:
@@ -97,6 +97,14 @@ func (in *intake) join(e *entry, name string) bool {
 }
 
 func (in *intake) hasRoom() bool { return in.held < in.room || in.calls < fewCalls }
+
+// largest returns the most that any line with calls waiting has under way.
+func (in *intake) largest() (held int) {
+	for _, l := range in.queued {
+		held = max(held, l.held)
+	}
+	return held
+}
 
 func (in *intake) admit(e *entry) {
 	e.in = true

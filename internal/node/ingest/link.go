@@ -36,6 +36,8 @@ var errOverflow = errors.New("too many rows are waiting for the peer")
 type parcel struct {
 	record *quorum.Record
 	write  rows.Write
+	// tenant is set if the write is forwarded.
+	tenant string
 	// coordination is set if the peer's commit would count toward saving the write.
 	coordination *coordination
 	// done is called once, with nil if the peer committed the write. It must not block.
@@ -77,8 +79,8 @@ type link struct {
 	queuedAt time.Duration
 	// takenAt is the uptime at which a call last began.
 	takenAt time.Duration
-	// busy has the shards for which the peer has had no room, and the uptime until which it is sent nothing of each.
-	busy map[extent.Range]time.Duration
+	// busy has the tenants for which the peer has had no room, and the uptime until which it is sent nothing of each.
+	busy map[string]time.Duration
 }
 
 // send queues p, or fails at once without calling p.done.
@@ -89,7 +91,7 @@ func (l *link) send(p *parcel) error {
 	if l.queuedRows >= l.maxQueuedRows {
 		return errOverflow
 	}
-	if until, ok := l.busy[p.write.Keys]; ok && l.rt.Uptime() < until {
+	if len(l.busy) > 0 && l.rt.Uptime() < l.busy[p.tenant] {
 		return fmt.Errorf("%s: %w", l.peer, errBusy)
 	}
 	if len(l.queue) == 0 {
@@ -140,7 +142,7 @@ func (l *link) drain() {
 				l.failed()
 			}
 			if errors.Is(err, errBusy) {
-				l.backOff(wanted)
+				l.backOff(lineOf(wanted))
 			}
 			err = fmt.Errorf("%s: %w", l.peer, err)
 		}
@@ -159,19 +161,25 @@ func (l *link) drain() {
 	}
 }
 
-// backOff spares the peer the shards of refused parcels for a while. Even to read and refuse all their retries would overload it.
-func (l *link) backOff(refused []*parcel) {
+// backOff spares the peer a tenant's rows for a while. Even to read and refuse all their retries would overload it.
+func (l *link) backOff(tenant string) {
 	now := l.rt.Uptime()
 	until := now + sched.Jitter(l.rt, busyFor)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.busy == nil {
-		l.busy = map[extent.Range]time.Duration{}
+		l.busy = map[string]time.Duration{}
 	}
-	maps.DeleteFunc(l.busy, func(_ extent.Range, until time.Duration) bool { return until <= now })
-	for _, p := range refused {
-		l.busy[p.write.Keys] = until
+	maps.DeleteFunc(l.busy, func(_ string, until time.Duration) bool { return until <= now })
+	l.busy[tenant] = until
+}
+
+// lineOf returns the tenant of the largest parcel.
+func lineOf(parcels []*parcel) string {
+	if len(parcels) == 0 {
+		return ""
 	}
+	return slices.MaxFunc(parcels, func(a, b *parcel) int { return a.write.Batch.Len() - b.write.Batch.Len() }).tenant
 }
 
 // dropUnwanted fails the parcels that nobody waits for, and returns the others.
@@ -268,6 +276,7 @@ func (l *link) call(parcels []*parcel, gap bool) (*receipt, error) {
 func (l *link) callWith(ctx context.Context, labels *rows.Encoder, parcels []*parcel, gap bool) (*receipt, error) {
 	msg, defined := pack(labels, &l.records, parcels)
 	msg.Session, msg.Gap, msg.Lines, msg.Tenants = l.session, gap, l.view.Lines(), new(l.view.Tenants().Mark())
+	msg.Line = lineOf(parcels)
 	answer, err := l.method.Call(ctx, l.endpoint, l.view.Addr(l.peer), msg)
 	if err != nil {
 		return nil, err

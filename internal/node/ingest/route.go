@@ -141,7 +141,7 @@ func (r *Router) save(ctx context.Context, p piece) error {
 	write := rows.Write{Keys: p.record.Keys, Day: p.day, Batch: p.batch.Pack()}
 	return r.race(ctx, &r.forwarding, members, func(a *attempt, report func(error)) error {
 		if a.node != self {
-			return r.peer(a.node).forwarding.send(&parcel{record: p.record, write: write, done: report, unwanted: ctx.Err})
+			return r.peer(a.node).forwarding.send(&parcel{record: p.record, write: write, tenant: p.batch.Series[0].Tenant(), done: report, unwanted: ctx.Err})
 		}
 		c, err := r.coordinate(p.record, p.day, r.interned(write.Batch))
 		if err == nil {

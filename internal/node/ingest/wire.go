@@ -32,6 +32,8 @@ type shipment struct {
 	Gap bool `cbor:"4,keyasint,omitempty"`
 	// Reshaped has the items whose keys are not their records', since their shards have been split or joined. It needs version 7.
 	Reshaped []reshaped `cbor:"5,keyasint,omitempty"`
+	// Line is the tenant in whose line a forwarded shipment waits. Those of release 0.6 name none, and share one.
+	Line string `cbor:"6,keyasint,omitempty"`
 	// Lines are the sender's, by which a write may be of a day that the receiver still hides.
 	Lines calendar.Lines `cbor:"20,keyasint"`
 	// Tenants is the Mark of the sender's rules for tenants.

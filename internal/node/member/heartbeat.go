@@ -21,6 +21,8 @@ const (
 	watchfulBeatWait = time.Second
 	// beatGap is the least time between heartbeats, so that a run of changes makes few.
 	beatGap = 20 * time.Millisecond
+	// beatOverlap is how long a heartbeat has to set out before the last is ended.
+	beatOverlap = 5 * time.Millisecond
 	// routeEvery is how often the routing records are read although nothing has failed.
 	// It bounds how stale they are when control goes away.
 	routeEvery = time.Minute
@@ -30,21 +32,24 @@ const (
 
 // beat tells control that the node is alive, and takes the news that concerns it.
 func (s *Session) beat(ctx context.Context) {
+	calls := &beatCalls{tasks: sched.NewGroup(s.rt), hangUp: func() {}}
+	defer calls.tasks.Wait()
 	for ctx.Err() == nil {
-		_ = s.persevere(ctx, "reach control", func() error { return s.beatOnce(ctx) })
+		_ = s.persevere(ctx, "reach control", func() error { return s.beatOnce(ctx, calls) })
 	}
 }
 
-// beatOnce makes one heartbeat, and cuts its wait short if there is something new to report.
-func (s *Session) beatOnce(ctx context.Context) error {
+// beatCalls is the heartbeats that are under way. Control soon takes a node that hangs up for dead, and a busy
+// one may need longer than that to make a report. So a beat that is outdated stays open until the next is on its way.
+type beatCalls struct {
+	tasks *sched.Group
+	// hangUp ends the latest.
+	hangUp func()
+}
+
+// beatOnce makes one heartbeat, and stops waiting for its answer if there is something new to report.
+func (s *Session) beatOnce(ctx context.Context, calls *beatCalls) error {
 	changed := s.View.Changed()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	s.rt.Go(func() {
-		if s.rt.Wait(ctx, changed, sched.Forever) && sched.Sleep(ctx, s.rt, beatGap) {
-			cancel()
-		}
-	})
 	room, answered := roomOf(s.Store.Stats()), s.View.testimonies()
 	report, amiss := s.Vitals.Report()
 	era, rules := s.eraStored.Load(), s.View.storedTenants()
@@ -56,14 +61,30 @@ func (s *Session) beatOnce(ctx context.Context) error {
 	if shelves != nil && shelves.Serial == s.shelvesHeard {
 		shelves = nil
 	}
-	update, err := ask(ctx, s, control.Beat, &control.Heartbeat{
+	beat := &control.Heartbeat{
 		Identity: s.identity(), Serial: s.beats.Add(1), Wait: wait, Clock: s.rt.Now().UnixMilli(), Commits: s.Store.Commits(),
 		FreeBytes: room.FreeBytes, TotalBytes: room.TotalBytes, RemoteBucket: s.RemoteBucket, Refilling: s.Disk().Loss != NoLoss,
 		Shards: shards, Shelves: shelves, Copying: copying, NewestShelf: s.View.newestShelf(), Time: s.timeReport(),
 		VersionStored: compat.Version(s.versionStored.Load()),
 		EraStored:     era, Health: report, OrdersStored: quorum.Epoch(s.ordersStored.Load()),
 		TenantsStored: rules.Version, TenantsStoredBy: rules.Tenure, OverhearsTenants: s.View.overhearsTenants(),
-	}, beatWait+callTimeout)
+	}
+	var (
+		update *control.Update
+		err    error
+	)
+	call, hangUp := context.WithCancel(ctx)
+	waiting, ended := context.WithCancel(context.Background())
+	calls.tasks.Go(func() {
+		defer ended()
+		update, err = ask(call, s, control.Beat, beat, beatWait+callTimeout)
+	})
+	sched.Sleep(waiting, s.rt, beatOverlap)
+	calls.hangUp()
+	calls.hangUp = hangUp
+	if s.rt.Wait(waiting, changed, sched.Forever) && sched.Sleep(waiting, s.rt, beatGap) {
+		return nil
+	}
 	switch {
 	case err == nil:
 		answered()
@@ -76,7 +97,7 @@ func (s *Session) beatOnce(ctx context.Context) error {
 		s.Vitals.Hear(update.Verdicts)
 		sched.Sleep(ctx, s.rt, beatGap)
 	case ctx.Err() != nil:
-		return nil // and beat again at once, since a node that hangs up is soon taken for dead
+		return nil
 	}
 	return err
 }

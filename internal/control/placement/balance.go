@@ -13,6 +13,10 @@ const (
 	tolerance, tidyAbove, goal = 0.15, 0.11, 0.09
 	// swamped is the recent rate, in units of the mean node's, at which a node is relieved without delay.
 	swamped = 2
+	// flooded is the rate at which it goes before those of all zones, and may have as many moves as an eviction.
+	flooded = 4
+	// A shard is young if it has under youngBytes for each row a second, which is a minute or so of new series.
+	youngBytes = 2 << 10
 	// sureAfter, times Policy.Settle, is how long the pieces of a split are watched before their nodes count as uneven.
 	sureAfter = 9
 	// minProgress is the least that a move must bring an uneven node toward the mean.
@@ -34,9 +38,8 @@ const (
 // balance relieves swamped nodes. If there is nothing to do for those, it evens out the rest.
 func (p *planner) balance(f Fleet) {
 	groups, moving := p.groups(), p.moving
-	for _, nodes := range groups {
-		p.level(nodes, weight{byRecent: 1}).even(whySwamped, func(n *node) bool { return n.load[byRecent] >= swamped })
-	}
+	p.relieve(groups, flooded, evictShare)
+	p.relieve(groups, swamped, balanceShare)
 	if p.moving > moving || !f.Steady(p.Policy) {
 		return
 	}
@@ -47,12 +50,19 @@ func (p *planner) balance(f Fleet) {
 			return func(n *node) bool { return l.excess(n).worst() > limit && l.sureOf(n) }
 		}
 		if slices.ContainsFunc(nodes, beyond(tolerance)) {
-			l.even(whyUneven, beyond(tidyAbove))
+			l.even(whyUneven, balanceShare, beyond(tidyAbove))
 		}
 		levellers = append(levellers, l)
 	}
 	if p.moving+len(p.steps) == 0 {
 		unstick(levellers)
+	}
+}
+
+// relieve takes seats from the nodes whose recent rate is at least some level, in moves that may use 1/share of the window.
+func (p *planner) relieve(groups [][]*node, level float64, share int) {
+	for _, nodes := range groups {
+		p.level(nodes, weight{byRecent: 1}).even(whySwamped, share, func(n *node) bool { return n.load[byRecent] >= level })
 	}
 }
 
@@ -93,11 +103,11 @@ func (l *leveller) sureOf(n *node) bool {
 }
 
 // even helps the nodes that need it, furthest from the mean first, one move at a time.
-func (l *leveller) even(why string, needsHelp func(*node) bool) {
+func (l *leveller) even(why string, share int, needsHelp func(*node) bool) {
 	off := func(n *node) float64 { return l.excess(n).worst() }
 	uneven := slices.DeleteFunc(slices.Clone(l.group), func(n *node) bool { return !needsHelp(n) })
 	for range maxSearches {
-		if len(uneven) == 0 || !l.hasRoom(balanceShare) {
+		if len(uneven) == 0 || !l.hasRoom(share) {
 			return
 		}
 		n := slices.MaxFunc(uneven, func(a, b *node) int { return cmp.Compare(off(a), off(b)) })
@@ -172,7 +182,10 @@ func narrows(w, excess weight, gives bool) bool {
 
 func (p *planner) mayShift(s *shard, from, to *node, why string) bool {
 	seat := slices.Index(s.members[:], from)
-	return p.whole(s) && (why == whySwamped || s.Age >= p.Settle) && p.mayLeave(s, seat) && to.accepts(s, s.Bytes, takesAbove) &&
+	// Writes need two members, so a swamped shard gains nothing until a second seat has moved, and its
+	// members are too busy to fill the first. Those that leave keep their rows until all three have them.
+	hurried := why == whySwamped && s.Bytes < youngBytes*s.Recent && len(s.Former) < quorum.Replicas && p.seated(s)
+	return (hurried || p.whole(s)) && (why == whySwamped || s.Age >= p.Settle) && p.mayLeave(s, seat) && to.accepts(s, s.Bytes, takesAbove) &&
 		to.ID != s.Failed && !to.isAiling() && !to.Wiped && !to.Mending && !to.Refilling &&
 		!slices.Contains(s.Former, to.ID) && s.crowd(seat, to.Zone) <= s.crowd(seat, from.Zone)
 }

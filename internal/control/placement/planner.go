@@ -176,13 +176,18 @@ func (p *planner) calm(s *shard) bool { return p.whole(s) && s.Age >= p.Settle }
 
 // whole reports whether a shard has its own three members, and nothing under way.
 func (p *planner) whole(s *shard) bool {
+	filling := len(s.Former) > 0 && slices.Contains(s.Lagging[:], true)
+	return p.seated(s) && !filling
+}
+
+// seated is whole, except that a new member may still be copying rows.
+func (p *planner) seated(s *shard) bool {
 	for i, n := range s.members {
 		if !n.Works() || !s.Proven[i] || s.Members[i].For != "" {
 			return false
 		}
 	}
-	filling := len(s.Former) > 0 && slices.Contains(s.Lagging[:], true)
-	return !s.planned && s.Move == nil && !filling
+	return !s.planned && s.Move == nil
 }
 
 // crowd counts the members, other than the one in seat, that are in a zone.

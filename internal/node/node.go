@@ -99,6 +99,8 @@ type Tuning struct {
 	PoolBytes int64
 	// RelayBytes bounds the rows that the node relays.
 	RelayBytes int64
+	// IntakeBytes bounds the rows that it coordinates for other nodes at once.
+	IntakeBytes int
 	// Workers is how many tasks one flush, merge or scan may use.
 	Workers int
 	// PageRows is the most rows in one reply to a query.
@@ -214,7 +216,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 			}
 		},
 		Shares: n.Budget.Shares, SpanShards: cfg.SpanShards, RelayBytes: cfg.RelayBytes, LinkRows: cfg.LinkRows, Overloaded: cfg.Overloaded,
-		Processors: cmp.Or(cfg.Workers, store.DefaultWorkers),
+		Processors: cmp.Or(cfg.Workers, store.DefaultWorkers), IntakeBytes: cfg.IntakeBytes,
 		Memory:     n.Memory,
 		Missed:     func(peer quorum.NodeID) { n.Repairer.Missed(peer) },
 		Stopped:    func(peer quorum.NodeID) { n.Repairer.Stopped(peer) },

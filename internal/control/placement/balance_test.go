@@ -11,6 +11,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
 func TestGrowthMovesLittleAndEndsEven(t *testing.T) {
@@ -92,6 +93,21 @@ func TestBacklogMovesOnlyWhatSwampsANode(t *testing.T) {
 	require.NotEmpty(t, steps)
 	for _, step := range steps {
 		require.True(t, f.Shards[0].Member(step.Move.Leaving) != nil || f.Shards[1].Member(step.Move.Leaving) != nil)
+	}
+}
+
+func TestASwampedShardMovesOnWhileItIsFilledOnlyIfItIsYoung(t *testing.T) {
+	for bytes, moves := range map[int64]bool{1e6: true, 1e12: false} {
+		f := newFleet(30)
+		f.Rested = 0
+		for i := range f.Shards[:8] {
+			s, record := &f.Shards[i], *f.Shards[i].Record
+			record.Members = f.Shards[0].Members
+			former := slices.IndexFunc(f.Nodes, func(n placement.Node) bool { return record.Member(n.ID) == nil })
+			record.Former = []quorum.NodeID{f.Nodes[former].ID}
+			s.Record, s.Load, s.Lagging[0] = &record, steady(bytes, 1e5), true
+		}
+		require.Equal(t, moves, slices.ContainsFunc(f.plan(), func(step placement.Step) bool { return len(step.Shard.Former) > 0 }), "%d bytes", bytes)
 	}
 }
 

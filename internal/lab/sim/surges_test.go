@@ -40,6 +40,47 @@ func TestALargeNewTenantStopsNoWritesWhileItSpreads(t *testing.T) {
 	})
 }
 
+// The simulator has no limit on CPU. Slow replication stands in for it, and the story counts what the members begin.
+func TestMembersThatEveryRouterFloodsBeginLittleAndRecoverAtOnce(t *testing.T) {
+	const writes, slowBy, flood = 180, 900 * time.Millisecond, 4 * time.Second
+	play(t, func(s *story) {
+		routers, large := s.outsiders(), s.Series[0]
+		small := s.Series[slices.IndexFunc(s.Series, func(o *rows.Series) bool {
+			return o.Tenant != large.Tenant && s.Table().At(o.Key) == s.Table().At(large.Key)
+		})]
+		s.Sleep(time.Second)
+		lift := s.delay(slowBy, func(p simnet.Packet) bool { return p.Method == "ingest.replicate" && !p.Reply })
+		var sent int
+		s.delay(0, func(p simnet.Packet) bool {
+			if p.Method == "ingest.forward" && !p.Reply && p.Bytes > 150 {
+				sent++
+			}
+			return false
+		})
+		var outcomes []outcome
+		wait := s.Go(func() {
+			outcomes = s.offer(writes, 2*time.Millisecond, func(i int) error {
+				return s.Write(routers[i%len(routers)], s.NewRows(s.World.Now(), large))
+			})
+		})
+		s.Sleep(slowBy / 2)
+		s.Less(held(s.a)+held(s.b)+held(s.c), int64(writes/10), "writes begun")
+		s.Sleep(flood / 2)
+		began := s.World.Elapsed()
+		s.NoError(s.Write(routers[0], s.NewRows(s.World.Now(), small)))
+		s.Less(s.World.Elapsed()-began, time.Second+2*slowBy, "another tenant of the shard")
+		s.Sleep(flood / 2)
+		s.Less(sent, 3*writes, "shipments")
+		lift()
+		began = s.World.Elapsed()
+		wait()
+		s.Less(s.World.Elapsed()-began, 3*time.Second, "the recovery")
+		for i, o := range outcomes {
+			s.NoError(o.err, "request %d", i)
+		}
+	}, nodes(12), func(s *sim.Settings) { s.Tenants, s.SeriesPerTenant, s.Tuning.IntakeBytes = 200, 1, 1<<10 })
+}
+
 func TestWritesThatTakeTwoSecondsAreNotHeldBack(t *testing.T) {
 	const seconds, perSecond, settling = 40, 60, 20
 	play(t, func(s *story) {

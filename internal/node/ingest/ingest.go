@@ -51,6 +51,8 @@ type Config struct {
 	Shares *pace.Shares
 	// Processors is how many tasks the node can run at once.
 	Processors int
+	// IntakeBytes bounds the shipments that the node coordinates at once. Zero means the default for its Processors.
+	IntakeBytes int
 	// SpanShards is the most of a large tenant's shards that share a relay. Zero means the default.
 	SpanShards int
 	// RelayBytes is the most that relayed rows take from Memory. Zero means the default.
@@ -134,7 +136,7 @@ func New(life context.Context, cfg Config) *Router {
 		cfg:            cfg,
 		admission:      newAdmission(),
 		door:           newDoor(cfg.Shares),
-		forwarded:      newIntake(cfg.Runtime, cores*forwardIntakeBytes),
+		forwarded:      newIntake(cfg.Runtime, cmp.Or(cfg.IntakeBytes, cores*forwardIntakeBytes)),
 		relayed:        newIntake(cfg.Runtime, cores*relayIntakeBytes),
 		forwardTurns:   sched.NewSemaphore(cfg.Runtime, cores),
 		replicateTurns: sched.NewSemaphore(cfg.Runtime, cores),

@@ -32,7 +32,7 @@ const (
 
 // beat tells control that the node is alive, and takes the news that concerns it.
 func (s *Session) beat(ctx context.Context) {
-	calls := &beatCalls{tasks: sched.NewGroup(s.rt), hangUp: func() {}}
+	calls := &beatCalls{rt: s.rt, tasks: sched.NewGroup(s.rt), hangUp: func() {}}
 	defer calls.tasks.Wait()
 	for ctx.Err() == nil {
 		_ = s.persevere(ctx, "reach control", func() error { return s.beatOnce(ctx, calls) })
@@ -42,9 +42,24 @@ func (s *Session) beat(ctx context.Context) {
 // beatCalls is the heartbeats that are under way. Control soon takes a node that hangs up for dead, and a busy
 // one may need longer than that to make a report. So a beat that is outdated stays open until the next is on its way.
 type beatCalls struct {
+	rt    sched.Runtime
 	tasks *sched.Group
 	// hangUp ends the latest.
 	hangUp func()
+}
+
+// next begins a call, and then ends the last. It reports whether the call returned before a change outdated it.
+func (c *beatCalls) next(ctx context.Context, changed <-chan struct{}, call func(context.Context)) bool {
+	running, returned := context.WithCancel(context.WithoutCancel(ctx))
+	ctx, hangUp := context.WithCancel(ctx)
+	c.tasks.Go(func() {
+		defer returned()
+		call(ctx)
+	})
+	sched.Sleep(running, c.rt, beatOverlap)
+	c.hangUp()
+	c.hangUp = hangUp
+	return !c.rt.Wait(running, changed, sched.Forever) || !sched.Sleep(running, c.rt, beatGap)
 }
 
 // beatOnce makes one heartbeat, and stops waiting for its answer if there is something new to report.
@@ -73,16 +88,7 @@ func (s *Session) beatOnce(ctx context.Context, calls *beatCalls) error {
 		update *control.Update
 		err    error
 	)
-	call, hangUp := context.WithCancel(ctx)
-	waiting, ended := context.WithCancel(context.Background())
-	calls.tasks.Go(func() {
-		defer ended()
-		update, err = ask(call, s, control.Beat, beat, beatWait+callTimeout)
-	})
-	sched.Sleep(waiting, s.rt, beatOverlap)
-	calls.hangUp()
-	calls.hangUp = hangUp
-	if s.rt.Wait(waiting, changed, sched.Forever) && sched.Sleep(waiting, s.rt, beatGap) {
+	if !calls.next(ctx, changed, func(ctx context.Context) { update, err = ask(ctx, s, control.Beat, beat, beatWait+callTimeout) }) {
 		return nil
 	}
 	switch {

@@ -5,6 +5,12 @@ var floodBugs = []bug{
 	{"floods: every write to a refusing shard has all its rounds", "TestWritesThatNobodyCanSaveAreNotTriedOverAndOver", []edit{
 		{"node/ingest/refusals.go", "round < last && now < r.until[shard]", "false"},
 	}},
+	{"floods: a member begins all that its routers send", "TestMembersThatEveryRouterFloodsBeginLittleAndRecoverAtOnce", []edit{
+		{"node/ingest/intake.go", "in.held < in.room || in.calls < fewCalls", "true"},
+	}},
+	{"floods: routers keep sending to a member that has no room", "TestMembersThatEveryRouterFloodsBeginLittleAndRecoverAtOnce", []edit{
+		{"node/ingest/link.go", "len(l.busy) > 0 &&", "false &&"},
+	}},
 	{"floods: each refused write has its survey", "TestRefusedWritesSetOffNoFloodOfSurveys", []edit{
 		{"node/repair/cadence.go", "if newRecords {", "if true {"},
 	}},

@@ -1,0 +1,50 @@
+package ingest
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func TestATenantThatFillsTheIntakeKeepsNoOtherOut(t *testing.T) {
+	const room = 64 * callBytes
+	in := newIntake(nil, room)
+	var flood []*entry
+	for e := (&entry{bytes: callBytes}); in.join(e, "large"); e = (&entry{bytes: callBytes}) {
+		flood = append(flood, e)
+	}
+	require.Len(t, flood, 64*(1+waitingRooms))
+	first, second := &entry{bytes: room / lineShare}, &entry{bytes: callBytes}
+	require.True(t, in.join(first, "small") && first.in, "it has its share at once")
+	require.True(t, in.join(second, "small") && !second.in)
+	for _, e := range flood[:64/lineShare+1] {
+		in.leave(e)
+	}
+	require.True(t, second.in && !flood[64].in, "it has the next place")
+}
+
+func TestAnIntakeIsBoundedAndEndsEmpty(t *testing.T) {
+	const room, largest = 100, 20
+	rapid.Check(t, func(t *rapid.T) {
+		in := newIntake(nil, room)
+		var present []*entry
+		for range 400 {
+			if len(present) > 0 && rapid.IntRange(0, 3).Draw(t, "act") == 3 {
+				at := rapid.IntRange(0, len(present)-1).Draw(t, "leaver")
+				in.leave(present[at])
+				present = slices.Delete(present, at, at+1)
+			} else if e := (&entry{bytes: rapid.IntRange(1, largest).Draw(t, "bytes")}); in.join(e, fmt.Sprint(rapid.IntRange(0, 99).Draw(t, "line"))) {
+				present = append(present, e)
+			}
+			require.Less(t, in.held, 3*room+2*largest)
+			require.False(t, in.hasRoom() && in.parked > 0, "a call waits beside free room")
+		}
+		for _, e := range present {
+			in.leave(e)
+		}
+		require.Zero(t, in.calls+in.held+in.parked+len(in.lines)+len(in.queued))
+	})
+}

@@ -3,6 +3,7 @@ package rows
 import (
 	"encoding/binary"
 	"sync"
+	"unsafe"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
@@ -142,7 +143,7 @@ func (e *editor) append(buf []byte, s *Handle) []byte {
 func appendEdit(buf []byte, from, to string) []byte {
 	shorter := min(len(from), len(to))
 	prefix := 0
-	for prefix+8 <= shorter && from[prefix:prefix+8] == to[prefix:prefix+8] {
+	for prefix+8 <= shorter && wordAt(from, prefix) == wordAt(to, prefix) {
 		prefix += 8
 	}
 	for prefix < shorter && from[prefix] == to[prefix] {
@@ -150,7 +151,7 @@ func appendEdit(buf []byte, from, to string) []byte {
 	}
 	from, to, shorter = from[prefix:], to[prefix:], shorter-prefix
 	suffix := 0
-	for suffix+8 <= shorter && from[len(from)-suffix-8:][:8] == to[len(to)-suffix-8:][:8] {
+	for suffix+8 <= shorter && wordAt(from, len(from)-suffix-8) == wordAt(to, len(to)-suffix-8) {
 		suffix += 8
 	}
 	for suffix < shorter && from[len(from)-suffix-1] == to[len(to)-suffix-1] {
@@ -158,4 +159,9 @@ func appendEdit(buf []byte, from, to string) []byte {
 	}
 	buf = binary.AppendUvarint(binary.AppendUvarint(buf, uint64(prefix)), uint64(suffix))
 	return fields.AppendSized(buf, to[:len(to)-suffix])
+}
+
+// wordAt returns eight bytes of a text. Comparing them as strings would take a call.
+func wordAt(text string, at int) uint64 {
+	return binary.LittleEndian.Uint64(unsafe.Slice(unsafe.StringData(text), len(text))[at : at+8])
 }

@@ -21,7 +21,8 @@ func (l location) page() int  { return int(l / pageRefs) }
 func (l location) index() int { return int(l % pageRefs) }
 
 // slots is a hash table with linear probing, at most three quarters full. A slot is 0, or hash<<32 | location.
-type slots []atomic.Uint64
+// Once readers can see the table, they load its slots, and the one writer stores them, atomically.
+type slots []uint64
 
 // home returns where the search for a hash begins. Its low bits have chosen the shard, so this goes by the high ones.
 func (s slots) home(hash uint32) int { return int(uint64(hash) * uint64(len(s)) >> 32) }
@@ -36,18 +37,19 @@ func (s slots) next(position int) int {
 // candidate returns the next location with this hash from a position on, or 0, and the position at which to go on.
 func (s slots) candidate(hash uint32, position int) (location, int) {
 	for ; ; position = s.next(position) {
-		if slot := s[position].Load(); slot == 0 || uint32(slot>>32) == hash {
+		if slot := atomic.LoadUint64(&s[position]); slot == 0 || uint32(slot>>32) == hash {
 			return location(slot), s.next(position)
 		}
 	}
 }
 
-func (s slots) place(slot uint64) {
-	position := s.home(uint32(slot >> 32))
-	for s[position].Load() != 0 {
+// vacancy returns the empty slot in which a hash belongs.
+func (s slots) vacancy(hash uint32) *uint64 {
+	position := s.home(hash)
+	for s[position] != 0 {
 		position = s.next(position)
 	}
-	s[position].Store(slot)
+	return &s[position]
 }
 
 // shard is one piece of a table's index. Readers take no lock.
@@ -68,27 +70,33 @@ func (s *shard) slots() slots {
 
 // insert adds a series that is absent. The caller holds mu.
 func (s *shard) insert(hash uint32, at location) {
-	if 4*(s.count+1) > 3*len(s.slots()) {
+	// Shards fill alike, so each is rebuilt early once, at a size of its own. Otherwise all would always grow in the same moment.
+	const firstStaggered = 2 * tableShards
+	if 4*(s.count+1) > 3*len(s.slots()) || s.count == firstStaggered+int(hash%tableShards) {
 		s.rebuild(nil)
 	}
-	s.slots().place(uint64(hash)<<32 | uint64(at))
+	atomic.StoreUint64(s.slots().vacancy(hash), uint64(hash)<<32|uint64(at))
 	s.count++
 }
 
 // rebuild leaves the shard half full, without the series of the pages whose ids are set in dropped. The caller holds mu.
 func (s *shard) rebuild(dropped []bool) {
+	isKept := func(slot uint64) bool {
+		id := location(slot).page()
+		return slot != 0 && (id >= len(dropped) || !dropped[id])
+	}
 	old := s.slots()
-	kept := make([]uint64, 0, s.count)
-	for i := range old {
-		slot := old[i].Load()
-		if id := location(slot).page(); slot != 0 && (id >= len(dropped) || !dropped[id]) {
-			kept = append(kept, slot)
+	for i := 0; dropped != nil && i < len(old); i++ {
+		if old[i] != 0 && !isKept(old[i]) {
+			s.count--
 		}
 	}
-	rebuilt := make(slots, max(2*len(kept), minSlots))
-	for _, slot := range kept {
-		rebuilt.place(slot)
+	rebuilt := make(slots, max(2*s.count, minSlots))
+	clear(rebuilt) // a fresh page that is read before it is written faults twice
+	for _, slot := range old {
+		if isKept(slot) {
+			*rebuilt.vacancy(uint32(slot >> 32)) = slot
+		}
 	}
-	s.count = len(kept)
 	s.current.Store(&rebuilt)
 }

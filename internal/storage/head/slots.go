@@ -35,6 +35,12 @@ type slot struct {
 	next columnID // the column's id plus one; 0 in an empty slot
 }
 
+func newSlots(n int) []slot {
+	slots := make([]slot, n)
+	clear(slots) // a fresh page that is read before it is written faults twice
+	return slots
+}
+
 // hashOf folds the hashes of the labels and the tenant that the key holds.
 func hashOf(key extent.Key) uint32 {
 	return uint32(key.Lo ^ bits.RotateLeft64(key.Hi, 32))
@@ -64,7 +70,7 @@ func (x *slotIndex) add(s slot) {
 	}
 	old := t.slots
 	if len(old) < maxSlots || t.splits == maxSplits {
-		t.slots, t.count = make([]slot, 2*len(old)), 0
+		t.slots, t.count = newSlots(2*len(old)), 0
 	} else {
 		x.split(t, s.hash)
 	}
@@ -84,8 +90,8 @@ func (x *slotIndex) split(t *slotTable, hash uint32) {
 		}
 		x.tables, x.splits = doubled, x.splits+1
 	}
-	*t = slotTable{slots: make([]slot, maxSlots), splits: t.splits + 1}
-	upper, places := &slotTable{slots: make([]slot, maxSlots), splits: t.splits}, uint32(1)<<(x.splits-t.splits)
+	*t = slotTable{slots: newSlots(maxSlots), splits: t.splits + 1}
+	upper, places := &slotTable{slots: newSlots(maxSlots), splits: t.splits}, uint32(1)<<(x.splits-t.splits)
 	for i := range places {
 		x.tables[(hash>>(32-t.splits)|1)*places+i] = upper
 	}

@@ -78,7 +78,7 @@ func (s *Store) flushContext(ctx context.Context) context.Context {
 	return s.cfg.Budget.ForChanging(ctx, func() pace.Class {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.headBytes >= s.cfg.MaxHeadBytes/2 {
+		if s.headBytes >= s.shortBytes() {
 			return pace.Blocking
 		}
 		class := pace.Flush
@@ -187,15 +187,15 @@ func (s *Store) dueHeads() (due []*dayHead, next time.Duration) {
 	var restBytes int64
 	next, now := sched.Forever, s.rt.Uptime()
 	for _, h := range s.allHeads() {
-		if (h.frozen && !h.unhurried) || h.due <= now || h.segment <= urgent {
+		if at := s.dueAt(h); (h.frozen && !h.unhurried) || at <= now || h.segment <= urgent {
 			due = append(due, h)
 		} else {
-			rest, next = append(rest, sized{h, h.Bytes()}), sooner(next, h.due-now)
+			rest, next = append(rest, sized{h, h.Bytes()}), sooner(next, at-now)
 			restBytes += rest[len(rest)-1].bytes
 		}
 	}
 	slices.SortStableFunc(rest, func(a, b sized) int { return cmp.Compare(b.bytes, a.bytes) })
-	for ; len(rest) > 0 && restBytes >= s.cfg.MaxHeadBytes/2; rest = rest[1:] {
+	for short := s.shortBytes(); len(rest) > 0 && restBytes >= short; rest = rest[1:] {
 		due, restBytes = append(due, rest[0].dayHead), restBytes-rest[0].bytes
 	}
 	return due, next

@@ -21,8 +21,9 @@ const (
 	fewSeries = 256
 	// piecesAtOnce keep the processors busy while one of them waits for the disk.
 	piecesAtOnce = 2
-	// restWait is how long after its latest piece the rest of a head is flushed.
-	restWait = 3 * time.Second
+	// The rest of a head is flushed once no head has had a piece for restWait, since it would take the processors from the repair.
+	// The pieces of other heads put it off by at most longestRestWait.
+	restWait, longestRestWait = 3 * time.Second, 30 * time.Second
 )
 
 // addPieces says in an offer how its unflushed writes are best flushed.
@@ -79,6 +80,7 @@ func (s *Store) flushPieceOf(ctx context.Context, h *dayHead, e extent.Extent) e
 			h.unhurried, h.frozen = h.unhurried || !h.frozen, true
 			h.piecesUnderWay, h.due = h.piecesUnderWay+1, s.rt.Uptime()+restWait
 			h.pieced.Store(true)
+			s.restDue = h.due
 		}
 	})
 	switch {
@@ -88,7 +90,10 @@ func (s *Store) flushPieceOf(ctx context.Context, h *dayHead, e extent.Extent) e
 		return s.flushNow(ctx, func(other *dayHead) bool { return other == h })
 	}
 	defer func() {
-		s.locked(func() { h.piecesUnderWay, h.due = h.piecesUnderWay-1, s.rt.Uptime()+restWait })
+		s.locked(func() {
+			s.restDue = s.rt.Uptime() + restWait
+			h.piecesUnderWay, h.due = h.piecesUnderWay-1, s.restDue
+		})
 		s.drained.Notify()
 		s.wakeFlusher.Notify()
 	}()
@@ -100,6 +105,23 @@ func (s *Store) flushPieceOf(ctx context.Context, h *dayHead, e extent.Extent) e
 		}
 		return s.commitFlush(job, nil)
 	})
+}
+
+// dueAt returns the uptime at which a head is flushed for its age. The caller holds s.mu.
+func (s *Store) dueAt(h *dayHead) time.Duration {
+	if !h.pieced.Load() {
+		return h.due
+	}
+	return max(h.due, min(s.restDue, h.due+longestRestWait))
+}
+
+// shortBytes returns the size of all heads at which memory counts as short. A repair freezes them all, and their successors
+// soon have every series again. That growth ends by itself, so it is given more room. The caller holds s.mu.
+func (s *Store) shortBytes() int64 {
+	if slices.ContainsFunc(s.allHeads(), func(h *dayHead) bool { return h.pieced.Load() }) {
+		return s.cfg.MaxHeadBytes - s.cfg.MaxHeadBytes/4
+	}
+	return s.cfg.MaxHeadBytes / 2
 }
 
 // awaitPieces waits for those of a head that are under way. One that outlived its head could bring back rows that were released or purged since.

@@ -63,6 +63,27 @@ func TestAHeadIsFlushedInPiecesAndThenItsRest(t *testing.T) {
 	})
 }
 
+func TestTheRestOfAHeadWaitsForThePiecesOfOthersButNotForEver(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		var told int
+		n, pieces := w.withLargeHead(func(context.Context, store.Flush) { told++ })
+		require.NoError(t, n.FlushPiece(ctx, today, pieces[0]))
+		flushOthers := func(seconds int) {
+			for range seconds {
+				write := n.newWrite(today, extent.All, 10)
+				require.NoError(t, n.append(write))
+				require.NoError(t, n.FlushPiece(ctx, today, extent.OfWrite(write.Keys, write.ID)))
+				w.sleep(time.Second)
+			}
+		}
+		flushOthers(20)
+		require.Zero(t, told)
+		flushOthers(20)
+		require.Positive(t, told)
+		n.checkWhole()
+	})
+}
+
 func TestAPowerCutBetweenPiecesLosesNothing(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		n, pieces := w.withLargeHead(nil)

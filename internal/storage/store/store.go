@@ -139,7 +139,9 @@ type Store struct {
 	flushFailed bool
 	// flushesWaiting has the class of each call that waits for a flush, and replayWaiting counts those that need replay.
 	flushesWaiting []pace.Class
-	replayWaiting  int
+	// restDue is the uptime until which more pieces of heads are expected.
+	restDue       time.Duration
+	replayWaiting int
 }
 
 type state uint8

@@ -129,6 +129,13 @@ func (o *Outline) BlocksIn(keys extent.Range) iter.Seq2[[]Block, error] {
 // Block opens one of the part's blocks, through the cache.
 func (o *Outline) Block(b Block) (*Contents, error) { return o.reader.Block(b) }
 
+// Cached is Block for one that the cache has, and otherwise returns nil.
+func (o *Outline) Cached(b Block) *Contents {
+	value, _ := o.reader.cache.ofBlocks.Get(blockID{o.reader.footer.ID, b.Offset})
+	contents, _ := value.(*Contents)
+	return contents
+}
+
 // Unheld is Reader.Unheld.
 func (o *Outline) Unheld(b Block, wait func() (resume func())) (*Contents, error) {
 	return o.reader.Unheld(b, wait)

@@ -51,8 +51,6 @@ const (
 type Shares struct {
 	rt         sched.Runtime
 	processors int
-	// background is how many processors background work has now.
-	background *atomic.Int32
 	turns      *Places
 	// expectedTill is the uptime until which more requests of tenants are expected.
 	expectedTill atomic.Int64
@@ -86,9 +84,9 @@ func (a *account) use(now time.Duration) float64 {
 	return a.used
 }
 
-// NewShares returns the shares of a node that does no background work. A Budget has its own.
+// NewShares returns the shares of a node. A Budget has its own.
 func NewShares(rt sched.Runtime, processors int) *Shares {
-	s := &Shares{rt: rt, processors: processors, background: new(atomic.Int32), accounts: map[string]*account{}}
+	s := &Shares{rt: rt, processors: processors, accounts: map[string]*account{}}
 	s.turns = s.newPlaces(s.turnRule)
 	return s
 }
@@ -100,7 +98,7 @@ func (s *Shares) turnRule(standing Standing, own, counted int) verdict {
 	switch {
 	case standing == Alone, standing == Light && own == 0:
 		return uncounted
-	case counted < max(1, s.Room()/2, s.Room()-int(s.background.Load())):
+	case counted < s.Room():
 		return granted
 	}
 	return refused

@@ -97,7 +97,7 @@ func TestTheTenantThatHasUsedLeastGoesFirst(t *testing.T) {
 	})
 }
 
-func TestAHeavyTenantNeitherHoldsUpARepairNorTakesItsProcessors(t *testing.T) {
+func TestAHeavyTenantLeavesARepairHalfOfTheProcessorsAndKeepsItsOwn(t *testing.T) {
 	onSixProcessors(t, func(n tenants) {
 		n.use("other", 0)
 		n.use("heavy", time.Second)
@@ -105,7 +105,7 @@ func TestAHeavyTenantNeitherHoldsUpARepairNorTakesItsProcessors(t *testing.T) {
 		require.NoError(t, Compute(n.For(n.t.Context(), OneCopy), func() error {
 			(<-turns).End()
 			synctest.Wait()
-			require.Len(t, turns, 2)
+			require.Len(t, turns, 3)
 			return nil
 		}))
 	})

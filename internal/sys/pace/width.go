@@ -2,7 +2,6 @@ package pace
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -30,8 +29,6 @@ type processors struct {
 	affordable int
 	// These are the uptimes until which the latest repair has its head start, and until which it counts as going on.
 	headStartTill, repairTill time.Duration
-	// busy counts the steps under way, for those who do not hold mu.
-	busy atomic.Int32
 }
 
 func newProcessors(rt sched.Runtime, count int, memoryBytes int64) *processors {
@@ -80,9 +77,7 @@ func (p *processors) enter(ctx context.Context, class Class, requests bool) (don
 	if err := p.pass(ctx, s); err != nil {
 		return nil, err
 	}
-	p.busy.Add(1)
 	return func() {
-		p.busy.Add(-1)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.release(s)

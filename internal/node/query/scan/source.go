@@ -174,9 +174,8 @@ func (g *gather) advance(ctx context.Context, c *cursor) bool {
 		if len(wanted) == 0 || !src.mayMatch(wanted.Hull()) {
 			continue
 		}
-		resume := g.turn.Pause(ctx) // storage may be slow, or away
-		block, err := g.openBlock(src, b, func() func() { return g.turn.Pause(ctx) })
-		if resume(); err != nil {
+		block, err := g.blockInTurn(ctx, src, b)
+		if err != nil {
 			g.fail(ctx, src, b.Keys, err)
 			continue
 		}
@@ -242,4 +241,15 @@ func keysIn(sorted []labelfile.Entry, keys extent.Range) []labelfile.Entry {
 func within[T any](sorted []T, keys extent.Range, key func(T) extent.Key) []T {
 	sorted = sorted[sort.Search(len(sorted), func(i int) bool { return !key(sorted[i]).Less(keys.First) }):]
 	return sorted[:sort.Search(len(sorted), func(i int) bool { return keys.Last.Less(key(sorted[i])) })]
+}
+
+// blockInTurn is openBlock, and gives up the turn while it waits for storage, which may be slow or away.
+// To do so for every cached block too would cost a tenant whose queries queue far more than reading them does.
+func (g *gather) blockInTurn(ctx context.Context, src *source, b part.Block) (*part.Contents, error) {
+	if block := src.reader.Cached(b); block != nil && g.holds(b) {
+		g.turn.Yield(ctx)
+		return block, nil
+	}
+	defer g.turn.Pause(ctx)()
+	return g.openBlock(src, b, func() func() { return g.turn.Pause(ctx) })
 }

@@ -89,7 +89,7 @@ func (b *Builder) RunHeads(ctx context.Context) {
 		if b.Follow(ctx); replayed {
 			b.rt.Wait(ctx, grown, sched.Forever)
 		}
-		if b.followedSeries.Load()-before >= busySeries {
+		if b.followedSeries.Load()-before >= busySeries && !b.cfg.Budget.Bypassed() {
 			sched.Sleep(ctx, b.rt, quickGap)
 		} else {
 			sched.Sleep(ctx, b.rt, followGap)
@@ -233,7 +233,7 @@ func (b *Builder) advance(ctx context.Context, f *followed) error {
 	if err != nil {
 		return err
 	}
-	fresh := f.unplaced(series, found.places)
+	fresh := slices.Clone(f.unplaced(series, found.places))
 	if len(fresh) > 0 {
 		s, err := b.newSegment(ctx, fresh, b.cfg.Index.cfg.HeadBytes-b.cfg.Index.HeadBytes())
 		if f.full = errors.Is(err, errFull); err != nil {
@@ -247,8 +247,9 @@ func (b *Builder) advance(ctx context.Context, f *followed) error {
 	return nil
 }
 
-// unplaced returns the series that no base lists, and notes which bases list the others.
-func (f *followed) unplaced(series []*rows.Handle, places []int16) (left []*rows.Handle) {
+// unplaced returns the series that no base lists, and notes which bases list the others. It overwrites series.
+func (f *followed) unplaced(series []*rows.Handle, places []int16) []*rows.Handle {
+	left := series[:0]
 	for i, place := range places {
 		if place == nowhere {
 			left = append(left, series[i])

@@ -26,6 +26,8 @@ import (
 const (
 	// DefaultSpanShards is the value of Config.SpanShards when it is zero.
 	DefaultSpanShards = 6
+	// leastRelayedShards is the fewest with which a tenant is relayed in spans of that size. With fewer, the writes saved are not worth the wait.
+	leastRelayedShards = 24
 	// relayTick sets how many writes a second a shard of a large tenant takes from each zone, whatever the fleet's size.
 	relayTick = 80 * time.Millisecond
 	// fullPieceRows is the mean size of piece from which merging saves too little to be worth a hop.
@@ -69,7 +71,7 @@ func spans(shards quorum.Table, size int) quorum.Table {
 func (r *Router) spansFor(table quorum.Table, batch *rows.Batch) quorum.Table {
 	tenant := rows.TenantRange(batch.Series[0].Tenant())
 	shards := table.Overlapping(tenant)
-	if len(shards) < 2 {
+	if len(shards) < 2 || r.cfg.SpanShards == DefaultSpanShards && len(shards) < leastRelayedShards {
 		return nil
 	}
 	if keys := hull(batch); !tenant.Covers(keys) || batch.Len() >= fullPieceRows*len(shards.Overlapping(keys)) {

@@ -1,4 +1,4 @@
-# A large new tenant stopped all writes (R18): four causes fixed, the last three not tried on 400 nodes
+# A large new tenant stopped all writes (R18): four causes fixed, and still open on 408 nodes
 
 **Found by** [a run on 405 nodes](../keepers-at-400.md), whose fixes had only unit and planner tests.
 
@@ -52,6 +52,7 @@ Each line is one run of 40 to 52 s, on a machine that had other work.
 | Before | 18,784, 399, 0, 0, 0 | 66 | 12 |
 | With the intake and overlapping beats | 17,999, 8,379, 3,608, 3,964 | 71 | 0 |
 | With hurried moves too | 17,094, 3,198, 155,776 | 0 | 0 |
+| The same, with 600 queries a second | 32,757, 77,789, 67,114, 61,580, 60,591 | 1 | 0 |
 
 The intake alone was tried only with twelve busy loops. It saved nothing after the first ten seconds, and 249 moves were abandoned for a member that was "down", which is how the second cause was found.
 A second run of the last build stalled, with 31 moves abandoned. All its processes had idle priority on a full machine, so it shows only that nodes with hardly any CPU still cannot move seats.
@@ -59,6 +60,19 @@ A layout of 36 nodes was useless, since the other 33 ran out of CPU once the ten
 
 **Tests.** `TestMembersThatEveryRouterFloodsBeginLittleAndRecoverAtOnce` has two planted bugs, for the bound and for the pause. The simulator has no limit on CPU, so the other causes have unit tests:
 `TestAnOutdatedBeatStaysOpenUntilTheNextHasBegun` and `TestASwampedShardMovesOnWhileItIsFilledOnlyIfItIsYoung`.
+
+## Again on 408 nodes: still open
+
+With all three fixes, the tenant saved almost nothing in four minutes, and nearly all its queries failed. One machine was also lost during that run.
+Some pieces did reach other nodes. One of the first three had 7,500 goroutines, nearly all parked, but the other two were too busy to give a dump.
+In the profile of one of those, collecting took half of the CPU, and the busiest handler was `query.ask`. Another run, of 510,000 rows a second and no queries, spread well.
+
+So the next cause is probably the same one on the side of queries: nothing bounds the polls that a member begins, and it answers those that were given up.
+A trial had it answer 64 at once, drop those given up, and be asked only twice a second by each node while far behind. On 18 nodes that did well with 100 queries a second
+(no write failed), and stalled with 600 (nothing saved after 30 s, and 31 moves abandoned). It also failed a story about S3, so it was left out.
+That layout has too few routers to flood a member with polls. In its stall, scans of unindexed heads took 45% of a hot node, and writes under 10%.
+
+What is missing seems to be one rule for the whole node: while its run queue is long, it should refuse the heavy tenant's scans and polls, and give its time to moves.
 
 ## What remains
 

@@ -65,3 +65,15 @@ Bugs planted one at a time, and the random history at which `TestRandomHistories
 | A fold forgets a part that a kept claim reads | 5th |
 | Redundant picks stay in a cover | 4th |
 | The index of wants misses a run nested in a longer one | 14th |
+
+## What the result costs
+
+These are medians of three runs of `go test -run '^$' -bench . -cpu 2 ./internal/core/lineage`, on a shared AMD EPYC machine.
+
+| Benchmark | Work | Time |
+|---|---|---|
+| `AnswerWants` | 256 wants from 4,000 claims, eight deep, and 1,000 live parts; chains included | 0.63 ms |
+| `WalkPerWant` | The same, by walking the claims for each want | 260 ms |
+| `TenTimesTheWants` | 2,560 wants, 40,000 claims, 10,000 live parts | 8.5 ms |
+| `CoverWideGroup` | A part from its 500-way split, beside a stale ancestor | 0.14 ms |
+| `Replay` | Deriving every extent of 4,000 claims | 4.1 ms |

@@ -182,3 +182,16 @@ Starting from 4 KiB gave 58, 302 and 275 ms, and a second cut when the queue doe
 3. Let replicas give way with a heavy tenant's writes. Today only the router holds those back.
 4. Grow the disk's reserve outside the commit. On tmpfs that stalled the log for up to 18 ms.
 5. Cap pieces at 256 KiB on a shared disk. One noisy pair of runs of `parts` had a write p99 of 9 ms against 15, with calms of 5 and 8, and a heal that was a quarter slower. It was not kept.
+
+## Using the budget in code
+
+| To | Use |
+|---|---|
+| Make some work background work | `ctx = budget.For(ctx, class)`. Parts that are read or written under that context are paced. |
+| Read another file | `pace.ReaderAt(ctx, file)` |
+| Compute with much memory | `pace.Compute(ctx, step)`, which bounds the steps that run at once |
+| Give way inside a long loop | `pace.Yield(ctx)`, every tenth of a millisecond. It may block, so never call it under a mutex. |
+| Make a whole component give way | Build it on `budget.Runtime(class)`. Its tasks then give way as they begin and wake, and where they call `sched.Yield(rt)`. |
+
+For a request, `Budget.Shares` has the tenants' accounts. Compute inside a `Turn`, end it before any wait, and call `Yield` in long loops. Code that cannot hold a turn uses `Yielder`,
+and `Places` is a semaphore that tenants share by the same accounts.

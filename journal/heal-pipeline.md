@@ -105,3 +105,12 @@ and 8.1 s where it had taken 23.9, with write p99s of 124 and 75 ms. That long h
   heal the flush waits for the disk for 4 ms, and for cores and memory the rest of the time.
 - **Not built:** `sendfile` would save about 0.15 of the 3 CPU-seconds, but not with TLS, and the source would no longer find its own
   damage. Serving blocks straight from a head costs the same encoding as the flush, and needs the head frozen too.
+
+## How a heal is scheduled in 0.7.0
+
+- A survey's reply has a watermark for each busy stream. Writes above it are probably on their way, so fetching them would only copy them twice.
+- Up to 64 jobs and 16 MiB for one source make a batch, which shares its calls, one sync and one edit of the index.
+- A source with room takes over jobs that another has not begun. It also takes the rest of a batch whose source is four times as slow. What was taken gets twice as long before it can be taken again, so that work cannot bounce for ever.
+- A call fails after 10 s without bytes, and never for its length, so a slow link still makes progress.
+- The flushes for a member that flaps are 10 s, 80 s and then 10 minutes apart, or its partners would write a part for every flap.
+- A member that is catching up fetches the writes in flight before it inherits them. Otherwise it could know a write whose only copy is on the coordinator, and one lost disk would make a hole.

@@ -94,3 +94,33 @@ Putting the horizon in each answer to a poll would not do: a query that lies who
 
 Between control's commit of a longer retention and a node's hearing of it, that node still hides the reopened days. That is a heartbeat's reply,
 or about ten seconds for a node that is cut off from control.
+
+## Every place that deletes
+
+This is the list to check when a change might delete a row too early. Paths are under `internal/`. A file leaves the index first. `storage/store/janitor.go` then deletes it,
+once no reader uses it, and only while the bucket's label names this start.
+
+| What goes | Shrinks known | Evidence | In |
+|---|---|---|---|
+| A day's parts, claims and holes | Yes | Control's committed purge line has passed the day. | `node/repair/tidy.go`, `Store.Expire` |
+| A doubt or an accepted loss | | The same | `control/retention.go` |
+| One tenant's rows before a time, from a part | | Control has committed that time as purged, after enough nodes had stored that it would. The part is rewritten without them, and is then an input as below. | `control/tenantlines.go`, `node/eraser.go`, `storage/compact/erase.go` |
+| A former holder's copy | Yes | Three proven members each hold all of it, [readable here or not](../docs/store.md#what-a-node-does-not-delete), at one epoch (rule 11), and it is not [the last in its zone](../docs/repair.md#the-last-copy-in-a-zone). | `node/repair/release.go`, `Store.Release` |
+| A closed day's rows, on a node that does not keep them | | All three keepers have just confirmed them (rule H5). | `node/keep/release.go`, `Store.Drop` |
+| A write that was never saved | Yes | No holder has its rows, and its coordinator has abandoned it or two other proven members do not know it (rule 12). | `tidy.go`, `Store.Disown` |
+| The inputs of a merge or a split | | The outputs are durable, and the index records the claim. | `storage/store/rewrite.go` |
+| A part that a fetch has made redundant | | Other intact parts on this node cover it. | `storage/store/job.go` |
+| A quarantined part | | This node holds its writes again, and the other owners were seen to hold them. | `Store.Sweep` |
+| A segment, part or pack [of unknown contents](../docs/store.md#what-a-node-does-not-delete) | | Status has three copies of every row and no accepted loss, and one more attempt to read it has failed. | `node/unread.go`, `Store.DropUnread` |
+| The outputs of a flush, merge or fetch that failed | | The index never listed them. | `storage/store/job.go` |
+| A part that the index does not list | | Its day is purged, or the index records that it was being deleted, or intact listed parts cover it. At a start the index may be old, so the last holds only for a file that the index itself removed. Any other is adopted. | `storage/store/reconcile.go` |
+| A [pack](../docs/formats/pack.md) | | Its last part is deleted. On S3 its first is, and the others have objects of their own. | `storage/bucket` |
+| A log segment | | The index records that all its writes are in parts, none of those is lost here, and it has been kept for `--keep-log`. A start on a full disk does not wait for that time, nor does a log with purged rows. | `storage/store/segments.go`, `refill.go` |
+| The torn end of a log or an index | | It follows the last whole record, or its write failed. | `storage/wal/writer.go` |
+| An old index file | | A checkpoint is synced before it is renamed over it. | `storage/store/index` |
+| A label file | | It is damaged or replaced, has labels of purged rows, or the node has none of its rows. Nothing depends on it. | `storage/labelindex` |
+| Temporary files, empty log segments and spooled uploads | | They never got their final name, or a first record. | `storage/bucket`, `storage/wal`, `storage/store/open.go` |
+| The mirror in tmpfs | | It could not be updated, or `stemma up` is stopping. The next start is then unproven. | `storage/mirror`, `launch` |
+| A control process's earlier copy of the records | | Its new etcd member has the records, durably. | `control/etcd/disk.go` |
+
+The purge line moves only after most shards have two members that have stored control's *notice* of it. A control that is rebuilt from the nodes therefore cannot reopen a purged day.

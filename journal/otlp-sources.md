@@ -54,3 +54,9 @@ Prometheus's PromQL test corpus.
 
 Reading the converter also showed that it stored a point with no value as 0, dropped the rest of a metric after an exemplar with no
 value, ignored a histogram's zero threshold, and overwrote a point's own `job`, which merged points. None of that is carried over.
+
+## Attributes that collide
+
+A point's attribute that disagrees with a source label is renamed `exported_NAME`. If the resource has `service.name`, so is one that would pose as an absent source label other than `host_name`,
+and an attribute that already begins with `exported_` gets the prefix again. Without these rules, two sources could produce the same series.
+`service.name` goes into the `otel_resource` hash when `job` is ambiguous, which is when the namespace has a slash, or when there is none and the name has one.

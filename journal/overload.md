@@ -115,3 +115,11 @@ to change, when only the lost peer could still take it. A coordinator now gives 
   moved, the large tenant's took 1 to 3 s, and 20 to 30% of them were shed by a fleet that had capacity to spare. The bound is now
   two seconds of work, and never under 24 requests.
 - **That hedging from the local coordinator could help when its peers are slow.** Any other coordinator needs one of the same commits.
+
+## The limits in 0.7.0
+
+A node keeps about as many rows under way as it saved in the last second, and at least 24 requests. That would starve a node whose disks or links are simply slow, so it has to tell slowness from queueing.
+At most every 15 s it lets only 12 requests run, which measures the time without a queue. It then allows half as many again with each round trip, for as long as they stay that quick.
+
+Admission at the router cannot protect three replicas from many routers, as a large new tenant showed. So for each core a node coordinates at most 512 KiB of others' rows at once, and relays 2 MiB.
+Sixteen times that may wait for a second, and the rest is refused before it is decoded. The sender then avoids that replica for that tenant for a second.

@@ -41,3 +41,24 @@ listing in parallel gave 0.14 s and 1.0 s. The machine was busy for all four fig
   displaced the small slice that had healed it. Now only a listed or verified part can displace another.
 - The simulator found the same flaw in another place: a swept file, adopted again after a crash, kept the good copy in the log from
   being replayed.
+
+## Figures and later rules
+
+These are ranges of three runs of `go test ./internal/storage/store -run - -bench . -cpu 8`, on a shared 32-core AMD EPYC machine with ext4 and a warm page cache.
+
+| | |
+|---|---|
+| Commit of 2,000 rows, one writer: median, p99 | 0.19 to 0.28 ms, 0.6 to 1.2 ms |
+| Flush of 48 rows of each of 300,000 series | 0.15 to 0.16 s |
+| Install of 500 MB in 8 MiB slices, synced | 0.31 to 0.34 s |
+| Start on 14 M unflushed rows: begun, all rows readable | 7 to 21 ms, 0.31 to 0.40 s |
+
+| Start with 90 days, 30 shards and 46,080 claims | Time | Index file | Heap |
+|---|---|---|---|
+| 20,000 parts | 0.09 to 0.14 s | 14.5 MiB | 43 MiB |
+| 200,000 parts | 0.67 to 0.84 s | 49 MiB | 127 MiB |
+
+A start deletes an unlisted part only if its own index removed it. Any other could be the output of a merge that an old disk never saw, whose inputs S3 is about to delete.
+For the same reason, a node that starts on an empty or old disk lists its bucket again for about nine minutes.
+
+A node's *custody* is what it holds, plus the writes of its quarantined files and the lost writes that its log has. A release waits for the owners to hold all of that, because a copy that cannot be read now may be the last.

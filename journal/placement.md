@@ -102,3 +102,10 @@ Two with it served 99.88% and 100%, with 2.0 and 0.4 s, and converged in 22 s.
 A dead node's 938 MB were copied at 1,400 MB/s under a throttle of 503. Each stand-in's share had been computed while nobody
 was filling, so each began at the whole rate. With the 53 MB of the first measurement, this could not have shown. Now that
 the shares count the steps just planned, 1,037 MB take 2.5 s: 409 MB/s, from ten suppliers. Both runs were on a tmpfs.
+
+## Why moves are paced as they are in 0.7.0
+
+- A large tenant is cut into few pieces, because each piece makes one more write of every request. Above 50 nodes the pieces grow with the square root of the fleet, so a tenant with a third of all rows has about 80 shards on 400 nodes.
+- Balancing waits until the rates over 30 s and over two minutes agree within a fifth. Otherwise it would chase a backlog.
+- A whole zone gets its stand-ins over 15 s, the busiest shards first, since moving them together stalls requests.
+- A node that comes back empty keeps only as many seats as make up its share of the rebuild, so that it does not finish last.

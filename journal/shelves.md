@@ -116,3 +116,19 @@ Seats no longer balance bytes. Two of the mechanisms in [Placement](placement.md
 | Trades | Kept. The furthest of 24 nodes was 22% from the mean rate without them, and 11% with. |
 
 When the largest tenant sends twenty times its rate, 0.56% of all bytes move, there and back, if 2 of 90 days are open. It was 16 to 38%.
+
+## The risk, beside that of 0.2.0
+
+These are estimates for 400 nodes of 5 TB, which add up first-order rates over all trios of nodes that share rows. They assume that a tenth of the disks gain a bad block each year.
+
+| In a year, if 4% of disks are lost | 0.2.0 | Now |
+|---|---|---|
+| Trios that hold rows | 3,200 | 12,800 |
+| A silent node is waited for | 6 h | 15 min, or a minute once a second one is away |
+| Its copy takes, as planned | 9 h | 7 min |
+| Rot is found within | 7 days | 2 days, allowing for a scrub that is late |
+| Chance that a trio is lost | 1.8 in a million | 0.003 in a million |
+| Chance that a block is lost, because the last copy has rotted | 2.1 in a million | 0.015 in a million |
+| Chance of either, if instead one bit in 10¹⁵ is unreadable | 90 in a million | 2.1 in a million |
+
+Machines destroyed together became likelier to take some rows: the chance rose from 0.12% to 0.49% for four random nodes, from 1.7% to 6.6% for eight, and from 29% to 75% for twenty. The mean loss did not change.

@@ -62,3 +62,8 @@ and one message then serves proof, wants, holes, disowning and release with no c
 
 In the 300 M-row heal, a killed node with a seal registered about 35 ms after its process was started and kept all 24 proofs.
 The planted bugs for each rule are in [the simulator's journal](simulator.md).
+
+## Adopting data from before identities
+
+Control derives the identity from its records, so that an older backup of them gets the same one. It adopts a directory only if the directory's random disk id is the one that it has for that node,
+or if a rebuild has lost that id and the node's address matches. A bucket is adopted by a disk that lists one of its parts or lists none, or by an empty disk that joins a cluster which has formed.

@@ -4,7 +4,7 @@
 // Three aims pull against each other. A lost disk is rebuilt fast if its shelves are small and
 // have many different partners. A few machines destroyed together lose nothing unless they
 // are a set, the three keepers of some shelf, so sets should be few. And every change of
-// keeper copies rows, so the layout should come to rest. docs/control.md has the rules.
+// keeper copies rows, so the layout should come to rest. docs/control.md has an outline.
 package shelving
 
 import (

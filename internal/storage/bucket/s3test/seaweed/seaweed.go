@@ -84,7 +84,7 @@ func Start(ctx context.Context, dir string) (*Server, error) {
 	s.process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := s.process.Start(); err != nil {
 		release()
-		return nil, fmt.Errorf("install SeaweedFS as docs/storage.md says: %w", err)
+		return nil, fmt.Errorf("install SeaweedFS as CONTRIBUTING.md says: %w", err)
 	}
 	if err := awaitBucket(ctx, address); err != nil {
 		s.Stop()

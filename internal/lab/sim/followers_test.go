@@ -45,7 +45,9 @@ func TestAZoneHasItsCopiesLongBeforeItsSeats(t *testing.T) {
 func TestAFollowersCopyDoesNotSaveAWrite(t *testing.T) {
 	play(t, func(s *story) {
 		s.returnWithoutSeats()
-		s.drop(func(p simnet.Packet) bool { return p.Method == "control.beat" })
+		s.Control.Kill() // or c may get its seat while the write is tried
+		defer s.Control.Start()
+		s.True(s.recordAt(s.a).MayFollow(s.c.ID))
 		s.drop(func(p simnet.Packet) bool { return p.Method == "ingest.replicate" && !p.Reply && p.To != s.c.Addr })
 		s.Error(s.Write(s.a, s.NewRows(s.World.Now(), s.Series[0])))
 	}, manyShards, pacedMoves)

@@ -213,7 +213,7 @@ func TestAZoneThatIsJustBackIsTheLastChoice(t *testing.T) {
 		zone := s.a.Node.View.Zone
 		var chosen int
 		s.Intercept(func(p simnet.Packet) (time.Duration, bool) {
-			if (p.Method == "ingest.forward" || p.Method == "query.read") && !p.Reply && zone(quorum.NodeID(p.To)) == zone(s.c.ID) {
+			if (p.Method == "ingest.forward" || p.Method == "query.read") && !p.Reply && zone(quorum.NodeID(p.To)) == zone(s.a.ID) {
 				chosen++
 			}
 			return 0, false
@@ -222,14 +222,14 @@ func TestAZoneThatIsJustBackIsTheLastChoice(t *testing.T) {
 			s.save(h)
 			s.whole(h)
 		}
-		// Not every node has work for that zone.
-		router := s.Hosts[slices.IndexFunc(s.Hosts, func(h *sim.Host) bool {
-			chosen = 0
-			use(h)
-			return chosen > 0 && zone(h.ID) != zone(s.c.ID)
-		})]
+		// A node that has no seat in a shard reads it from the first member, which is a, once none is cold from its start.
+		outsiders := s.outsiders()
+		router := outsiders[slices.IndexFunc(outsiders, func(h *sim.Host) bool { return zone(h.ID) != zone(s.a.ID) })]
+		s.Sleep(10 * time.Second)
+		use(router)
+		s.NotZero(chosen)
 		chosen = 0
-		s.cutZone(s.c)
+		s.cutZone(s.a)
 		s.Status(router)
 		s.Sleep(6 * time.Second)
 		s.heal()

@@ -3,7 +3,7 @@ package main
 // keeperBugs each remove one clause of the rules in docs/history.md.
 var keeperBugs = []bug{
 	{"H2: deleting rows forgets their writes", "TestH2MembersVouchForWhatTheyHaveHandedOver", []edit{
-		{"storage/store/release.go", "edit.Days = append(edit.Days, day)", "edit.Days = append(edit.Days, s.forgetting(d, day, w.Extent))"},
+		{"storage/store/release.go", "edit.Days = append(edit.Days, day)", "edit.Days = append(edit.Days, d.forgetting(day, w.Extent, commit))"},
 	}},
 	{"H3: a member fetches closed days", "TestH3OnlyKeepersFetch", []edit{
 		{"node/keep/examine.go", "if h.Keeps(self) {\n\t\tv.shortfall", "if true {\nv.shortfall"},

@@ -53,7 +53,9 @@ func (p *planner) lightPairs() (pairs []pair) {
 			}
 		}
 		lasting := len(c.low.Doubts) + len(c.low.Losses) + len(c.high.Doubts) + len(c.high.Losses)
-		if c.size <= p.JoinedShare && lasting == 0 {
+		// A rate may fall, but a shard with too many bytes would be cut and joined for ever, whatever JoinedShare allows.
+		bytes, _ := p.heavy.Times(c.low.Plus(c.high.Load))
+		if c.size <= p.JoinedShare && bytes < 1 && lasting == 0 {
 			pairs = append(pairs, c)
 		}
 	}

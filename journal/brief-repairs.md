@@ -72,10 +72,13 @@ against 0.86, 1.04 and 0.96, and the writes' p99 was 8, 7 and 11 ms against 7, 2
 
 One run of 747762d6 at size 0.1, with two cores for each node, took 5.2 s, which is 61% of the busiest disk's cap. The p99 of queries was 6.6 ms, from a calm of 5.9.
 **That of writes was 77 ms, from a calm of 78,** so its ratio says nothing. An [earlier run](pooled-heals.md) of 0.6.0 took 3.6 s, with 28 and 29 ms from calms of 4.8 and 4.7.
-A trace put the slow calm in the relays' tick of 80 ms: that build relayed a tenant from six shards on, and 0.6.0 only from 24.
+A trace put the slow calm in the relays' tick of 80 ms: that build relayed a tenant from six shards on, and 0.6.0 only from 24. 9ebf8ca0 went back to 24, and the run has not been repeated since.
 
-On four shared cores, four heals of eight took 15 to 32 s. In the one that was diagnosed, the wants had ended after 9 s. Late rows that arrived after the zone's keepers had caught up, and before its node followed the shard,
-were in two zones until the members next looked at their stores. Members now tell the keepers when a node begins to follow. In the simulator that took three copies from 17, 4 and 37 s to 3, 4 and 5.
+On four shared cores, four heals of eight took 15 to 32 s. In the one that was diagnosed, the wants had ended after 9 s. Status then said that keepers lacked rows of past days.
+Late rows that arrive after the zone's keepers have caught up, and before its node follows the shard, were in two zones until the members next looked at their stores. Members now tell the keepers when a node begins to follow. In the simulator that took three copies from 17, 4 and 37 s to 3, 4 and 5.
+
+**That did not cure the benchmark.** Two later heals on a very busy machine took 16 and 45 s, with the same reasons in their status. From reading, the keepers' rests of up to 5 s and their second round of questions
+may be the rest of the delay. The next thing to try is a follower that copies the members' late writes from their logs, as a member that has missed a few already does.
 
 The returned nodes' own commits take 100 to 400 ms all through the heal. Clients do not wait for those unless another node fails.
 A source learns its disk's cap only after two periods of stalls in a row, so short bursts of reads can stall a query's cold read for 100 ms. That happened to one query in the run above.

@@ -220,7 +220,7 @@ func TestAZoneThatIsJustBackIsTheLastChoice(t *testing.T) {
 		})
 		use := func(h *sim.Host) {
 			s.save(h)
-			s.whole(h)
+			s.whole(h, h, h) // one read may go elsewhere because an answer happens to be late
 		}
 		// A node that has no seat in a shard reads it from the first member, which is a, once none is cold from its start.
 		outsiders := s.outsiders()

@@ -100,6 +100,22 @@ func TestAReplicaThatFreezesAfterVouchingIsHedged(t *testing.T) {
 	})
 }
 
+func TestTheThirdMemberIsReadIfTheReadsOfTwoHang(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(scrape("up", 5, noon))
+		hung := map[*querytest.Node]bool{}
+		s.Intercept = func(to *querytest.Node, method string) error {
+			if method == "query.read" && (hung[to] || len(hung) < 2) {
+				hung[to] = true
+				sched.Sleep(context.Background(), s.rt, time.Minute)
+			}
+			return nil
+		}
+		require.Less(t, s.exact(s.d), 5*time.Second)
+		require.Len(t, hung, 2)
+	})
+}
+
 func TestAReplicaThatIsBusyIsHedgedOnlyLate(t *testing.T) {
 	for delay, hedges := range map[time.Duration]int{time.Second: 0, time.Minute: 1} {
 		play(t, func(s *story) {

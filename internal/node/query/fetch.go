@@ -133,6 +133,8 @@ type fetch struct {
 	req    *readRequest
 	ctx    context.Context
 	cancel context.CancelFunc
+	// more, if set, is called once, to find further sources when all the known ones have stalled.
+	more func(context.Context, extent.ByDay) sourceList
 
 	asked int
 	// hedgeAt is when the next replica is asked anyway, and heardAt when one was last asked or showed life.
@@ -205,6 +207,9 @@ func (f *fetch) finish(list sourceList, req *readRequest) (p *scan.Page, spent [
 		switch {
 		case f.ctx.Err() != nil:
 			return nil, sources, fmt.Errorf("%s sent no rows within %v", joinNodes(sources[:f.asked]), fetchTimeout)
+		case f.asked == len(sources) && f.more != nil && f.rt.Uptime() > f.hedgeAt:
+			list = slices.Concat(list, f.more(f.ctx, req.Want).without(sources))
+			sources, f.more = list.nodes(), nil
 		case f.asked == len(sources):
 			if quiet && f.areAway(slices.Clone(list).without(spent)) {
 				return nil, sources, fmt.Errorf("no answer from %s", joinNodes(slices.Clone(list).without(spent).nodes()))

@@ -231,13 +231,23 @@ func (s *shardRead) fetchShort(ctx context.Context, sources sourceList, req *rea
 	if ahead := s.ahead; ahead != nil {
 		if s.ahead = nil; s.suits(ahead, sources[0].node, req) {
 			others := sources.without([]quorum.NodeID{ahead.first})
+			ahead.more = s.unpolled
 			return ahead.finish(slices.Insert(others, 0, source{node: ahead.first}), req)
 		}
 		if ahead.cancel(); ahead.req.Ask != nil && !s.poll.answers().hasReply(ahead.first) {
 			s.metrics.hedges.Inc()
 		}
 	}
-	return s.beginFetch(ctx, sources[0].node, req).finish(sources, req)
+	f := s.beginFetch(ctx, sources[0].node, req)
+	f.more = s.unpolled
+	return f.finish(sources, req)
+}
+
+// unpolled asks the members that the poll has spared, and returns those of them that hold some of want.
+func (s *shardRead) unpolled(ctx context.Context, want extent.ByDay) sourceList {
+	spared := slices.DeleteFunc(slices.Clone(s.rec.Voters()), s.poll.answers().hasReply)
+	s.poll.hearSome(ctx, spared...)
+	return slices.DeleteFunc(s.untried(want, nil), func(src source) bool { return !slices.Contains(spared, src.node) })
 }
 
 // suits reports whether a read that began ahead is likely to supply req, as well as the best source would.

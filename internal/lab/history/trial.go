@@ -55,8 +55,6 @@ type trial struct {
 	deck []fault
 	// doomed are the tokens of the tenant that is deleted.
 	doomed Tokens
-	// ruled are those of the tenant that has rules. Its Read may change them.
-	ruled Tokens
 	// spared, if set, is no episode's victim.
 	spared *harness.Node
 }
@@ -137,20 +135,33 @@ func (t *trial) target(ctx context.Context, local Local) (Target, error) {
 	}
 	t.doomed = target.Tenants[doomedTenant]
 	delete(target.Tenants, doomedTenant) // it has no share of the load
-	tokens, err := authority.AddTokens([]creds.Grant{{Access: creds.Rules, Tenant: ruledTenant}, {Access: creds.Write, Tenant: ruledTenant}})
-	if err != nil {
-		return target, err
-	}
-	t.ruled = Tokens{Read: tokens[0], Write: tokens[1]}
 	sleep(ctx, creds.ReloadEvery)
 	return target, target.Trust(filepath.Join(authority.NodeDir(), creds.CAFile), authority.AdminTokenFile())
 }
 
+// grantRules returns the tokens of the tenant that has rules, whose Read may change them. The previous release refuses such a token.
+func (t *trial) grantRules(ctx context.Context) (Tokens, error) {
+	authority := t.cluster.Authority()
+	if authority == "" {
+		return Tokens{}, nil
+	}
+	tokens, err := authority.AddTokens([]creds.Grant{{Access: creds.Rules, Tenant: ruledTenant}, {Access: creds.Write, Tenant: ruledTenant}})
+	if err != nil {
+		return Tokens{}, err
+	}
+	sleep(ctx, creds.ReloadEvery)
+	return Tokens{Read: tokens[0], Write: tokens[1]}, nil
+}
+
 func (t *trial) run(ctx context.Context) error {
+	ruled, err := t.grantRules(ctx)
+	if err != nil {
+		return err
+	}
 	stop, stopMeddling := t.start(ctx), t.meddle(ctx, t.doomed)
 	defer stop()
 	defer stopMeddling()
-	stopRuling := t.rule(ctx, t.ruled)
+	stopRuling := t.rule(ctx, ruled)
 	defer stopRuling()
 	for sleep(ctx, calm); t.record.now() < t.load.Duration; sleep(ctx, calm) {
 		if err := t.nextEpisode(ctx); err != nil {
@@ -159,7 +170,7 @@ func (t *trial) run(ctx context.Context) error {
 	}
 	stopMeddling()
 	stopRuling()
-	t.auditRules(ctx, t.ruled)
+	t.auditRules(ctx, ruled)
 	return t.prove(ctx, stop)
 }
 

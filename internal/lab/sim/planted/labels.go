@@ -21,7 +21,7 @@ var labelBugs = []bug{
 		{"storage/labelindex/cover.go", "l.Files = append(l.Files, byID[id])", "if byID[id] != nil {\nl.Files = append(l.Files, byID[id])\n}"},
 	}},
 	{"labels: a head's newest series are passed over", "TestTheOpenDayIsLookedUpExactlyWhateverBecomesOfItsLabelFiles", []edit{
-		{"node/query/scan/narrow.go", "sc.keysMatching(newest)", "nil"},
+		{"node/query/scan/narrow.go", "true, sc.keysMatching(newest)", "true, sc.keysMatching(newest)[:0]"},
 	}},
 	{"labels: a head forgets the files that list its old series", "TestTheOpenDayIsLookedUpExactlyWhateverBecomesOfItsLabelFiles", []edit{
 		{"storage/labelindex/heads.go", "f.bases[place].used = true", "_ = place"},

@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
@@ -95,7 +94,11 @@ func (s *Session) beatOnce(ctx context.Context, calls *beatCalls) error {
 	case err == nil:
 		answered()
 		s.answers.Add(1)
+		unformed := len(s.View.Table()) == 0
 		s.View.apply(update)
+		if unformed && quorum.Table(update.Records).Complete() {
+			s.routed.Store(uint64(update.Epoch)) // or every node of a new cluster would read them all again
+		}
 		s.noteTold(update)
 		s.heavy, s.shelvesHeard = update.Heavy, update.ShelvesHeard
 		s.View.spared.Store(update.Spared)
@@ -132,24 +135,26 @@ func (s *Session) timeReport() control.TimeReport {
 // route reads the records of other nodes' shards, which heartbeats leave out.
 // A read does not wait for the one before, which may have been lost.
 func (s *Session) route(ctx context.Context) {
-	var since atomic.Uint64
-	since.Store(s.seen.Load())
+	s.routed.Store(s.seen.Load())
 	reads := sched.NewGroup(s.rt)
 	defer reads.Wait()
 	for sched.Sleep(ctx, s.rt, sched.Jitter(s.rt, routeGap)) {
 		s.rt.Wait(ctx, s.View.outdated, sched.Jitter(s.rt, routeEvery))
 		req := &control.LookupRequest{Identity: s.identity(), Keys: extent.All}
 		if req.Formed {
-			req.Since = quorum.Epoch(since.Load())
+			req.Since = quorum.Epoch(s.routed.Load())
 		}
 		reads.Go(func() {
 			if update, err := ask(ctx, s, control.Lookup, req, callTimeout); err == nil {
 				s.View.apply(update)
-				since.Store(uint64(update.Epoch))
+				s.routed.Store(uint64(update.Epoch))
 			} else {
 				s.askPeersForRoutes(ctx, req.Since)
 			}
 		})
+		if !req.Formed {
+			reads.Wait() // the answer has every record, and a heartbeat is asking for the same
+		}
 	}
 }
 

@@ -94,6 +94,8 @@ type Session struct {
 	// remembered is what the disk held of control's state at the start.
 	remembered        control.Testimony
 	rememberedTenants tenant.Rules
+	// routed is the epoch up to which the records of all shards have been read.
+	routed atomic.Uint64
 }
 
 // NewSession returns a session that has not registered.

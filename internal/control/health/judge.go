@@ -38,6 +38,8 @@ type nodeCase struct {
 	answers bool
 	// stuck says that its disk hangs now, and that no rebuild explains it.
 	stuck bool
+	// early says that it was evicted for that, and has yet to be unwell for evictAfter.
+	early bool
 	// inTouchFor is 0 while the node is not in touch with control.
 	inTouchFor time.Duration
 	// unwellFor grows while there is a fault, and shrinks half as fast while there is none, so that one which comes and goes adds up.
@@ -125,6 +127,7 @@ func (c *nodeCase) hear(f finding, step, evictAfter time.Duration) {
 	c.inTouchFor += step
 	if f.state != OK {
 		c.unwellFor, c.wellFor = min(c.unwellFor+step, max(evictAfter, confirmAfter)), 0
+		c.early = c.early && c.unwellFor < evictAfter
 		if c.unwellFor >= confirmAfter || c.State != OK {
 			c.State, c.Reason = f.state, f.reason
 		}
@@ -132,7 +135,7 @@ func (c *nodeCase) hear(f finding, step, evictAfter time.Duration) {
 	}
 	c.unwellFor, c.wellFor = max(c.unwellFor-step/2, 0), c.wellFor+step
 	needed := clearAfter
-	if c.Evicted {
+	if c.Evicted && (!c.early || c.Strikes > 1) { // one short hang should not keep its copies from counting
 		needed = max(evictAfter<<c.Strikes, clearAfter)
 	}
 	if c.wellFor >= needed {
@@ -159,7 +162,7 @@ func evict(cases []*nodeCase, nodes int, evictAfter time.Duration) {
 		case i >= limit:
 			c.Evicted, c.evictedFor = false, 0
 		case !c.Evicted:
-			c.Evicted, c.Strikes = true, min(c.Strikes+1, maxStrikes)
+			c.Evicted, c.early, c.Strikes = true, c.unwellFor < evictAfter, min(c.Strikes+1, maxStrikes)
 		}
 	}
 }

@@ -68,6 +68,13 @@ func TestADiskThatHangsAloneIsEvictedAsSoonAsThatIsConfirmed(t *testing.T) {
 	alone := hanging(0)
 	require.Empty(t, alone.after(2))
 	require.Equal(t, []quorum.NodeID{"n0"}, alone.after(1))
+	hang := *alone.disk(0)
+	*alone.disk(0) = health.Disk{Sync: ms}
+	require.Empty(t, alone.after(5), "a first, short hang is soon forgiven")
+	*alone.disk(0) = hang
+	alone.after(3)
+	*alone.disk(0) = health.Disk{Sync: ms}
+	require.NotEmpty(t, alone.after(30))
 
 	receiver := hanging(0)
 	receiver.nodes[0].Refilling = true

@@ -40,7 +40,8 @@ func (p *planner) balance(f Fleet) {
 	groups, moving := p.groups(), p.moving
 	p.relieve(groups, flooded, evictShare)
 	p.relieve(groups, swamped, balanceShare)
-	if p.moving > moving || !f.Steady(p.Policy) {
+	// Moves copy nothing during a rebuild, and would only time out.
+	if p.moving > moving || f.Rebuilding || !f.Steady(p.Policy) {
 		return
 	}
 	var levellers []*leveller

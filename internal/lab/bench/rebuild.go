@@ -19,6 +19,8 @@ type rebuildTrace struct {
 	// earlier has each node's count of fetched bytes before the loss, and fetched what it has added since.
 	earlier, fetched map[quorum.NodeID]int64
 	totals           []fetchedAt
+	// awaited has the first reasons of each status that had any.
+	awaited []string
 }
 
 type fetchedAt struct {
@@ -48,6 +50,9 @@ func (t *rebuildTrace) note(status admin.Status, at time.Time) {
 		t.fetched[n.ID] = max(t.fetched[n.ID], n.RepairBytesIn-t.earlier[n.ID])
 		total += t.fetched[n.ID]
 	}
+	if len(status.Reasons) > 0 {
+		t.awaited = append(t.awaited, strings.Join(status.Reasons[:min(len(status.Reasons), 2)], "; "))
+	}
 	t.totals = append(t.totals, fetchedAt{at, total, cmp.Or(status.Progress.ThreeCopiesETASeconds, status.Progress.ETASeconds)})
 }
 
@@ -67,7 +72,7 @@ func (t *rebuildTrace) course(began time.Time) string {
 	for seen := range slices.Chunk(t.totals, len(t.totals)/moments+1) {
 		fmt.Fprintf(&text, " %.0f:%.0f:%.0f", seen[0].at.Sub(began).Seconds(), 100*float64(seen[0].bytes)/float64(t.lost.Bytes), seen[0].eta)
 	}
-	return "second:percent fetched:ETA" + text.String()
+	return fmt.Sprintf("second:percent fetched:ETA%s; the last statuses awaited %q", &text, t.awaited[max(0, len(t.awaited)-4):])
 }
 
 // addRebuild records a trace of a rebuild that began at some time and took some seconds.

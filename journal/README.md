@@ -41,6 +41,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Importing blocks as an ordinary client](importing-blocks.md) |
 | | [Timing a lost disk](lost-disk.md) |
 | | [Dealing a rebuild again](dealing-a-rebuild-again.md) |
+| | [Why dealing again had made a rebuild slower](rebuild-on-slow-disks.md) |
 | | [How long to wait for a node](waiting-for-a-node.md) |
 | | [What a zone's outage costs](zone-outage.md) |
 | | [Serving through the loss of a zone](zone-cut-at-load.md) |

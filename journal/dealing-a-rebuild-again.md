@@ -50,6 +50,8 @@ and the changes within one row were not timed apart.
 
 ## The benchmark's own case
 
+This and the next section are as they stood then. It was slower, and [the causes have since been found](rebuild-on-slow-disks.md).
+
 **It has not shown a gain.** One run finished, of `bench recover lost-disk --size 0.5 --series 4000 --skip-proof`, on the same four busy cores. It rebuilt 53 MB in 43 s. That is 3.1 disks' speed
 and 51% of the roofline, where 0.6.0 had 67% at the full 6,000 series on 32 idle cores. The ETA's error was 46% at the median and 70% at worst. Small tenants' write p99 was 659 ms against 37, and queries' 1,216 against 397.
 

@@ -22,7 +22,7 @@ Each node's bytes under its cap, bytes fetched and served, and limits were sampl
 |---|---|---|
 | Receivers' write limits swung between 49 and 830 kB/s | At this speed, the 0.4 s from which a capacity is measured has only a few dozen pieces | A healing node has no write limit, only a queue of a quarter of a second |
 | A batch of 18 kB took 1.2 s | A commit is a chain of syncs. The bound on what is under way took that for a slow disk, and made batches smaller still | The bound is at least 768 KiB, and batches that are committing do not count |
-| 55 shelves were dealt again, of 52 | Speeds in the first seconds show which source answered first. Each move costs offers, a release and trims | A speed counts after 8 s, and a receiver is late at 25%, not 5% |
+| 54 shelves were dealt again, of 52 | Speeds in the first seconds show which source answered first. Each move costs offers, a release and trims | A speed counts after 8 s, and a receiver is late at 25%, not 5% |
 | Offers took up to 4.5 s | Their footers were read outside the budget, with the kernel reading ahead | They are paced |
 | The last batches, of 210 kB, took 10 s | Direct writes go one at a time. Each piece of 4 KiB waited for the cap's next tenth of a second | Pieces under 128 KiB go through the page cache |
 | No byte arrived for 4 to 6 s, and calls timed out | A source served all calls side by side | The oldest call has the disk first |
@@ -54,3 +54,41 @@ In the model of 400 nodes, a later mark costs little. These are disks' speeds, a
 The rate counted the bytes that sources read, and what is left was counted in bytes stored. For sifted blocks the first is several times the second, so a drain said 15 to 27 s for 100 s. Both are now bytes stored.
 
 On caps of 400 kB/s the ETA was a steady 1 to 2 s short, and on caps of 3 MB/s over a second long. Its allowance for the last steps was 2 s. It is now half a second, and the time that one receiver takes for 640 KiB.
+
+With that, and unrelated changes that had landed meanwhile, two more runs from the copy took 27.6 s each, which is 82 to 83% of the roofline. Their ETAs were out by 17% and 9% at the median, and by 59% and 100% at worst.
+In the last, a status at 6 s still had no ETA.
+
+## What clients wait for
+
+A cap of 400 kB/s is 40 kB in each tenth of a second, or five commits. A program with no store in it shows what that allows. It synced 700 bytes to a log 18 times a second at random, as a node here does, beside a copy that was paced perfectly in pieces of 4 KiB.
+These are the commits' p99s in ms, in three runs of 40 s. The first was disturbed by other work on the disk.
+
+| The copy's share of the cap | At 400 kB/s | At 3 MB/s |
+|---|---|---|
+| None | 27, 1.3, 1.8 | 11, 1.0, 1.7 |
+| 30% | 1.7, 1.0, 2.4 | 2.4, 3.3, 1.1 |
+| 57%, which is 85% of the roofline | 73, 78, 43 | 18, 0.9, 2.2 |
+
+So at this cap no receiver can both reach the target and commit quickly. That does not prove that clients must wait, since a write needs only two zones. But it leaves them no way round a stall in either.
+In the calm, 0.5% of those zones' commits take over 32 ms, and a hedge hides that. In mid-rebuild 1.2 to 3.3% do. Just after the loss 5 to 8% do, while every partner flushes, and a small file's blocks fill a tenth of a second.
+Queries of past days wait for sources, whose limits on reads overshoot the cap. **Neither is fixed.** The four cores were also full in the first two seconds.
+
+With caps of 3 MB/s, on 12 nodes, small tenants' write p99 was 19 ms against 13, and queries' 24 against 7. That is one run. Before the weighing was paced, they were 195 against 9 and 15 against 6.
+
+## Sixty nodes
+
+**Here the result is worse than before.** One run of `bench recover lost-disk --calm 12s` at 304d3dca, on 32 idle cores, took 45 s for 79 MB. That is 35% of the roofline, where earlier builds had 62%.
+It then passed the proof by wiping, of 208 million rows.
+
+| Second | 3 | 7 | 12 | 20 | 28 | 34 | 43 |
+|---|---|---|---|---|---|---|---|
+| Fetched, % of the lost bytes | 9 | 54 | 79 | 102 | 110 | 111 | 111 |
+| ETA, s | 35 | 15 | 10 | 4 | None | None | None |
+
+Small tenants' write p99 was 1,178 ms against 4.2, and queries' 650 against 232. The disks wrote 2.2 times the lost bytes. The run did not record what status was waiting for; the benchmark now prints that. These are the suspects:
+
+- A receiver that is done stops counting as healing, and starts on label files, trims and moves with a disk whose speed it has not learnt. Status allows a write only 1.5 s to reach its third copy.
+- One node hung for six seconds and was evicted, after which its copies did not count for 30 s. A first short hang is now forgiven sooner.
+- The wiped node writes what its seal knows in one edit, 1.5 MB on 30 nodes, and then releases it shard by shard.
+
+On 30 nodes, a receiver at a third has a cap below its share of the live load. The rebuild itself then ended in about 31 s, but that node was evicted, and three copies came only after 80 and 97 s.

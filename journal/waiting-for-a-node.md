@@ -21,7 +21,8 @@ Control already stored whether a start had ended cleanly, so no record changed.
 
 A write that hung for 3 s made a node failed, and an evicted failed node lost its shelves at once. On 405 nodes, up to twenty could each
 start a rebuild, whose load hung the next. A hang is now told from an error. It costs the seats as before, and the shelves after the short wait.
-Evicting sooner than `--stand-in-after` was not built: requests go round a hung node within seconds anyway, and every eviction costs two moves for each seat.
+A disk that hangs alone is now evicted as soon as that is confirmed. Others held its seats after 6.2 s in one run of `bench recover hung-disk --size 0.25`, where it had taken 18 s.
+Several that hang together, or one in a rebuild, keep the usual wait. An evicted node's copies do not count until it has been well for 30 s, so a first short hang is forgiven after five.
 
 ## The chance of losing rows
 

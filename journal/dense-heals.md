@@ -59,3 +59,8 @@ Go's execution tracer ran on all three nodes, and the slowest 2% of requests wer
 **A wrong turn.** When a put-off ends, the collector's goal can fall below the heap. Forcing a collection first was worse: `runtime.GC` also sweeps, and kept a processor for 66 ms. The goal is now lowered only as far as leaves the collector its usual run.
 
 **Small models hid most of this.** With one core a node and a quarter of the rate, the largest tenant stayed within its share. Three tenants at nearly the full rate showed the throttling at once. The last three rows showed only at full size.
+
+## What it cost
+
+**An index that gives way keeps its heads for longer.** One pass over all heads could take seconds, and kept alive those that were flushed meanwhile. A node that replayed 800,000 series in 256 MiB then went
+over that budget in three of eight runs of `TestARestartWithLessMemoryReplaysWithinIt`, with peaks of 193 to 266 MiB. The pass now drops flushed heads as it goes, and nine runs peaked at 190 to 201.

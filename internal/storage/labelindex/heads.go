@@ -111,16 +111,30 @@ func (b *Builder) Follow(ctx context.Context) {
 			width = min(width, b.cfg.Budget.IndexingWidth(1))
 		}
 	}
-	for some := range slices.Chunk(slices.DeleteFunc(slices.Clone(b.heads), func(f *followed) bool { return f.waiting() < b.fewSeries() }), width) {
-		if x.HeadBytes() < x.cfg.HeadBytes {
-			_ = sched.Each(b.rt, len(some), width, func(i int) error { return b.advance(work, some[i]) }) // queries check what is left
-			x.setHeads(b.heads)
-		}
+	due := slices.DeleteFunc(slices.Clone(b.heads), func(f *followed) bool { return f.waiting() < b.fewSeries() })
+	for len(due) > 0 && x.HeadBytes() < x.cfg.HeadBytes {
+		n := min(width, len(due))
+		_ = sched.Each(b.rt, n, width, func(i int) error { return b.advance(work, due[i]) }) // queries check what is left
+		// This loop can take seconds. The store no longer counts a head that it has flushed meanwhile, and fills its room again.
+		flushed := b.isFlushed()
+		due, b.heads = slices.DeleteFunc(slices.Delete(due, 0, n), flushed), slices.DeleteFunc(b.heads, flushed)
+		x.setHeads(b.heads)
 	}
 	// One merge at a time, since new series wait meanwhile.
 	if waiting <= backlogSeries && slices.ContainsFunc(b.heads, func(f *followed) bool { return b.merge(work, f) }) {
 		x.setHeads(b.heads)
 	}
+}
+
+// isFlushed returns a test for heads that the store no longer has.
+func (b *Builder) isFlushed() func(*followed) bool {
+	listed := map[*head.Head]bool{}
+	for _, day := range b.cfg.Store.Heads() {
+		for _, h := range day.Heads {
+			listed[h.Head] = true
+		}
+	}
+	return func(f *followed) bool { return !listed[f.Head] }
 }
 
 // Hurry says that a query has to check many series of a head, until done is called. Heads are meanwhile indexed

@@ -104,10 +104,10 @@ func (p *planner) moveAllBack() {
 	}
 }
 
-// moveBack returns a seat to the node that it was kept for.
+// moveBack returns a seat to the node that it was kept for, unless that stands in for another member.
 func (p *planner) moveBack(s *shard, seat int) {
 	if owner := p.byID[s.Members[seat].For]; owner != nil && owner.Works() && !owner.Draining && p.mayLeave(s, seat) &&
-		(!s.members[seat].Works() || (p.hasRoom(1) && p.pace.admits())) {
+		s.Member(owner.ID) == nil && (!s.members[seat].Works() || (p.hasRoom(1) && p.pace.admits())) {
 		p.beginPaced(s, seat, owner, "", "the member is back", returnSpread)
 	}
 }

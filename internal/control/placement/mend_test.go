@@ -197,6 +197,32 @@ func TestOnlyABusyFleetPacesAZone(t *testing.T) {
 	}
 }
 
+func TestAStandInLeavesRoomForAZoneThatIsBack(t *testing.T) {
+	f := newFleet(9)
+	s := f.Shards[0].Record
+	returning, failing := s.Members[0].Node, s.Members[1].Node
+	silenceZone := func(quiet time.Duration) {
+		for _, n := range f.Nodes {
+			if n.Zone == f.node(returning).Zone {
+				f.silence(n.ID, quiet)
+			}
+		}
+	}
+	silenceZone(time.Minute)
+	f.paced(t)
+	silenceZone(0)
+	f.silence(returning, time.Minute) // it is the last of its zone to get its seats
+	f.silence(failing, time.Minute)
+	f.paced(t)
+	f.silence(returning, 0)
+	f.paced(t)
+	zones := map[string]bool{}
+	for _, m := range f.Shards[0].Members {
+		zones[f.node(m.Node).Zone] = true
+	}
+	require.Len(t, zones, 3)
+}
+
 func TestBusiestShardsGetTheirStandInsFirst(t *testing.T) {
 	f := newFleet(201)
 	for i := range f.Shards {

@@ -201,6 +201,20 @@ func (s *shard) crowd(seat int, zone string) int {
 	return count
 }
 
+// lastingCrowd is crowd as it will be once the stand-ins have given their seats back.
+func (p *planner) lastingCrowd(s *shard, seat int, zone string) int {
+	var count int
+	for i, n := range s.members {
+		if id := s.Members[i].For; id != "" && p.byID[id] != nil {
+			n = p.byID[id]
+		}
+		if i != seat && n.Zone == zone {
+			count++
+		}
+	}
+	return count
+}
+
 // isAiling reports whether n fails to keep up with the seats that it has.
 func (n *node) isAiling() bool { return !n.Well() || n.behind*ailingShare > len(n.seats) }
 
@@ -224,15 +238,15 @@ func (n *node) hasFree(share float64, afterBytes int64) bool {
 }
 
 // bestFor returns the node that should take a seat, or nil. It prefers, in this
-// order: neither having just failed to nor ailing, a zone of its own, and a light load.
+// order: neither having just failed to nor ailing, a zone that will be its own, one that is now, and a light load.
 func (p *planner) bestFor(s *shard, seat int, eligible func(*node) bool) *node {
 	var best *node
 	var bestRank int
 	var bestLoad float64
 	for _, n := range p.nodes {
-		rank, load := s.crowd(seat, n.Zone), n.load.dot(s.weight)
+		rank, load := quorum.Replicas*p.lastingCrowd(s, seat, n.Zone)+s.crowd(seat, n.Zone), n.load.dot(s.weight)
 		if n.ID == s.Failed || n.isAiling() {
-			rank += quorum.Replicas
+			rank += quorum.Replicas * quorum.Replicas
 		}
 		if (best == nil || rank < bestRank || (rank == bestRank && load < bestLoad)) && eligible(n) {
 			best, bestRank, bestLoad = n, rank, load

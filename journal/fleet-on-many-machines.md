@@ -10,6 +10,55 @@ One machine with 32 cores has [cut a zone of up to 100 nodes](zone-cut-at-load.m
 
 The smallest fleet that answers them is the full one: 408 nodes, eight to each of 51 machines of eight cores, and eight more machines for the load. One loan serves all three.
 
+## The lost zone
+
+The nodes ran a build from shortly before 08a1dfde, with TLS. The load had to be raised in steps, because [the largest tenant did not spread](bugs/large-new-tenant.md) when it began at full rate.
+[The figures](../docs/performance.md#on-separate-machines) miss every target. These are the medians of each second's p99, in ms.
+
+| Seconds | Largest tenant's writes | Others' writes | Others' queries | Cores busy on a surviving machine, of 8 |
+|---|---|---|---|---|
+| Calm | 260 to 460 | 100 to 230 | 240 to 490 | About 2 |
+| 0 to 5 after the cut | 737 | 398 | 587 | About 2.7 |
+| 5 to 10 | 8,470 | 1,074 | 1,438 | The same |
+| 10 to 15 | 7,038 | 534 | 642 | The same |
+| 15 to 40, as stand-ins are seated | 290 to 670 | 170 to 500 | 200 to 600 | The same |
+| 0 to 10 after the return | 1,089 and 1,664 | 943 and 1,368 | 1,817 and 1,622 | 3.2 to 6.2 |
+| 15 to 50, as seats return | 180 to 300 | 60 to 130 | 70 to 170 | About 3.2 |
+
+**The hosts were short of CPU.** In the calm, 9 of 51 machines lost a core or more to other guests, and one lost over five of its eight throughout. 24 nodes on quiet machines had calm p99s of 8 to 11 ms.
+The tail halved once the starved machine's nodes were evicted, even though seats were returning then. So the seats' return is no longer a problem, and the calm is no true calm.
+
+These are the causes, the gravest first. They are read from logs and profiles of one run, and none was confirmed by removing it.
+
+1. **The largest tenant stalled from 5 to 14 s after the cut,** with all 160 of its failures. No surviving node averaged over 0.8 of a core, so it was waiting. Two things coincide with that:
+   - With a zone away, each write needs both other members, and six nodes of the starved machine took 46 to 411 ms to answer a ping. Each request of that tenant touches all its shards. Seating stand-ins at once where a survivor is slow would shorten this, and evicting a node that keeps turning slow would prevent it.
+   - The active control was in the lost zone. Its successor took over in 2 s, and within six more split 33 shards as hot, ten of them that tenant's. Splits should wait while a zone is silent, and after a takeover.
+2. **The return's flushes.** Sources flush what the zone has missed, and index its labels. In the profiles that was about 200 of a survivor's 550 ms of CPU a second, and nearly half of it wrote label deltas. Those could wait until the rows are copied.
+3. **A status took 7 to 10 s** in the first 36 s of the return, so it could not have shown three copies within 15 s. At 19 s, 35 MB of 2,273 were still on two copies.
+4. **`three_copies` never came.** The starved machine's nodes were evicted 5 to 14 s after the return. The returning zone had no seats yet, and so seemed the best place for their stand-ins, which left 84 shards in two zones. A planner's test reproduces that, and it is fixed: a stand-in's zone is now chosen by the seats' owners.
+5. **Reads cost up to four times as much during the outage,** and most of that fell on a third of the profiled nodes. Two thirds of it searched label indexes. Heads that are cut for an outage now wait up to two minutes for their flush, which may be why.
+
+### CPU for a row
+
+The fleet saved 36,400 rows per CPU-second and the 24 nodes 83,800, a ratio of 2.3. These are the ms of CPU a second on the mean profiled node, of twelve and of three.
+
+| Work | 24 nodes | 408 nodes | |
+|---|---|---|---|
+| Calls, and Go's scheduler | 25 | 65 | This grows with the largest tenant's shards and relays. |
+| Queries, apart from their calls | 9 | 32 | The same |
+| The store and the label index | 18 | 38 | |
+| Flushes for moves, their label deltas, and releases | None | 45 | Control made over 360 moves for balance in that minute. The small cluster was at rest. |
+| TLS handshakes | 0.2 | 14 | Nearly all were clients': eight senders had just started, and each keeps connections to 408 nodes. |
+| All | 73 | 251 | The whole fleet's mean was 205, and 176 at the end. |
+
+So the fleet was not at rest, and starved hosts make any work dearer. Even the last, quietest seconds give a ratio of 2. Calls and queries alone exceed the target, so the largest tenant's queries must touch fewer shards.
+
+| Query of the largest tenant | Series on 24 nodes | Seconds | Series on 408 | Seconds |
+|---|---|---|---|---|
+| A count | 2,942 | 0.037, 0.028, 0.030 | 50,006 | 0.44, 0.38 |
+| A sum of rates over a minute | 44,000 | 0.08, 0.20, 0.21 | 750,000 | 2.8, 2.5 |
+| The same of its widest metric | 150,000 | 0.23, 0.42, 0.43 | 2,550,000 | 3.8, 3.7 |
+
 ## The lost disk
 
 The nodes ran ef03fc42 with TLS. Each had about 300 shelves and 14,000 parts, in 44 days of padded labels. Disks were capped at 250 kB/s, and the load was 6,000 rows and 200 queries a second.

@@ -58,17 +58,18 @@ The target is 50 M rows a second of a billion series on 400 nodes, shown first o
 ### A zone lost at full load
 
 These are for the worst ten seconds of a two-minute cut and the return, with default settings and cores a third busy, on 12, 100 and 400 nodes.
-The first four figures are single runs of [a cut of 32 s](zone-cut-at-load.md#on-an-idle-machine): of 6b09068b on 12 nodes, and of a slightly earlier build on 100. Nothing has been run on 400 since 7dbf5d4.
+Each figure is one run. On 12 and 100 nodes it is of [a cut of 32 s](zone-cut-at-load.md#with-followers), by 1ada7388, and the 12 were only 27% busy. [The 408](fleet-on-many-machines.md#the-lost-zone) ran on hosts that were short of CPU.
 
-| Measure | Must | Aim | Figure | Verdict |
+| Measure | Must | Aim | Figure on 12, 100 and 408 nodes | Verdict |
 |---|---|---|---|---|
-| Writes and queries served, for every tenant | 99.9% | 100% | 100% on 12 and on 100 | Met there |
-| The largest tenant's write p99 ÷ calm | 3 | 1.5 | 5.7 from 13 ms, and 6.9 from 86 ms | **[Missed](zone-cut-at-load.md#what-is-left)** |
-| Other tenants' p99 ÷ calm | 3 | 1.5 | Writes 4.2 from 8.3 ms, and 37 from 3.4 ms. Queries 5.3 and 32 | **Missed** |
-| From the return to `three_copies` | 15 s | 10 s | 9.0 and 8.1 s | Met there |
-| CPU for a row on 400 nodes ÷ on 25 | 1.25 | 1.1 | 1.47 at 0.2.0 | **[Missed](fleet-at-400.md#cpu-for-a-row-still-grows)** |
-| 1,000 nodes converge after a partition | A minute | | 32 s at 0.2.0 | Met then |
-| A zone of 24 nodes heals four missed hours | 10 minutes | | Not measured | |
+| Writes and queries served, for every tenant | 99.9% | 100% | 100%; 100%; 96.3% | **Missed on 408** |
+| The largest tenant's write p99 ÷ calm | 3 | 1.5 | 3.1 from 11 ms; 1.45 from 87 ms; 20 from 446 ms | Met on 100. **Missed narrowly on 12, and on 408** |
+| Other tenants' write p99 ÷ calm | 3 | 1.5 | 3.1 from 5.2 ms; 6.3 from 3.9 ms; 9.6 from 130 ms | **Missed** |
+| Query p99 ÷ calm | 3 | 1.5 | 2.8 from 6.2 ms; 6.4 from 5.9 ms; 15 from 361 ms | Met on 12. **Missed on 100 and 408** |
+| From the return to `three_copies` | 15 s | 10 s | 9.5 s; 10.6 s; over 85 s | **Missed on 408** |
+| CPU for a row on 408 nodes ÷ on 24 | 1.25 | 1.1 | 2.3 | **[Missed](fleet-on-many-machines.md#cpu-for-a-row)** |
+| 1,000 nodes converge after a partition | A minute | | 32 s at 0.2.0. [The one new run](zone-cut-at-load.md#a-thousand-nodes-and-a-long-outage) spent its time starting | **Not shown** |
+| A zone of 24 nodes heals four missed hours | 10 minutes | | 48 s for 4,000 steps, but of only 30,000 series: a twentieth of four hours at the fleet's load | Met at that size |
 
 ### Rules for every tenant
 

@@ -3,7 +3,7 @@
 ## The problem
 
 When a zone of 414 nodes was cut off, [13% of the largest tenant's writes failed](zone-outage.md#on-414-nodes) in the worst ten seconds, and the others waited 15 to 30 times as long as usual.
-The benchmark for it took seven minutes. This short form takes a minute and a half, and shows the same miss:
+The benchmark for it took seven minutes. This short form takes under three, and shows the same miss:
 
 ```sh
 short="bench fleet zone-cut --sticky --calm 10s --hold 32s --days 3 --verify 0.002 --timeline seconds.csv"
@@ -61,32 +61,69 @@ At 71% busy, two zones would need more than all of their cores. Queries queued f
 
 The full two minutes, with 90 days stored, were run once on the four shared cores. No request failed, and three copies took 8.7 s. Its calm was disturbed, so its ratios mean nothing.
 
-## What is left
+## With followers
 
-- On 12 nodes the worst seconds are now the arrival of the lost zone's clients and the first stand-ins, not the return. In both, a node learns many series at once.
-- A move costs roughly 25 ms of CPU over all nodes, in surveys, heartbeats and stored records, with no large part. Where nodes share cores, one cannot give way to another's requests. That is the likely cause on 100 nodes.
-- A stand-in could drop its unflushed rows, where it now flushes them first.
-- `bench rules` is not cured: one run on the shared cores missed 2.4% of its evaluations through a lost zone. From the code, a seat's return moves its groups to the other two members, and four seconds later moves some again.
-
-## Three copies and the seats
-
-`three_copies` needs every row in three zones, and the newest rows reach the third only once it has its seats. There were three ways to have it soon.
+All of the above returned the seats within 8 s, because `three_copies` needed them: the newest rows reached the third zone only through its seats.
+CPU time for each second, and profiles of each phase, showed what that cost. On 24 nodes and four cores, the return took 1.7 times the CPU of the outage for those 8 s, and control's share was four times its usual.
 
 | Option | Why, or why not |
 |---|---|
-| Return the seats over minutes, and send the returning node an uncounted fourth copy meanwhile | The node must still be sent every series once, which is most of what a seat costs. Status would also have to excuse writes in flight to a node that is no member. Not built. |
 | Count three copies in two zones | Operators rely on that word before they take the next node away. |
-| **Return the seats over 8 s, and let that pace the fetching** | One clock spreads the moves, the flushes and the copying, and each shard is fetched once. It costs a small cluster 5 s: it had three copies after 3 s, and now has them after 8. |
+| Return the seats over 8 s, and let that pace the fetching | This was the first design, and 34141a14 has it. Moves, fetches, handshakes and clients all came in the same seconds. |
+| **Send the returning node an uncounted copy of each write, and return the seats later** | The first ten seconds then have only the fetching. It costs a fourth copy of each write for half a minute, and `converged` comes after 47 s where it took 9. |
 
-A small, busy cluster now also takes up to 15 s longer to seat the stand-ins for one lost node, since that node has a large share of all seats.
+The node asks to *follow* one shard after another in its surveys. A coordinator appends a write before it looks for followers, and answers the survey after it has noted the request. So each write is either sent or in the answer, and one fetch closes the gap.
+The follower's ack is thrown away, which leaves every rule of vouching as it was. Seats go back to one node after another, so nodes become ready one by one and clients return gradually too. Releases follow the seats, and lost their own pacing.
+
+Status counts a follower by the short way that it uses for members: all say what they know, and each then looks whether it holds the union. Comparing one node's snapshot with another's would nearly always find a write in flight.
+
+The profiles also showed a plain bug. After the first member had answered, all that the node had missed seemed to have one copy, so the whole zone fetched everything at once, as urgent.
+
+These are single runs of the short form on 32 cores, in the same terms as the table above. The first two have followers and that fix, and are by 1ada7388. Both had profiling on in some nodes.
+
+| Nodes | Busy | Failed | Largest tenant's writes | Others' writes | Queries | Three copies | Converged |
+|---|---|---|---|---|---|---|---|
+| 12 | 27% | 0 | 3.1 × 11.0 | 3.1 × 5.2 | 2.8 × 6.2 | 9.5 s | 47 s |
+| 100 | 33% | 0 | 1.45 × 87 | 6.3 × 3.9 | 6.4 × 5.9 | 10.6 s | 46 s |
+| 12 at 480,000 rows a second, 4db106db, on a starved host | 40% | 0 | 240 ms, below its calm of 1,808 | 58 ms, below 396 | 11.9 s, below 19 s | 16 s | 47 s |
+| 100, the same | | | It did not end in 225 s, in which its cores waited 4,261 s for the host | | | | |
+
+The benchmark also changed: it probed each returning node 100 times a second, and now backs off. On the four shared cores, followers and that alone took the small tenants' worst p99 from 266 to 86 ms.
+
+In those two good runs, what remained was bursts. These changes came after them, and **their gains were not measured**, since the starved host spoiled that comparison.
+
+| Worst seconds | Likely cause | Change |
+|---|---|---|
+| 12 nodes: the first 15 s, at about 15 ms | The store's CPU doubled, for the flush of every head. | Those flushes are spread over two minutes. |
+| 100 nodes: 16 s after the cut, and 0 to 1 and 5 s after the return, at 18 to 56 ms | Status. Each change in who is there had every node survey all its partners at the same instant. | A shortage is remembered through good news, and the nodes are asked in up to 16 waves. |
+| 100 nodes: the first 4 s of the return, at 19 to 29 ms | Every pair of partners met again, and each returning node connected to all. | First surveys are spread over 3 s. A node connects to all only once it has its seats. |
+| The last stand-ins | Light seats moved at four times the mean pace. | A seat counts as much as its rate. |
+| 100 nodes: the first 2 s of the cut, at 28 to 33 ms | A request that has failed over has 2,000 series that its router must learn, and that are spelled out on two hops. | None. At a real scrape interval it would last 15 to 30 s. |
+
+**Overload.** Two zones cannot carry three zones' load at 70% busy, so something must queue. Six nodes with one core for each zone, on the busy machine, failed no request at d112ce07.
+Their worst p99s were 12 times the calm for the largest tenant's writes, 4.6 for others', and 65 for queries, which waited 3.2 s. The run of 12 nodes that failed 7,000 was not repeated.
+A follower's copies add to the survivors' load, and its clients now stay away longer. Letting it take clients early when the others are saturated has not been tried.
+
+## A thousand nodes, and a long outage
+
+`bench fleet partition` on 1,000 nodes, at 84b636b9, kept 32 cores busy for 294 s before the cluster was ready, and so ran out of time before the cut. 126 nodes on four cores converged 10 s after a cut of a minute.
+
+400 nodes on four cores show a slow start too, and 0.6.0 took about 60 s there. Each node got all records with a heartbeat, and then asked for them all again every half second until control answered in time. Each time that it did not, the node asked three peers.
+Reading them once took the start from 78 and over 80 s to 28 and 68 s, and control's CPU from 59 and over 44 s to 13 and 24 s. Nodes that hear nothing from control for 10 s also take themselves for cut off, and then connect to every other. That is not fixed.
+
+In `bench recover zone-return --uncapped` on four shared cores, a zone of 8 among 24 nodes missed 120 million rows and fetched 982 MB. It converged after 48 s, and the proof by wiping passed. Four hours at the fleet's load would be 2.6 billion rows, which has not been run.
 
 ## Relays and shards of a large tenant
 
 A tenant was cut into pieces of 0.3 of the mean node's load, so its shards, and the calls of its queries, grew with the fleet. The pieces now grow with the square root of the fleet's size
 above 50 nodes. In the planner's model of a tenant with a third of the load, 399 nodes give it 77 shards, where they gave about 197, and rates stay within 15% of even. On 99 nodes it has 43.
 Larger pieces everywhere were rejected: a stand-in for a piece of 0.85 nearly doubles its node's load, and small fleets have few shards anyway. Pieces that exist are not joined, since a join could undo
-the halving of a piece that fitted nowhere, over and over. **The CPU for a row on 400 nodes, and wide queries there, have not been measured.**
+the halving of a piece that fitted nowhere, over and over. [On 408 nodes](fleet-on-many-machines.md#cpu-for-a-row) a row still cost 2.3 times the CPU. Wide queries were timed there only with the larger pieces.
 
 Each zone now has a relay for every six shards, where the whole fleet had one for every 24. Requests go direct from 64 rows for each shard, not 512. Both numbers come from estimates, not from a sweep: a relay costs about 3 µs a row, and a write about 250 µs.
 
-That is what cured [a large new tenant's 503s](bugs/large-new-tenant.md).
+Relaying a tenant from six shards on was a mistake: the small requests of a middling one waited 78 ms at the p99, where 0.6.0 took 4.8. It begins at 24 again, which has not been timed.
+
+A query of one shard now makes two calls, not four. Having relays pass rows on undecoded was not built: in the fleet's profiles, that decoding and all spelling for coordinators were about 2% of the CPU.
+
+On 24 nodes, the smaller spans and the direct requests cured [a large new tenant's 503s](bugs/large-new-tenant.md).

@@ -36,7 +36,7 @@ These are the causes, the gravest first. They are read from logs and profiles of
 2. **The return's flushes.** Sources flush what the zone has missed, and index its labels. In the profiles that was about 200 of a survivor's 550 ms of CPU a second, and nearly half of it wrote label deltas. Those could wait until the rows are copied.
 3. **A status took 7 to 10 s** in the first 36 s of the return, so it could not have shown three copies within 15 s. At 19 s, 35 MB of 2,273 were still on two copies.
 4. **`three_copies` never came.** The starved machine's nodes were evicted 5 to 14 s after the return. The returning zone had no seats yet, and so seemed the best place for their stand-ins, which left 84 shards in two zones. A planner's test reproduces that, and it is fixed: a stand-in's zone is now chosen by the seats' owners.
-5. **Reads cost up to four times as much during the outage,** and most of that fell on a third of the profiled nodes. Two thirds of it searched label indexes. Heads that are cut for an outage now wait up to two minutes for their flush, which may be why.
+5. **A survivor spent four times as much on reads during the outage,** where the lost zone's share explains twice. Most of that fell on four of the twelve profiled nodes, and two thirds of it went to finding the series. Heads that are cut for an outage now wait up to two minutes for their flush, which may be why.
 
 ### CPU for a row
 
@@ -49,7 +49,7 @@ The fleet saved 36,400 rows per CPU-second and the 24 nodes 83,800, a ratio of 2
 | The store and the label index | 18 | 38 | |
 | Flushes for moves, their label deltas, and releases | None | 45 | Control made over 360 moves for balance in that minute. The small cluster was at rest. |
 | TLS handshakes | 0.2 | 14 | Nearly all were clients': eight senders had just started, and each keeps connections to 408 nodes. |
-| All | 73 | 251 | The whole fleet's mean was 205, and 176 at the end. |
+| All | 73 | 251 | The whole fleet's mean was 205, and 176 just before the cut. |
 
 So the fleet was not at rest, and starved hosts make any work dearer. Even the last, quietest seconds give a ratio of 2. Calls and queries alone exceed the target, so the largest tenant's queries must touch fewer shards.
 

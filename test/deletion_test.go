@@ -184,12 +184,12 @@ func TestARebuildConfirmsTheRulesOrLeavesThatToTheOperator(t *testing.T) {
 		succeed(t, f.operator("tenants", "delete", name, "--reason=left"))
 	}
 
-	loseControl(func() { expect(gone, "query?query=m", "", http.StatusOK, `"result":[]`) })
+	loseControl(func() {
+		expect(gone, "query?query=m", "", http.StatusOK, `"result":[]`)
+		// Until then, status may go by control's word from before its loss.
+		f.awaitStatus("the loss of control", func(s admin.Status) bool { return !s.Control.Up })
+	})
 	f.awaitStatus("the rebuild", func(s admin.Status) bool { return s.Control.Up && s.Converged && !s.Control.Rebuilding })
-	// Status may go by control's word of three seconds ago, from before its loss.
-	f.must(harness.Await(f.ctx, "control to have the rules", 100*time.Millisecond, func(context.Context) error {
-		return f.operator("tenants", "confirm", "--dry-run").Run()
-	}))
 	require.Contains(t, succeed(t, f.operator("tenants", "confirm")), "Every rule is confirmed")
 	expect(gone, "query?query=m", "", http.StatusOK, `"result":[]`)
 	f.must(stopLoad())

@@ -33,15 +33,21 @@ func (n *Node) ForceCompact(ctx context.Context) error {
 }
 
 // AwaitReady waits until the node says that it takes requests. It fails if the node exits.
-func (n *Node) AwaitReady(ctx context.Context) error { return n.AwaitProbe(ctx, "ready") }
+// It keeps asking often, so that a test acts at once on a node that says so too soon.
+func (n *Node) AwaitReady(ctx context.Context) error { return n.awaitProbe(ctx, "ready", func() {}) }
 
 // AwaitProbe waits until the node passes the probe "ready" or "serving". It fails if the node exits.
+// It asks less often as time passes, or a zone's probes would outnumber its clients' requests.
 func (n *Node) AwaitProbe(ctx context.Context, probe string) error {
 	const pausesInWait = 40
 	began := time.Now()
+	return n.awaitProbe(ctx, probe, func() { time.Sleep(time.Since(began) / pausesInWait) })
+}
+
+func (n *Node) awaitProbe(ctx context.Context, probe string, pause func()) error {
 	return n.Watch(ctx, func(ctx context.Context) error {
 		return Await(ctx, n.ID+" to be "+probe, 10*time.Millisecond, func(ctx context.Context) error {
-			time.Sleep(time.Since(began) / pausesInWait) // or a zone's probes would outnumber its clients' requests
+			pause()
 			return n.Admin.Request(ctx, http.MethodGet, "/-/"+probe)
 		})
 	})

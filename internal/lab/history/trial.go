@@ -158,12 +158,13 @@ func (t *trial) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	end := t.record.now() + t.load.Duration
 	stop, stopMeddling := t.start(ctx), t.meddle(ctx, t.doomed)
 	defer stop()
 	defer stopMeddling()
 	stopRuling := t.rule(ctx, ruled)
 	defer stopRuling()
-	for sleep(ctx, calm); t.record.now() < t.load.Duration; sleep(ctx, calm) {
+	for sleep(ctx, calm); t.record.now() < end; sleep(ctx, calm) {
 		if err := t.nextEpisode(ctx); err != nil {
 			return err
 		}

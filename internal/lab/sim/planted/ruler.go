@@ -27,6 +27,9 @@ var rulerBugs = []bug{
 	{"ruler: a slot that is handed over counts as evaluated", "TestAGroupMovesOnceEachWayAndMissesNoSlotWhenAStandInComesAndGoes", []edit{
 		{"node/ruler/recall.go", "changed)), due-g.interval())", "changed)), due)"},
 	}},
+	{"ruler: a slot that fell to another node counts as recorded", "TestNoSlotIsLeftOutWhenGroupsChangeHandsAgainAndAgain", []edit{
+		{"node/ruler/group.go", "if !g.r.isEvaluator(g.key, now.UnixMilli()) {", "if !g.r.isEvaluator(g.key, slot) {\ng.done = max(g.done, slot)"},
+	}},
 	{"ruler: all groups are evaluated at once", "TestGroupsWaitForEachOtherWhileQueriesAreSlow", []edit{
 		{"node/ruler/group.go", "g.makeUpFirst(ctx, slot)", "place.Leave()\ng.makeUpFirst(ctx, slot)"},
 	}},

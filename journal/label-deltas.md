@@ -109,3 +109,6 @@ But a series has one value of a label. So a section is now skipped if the values
 
 The benchmark itself waits 11 s before it asks for label files. The loops over all parts were guessed to stand in the way, and do not. The largest is the planning of merges,
 at 40 ms every ten seconds. It was kept, and now gives way to requests.
+
+A later run made the blocks thin too, with `--size 0.007 --memory 2GiB --node-flag=--block-bytes=1 --node-flag=--max-part-bytes=160000`. A node had 22,833 parts and 6.05 million blocks, each of one series, in 2.2 GB.
+It was proven after 0.30 s and idled at 1.6%. It healed in 10 s with a peak of 808 MiB, and copied 91.9 of its 92 MB of label files. At 360 bytes a block, all 76 million would take 82 GB on three nodes.

@@ -50,8 +50,8 @@ The target is 50 M rows a second of a billion series on 400 nodes, shown first o
 | Share of the roofline on 30 and on 60 nodes | 85% | 95% | On 30, 89, 88, 82 and 83% with the benchmark's history and a similar load on four cores; 0.6.0 has 71% in the benchmark itself. On 60, 35% in one run, where earlier builds had 62% | **[Missed](rebuild-on-slow-disks.md#sixty-nodes), and worse on 60** |
 | Write and query p99 ÷ calm meanwhile | 2 | 1.3 | On 408 nodes, writes 4.6 and 1.5, and queries 1.3 and 1.4. On 60, 280 (1,178 ms against 4.2) and 2.8 | **[Missed](rebuild-on-slow-disks.md#what-clients-wait-for)** |
 | From a lone node's death to three copies of 5 TB | 25 minutes | | Not measured. The wait of 15 minutes and the raw speeds give 25 to 26 | |
-| A full-size node: proven after a reboot | 5 s | 2 s | 0.36 s with all its parts and 1% of its blocks and series. At 7% of the size, 1.1 s | [Met at that size](label-deltas.md#the-parts-of-5-tb) |
-| Its idle CPU | 5% of a core | | 0.9% in the same run | Met at that size |
+| A full-size node: proven after a reboot | 5 s | 2 s | 0.30 s with all its parts, 8% of its blocks and 0.7% of its series. At 7% of the size, 1.1 s | [Met at that size](label-deltas.md#the-parts-of-5-tb) |
+| Its idle CPU | 5% of a core | | 1.6% in the first of those runs | Met at that size |
 | The ETA's error, from a fifth of the way on | 30% | 15% | On 408 nodes a median of 23 and 29%, and 49% at worst. On 30, medians of 9 to 21%, and 30 to 100% at worst. On 60, no ETA through the tail | **Missed** |
 | A run of 60 nodes or more that ends with the proof by wiping | One | | One, of 208 million rows | Met |
 

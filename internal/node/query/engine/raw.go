@@ -21,6 +21,8 @@ import (
 const (
 	// A batch of several series takes at most batchBytes, and batchShare of the queries' memory, by its denominator.
 	batchBytes, batchShare = 64 << 20, 8
+	// crowdedShare divides that while the memory is nearly used up.
+	crowdedShare = 16
 	// firstBatchSeries and batchSeries are how many series the first batch has, and the most that any has.
 	firstBatchSeries, batchSeries = 16, 1 << 16
 )
@@ -106,7 +108,11 @@ func (c *Call) streamBatch(
 	defer c.refundTo(c.add(query.Cost{}))
 	var bytes atomic.Int64
 	req.Charge = func(page query.Cost) error {
-		if bytes.Add(page.Bytes) > most && len(batch) != 1 {
+		limit := most
+		if c.usage.rows.Spare() < 2*most { // a read that has begun to send cannot queue for memory, only be cut off
+			limit /= crowdedShare
+		}
+		if bytes.Add(page.Bytes) > limit && len(batch) != 1 {
 			return errBatchFull
 		}
 		return c.charge(page)

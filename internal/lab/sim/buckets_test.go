@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -131,5 +132,26 @@ func TestANodeWhosePartsAreAllDamagedIsNotReady(t *testing.T) {
 				}, partsOnly, idleCompactor, setting)
 			})
 		}
+	}
+}
+
+// A poll asks only two members. If neither can read what it holds, the query must still find the third.
+func TestAQueryFindsTheOneMemberThatCanReadItsParts(t *testing.T) {
+	for sound, name := range []string{"a", "b", "c"} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.saveParts(2, s.Hosts...)
+				failing := slices.Delete(slices.Clone(s.Hosts), sound, sound+1)
+				s.loseBuckets(sim.SilentOnParts, failing...)
+				for range 5 {
+					for _, via := range failing {
+						s.NoError(s.QueryAll(via, false))
+					}
+					s.Sleep(noticeTime / 2)
+				}
+				s.heal()
+				s.Sleep(noticeTime)
+			}, onS3, partsOnly, idleCompactor)
+		})
 	}
 }

@@ -62,7 +62,7 @@ func (s *shardRead) nextPage(ctx context.Context) (*scan.Page, error) {
 		if err != nil {
 			return nil, err
 		}
-		if failure != nil { // the holder that answered first may be the one that cannot be read
+		if failure != nil || recounts > 0 { // the holder that answered first may be the one that cannot be read
 			sched.Sleep(ctx, s.rt, s.overdue())
 			heard = s.poll.answers()
 		}

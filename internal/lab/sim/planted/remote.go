@@ -2,6 +2,9 @@ package main
 
 // remoteBugs each remove one thing that makes it safe, or quick, to work while S3 is away.
 var remoteBugs = []bug{
+	{"remote: a recount hears only the holder that cannot read", "TestAQueryFindsTheOneMemberThatCanReadItsParts", []edit{
+		{"node/query/page.go", "failure != nil || recounts > 0", "failure != nil"},
+	}},
 	{"remote: reads under way outlast the bucket", "TestNodesRestartAndTakeWritesWhileS3IsAway", []edit{
 		{"storage/bucket/breaker.go", "_ = read.Close()", "_ = read"},
 	}},

@@ -58,3 +58,14 @@ At full size, with four cores for each node, that last build still took 0.71 s, 
 3. **Few rows of many series went by id.** They are now flushed if they are most of a large head.
 
 The benchmark sends its backlog about a hundred times faster than the live load, so a routine flush is often under way as the node returns. Its times vary with that.
+
+## What is left
+
+[The manual](../docs/performance.md#what-clients-feel) has the last runs. After a kill the median heal is now as quick as the release's, and clients wait far less in all three cases. Three things remain, and none was traced at full size.
+
+- **A pause heals in 0.8 to 1.2 s, against the release's 0.43.** In one smaller trace, both sources were in the middle of a routine flush as the node woke. Such a flush now gives way, so it probably ends later than the release's did. A repair then waits for all of it and for its label file.
+  Letting a repair turn a flush that is under way into pieces would be the next thing to try.
+- **One heal after a kill took 2.95 s.** It was that build's first run on a fresh machine. So were the slowest heals of two earlier series, at 1.37 and 0.75 s, which suggests the cost of touching memory for the first time.
+- **With the cores busy, queries' p99 is four times the calm's.** An earlier run had 5.5 times.
+
+In one run, the four seconds after a heal had p99s of 8.1 and 10 ms, from 4.3 and 4.7. The rest of the flush and the node's replay fall into those.

@@ -162,6 +162,12 @@ These are single runs beside `backfill`, with four cores a node on a quiet machi
 
 Prometheus's engine still aggregates without giving way. It holds a turn meanwhile, so that matters most on a node of one core, where `quantiles` took the others' p99 to 50 ms.
 
+## With busy cores
+
+`bench heal --busy 0.8` first set its load before the backlog, while every query read only heads. A query that reads parts costs several times more, so that load probably overloaded the nodes with no heal at all.
+The heal then took 10 s, with p99s of 172 and 401 ms from 46 and 37. The load is now set, and the calm watched, just before the node returns.
+With that and the spare processor, which were not measured apart, two heals took 2.0 s each.
+
 ## One budget
 
 | Pacer | Now |

@@ -14,17 +14,17 @@ Those marked ‡ are medians of three runs of bfa643cf, in turn with 0.6.0. The 
 |---|---|---|---|---|
 | Write and query p99 ÷ calm: `parts`, at a third of its size | 2 | 1.3 | 3.8 and 2.5‡: 16 and 10 ms, from 4.3 and 4.2 | **[Missed](clients-tail.md)** |
 | The same in `cells`, at size 0.4 | 2 | 1.3 | 7.1 and 8.2‡: 30 and 26 ms, from 4.2 and 3.5 | **Missed** |
-| The same after a kill | 2 | 1.3 | 1.6 and 2.4 at 03bab921, the medians of three single heals: 7.4 and 12 ms, from 4.8 and 5.2. The slower heal flatters them | **[Missed](giving-way.md)** |
-| The same after a wipe | 2 | 1.3 | 5.3 and 5.4 at 0.6.0: 56 and 54 ms, from a slow calm of 11 and 10 | **Missed** |
+| The same after a kill | 2 | 1.3 | Three heals of cb7ff967: writes 1.3, 1.8 and 4.0, and queries 1.3, 1.6 and 8.4, from calms of 3.8 to 6.0 ms | **[Missed in one run](../docs/performance.md#what-clients-feel)** |
+| The same after a wipe | 2 | 1.3 | Three heals of cb7ff967: writes 1.1, 1.3 and 1.8, and queries 1.1, 1.2 and 2.04, from calms of 3.8 to 5.2 ms | **[Just missed in one run](../docs/performance.md#what-clients-feel)** |
 | The same in `zone-return`, at size 0.1 | 2 | 1.3 | 6.0 and 6.2 at 0.6.0: 28 and 29 ms, from 4.8 and 4.7 | **Missed** |
-| The same after a pause | 2 | 1.3 | Not measured in a pooled run | |
+| The same after a pause | 2 | 1.3 | Three heals of cb7ff967: writes 1.1, 1.6 and 1.6, and queries 1.1, 1.4 and 1.5, from calms of 3.9 to 5.3 ms | [Met](../docs/performance.md#what-clients-feel), but by a slower heal |
 | Calm p99s, and rows per CPU-second | No worse than 0.6.0 | | None is worse by more than the release's range‡ | Met in `cells` and `parts` |
-| The reference heal's time | No worse than 0.6.0's 0.49 s | 80% of a plain copy's rate | 0.63 and 0.59 s against 0.63 and 0.54, on a disturbed machine. Under the pooled load, 1.33 s against 0.55 | **Missed** |
+| The reference heal's time | No worse than 0.6.0's 0.49 s | 80% of a plain copy's rate | With 45 M missed rows and the pooled load, at cb7ff967. Kill: 0.29, 0.50 and 2.95 s against 0.47, 0.58 and 0.74. Pause: 0.80 to 1.17 against 0.43. Wipe: 0.33 to 0.51 against 0.37 | Met by the median after a kill; **[missed after a pause and a wipe](flush-in-pieces.md#what-is-left)** |
 | `parts`: share of a plain copy's rate | 60% | 85% | 41% at c76cf747. Later 49% and 22%, on a disturbed machine | **[Missed](moving-files.md)** |
 | `cells`: time ÷ 0.6.0's | Half | A fifth | 0.89‡: 0.72 s against 0.80 | **Missed** |
-| With cores 80% busy: the heal's time ÷ its idle time | 8 | 4 | Not measured | |
-| With cores 80% busy: p99 ÷ that load's calm | 3 | 2 | 5.4 and 62 at 0.6.0, 74% busy: 97 and 1,169 ms, from 18 and 19 | **Missed** |
-| Beside a bad customer: others' p99 ÷ calm | 10 | 2 | 4.1 to 10.1, in one run beside each of six customers | **[Missed beside one](giving-way.md)** |
+| With cores 80% busy: the heal's time ÷ its idle time | 8 | 4 | 4.0 in one run of cb7ff967, 75% busy: 1.99 s against the median of 0.50 | Met |
+| With cores 80% busy: p99 ÷ that load's calm | 3 | 2 | 1.8 and 4.0 in that run: 31 and 72 ms, from 17 and 18 | Met by writes; **missed by queries** |
+| Beside a bad customer: others' p99 ÷ calm | 10 | 2 | 1.3 to 5.8 beside three customers on a quiet host. 4.1 to 12.7 beside four at cb7ff967, on a host that was short of CPU | **[Missed as last measured](../docs/performance.md#beside-a-bad-customer)** |
 
 ### Dense nodes
 

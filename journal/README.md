@@ -124,3 +124,4 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [What the fixes since d3e39d4 cost](cost-of-the-fixes.md) |
 | | [Every target beside its figure](targets.md) |
 | | [The baseline: v0.1.0](baseline.md) |
+| | [Earlier runs](earlier-runs.md) |

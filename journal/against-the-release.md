@@ -1,7 +1,7 @@
 # Measuring against the release
 
 Keepers, the budget, health checks and label files all add work to a node. These runs asked what that costs beside a10462f, and whether the hard recoveries
-gained. [The manual](../docs/performance.md#beside-the-first-release) has the commands and the [latest runs](#after-fair-shares). The frozen zone and the idle nodes were [explained and changed later](zone-outage.md).
+gained. [The manual](earlier-runs.md#beside-the-first-release) has the commands and the [latest runs](#after-fair-shares). The frozen zone and the idle nodes were [explained and changed later](zone-outage.md).
 
 | Target | Commit | Result |
 |---|---|---|

@@ -27,7 +27,7 @@ Giving work only to receivers that are idle was not built. A receiver at a third
 ## Real processes
 
 These are single runs of 30 nodes on four cores of a busy machine. Each node had 56 to 59 MB in 30 days of padded labels, caps were 400 kB/s, and the load was 1,000 rows and 20 queries a second.
-They used the commands [for many machines](../docs/recovery-benchmarks.md#on-many-machines), whose clock starts up to a second early. The roofline is 6 disks' speed. The release was not run on this layout,
+They used the commands [for many machines](../docs/benchmarks.md#on-many-machines), whose clock starts up to a second early. The roofline is 6 disks' speed. The release was not run on this layout,
 and the changes within one row were not timed apart.
 
 | Step | Disks' speed | Fetched ÷ lost | ETA's error: median, worst |

@@ -1,7 +1,7 @@
 # Benchmarks that look like the user
 
 The reference heal takes 0.37 s, with one tenant, one day and a cached disk. Runs by hand on a10462f showed heals many times further from
-their limits once history was stored, but no command repeated them. [`stemma bench recover`](../docs/recovery-benchmarks.md) does.
+their limits once history was stored, but no command repeated them. [`stemma bench recover`](../docs/benchmarks.md#hard-recoveries) does.
 
 ## The baseline
 

@@ -1,6 +1,6 @@
 # Every target beside its figure
 
-The [manual](../docs/performance.md) has each figure's method, build and runs, and no targets: its readers never saw them. This page keeps the score. A *must* was
+The [manual](../docs/performance.md) and [the earlier runs](earlier-runs.md) have each figure's method, build and runs, and no targets: its readers never saw them. This page keeps the score. A *must* was
 required, and an *aim* hoped for. Misses of a must are in bold, and link to what is known of the cause. Figures marked † are a10462f's, and have not been measured since.
 
 ## The current targets

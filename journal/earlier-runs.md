@@ -1,0 +1,268 @@
+# Earlier runs
+
+[The manual](../docs/performance.md) gives the newest run of each main figure. These are the runs behind them, and the lesser figures that have not been measured again.
+"By X" is a development build from shortly before commit X.
+
+| Machine | |
+|---|---|
+| A | An idle 32-core AMD EPYC virtual machine. Servers have 8 cores and share one ext4 disk. |
+| B | 8-core AMD EPYC virtual machines that also run the load. They differ by up to half, so each of three ran every system once. |
+| Busy | A 32-core machine that other work overloaded. Its times are rough. |
+
+## A lost disk
+
+| Nodes | Build | Days stored | Lost | Cap | Seconds | Disk speeds |
+|---|---|---|---|---|---|---|
+| 405, nine on each 6-core machine | 2ca7c9c | 45 | 579 MB | 280 kB/s | 51. 95% was copied in 34 | 40 |
+| The same | c1509cc, with two later fixes | 45 | 686 MB | 280 kB/s | 56. 95% was copied in 34 | 44 |
+| The same, with three nodes reading at a twentieth of the cap | The same | 45 | 674 MB | 280 kB/s | Over 90. 98% was copied in 44 | Under 27 |
+| 60, on A, by `bench recover lost-disk` | d4d9676 | 90 | 79 MB | 400 kB/s | 25 | 7.8 |
+| The same, beside the next run | 73f4347 | 90 | 79 MB | 400 kB/s | 26 | 7.6 |
+| The same, with `--series 5000` | 0.2.0 | 90 | 32 MB | 400 kB/s | Over 120 | Under 0.7 |
+| 24, on 8 cores of the busy machine | 68f2cc9 | 30 | 135 MB | 2 MB/s | 16.5 | 4.1 |
+| The same | 83dc1e4 | 30 | 138 MB | 2 MB/s | 15.2 | 4.5 |
+| 30, on 4 cores of the busy machine, under 1,000 rows a second | 0.7.0, before its last changes | 30 | 58 MB | 400 kB/s | 31 | 4.6 |
+| The same. The node stays dead, caps vary by a tenth, and one receiver has a third | The same | 30 | 59 MB | 400 kB/s | 37 | 4.0 |
+| The same cores, by `bench recover lost-disk --size 0.5 --series 4000`. Its load takes 47% of the caps | The same | 90 | 53 MB | 400 kB/s | 43 | 3.1 |
+
+The runs of 405 nodes had padded labels and no background merges. Only the last three rows deal the rebuild again while it runs.
+
+## Fleets at 0.2.0
+
+**Cost as the fleet grows, at 0.2.0,** with no history stored. Nodes ran with TLS and `--memory-bytes 2GiB --cores 2 --keep-log 1m`, three to six on each 4-core B machine, over a tunnelled network whose own CPU
+is not counted. Each node's share was 7,500 rows and 7.5 queries a second, of 112,500 series and 30 tenants; one tenant had a third of all.
+`bench load --sticky` sent them through two of the three zones, after a ramp of 150 s, and
+`bench watch` measured 50 calm seconds.
+
+| Nodes | Rows a second | Cores | Rows per CPU-second | CPU for a row ÷ that on 25 | Busiest node ÷ mean | Mean node, MiB |
+|---|---|---|---|---|---|---|
+| 25 | 187,500 | 2.1 | 90,000 | 1 | 1.15 | 521 |
+| 100 | 750,000 | 9.2 | 81,000 | 1.11 | 1.13 | 536 |
+| 400 | 3,000,000 | 49 | 61,000 | [1.47](fleet-at-400.md#cpu-for-a-row-still-grows) | 1.11 | 594 |
+
+The 400 nodes took that load for ten minutes, in which eight were killed at random and the third zone was cut off for two minutes.
+
+| | |
+|---|---|
+| Served at the first attempt | 99.994% of 1.2 M writes, 99.993% of 1.8 M queries |
+| Converged after the zone's return | 27 s |
+| Checked | Every query, and an export of 43 M of the 1.8 billion rows |
+| p99 of other tenants | Writes 57 to 141 ms, queries 38 to 57 ms |
+| p99 of the largest tenant | Writes 3.5 s and queries 1.1 s, from the half minute after the return. In calm, 0.15 s and 33 ms. |
+| Most used | 117 cores, and 1.8 GiB on one node |
+
+`stemma bench fleet SCENARIO --days 0` at 0.2.0, on B, but the first on the busy machine.
+
+| Scenario | Result |
+|---|---|
+| `partition`: a third of 1,000 nodes cut off for five minutes | Converged in 32 s. One of 81,000 requests failed, but p99s were 1.6 s for writes and 4.2 s for queries. |
+| `index`: 90 days in 20,000 small parts | Proven 0.21 s after its start; 9.2 MiB of index; 1.3 KB/s idle, with two partners; 393 claims a day at every age |
+| The same in 200,000 | Proven in 1.3 s; 42 MiB; 1.0 KB/s, but 9% of a core while idle |
+| `second-failure`, `control-down`, `restart` | Every request served. A frozen node healed without control. |
+| `grow`: from 100 to 125 nodes, five times | Every request served. Two runs ended in an error, because shards were still splitting after ten minutes, and one of those gave no figures. The other four moved 1.04, 1.01, 1.16 and 1.05 times the ideal bytes. |
+| Their fullest and busiest nodes ÷ the mean | Fullest 1.13, 1.14, 1.13, 1.15. Busiest 1.15, 1.10, 1.12, 1.26. |
+
+## Hard recoveries
+
+`stemma bench recover CASE --size S`, by 3d58c0e, on 32 idle cores, where three nodes share one disk. Where there are two figures, the second is of later code.
+Those marked * ran on the busy machine, whose p99s say nothing.
+
+| Case and size | Result | Worst p99 ÷ calm: writes | Queries |
+|---|---|---|---|
+| `cells`, 0.5: missed rows in 2,160 cells | 0.71, 0.74 s. 0.2.0 took 4.7 s | 11, 5.3 | 6.7, 4.6 |
+| `parts`, 1: a wiped disk of 23,600 parts, 2.4 GB | 2.9 s, which is 28% of a plain copy's rate. The second took 17.9 s, [through a wait](packs.md#what-it-gave) that has since been removed, and its proof was cut short | 10, 3.4 | 7.0, 4.2 |
+| `slow-source`, 0.3: time ÷ that from the faster source alone | 1.12, 0.97 | 1.2, 3.5 | 3.0, 333 |
+| `zone-return`, 0.4, on 24 nodes: share of the busiest disk's rate | 85% | 3.6 | 37 |
+| `compacted`, 0.4 and 0.6*: bytes fetched ÷ missing | 0.70 and 0.88 | 13 | 2.8 |
+| `past-barrier`, 0.2* and 0.6*: the same | 1.79 and 1.79, near noon. It is higher early in the day | | |
+| `s3`, 1*: time with 30 ms of delay ÷ without | 1.85, 1.87 | | |
+| `rot`, 0.6*: bytes written ÷ stored | 0.011 | | |
+
+## Beside a bad customer, by 2aa29f0
+
+| Customer | Others' p99 in ms: writes | Queries | ÷ calm | Without [fair shares](../docs/fairness.md), ÷ calm | The customer's own speed ÷ without |
+|---|---|---|---|---|---|
+| `exports` | 20 | 17 | 4.0, 5.6 | 3,800, 5,400, and 6% of writes refused | |
+| `answers` | 50 | 60 | 15, 20 | 18, 72, and no large panel served | |
+| `dashboards` | 15 | 11 | 5.4, 3.2 | 990, 180 | 0.47 |
+| `quantiles` | 13 | 10 | 2.0, 3.3 | 110, 82 | 0.80 |
+| `series` | 136 | 128 | 51, 39 | 3,400, 190 | 0.99 |
+| `burst` | 47 | 26 | 17, 8.0 | 76, 23 | 0.51 |
+| `backfill` | 48 | 32 | 18, 12 | 1,300, 58 | 0.61 |
+
+With `--alone`, on two cores a node, the last five ran at 0.95, 0.96, 1.08, 0.98 and 1.08 times their speed without fair shares. Those are medians of four
+runs of 5 s, whose ranges all overlap, so they neither show nor rule out a loss of a few percent. A heal beside a bad customer, and a lone export, have not been timed.
+
+## A node that cannot work, by 03772af
+
+| Fault | Nodes | Until others hold its seats | p99 ÷ calm after the first 5 s: largest tenant's writes, others', queries | The worst ten seconds of any, with the onset |
+|---|---|---|---|---|
+| Read-only disk | 6 | 17 s | 0.8, 0.9, 0.9 | 1.3 |
+| Full disk | 6 | 20 s | 1.4, 1.1, 1.2 | 2.8 |
+| Hung disk | 6 | 18 s | 0.5, 0.3, 0.5, after a noisy calm | 1.1 |
+| Wrong address | 6 | 19 s | 1.1, 1.0, 0.9 | 1.3 |
+| Disk at 20 IOPS | 6 | 24 s | 1.2, 1.4, 1.2 | 1.9 |
+| | 12 | 26 s | 1.3, 1.1, 1.1 | 1.8 |
+| | 12 | 23 s | 3.7, 1.5, 1.4. The largest tenant's writes began to be merged just then. | 1.8 without those |
+| Link with 120 ms more | 6 | 25 s | 0.9, 0.9, 1.0 | 1.1 |
+| | 12 | 23 s | 1.2, 1.2, 1.2 | 1.5 |
+| | 12 | 25 s | 0.9, 1.3, 1.1 | 2.7 |
+| Two such links, in different zones | 21 | 24 s | 1.0, 1.1, 1.0 | 1.6 |
+| One such link and one such disk | 21 | 25 s | 1.0, 1.2, 1.0 | 1.8 |
+
+| | |
+|---|---|
+| One node of three is cut off for 3 s in every 6, for 9½ minutes | Its partners wrote 1.2 times the calm's bytes |
+| Scrub at the default rate for 5 TB: `recover scrub --size 0.6` on B | 61 MiB/s, or 40% of the disk. On 5 TB, that finds rot after a mean of 11 hours. |
+| p99 beside it ÷ without: median and worst of three | Writes 1.17 and 1.26, queries 1.03 and 1.14 |
+| The same on three separate machines, six times | 52 to 59 MiB/s, or 11 to 13 hours. Writes 1.08 and 1.72, queries 1.07 and 1.71. |
+
+The scrubbed nodes held 200 to 310 MB, and read it from the disk every few seconds. The hours are 5 TB ÷ the measured rate ÷ 2.
+In an hour of overload, forced merges and wipes, no healthy node was evicted (`bench recover strain`, 12 nodes on three cores, 7640041).
+
+## The soak, by 83dc1e4
+
+| | Median of the last third | ÷ that of the first third after the retention |
+|---|---|---|
+| Memory of the nine nodes, MiB | 1,317 | 1.02 |
+| Of the one that was not restarted | 188 | 1.01 |
+| Disk, MB | 145 | 1.01 |
+| Parts | 4,152 | 1.08 |
+| Claims | 57,572 | 1.01 |
+| Shards | 90 | 1.08 |
+| Shelves | 69 | 1.06 |
+| Descriptors | 4,283 | 1.06 |
+| Heal of an empty disk, s | 4 | 0.32 |
+
+## Heals
+
+| After a kill | Seconds | Write p99 ÷ calm | Query p99 ÷ calm |
+|---|---|---|---|
+| Stemma: three runs of 68f2cc9, then two of dc361b5 | 0.44, 0.95, 0.49, 0.30, 0.47 | 4.6, 12, 3.0, 1.6, 12 | 4.8, 15, 5.7, 3.0, 11 |
+| 0.2.0, in turn with it | 0.41, 0.34, 0.49, 0.30 | 6.4, 7.0, 8.2, 6.6 | 9.0, 7.6, 6.4, 13 |
+| ClickHouse 18.16, **from 2018**, without fsync or queries, in an earlier series | 1.14, 0.85, 0.64 | | |
+| A plain copy of as many bytes, in that series | 0.18, 0.24, 0.25 | | |
+
+A's host [held the machine back](against-the-release.md#after-fair-shares) in Stemma's second and third runs. The rest of this section is at 0.2.0.
+
+| Trial | Runs |
+|---|---|
+| `heal-pause`, on A | 0.30, 0.29, 0.37 s. That ClickHouse: 2.35, 1.82, 0.96 s |
+| `heal-wipe`, on A | 0.28, 0.33, 0.27 s: 66%, 56% and 67% of a plain copy's rate |
+| `heal-9gb`, on A, twice, without wiping the peers afterwards | 11.5 and 8.1 s for 9.5 GB. A plain copy's rate implied 11.9 and 4.1 s. |
+| `flip`: 16 bytes of a 190 MB part, once found, on B | 16, 13, 10 ms, fetching 88 to 140 KB |
+| `heal-slow-link`: 1 Gbit/s and 2 ms, on B | 3.6, 3.9, 4.1 s for 421, 492, 435 MB |
+| `heal --backlog 1000 --span 10 --tls`, on B | 0.36, 0.47, 0.38 s. Without TLS: 0.34, 0.38, 0.39 s |
+
+| Outage, on B | Bytes fetched ÷ missing |
+|---|---|
+| 10 minutes | 1.07, 1.07, 1.06 |
+| 10 minutes across midnight, where each day's part repeats every series' labels | 1.43, 1.44, 1.35 |
+| 1 hour | 1.05, 1.00, 1.09 |
+| 4 hours, across midnight | 1.02, 1.11, 1.13 |
+
+Missing bytes are priced at what a peer's parts take for a row. After four hours of history, not the trials' one, that price is
+lower, and the same ten minutes across midnight score 2.1.
+Every request of these trials was served. A heal's window is 2 s, so its p99 is one of the slowest few requests.
+
+| p99 ÷ calm | Writes, away | Queries, away | Writes, healing | Queries, healing |
+|---|---|---|---|---|
+| `peak-kill`: 250,000 rows and 500 queries a second, on B; calm is 4 ms | 0.95, 0.95, 1.04 | 1.02, 0.99, 1.12 | 9.8, 3.7, 9.3 | 6.0, 2.6, 2.9 |
+| `peak-pause` | 0.68, 1.04, 1.17 | 0.75, 1.17, 1.36 | 1.6, 2.4, 24 | 1.5, 2.0, 25 |
+| `heal-kill`: 5 s away, after a calm of 3 to 5 ms | 1.9, 1.4, 2.8 | 1.9, 1.2, 2.1 | Above | Above |
+| `heal-wipe`, whose calm is slow | 0.9, 1.0, 1.2 | 0.4, 0.6, 0.7 | 0.9, 1.6, 2.1 | 0.3, 1.4, 5.4 |
+| `heal-pause` | 1.2, 2.2, 2.3 | 1.4, 2.0, 2.0 | 4.4, 3.5, 4.2 | 16, 7.6, 9.2 |
+| `heal-9gb` | 1.5, 2.3 | 1.3, 1.9 | 31, 20 | 17, 17 |
+
+## Single heals of 0.7.0 beside 0.6.0
+
+The node had missed 45 M rows. Each cell has the p99 in ms, the calm p99, and the ratio.
+
+| Fault | Build | Seconds | Writes | Queries |
+|---|---|---|---|---|
+| Kill | cb7ff967 | 2.95 | 21, 5.4, 4.0 | 50, 6.0, 8.4 |
+| | | 0.29 | 6.8, 3.8, 1.8 | 7.1, 4.5, 1.6 |
+| | | 0.50 | 5.4, 4.3, 1.3 | 6.9, 5.2, 1.3 |
+| | 0.6.0, in turn with it | 0.74 | 21, 4.5, 4.6 | 22, 5.2, 4.2 |
+| | | 0.58 | 13, 5.1, 2.5 | 11, 5.7, 1.9 |
+| | | 0.47 | 34, 3.7, 9.0 | 28, 3.9, 7.1 |
+| Pause | cb7ff967 | 1.17 | 6.4, 4.1, 1.6 | 6.5, 4.6, 1.4 |
+| | | 1.03 | 6.7, 4.2, 1.6 | 7.7, 5.3, 1.5 |
+| | | 0.80 | 4.4, 3.9, 1.1 | 5.3, 4.8, 1.1 |
+| | 0.6.0 | 0.43 | 9.8, 3.6, 2.7 | 9.6, 3.8, 2.5 |
+| Wipe | cb7ff967 | 0.33 | 5.2, 3.9, 1.3 | 5.2, 4.8, 1.1 |
+| | | 0.45 | 5.1, 4.7, 1.1 | 6.4, 5.2, 1.2 |
+| | | 0.51 | 7.0, 3.8, 1.8 | 10, 5.1, 2.0 |
+| | 0.6.0 | 0.37 | 36, 4.1, 8.8 | 39, 4.5, 8.6 |
+| Kill with `--busy 0.8`, which reached 75% at four times the load | cb7ff967 | 1.99 | 31, 17, 1.8 | 72, 18, 4.0 |
+
+## Look-ups at 0.2.0
+
+VictoriaMetrics' median is in brackets.
+
+| | ms |
+|---|---|
+| `lookups` among a million series: label names | 0.5, 0.8, 4.0 (1.3) |
+| Label values | 4.3, 6.3, 5.7 (14) |
+| Series by label | 1.9, 2.4, 1.5 (1.6) |
+| Series by regular expression | 2.8, 3.6, 2.6 (3.0) |
+| `cold`: 89 days of one series, after a restart | 63, 63, 75 |
+| A rate over 89 days of a sixth of 600 series, likewise | 196, 222, 212 |
+
+## Beside the first release
+
+On A, in turn with 0.2.0, but for the last five rows. The idle figures begin 7 to 10 s after the fleet is ready, so they may include some of its start.
+
+```sh
+stemma bench ingest --cpus 0-7
+stemma bench ingest small-requests --scale 0.5 --cpus 0-3
+stemma bench recover frozen-zone --size 0.25 --days 88    # and beside it, on 13 other cores, --days 1
+stemma bench fleet idle --hold 14s
+```
+
+| | Build | It | 0.2.0 |
+|---|---|---|---|
+| Rows per CPU-second, thousands, at 1.13 bytes a row in both | 68f2cc9 | 708, no figure, 672 | 703, 768, 733 |
+| Small requests, at the same time on other cores: the same | | 167, 111, 150 | 161, 172, 161 |
+| Their thousands of rows a second | | 586, 200, 394 | 632, 690, 563 |
+| A zone of 15 nodes frozen for 11 s, with 88 days stored: extra CPU-seconds | By 50984a6 | 4.4, 12, on the busy machine | 29, 26, 28 |
+| That ÷ the same with one day stored. The noise is as large as either cost. | | 1.03, in the second run | 4.8, 5.0, 6.3 |
+| 1,000 idle nodes: cores | By e7042b1 | 3.2, 4.2 | 2.9, 2.9 |
+| MiB a node, counting shared pages once | | 18, 19 | 15, 14 |
+| KB/s a node | | 6.5, 31 | 4.2, 2.8 |
+
+A's host [held the machine back](against-the-release.md#after-fair-shares) in the second and third runs of 68f2cc9.
+The dearer idle run took 59 s to start, and a third was not ready in 70 s. Queries of past days take [1.04 to 1.33 times as long](reading-keepers.md#on-a-running-cluster) as at 0.2.0.
+
+## A backlog after an outage
+
+The figure is the rate at which six nodes catch up, as a share of their capacity with 60 unpaced senders.
+
+| Outage | 9,000 tenants | 20 tenants | Runs of each |
+|---|---|---|---|
+| Frozen | 155% (127 to 180) | 134% (106 to 167) | 10 |
+| Restarted | 94% (87 to 104) | 81% (74 to 88) | 3 |
+
+These are medians and ranges, each run on four cores, two of them for the cluster. The frozen runs are of dc361b5, and saved 248,000 to 469,000 rows a second
+against capacities of 202,000 to 299,000. They shared one machine's disk, up to seven at a time, which may understate the capacity. The restarts are from an earlier build.
+More series make it harder. With `--agents 6000 --tenants 6000 --rows 500 --restart`, which is 3 million series, three runs
+saved 55, 57 and 65%, and caught up in 35 to 53 s. The first two were stopped while their rows were being checked.
+
+## Parts and status
+
+These are medians of three runs on one core, for one part of the reference workload. Compaction rewrote each byte 2.3 times over 144 equal flushes, and 3.0 times over 1,440, before the final merge.
+
+| Rows a series | Bytes a row | Encode, ns a row | Decode samples, ns a row | One series, uncached, µs |
+|---|---|---|---|---|
+| 25 | 2.22 | 49 | 5.9 | 112 |
+| 264 | 1.13 | 16 | 2.6 | 60 |
+| 1,000 | 1.02 | 8.8 | 2.3 | 44 |
+
+A poll of status cost this much on 60 nodes with 90 days, on the busy machine:
+
+| Cluster | Core-seconds a poll | Time |
+|---|---|---|
+| At rest | 0.14 | 21 ms |
+| Taking live and late rows | 0.19 | 30 ms |
+| One node down | 0.31 | 80 ms |
+| A zone down | 1.0 | 200 ms |

@@ -7,6 +7,34 @@ The goals were half of release 0.6.0's time in `cells`, 60% of a plain copy's ra
 
 Most of the time was not spent on the repair. It went on watching the repair, on finding the same differences twice, and on one timer.
 
+## Beside the release
+
+**`cells` now takes about half of 0.6.0's time. `parts` reaches half of a plain copy's rate, which misses the 60%.** In each, one run of three had a p99 above twice the calm's.
+
+```sh
+stemma bench recover cells --size 0.4 --requests 1 --pooled --node-cores 4 --calm 2s --check-rows 500000 --binary BUILD
+stemma bench recover parts --size 0.34 --requests 1300 --pooled --node-cores 4 --calm 2s --check-rows 500000 --binary BUILD
+```
+
+The builds took turns on a quiet 32-core virtual machine with one disk. There was time for only one run of 0.6.0 in `parts`. No request failed, and every run passed its proof by wiping.
+Latencies are the p99 in ms, and then the calm's. Those of the later build rest on only 336 to 798 requests in `cells`, and 1,420 to 3,125 in `parts`.
+
+| Case | Build | Heals, s | Share of a plain copy's rate | Writes | Queries | Calm rows per CPU-second |
+|---|---|---|---|---|---|---|
+| `cells` | 0.6.0 | 0.64 | | 44, 4.1 | 29, 3.6 | 15,002 |
+| | | 0.72 | | 41, 5.2 | 39, 4.5 | 13,391 |
+| | | 0.75 | | 35, 4.7 | 27, 4.1 | 13,858 |
+| | 52396b2d | 0.34 | | 4.7, 3.8 | 4.0, 3.5 | 14,667 |
+| | | 0.40 | | 4.6, 3.7 | 4.6, 3.3 | 14,989 |
+| | | 0.34 | | 9.5, 4.5 | 9.1, 3.8 | 14,945 |
+| `parts` | 0.6.0 | 1.27, 1.21 | 28% | 27, 4.5 | 19, 4.0 | 13,590 |
+| | 52396b2d | 0.70, 0.72 | 48% | 8.9, 6.2 | 4.7, 7.4 | 14,736 |
+| | | 0.74, 0.71 | 55% | 7.7, 8.3 | 4.3, 4.2 | 14,732 |
+| | | 0.80, 0.76 | 50% | 10.3, 4.3 | 4.7, 5.0 | 14,629 |
+
+Two calms in `parts` were slow, for a reason that was not found, and flatter their ratios. Against a calm of 4.3 ms, the writes' p99 is 1.8 to 2.4 times as long.
+Each figure for `cells` is of a run's first heal, and [later heals are slower](#what-failed-or-was-left).
+
 ## The roofline
 
 These are the phases of a run's first heal, in ms, with four cores for each node on an idle 32-core machine. They come from timers around some fifty functions.

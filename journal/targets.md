@@ -6,22 +6,22 @@ required, and an *aim* hoped for. Misses of a must are in bold, and link to what
 ## The current targets
 
 Where a measure is also among the [earlier targets](#earlier-targets), these replace them. The figures of heals are from [pooled runs](pooled-heals.md), and most others from the manual.
-Those marked ‡ are medians of three runs of bfa643cf, in turn with 0.6.0. The rest are one or two runs of earlier builds, so their verdicts are as last measured.
+Many are one or two runs of earlier builds, so their verdicts are as last measured.
 
 ### No client feels a heal
 
 | Measure | Must | Aim | Figure | Verdict |
 |---|---|---|---|---|
-| Write and query p99 ÷ calm: `parts`, at a third of its size | 2 | 1.3 | 3.8 and 2.5‡: 16 and 10 ms, from 4.3 and 4.2 | **[Missed](clients-tail.md)** |
-| The same in `cells`, at size 0.4 | 2 | 1.3 | 7.1 and 8.2‡: 30 and 26 ms, from 4.2 and 3.5 | **Missed** |
+| Write and query p99 ÷ calm: `parts`, at a third of its size | 2 | 1.3 | Three runs of 52396b2d: writes 0.9, 1.5 and 2.4, and queries 0.6 to 1.0. Writes took 7.7 to 10.3 ms, and slow calms of 8.3 and 6.2 flatter the first two | **[Missed by writes in one run](brief-repairs.md)** |
+| The same in `cells`, at size 0.4 | 2 | 1.3 | Three heals of 52396b2d: writes 1.2, 1.2 and 2.1, and queries 1.1, 1.4 and 2.4, from calms of 3.3 to 4.5 ms | Met by the medians; **[missed in one run](brief-repairs.md)** |
 | The same after a kill | 2 | 1.3 | Three heals of cb7ff967: writes 1.3, 1.8 and 4.0, and queries 1.3, 1.6 and 8.4, from calms of 3.8 to 6.0 ms | **[Missed in one run](../docs/performance.md#what-clients-feel)** |
 | The same after a wipe | 2 | 1.3 | Three heals of cb7ff967: writes 1.1, 1.3 and 1.8, and queries 1.1, 1.2 and 2.04, from calms of 3.8 to 5.2 ms | **[Just missed in one run](../docs/performance.md#what-clients-feel)** |
-| The same in `zone-return`, at size 0.1 | 2 | 1.3 | 6.0 and 6.2 at 0.6.0: 28 and 29 ms, from 4.8 and 4.7 | **Missed** |
+| The same in `zone-return`, at size 0.1 | 2 | 1.3 | One run of 747762d6: queries 1.1, from 5.9 ms. Writes took 77 ms from a calm of 78, whose cause has since been removed | Met once by queries; [not shown for writes](brief-repairs.md#zone-return) |
 | The same after a pause | 2 | 1.3 | Three heals of cb7ff967: writes 1.1, 1.6 and 1.6, and queries 1.1, 1.4 and 1.5, from calms of 3.9 to 5.3 ms | [Met](../docs/performance.md#what-clients-feel), but by a slower heal |
-| Calm p99s, and rows per CPU-second | No worse than 0.6.0 | | None is worse by more than the release's range‡ | Met in `cells` and `parts` |
+| Calm p99s, and rows per CPU-second | No worse than 0.6.0 | | At 52396b2d, `cells` is no worse. In `parts` rows per CPU-second are 8% higher, but short calms had p99s of 4.2 to 8.3 ms, against 4.0 and 4.5 in one run of 0.6.0 | Met in `cells`; not shown in `parts` |
 | The reference heal's time | No worse than 0.6.0's 0.49 s | 80% of a plain copy's rate | With 45 M missed rows and the pooled load, at cb7ff967. Kill: 0.29, 0.50 and 2.95 s against 0.47, 0.58 and 0.74. Pause: 0.80 to 1.17 against 0.43. Wipe: 0.33 to 0.51 against 0.37 | Met by the median after a kill; **[missed after a pause and a wipe](flush-in-pieces.md#what-is-left)** |
-| `parts`: share of a plain copy's rate | 60% | 85% | 41% at c76cf747. Later 49% and 22%, on a disturbed machine | **[Missed](moving-files.md)** |
-| `cells`: time ÷ 0.6.0's | Half | A fifth | 0.89‡: 0.72 s against 0.80 | **Missed** |
+| `parts`: share of a plain copy's rate | 60% | 85% | 48, 55 and 50% at 52396b2d, at a third of its size | **[Missed](brief-repairs.md#the-roofline)** |
+| `cells`: time ÷ 0.6.0's | Half | A fifth | 0.47 by the medians, at 52396b2d: 0.34, 0.40 and 0.34 s against 0.64, 0.72 and 0.75 | [Just met by the medians](brief-repairs.md); two of the three pairs were over half |
 | With cores 80% busy: the heal's time ÷ its idle time | 8 | 4 | 4.0 in one run of cb7ff967, 75% busy: 1.99 s against the median of 0.50 | Met |
 | With cores 80% busy: p99 ÷ that load's calm | 3 | 2 | 1.8 and 4.0 in that run: 31 and 72 ms, from 17 and 18 | Met by writes; **missed by queries** |
 | Beside a bad customer: others' p99 ÷ calm | 10 | 2 | 1.3 to 5.8 beside three customers on a quiet host. 4.1 to 12.7 beside four at cb7ff967, on a host that was short of CPU | **[Missed as last measured](../docs/performance.md#beside-a-bad-customer)** |

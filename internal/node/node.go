@@ -217,9 +217,9 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		},
 		Shares: n.Budget.Shares, SpanShards: cfg.SpanShards, RelayBytes: cfg.RelayBytes, LinkRows: cfg.LinkRows, Overloaded: cfg.Overloaded,
 		Processors: cmp.Or(cfg.Workers, store.DefaultWorkers), IntakeBytes: cfg.IntakeBytes,
-		Memory:     n.Memory,
-		Missed:     func(peer quorum.NodeID) { n.Repairer.Missed(peer) },
-		Stopped:    func(peer quorum.NodeID) { n.Repairer.Stopped(peer) },
+		Memory:  n.Memory,
+		Missed:  func(peer quorum.NodeID) { n.Repairer.Missed(peer) },
+		Stopped: func(peer quorum.NodeID) { n.Repairer.Stopped(peer) },
 	})
 	n.Fetcher = fetch.New(fetch.Config{
 		Runtime: background, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Table: n.Table, Log: log, Metrics: cfg.Metrics,

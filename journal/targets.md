@@ -39,7 +39,7 @@ The target is 50 M rows a second of a billion series on 400 nodes, shown first o
 | Live heap for an active series | 450 bytes | 300 bytes | 322 bytes. Met, but not the aim |
 | Query p99 with 9 M series in a day of churn | 50 ms | 15 ms | 35 ms in one run. Met; [not the aim](label-deltas.md#the-second-in-a-day-of-churn) |
 | Rows per CPU-second for each copy ÷ a single VictoriaMetrics' | 2 | 4 | 2.2 and 2.3, at full size on shared cores. Met; [not the aim](cost-per-row.md#dense-nodes) |
-| Cost for a row on 24 to 48 dense machines, with a kill and a zone cut | Level | | Not measured |
+| Cost for a row on 24 to 48 dense machines, with a kill and a zone cut | Level | | **Missed:** [2.0 to 2.5 times](dense-fleet.md#the-run) that on three nodes, in one run while shards still moved |
 
 ### A lost 5 TB disk
 

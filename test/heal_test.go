@@ -121,6 +121,7 @@ func TestDamagedBlocksOnEveryReplicaHealEachOther(t *testing.T) {
 	f.write(100)
 	f.converge()
 	f.settle(f.Nodes...)
+	before := f.converge() // a replica that lagged behind the writes has fetched already
 	for i, n := range f.Nodes {
 		name, size, err := n.LargestPart(f.ctx)
 		f.must(err)
@@ -131,8 +132,9 @@ func TestDamagedBlocksOnEveryReplicaHealEachOther(t *testing.T) {
 	}
 	status := f.converge()
 	for _, n := range f.Nodes {
-		require.Positive(t, n.In(status).RepairBytesIn)
-		require.Less(t, n.In(status).RepairBytesIn, n.In(status).Bytes/2, "only the bad blocks are fetched")
+		fetched := n.In(status).RepairBytesIn - n.In(before).RepairBytesIn
+		require.Positive(t, fetched)
+		require.Less(t, fetched, n.In(status).Bytes/2, "only the bad blocks are fetched")
 	}
 	f.must(f.Prove(f.ctx, f.d, f.victim))
 }

@@ -60,6 +60,31 @@ Go's execution tracer ran on all three nodes, and the slowest 2% of requests wer
 
 **Small models hid most of this.** With one core a node and a quarter of the rate, the largest tenant stayed within its share. Three tenants at nearly the full rate showed the throttling at once. The last three rows showed only at full size.
 
+## At full size
+
+**No target for the heal is met, and the last build is the slowest.** Its tails after a kill are shorter than at the start, but its heal is longer.
+
+Each build had one run on 32 cores. The driver was that of `stemma bench heal --dense --node-cores 4`, patched to do several faults on one cluster, with a calm of 9 s and a read-back of under a thousandth of the rows.
+The last run ended before its read-back. A wiped node also missed 225 or 300 M rows. Traced heals pay for the tracer. No request failed in a calm or a heal. Release 0.6.0 was not run beside them.
+
+| Build | Calm p99: writes, queries | Fault | Heal | Its p99s, ms | Useful after |
+|---|---|---|---|---|---|
+| 77a690c3, before this work | 4.4, 5.6 ms | Kill | 13.8 s | 76, 266 | 15.5 s |
+| 248dab4d, before its last rebase | 5.2, 6.6 | Kill, traced | 9.1 | 124, 428 | 17.7 |
+| | | Wipe, traced | 7.2 | 67, 592 | Not within 18 |
+| ef03fc42 | 6.2, 7.1 | Kill | 12.7 | 53, 176 | 10.6 |
+| | | Wipe, traced | 5.6 | 10, 20 | 13.4 |
+| | | A second kill, traced | 21.9 | 135, 2,968 | 30.5 |
+| c1897540, with the last three changes above | 5.0, 6.1 | Kill | 16.5 | 54, 137 | 15.5 |
+| | | Wipe | 12.3 | 40, 93 | Not within 19.4 |
+
+So those three changes are not shown to help. The last run had no trace, and why it was slower is not known.
+Three things differ: tenants have two turns beside the flush, nodes have a spare Go processor and always yield their thread, and the machine's cores waited 30 s for their host, against under 1 s in the other runs. Timing each apart is the next step.
+
+**Four missed hours were not measured.** To load 5.4 billion rows in minutes, the patched build switched fair shares off, gave the two sources all cores, and was offered 28 M rows a second in requests of 120,000.
+It saved 3.6 M a second, where the ordinary backlog gets 7 to 8.6 M, and was stopped after five minutes. A small model collapsed too: full heads refused the peer's writes, and each node had 7 GB on its disk for under 675 M rows.
+A tenant that is alone has no share to hold it back, so the product may do the same, which was not tried. With 200,000 series, the same 720 steps healed in 0.47 s.
+
 ## What it cost
 
 **An index that gives way keeps its heads for longer.** One pass over all heads could take seconds, and kept alive those that were flushed meanwhile. A node that replayed 800,000 series in 256 MiB then went

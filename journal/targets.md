@@ -28,15 +28,15 @@ Many are one or two runs of earlier builds, so their verdicts are as last measur
 
 ### Dense nodes
 
-The target is 50 M rows a second of a billion series on 400 nodes, shown first on three nodes of four cores and 16 GiB. The figures are [single runs of 77a690c3](series-pages.md#at-full-size), and 0.6.0 was not run beside them.
+The target is 50 M rows a second of a billion series on 400 nodes, shown first on three nodes of four cores and 16 GiB. The figures are single runs, [those of heals on c1897540](dense-heals.md#at-full-size), and 0.6.0 was not run beside them.
 
 | Measure | Must | Aim | Figure |
 |---|---|---|---|
-| Calm p99 of writes, and of queries | 10 ms | 5 ms | 4.4 and 5.6 ms. Met |
-| Those ÷ calm in a heal, after a kill and after a wipe | 2 | 1.3 | **Missed:** 17 (76 ms) and 48 (266 ms) after a kill. A wipe was not run on this build |
-| The heal of four missed hours, or 5.4 billion rows | 30 s | 70% of a plain copy's rate | Not measured. 300 M rows took 13.8 s |
-| From a node's start to serving its own clients at twice the calm p99 | 10 s | 3 s | **Missed:** 15.5 s |
-| Live heap for an active series | 450 bytes | 300 bytes | 322 bytes. Met, but not the aim |
+| Calm p99 of writes, and of queries | 10 ms | 5 ms | 5.0 and 6.1 ms. Met |
+| Those ÷ calm in a heal, after a kill and after a wipe | 2 | 1.3 | **Missed:** 11 (54 ms) and 22 (137 ms) after a kill, and 7.9 (40 ms) and 15 (93 ms) after a wipe |
+| The heal of four missed hours, or 5.4 billion rows | 30 s | 70% of a plain copy's rate | Not measured: the backlog could not be loaded in the time there was. 300 M rows took 16.5 s |
+| From a node's start to serving its own clients at twice the calm p99 | 10 s | 3 s | **Missed:** 15.5 s after a kill, and over 19 s after a wipe |
+| Live heap for an active series | 450 bytes | 300 bytes | 308 bytes. Met, but not the aim |
 | Query p99 with 9 M series in a day of churn | 50 ms | 15 ms | 35 ms in one run. Met; [not the aim](label-deltas.md#the-second-in-a-day-of-churn) |
 | Rows per CPU-second for each copy ÷ a single VictoriaMetrics' | 2 | 4 | 2.2 and 2.3, at full size on shared cores. Met; [not the aim](cost-per-row.md#dense-nodes) |
 | Cost for a row on 24 to 48 dense machines, with a kill and a zone cut | Level | | **Missed:** [2.0 to 2.5 times](dense-fleet.md#the-run) that on three nodes, in one run while shards still moved |

@@ -22,12 +22,17 @@ const deletesAtOnce = 16
 
 // runJanitor deletes garbage, closes readers, checks files that gave I/O errors, and records abandoned writes.
 func (s *Store) runJanitor(ctx context.Context) {
-	for ctx.Err() == nil {
-		err := s.saveAbandoned()
+	var failed error
+	for retryAt := time.Duration(0); ctx.Err() == nil; {
+		// After a failure each attempt encodes the whole index, and every failed fetch wakes the janitor.
+		if failed == nil || s.rt.Uptime() >= retryAt {
+			failed = s.saveAbandoned()
+			retryAt = s.rt.Uptime() + retryInterval
+		}
 		s.checkSuspects(ctx)
 		next := s.deleteGarbage(ctx)
-		if err != nil {
-			next = sooner(next, retryInterval)
+		if failed != nil {
+			next = sooner(next, max(retryAt-s.rt.Uptime(), time.Millisecond))
 		}
 		s.rt.Wait(ctx, s.wakeJanitor, next)
 	}

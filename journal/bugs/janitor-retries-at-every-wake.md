@@ -1,6 +1,8 @@
-# A node whose disk refused writes encoded its index again and again
+# The janitor burnt a core while its disk refused writes
 
 - **Found by** a simulated seed that had not ended after 18 minutes. One node had run out of file descriptors.
-- **Cause.** After a failed commit, the next one writes the whole index anew. The janitor tried to save abandoned writes whenever anything woke it, and not only after its pause. That was 42% of the seed's first half minute.
-- **Fix.** After a failure it tries again only when the pause is over.
-- **Left.** The fix also changes what that seed draws, so it does not show that this was the only cost. Such a node still goes on fetching slices that it cannot store.
+- **First cause.** Each failed fetch left a file to delete, and each failed deletion got its own time for the next attempt. So thousands of files woke the janitor thousands of times a second, and each wake looked at them all.
+- **Second cause.** At each wake it also tried to save abandoned writes. After a failed commit, that encodes the whole index.
+- **Fix.** Retries of deletions fall due together, four times a second. A failed save is tried again only after its pause.
+- **Wrong guess.** The encoding led the first profile, at 42%, but mending only that left the seed slow.
+- **Left.** Such a node still goes on fetching slices that it cannot store.

@@ -24,7 +24,7 @@ const deletesAtOnce = 16
 func (s *Store) runJanitor(ctx context.Context) {
 	var failed error
 	for retryAt := time.Duration(0); ctx.Err() == nil; {
-		// After a failure each attempt encodes the whole index, and every failed fetch wakes the janitor.
+		// After a failure each attempt encodes the whole index, so not every wake makes one.
 		if failed == nil || s.rt.Uptime() >= retryAt {
 			failed = s.saveAbandoned()
 			retryAt = s.rt.Uptime() + retryInterval
@@ -81,8 +81,8 @@ func (s *Store) deleteFile(ctx context.Context, f *file) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err != nil {
-		f.retryAt, s.garbage = s.rt.Uptime()+pause, append(s.garbage, f)
+	if err != nil { // retries fall due together, since each wake looks at all the garbage
+		f.retryAt, s.garbage = (s.rt.Uptime() + pause).Truncate(retryInterval/4), append(s.garbage, f)
 		return err
 	}
 	s.untrack(f)

@@ -266,3 +266,253 @@ A poll of status cost this much on 60 nodes with 90 days, on the busy machine:
 | Taking live and late rows | 0.19 | 30 ms |
 | One node down | 0.31 | 80 ms |
 | A zone down | 1.0 | 200 ms |
+
+## Lost disks by development builds of 0.7.0
+
+From here on, the *idle* machine has 32 cores and one disk, a *small* one has 8 cores, and the *busy* one has 32 cores that other work overloaded.
+
+A node returns with an empty disk, and the clock runs until `three_copies`. The disks are [capped](../docs/benchmarks.md#capped-disks), and *disk speeds* is the rebuild's rate as a multiple of one disk's cap.
+
+| Cluster | Build | Lost | Cap | Seconds | Disk speeds |
+|---|---|---|---|---|---|
+| 408 nodes [on 51 machines](../docs/benchmarks.md#on-many-machines), with 44 days stored | ef03fc42 | 867, 856 MB | 250 kB/s | 62, 65 | 56, 52 |
+| 60 nodes on the idle machine, by `bench recover lost-disk --calm 12s` | 304d3dca | 79 MB | 400 kB/s | 45 | 4.4 |
+| 30 nodes on four cores of the busy machine | Late builds of 0.7.0 | 55 MB | 400 kB/s | 26, 26, 28, 28 | 4.9 to 5.3 |
+
+At 52 to 56 disk speeds, 5 TB on disks of 150 MB/s would take 10 to 11 minutes. That is extrapolated from one size, and excludes the [wait for a silent node](../docs/control.md#how-long-a-node-is-waited-for).
+
+The 408 nodes took only 6,000 rows and 200 queries a second, with padded labels, equal disks and no background merges. In the worst ten seconds, small tenants' write p99 was 160 and 137 ms, against a calm of 35 and 93.
+For queries it was 109 and 94 ms, against 81 and 65. On 30 and 60 nodes, where the load alone takes a third to a half of each cap, the write p99 rose from 4 to 35 ms to between 0.2 and 1.2 s.
+
+The run on 60 nodes passed the proof by wiping, but was [slower than earlier builds](rebuild-on-slow-disks.md#sixty-nodes) for an unknown reason. On 408 nodes the proof [could not be finished](fleet-on-many-machines.md#the-lost-disk).
+
+## A zone cut off on one machine
+
+A zone is cut off for 32 s on the idle machine. Each cell has the p99 in ms for the calm, and then for the worst ten seconds. Requests that waited on a node of the lost zone are left out.
+[Later runs](zone-cut-at-load.md#with-followers), on a host that was short of CPU, were far worse even in their calm.
+
+```sh
+stemma bench fleet zone-cut --node-cores 1 --live 360000 --queries 540 --sticky --calm 10s --hold 32s --days 3 --verify 0.002
+```
+
+| Nodes | Build | Rows a second | Cores busy | Failed | Largest tenant's writes | Others' writes | Queries | Three copies after |
+|---|---|---|---|---|---|---|---|---|
+| 12, with a core each | By 1ada7388 | 360,000 | 27% | None | 11, 34 | 5.2, 16 | 6.2, 17 | 9.5 s |
+| | 6b09068b | 720,000 | 52% | None | 26, 109 | 15, 56 | 16, 129 | 8.2 s |
+| | 6b09068b | 1,100,000 | 71% | 7% of queries, and 12 writes | 67, 3,900 | 23, 77 | 61, 17,000 | 10.7 s |
+| 6, on 3 cores of the busy machine | d112ce07 | 378,000 | 70% | None | 45, 552 | 43, 199 | 49, 3,200 | 7.9 s |
+| 100, sharing 24 cores | By 1ada7388 | 300,000 | 33% | None | 87, 126 | 3.9, 24 | 5.9, 38 | 10.6 s |
+
+With 1,000 nodes on the busy machine, a zone converged 32 s after a partition of five minutes (0.2.0, `bench fleet partition --days 0`). The p99s were 1.6 s for writes and 4.2 s for queries.
+
+## A backlog of 300 M rows, beside ClickHouse
+
+With 300 M missed rows and a lighter load, an earlier build was compared with ClickHouse on the idle machine.
+
+```sh
+stemma bench heal --fault kill --backlog 1000 --span 10 --skip-proof --cpus 0-7
+```
+
+| After a kill | Seconds | Write p99 ÷ calm | Query p99 ÷ calm |
+|---|---|---|---|
+| Stemma: three runs of 68f2cc9, then two of dc361b5 | 0.44, 0.95, 0.49, 0.30, 0.47 | 4.6, 12, 3.0, 1.6, 12 | 4.8, 15, 5.7, 3.0, 11 |
+| ClickHouse 18.16, **from 2018**, without fsync or queries, in an earlier series | 1.14, 0.85, 0.64 | | |
+| A plain copy of as many bytes, in that series | 0.18, 0.24, 0.25 | | |
+
+## Later hard recoveries
+
+The first table is from `stemma bench recover CASE --size S --pooled --node-cores 4` at 52396b2d, with one disk for all three nodes. Each figure is one run, of one or two heals.
+The [journal](brief-repairs.md) has the full commands.
+
+| Case and size | Time, s | Write p99, ms | Query p99, ms | Calm p99s, ms | Release 0.6.0 |
+|---|---|---|---|---|---|
+| `cells`, 0.4: missed rows in 2,160 cells | 0.34, 0.40, 0.34 | 4.7, 4.6, 9.5 | 4.0, 4.6, 9.1 | 3.3 to 4.5 | 0.64 to 0.75 s, with p99s of 27 to 44 ms |
+| `parts`, 0.34: a wiped disk of 8,400 parts and 800 MB | 0.72, 0.74, 0.80, which is 48 to 55% of a plain copy's rate | 8.9, 7.7, 10.3 | 4.7, 4.3, 4.7 | 4.2 to 8.3 | 1.27 s in one run, with 27 and 19 ms |
+
+One pooled run of `zone-return` at size 0.1, by 747762d6, took 5.2 s. Its p99s were 77 ms for writes and 6.6 for queries, from calms of 78 and 5.9. Late rows can make it [much longer](../docs/known-issues.md).
+
+The other cases were not pooled. They are from 3d58c0e, and any second figure is from slightly later code. Those marked * ran on the busy machine, and the rest on the idle one.
+
+| Case and size | Result | Worst p99 ÷ calm: writes | Queries |
+|---|---|---|---|
+| `slow-source`, 0.3: time ÷ that from the faster source alone | 1.12, 0.97 | 1.2, 3.5 | 3.0, 333 |
+| `compacted`, 0.4 and 0.6*: bytes fetched ÷ missing | 0.70 and 0.88 | 13 | 2.8 |
+| `past-barrier`, 0.2* and 0.6*: the same | 1.79 and 1.79, near noon. It is higher early in the day | | |
+| `s3`, 1*: time with 30 ms of delay ÷ without | 1.85, 1.87 | | |
+| `rot`, 0.6*: bytes written ÷ stored | 0.011 | | |
+
+## Seats of a node that cannot work
+
+Clusters of 6 to 21 nodes ran on separate machines, under 8,000 to 12,000 rows a second from `bench load` (03772af). Every request was served, and every answer was right. The calm p99s were 13 to 100 ms.
+
+| Fault | Seconds until others hold its seats | Worst ten seconds' p99 ÷ calm |
+|---|---|---|
+| A read-only disk | 17 | 1.3 |
+| A full disk | 20 | 2.8 |
+| A hung disk, on 12 nodes of the busy machine (ef03fc42) | 6 | 9.9 |
+| A wrong address | 19 | 1.3 |
+| A disk at 20 IOPS | 24, 26, 23 | 1.9, 1.8, 1.8. In the last run, the largest tenant's writes had 3.7 throughout |
+| A link that is 120 ms slower | 25, 23, 25 | 1.1, 1.5, 2.7 |
+
+A scrub at the default rate for 5 TB read 52 to 59 MiB/s on such machines. In six runs it raised the p99s by a median of 8%, and by 72% at worst.
+
+## Floods by development builds of 0.7.0
+
+One tenant floods three nodes of four cores each, in single runs of `stemma bench fair --calm 3s --duration 7s`. Each cell has the other tenants' p99 in ms, their calm p99, and the ratio.
+
+| The flood | Build | Writes | Queries |
+|---|---|---|---|
+| `answers`: 60 large answers that are read slowly | c6950ff4 | 3.2, 2.0, 1.6 | 3.5, 2.6, 1.3 |
+| `dashboards`: 200 clients that sum rates | edbab5aa | 7.6, 2.9, 2.6 | 7.8, 3.5, 2.2 |
+| `backfill`: 30 senders of 89 days | cb7ff967 | 40, 3.7, 10.8 | 30, 4.0, 7.4 |
+| `exports`: 300 exports that are read slowly | cb7ff967 | 26, 6.1, 4.3 | 25, 6.0, 4.1 |
+| `series`: 60 senders of series that are never seen again | cb7ff967 | 42, 7.3, 5.8 | 69, 6.7, 10.2 |
+| `burst`: 200 senders of known series | cb7ff967 | 83, 7.1, 11.8 | 90, 7.1, 12.7 |
+
+The host was short of CPU during the runs of cb7ff967.
+
+## First look-ups over 89 days
+
+Each query follows a restart with nothing cached, among 2.4 M series on the busy machine (1c30a66, `bench ingest cold-churn --scale 0.3`). The comparison is a single VictoriaMetrics 1.79.
+
+| | ms | VictoriaMetrics | Share of the store read | VictoriaMetrics |
+|---|---|---|---|---|
+| Label names | 75, 54 | 125, 112 | 0.9% | 11 to 14% |
+| Metric names | 42, 47 | 35, 35 | 0.9% | 2.6% |
+| Pods | 135, 108 | 203, 122 | 0.9% | 4.4 to 6.6% |
+| One pod's series | 173, 91 | 97, 44 | 2.7% | 4.4 to 5.3% |
+| One series | 111, 41 | 121, 130 | 0.6% | 7.3 to 8.3% |
+| One instance's series through 267 pods | 251, 341 | 584, 494 | 8.5% | 19 to 23% |
+
+## Dashboards and alerts
+
+Six nodes, and then a single VictoriaMetrics 1.151 with its cache on, ran on two cores of the busy machine (a development build of 0.7.0). The panels have 720 steps over 30 days, and each pod has 22 series.
+Each cell has Stemma's milliseconds of CPU on all nodes, with VictoriaMetrics' in brackets.
+
+| Panel | First run, 20 pods | Refresh, 20 pods | First run, 100 pods | Refresh, 100 pods |
+|---|---|---|---|---|
+| `sum by (rate)` | 200, 244 (522, 420) | 5.6, 5.1 (12, 9.7) | 1,130 (2,350) | 19 (39) |
+| `histogram_quantile` | 453, 423 (623, 491) | 5.3, 5.0 (12, 11) | 1,400 (2,880) | 19 (46) |
+| A join | 315, 351 (611, 448) | 6.8, 6.4 (42, 49) | 1,560 (3,080) | 24 (297) |
+| `avg_over_time[7d]` | 89, 97 (498, 440) | 13, 11 (39, 30) | 176 (2,050) | 77 (164) |
+| `and topk(... @ end())` | 220, 256 (483, 390) | 57, 45 (39, 40) | 1,600 (2,540) | 230 (196) |
+| A subquery | 288, 248 (612, 463) | 5.9, 5.0 (1.4, 1.2) | 1,320 (2,820) | 17 (1.3) |
+| A rule over 30 days | 428, 495 (562, 495) | 35, 28 (21, 21) | 1,660 (2,470) | 92 (98) |
+
+The smallest alerts cost far more than in a single process, because each must consult other nodes. The figures are again milliseconds of CPU.
+
+The tenant of one shard has only 24 scrapes, so its column is not comparable with VictoriaMetrics', which holds the whole history.
+
+| Alert, with 20 pods | Many shards | One shard | VictoriaMetrics |
+|---|---|---|---|
+| `vector(1)`, which reads nothing | 0.19, 0.33 | | 0.05, 0.04 |
+| A threshold on one series | 1.3, 1.5 | 1.1, 0.77 | 0.11, 0.09 |
+| `absent` | 0.60, 0.48 | 1.1, 0.51 | 0.05, 0.04 |
+| An error ratio | 3.1, 2.4 | 1.6, 1.2 | 4.8, 4.2 |
+| A quantile | 2.8, 2.2 | 1.3, 0.83 | 4.0, 3.8 |
+| A join | 2.2, 1.5 | 1.5, 1.0 | 1.2, 0.94 |
+
+## Mimir's calls
+
+Three nodes and the client shared eight cores of the idle machine (bf22d062). Each range covers three runs.
+
+```sh
+taskset -c 0-7 go test ./test -run '^$' -bench 'MimirsCalls|ImportBlocks' -benchtime 1x
+```
+
+| Call | 100 series | 1,000,000 series |
+|---|---|---|
+| `cardinality/label_names` | 2.2 to 2.8 ms | 1.7 to 2.7 s |
+| `cardinality/label_values` of `__name__` | 1.3 to 1.6 ms | 0.8 to 1.4 s |
+| `status/tsdb` | 1.3 to 1.5 ms | 1.6 to 1.9 s |
+| `stemma tenants --sort series --top 20` | 85 to 113 ms | 4.3 to 5.2 s |
+| `metadata` and `query_exemplars`, with none stored | 0.9 to 1.7 ms | 0.9 to 1.4 ms |
+| Remote read of a hundredth of the series | 1.1 to 1.4 ms | 41 to 65 ms |
+| Remote read of them all | 1.6 to 2.1 ms | 10 to 16 s |
+| A sum of a hundredth, across two tenants | 1.9 to 2.2 ms | 32 to 55 ms |
+
+`stemma import-blocks` moved 4.8, 4.6 and 3.9 million rows a second, including its check.
+
+## An aged node
+
+`stemma bench aged --cap` gave nodes a share of the parts and series of 5 TB, on the busy machine (1c30a66). The full size has not been run, and the run at 7% was stopped early.
+
+| Share of 5 TB | 1% | 2.2% | 7% |
+|---|---|---|---|
+| Parts, blocks, series-days of a node | 1,170, 0.6 M, 8.6 M | 1,349, 1.6 M, 19 M | 2,391, 5.6 M, 61 M |
+| The cgroup's limit, and the highest resident size, MiB | 256, 199 | 256, 220 | 573, 513 |
+| Proven after a reboot, s | 0.2 | 0.5 | 1.1 |
+| Scrub, s | 0.8 | 3.0 | 16 |
+| Heal of an empty disk, s | 3.4 | 13 | 77 |
+| Metric names, label names, pods and one pod's series through that node at once, s | 0.23, 0.03, 0.03, 0.11 | 0.66, 0.09, 0.11, 0.36 | 1.3, 0.12, 0.24, 0.57 |
+| The same once it has label files, after a restart, s | 0.04, 0.01, 0.02, 0.08 | 0.12, 0.04, 0.10, 0.47 | |
+| Ten heavy queries at once, s | 3.8 | 35 | |
+
+With [one series to a block](label-deltas.md#the-parts-of-5-tb), a node had 22,833 parts, about as many as 5 TB have, and 6 million blocks, which is 8% of theirs. In one run it was proven 0.30 s after a reboot, and idled at 1.6% of a core.
+
+## The soak's plot
+
+`stemma bench soak --seed 2` ran through 120 days in 62 minutes on the busy machine (83dc1e4). No answer was wrong, and no operator was needed.
+Under overlapping faults, 99.6% of writes and 99.7% of queries were served. Nothing grew by more than 8% once the retention was reached.
+
+![Memory, disk, parts, claims, shards, shelves, descriptors and heal time over 120 days. Each levels off after the retention of 30 days, which is shaded.](soak.svg)
+
+## Components
+
+These are noisy figures from shared machines, taken when each feature was last changed. Run them with `go test PACKAGE -run '^$' -bench NAME`.
+
+| Measure | Result | Package and name |
+|---|---|---|
+| A backup's rate; a restore's | 100 to 355 MB/s; 55 to 150 MB/s | `./test`, `BackupRate` |
+| The p99 ÷ calm during a backup; during a restore | 0.9 to 4.4; 1.3 to 6.7 | `./test`, `BackupBesideLoad` |
+| An incremental backup's size ÷ the new bytes | 1.00 to 1.03 | `./test`, `SecondBackup` |
+| Rows per CPU-second: plain, with TLS, on S3, with both | 980,000; 922,000; 943,000; 898,000 | `-tags integration ./test`, `Cost` with `-short` |
+| A heal of 30 M rows in those four cases, with S3 on loopback | 0.20; 0.23; 0.67; 0.64 s | The same |
+| A rate over 1,000 [pairs](../docs/pairs.md); over 20,000 | 51 ms; 840 ms. With `dedup=false`, 13 ms; 106 ms | `./internal/api/prom`, `Pairs` |
+| Bytes a row in a part, with 25, 264 and 1,000 rows a series | 2.22; 1.13; 1.02 | `./internal/storage/part`, `Shape` |
+| Merging | 30 ns a row | `./internal/storage/compact`, `Merge` |
+
+## Dense nodes at rest
+
+By c1897540, a calm node of 7.5 million series took 1.5 cores, and 308 bytes of live heap a series.
+
+Without queries, each replica takes 446,000 to 454,000 rows per CPU-second in requests of 187 rows. A single VictoriaMetrics 1.151 takes 196,000 to 207,000.
+These are two runs each of `stemma bench ingest dense`, with the servers and the load on four cores of a busy machine, and `--memory-bytes=13GiB`.
+Both are timed after a flush and a merge, so Stemma's figure includes neither.
+
+With 50,000 new series a second, which make 9 million in the open day, queries have a median of 4.2 ms and a p99 of 35 ms on the default memory. The slowest come during flushes.
+This is one run of `stemma bench ingest day-of-churn --cpus 0-11` on the 32-core machine.
+
+These are bytes of live heap for a series of ten labels, which take about 270 bytes on the wire.
+
+| Holds | Bytes |
+|---|---|
+| The node's table of series and two peers' dictionaries, if series first arrive target by target | 72 |
+| The same, if they first arrive in no order at all | 250 |
+| A head, with up to about 15 rows of the series | 150 |
+| Each further 15 rows | 68 |
+
+`go test ./internal/storage/head -run - -bench Million` measures them.
+
+## Ingest and queries beside VictoriaMetrics
+
+These are from `stemma bench compare` on three small machines (0.2.0), beside the VictoriaMetrics 1.150 cluster with three replicas. The first table is the easy reference workload.
+A later build (68f2cc9) ingested 708 and 672 thousand rows per CPU-second on the idle machine.
+
+| | Stemma | VictoriaMetrics | ÷ that |
+|---|---|---|---|
+| Rows per CPU-second, thousands | 701, 575, 832 | 98, 91, 124 | 6.7 |
+| Write p99 at 250,000 rows/s, ms. Stemma's is fsynced twice. | 3.6, 4.5, 2.6 | 10.5, 9.7, 7.4 | 0.35 |
+| Bytes a row, with labels and index | 1.13, 1.13, 1.13 | 1.67, 1.66, 1.86 | 0.68 |
+| Peak memory of all processes, GiB | 1.84, 1.92, 1.86 | 5.6, 5.7, 5.3 | 0.34 |
+| One series for an hour, ms | 0.59, 0.95, 0.56 | 0.78, 0.70, 0.79 | 0.76, and slower on one machine |
+| `sum by(pod)(rate(x[5m]))` of 969 series, ms | 2.9, 4.9, 2.8 | 11, 11, 13 | 0.25 |
+| The same of 51,000, ms | 86, 109, 74 | 431, 585, 660 | 0.19 |
+
+These loads are harder. VictoriaMetrics' median is in brackets.
+
+| Trial | Rows per CPU-second, thousands | Write p99, ms | Bytes a row | Peak GiB |
+|---|---|---|---|---|
+| `small-tenants`: 12,000 of them, 50 rows a request | 82, 97, 93 (43) | 7.3, 9.2, 31 (7.4) | 2.1 (5.7) | 2.2 (6.9) |
+| `churn` | 173, 180, 218 (26) | 6.6, 6.8, 5.9 (1,742) | 4.8 (17) | 6.3 (10.6) |
+| `backfill` | 421, 384, 509 (77) | 5.2, 6.2, 5.1 (9.7) | 2.8 (3.7) | 2.2 (6.5) |

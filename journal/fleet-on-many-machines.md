@@ -94,3 +94,36 @@ What failed:
 | Uneven disks were not run | Two machines, in different zones, were lost for good just before. |
 | The proof by wiping is incomplete | Shards that had a member on both of those machines were rightly refused. Of 30 samples, 24 passed, with 1.1 million rows. Two got 503s, and one was stopped. |
 | The other three samples reported a wrong answer, of a series `{}` | The checker read the error line that ends a failed export as a series with no labels. That is fixed. The lines themselves were not kept, so this is inferred. |
+
+## The commands
+
+These load and watch a fleet:
+
+```sh
+stemma bench tokens CREDENTIALS --tenants 12000 > tokens.json    # then copy CREDENTIALS/node to the nodes again
+stemma bench load --url URLS --ca CREDENTIALS/node/ca.pem --tokens tokens.json \
+  --series 45000000 --tenants 12000 --start 2027-01-05T12:00:00Z --shares 20 --share 0 \
+  --rate 150000 --queries 150 --tenant-senders 10 --sticky --fail-over --duration 10m --verify 0.05
+stemma bench watch --addr URL --ca CREDENTIALS/node/ca.pem --token-file CREDENTIALS/admin.token --duration 10m --convergence
+```
+
+`--fail-over` uses only the URLs that pass `/-/serving`, and reports the requests that a dying node caught separately, as `requests_caught_on_them`. For a store without `/api/v1/export`, pass `--verify 0`. `--read-url` names a separate query tier.
+
+This times a lost disk. `URLS` are the nodes that stay up:
+
+```sh
+history="--until 2027-01-06T09:00:00Z --days 90 --series 900000 --tenants 12000 --noise"
+stemma bench past fill --url URLS $history --shares 8 --share 0     # each machine takes a share
+stemma bench past query --url URLS $history                         # before any late rows
+stemma bench cap /data/n17 /data/n18 --disk-rate 3MB --cold         # on each machine, once the nodes are at rest
+stemma bench load --url URLS --start 2027-01-06T09:00:00Z --tenants 12000 --request-rows 120 \
+  --queries 100 --duration 5m --calm 1m --timeline live.csv &
+stemma bench past late --url URLS $history --duration 5m --verify 0.05 &
+stemma bench watch --addr URL --lost n17 --disk-rate 3MB --duration 10m &
+# After the calm: kill n17, empty its directory, start it, and cap it again at once.
+stemma bench past check --url URLS $history --shares 8 --share 0    # after wiping the other two zones
+```
+
+- Send no live rows from before `--until`, and keep `--interval` at most the series divided by the rate.
+- Before each loss, run `flush` and `compact --force` on every node while it is uncapped. Lower the disks' `read_ahead_kb`, or read-ahead makes a capped node look hung. `bench cap --lift` removes a cap.
+- To store many bytes for little CPU, fill with `--padding 12000 --day-steps 4`. Then run the nodes with `--keep-log 1s --compact-interval 1h`, and leave out `past late`.

@@ -69,7 +69,7 @@ The last would save a fifth, and was not built. Just after a wipe, creating a fi
 
 ## After packs
 
-[Performance](../docs/performance.md#hard-recoveries) has the figures that resulted. These were found by profile or in the log of batches.
+[Earlier runs](earlier-runs.md#later-hard-recoveries) has the figures that resulted. These were found by profile or in the log of batches.
 
 | Found | Change | Alone |
 |---|---|---|

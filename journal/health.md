@@ -58,7 +58,7 @@ evicted. Nodes were called slow a few times a minute at worst, for about five se
 ## On separate machines
 
 The runs above could not say why a p99 rose. On machines of one core each, every request's time was kept, and the slow ones were listed by the moment.
-[The manual](../docs/performance.md#a-node-that-cannot-work) has the method and the final figures. Between its first seconds and its eviction, a slow node
+[Earlier runs](earlier-runs.md#seats-of-a-node-that-cannot-work) has the method and the final figures. Between its first seconds and its eviction, a slow node
 already cost only 1.0 to 1.2 times the calm. The harm came in two bursts.
 
 | Burst | What the list showed | Change |

@@ -23,7 +23,7 @@ So the selection has a list of hashes, which an old replica may ignore, and one 
 
 ## Times
 
-[Performance](../docs/performance.md#mimirs-calls) has the present figures. Counting each page while the next was read (016c1485) gained nothing that three runs on eight cores could show, and bf22d062 removed it.
+[Earlier runs](earlier-runs.md#mimirs-calls) has the present figures. Counting each page while the next was read (016c1485) gained nothing that three runs on eight cores could show, and bf22d062 removed it.
 With it, `label_names` took 1.4, 1.5 and 2.1 s, `label_values` 1.3, 0.9 and 1.2, and `status/tsdb` 1.4, 1.7 and 2.2. About two thirds of the CPU is the scan, mostly cache misses on the heads' series.
 Only counting from the label index would remove that.
 

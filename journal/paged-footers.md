@@ -49,7 +49,7 @@ with the cores. The cost is slower merges on a node with under 96 MiB a core, an
 ## An aged node
 
 `stemma bench aged` at a hundredth of 5 TB, with 256 MiB, peaked at 411 MiB before these changes and at 228 after, one run each. The earlier build had reached 407 by the end of its
-restart and scrub, so that run does not show what the outlines gain by themselves. The [manual](../docs/performance.md#an-aged-node) has the present figures.
+restart and scrub, so that run does not show what the outlines gain by themselves. [Earlier runs](earlier-runs.md#an-aged-node) has the present figures.
 
 Memory is bounded, but time is not: with no label files yet written, a look-up reads every block of its tenant.
 A flood of new series still took one node of three to 283 MiB resident with a budget of 256.

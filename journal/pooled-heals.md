@@ -8,7 +8,7 @@ ratios from 3.7 to 9.2, which is too wide to steer by.
 
 ## What was chosen
 
-`--pooled` is a mode of the benchmarks that existed, and [the manual](../docs/benchmarks.md#pooled-heals) has its steps.
+`--pooled` is a mode of the benchmarks that existed, and [the manual](../docs/benchmarks.md#heal) has its steps.
 
 | Question | Chosen | Not chosen |
 |---|---|---|

@@ -94,7 +94,7 @@ These have musts and no aims. Besides the figures, rules must give the same seri
 
 ### Ninety-day dashboards
 
-These are ratios of CPU time to a single VictoriaMetrics', from [four runs](../docs/performance.md#dashboards) on two cores of a very busy machine. Two had a fifth of the intended series.
+These are ratios of CPU time to a single VictoriaMetrics', from [four runs](earlier-runs.md#dashboards-and-alerts) on two cores of a very busy machine. Two had a fifth of the intended series.
 Two had all of them, but only 30 days. No run had both the series and the 88 days.
 
 | Measure | Must | Aim | A fifth of the series | All series, 30 days | Verdict |

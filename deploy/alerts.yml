@@ -1,7 +1,7 @@
 # Prometheus rules for a Stemma cluster. Scrape the nodes as job "stemma" and the
 # control processes as job "stemma-control". Evaluate these in a Prometheus that
 # does not depend on the cluster, and give every target a "cluster" label, which each
-# alert then has. docs/monitoring.md has the scrape configuration, and what to do about each.
+# alert then has. docs/monitoring.md explains the scrape configuration.
 groups:
   - name: stemma-rows
     rules:

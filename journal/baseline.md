@@ -35,3 +35,17 @@ queries/s still arriving. The proof that wipes the other two replicas passed at 
 
 The worst gaps were the p99 while a peer is away, ten times the calm value, and the two large queries, which ran on one core
 in the upstream engine.
+
+## What each did under faults
+
+Each system ran three times on one machine, with 300,000 series and three replicas. The results show these versions on this workload, and are not a ranking.
+VictoriaMetrics ran with `-replicationFactor=3` and `-dedup.minScrapeInterval=1ms`.
+
+| | Mimir 3.2 | VictoriaMetrics 1.150 |
+|---|---|---|
+| Every process is killed | Acknowledged rows were kept | The last 170,000 to 205,000 acknowledged rows were lost |
+| A replica returns late, or empty | Not refilled within two minutes | Not refilled within two minutes |
+| An answer that was short and did not say so | Seen | Seen |
+
+The ClickHouse was Debian's **18.16, from 2018**, with `insert_quorum=2`, and later versions may do better. A killed replica recovered 300 M rows in about a second, without fsync.
+A wiped one first needed four steps by an operator. Flipped bytes were found only when read, and a lagging replica gave short answers without saying so.

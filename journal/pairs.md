@@ -95,3 +95,33 @@ for each build. The last two are of `BenchmarkPairs`, with the builds taking tur
 | Over 20,000 | 664 to 791 | 723 to 1,044 |
 
 Short windows of histograms are slower, probably because each twin's resets are now found in a pass of their own, which decodes every row once more.
+
+## The exact rule
+
+[The manual](../docs/pairs.md#what-a-query-sees) has the outline, and the tests check this statement of it.
+
+### Instant selectors
+
+An instant selector, like `last_over_time`, follows the twin whose label sorts first until another twin has two newer rows. It never goes back to an older row.
+A `smoothed` selector interpolates within the first twin, unless another has two rows in between.
+A stale marker ends only its own twin, so the series lasts as long as any server sees it.
+
+### Windows
+
+A window uses the twin that has the most rows in it, or the first by label in a tie. Another twin fills in where that one missed at least two scrapes, or begins or ends two scrape intervals short of the other.
+Rows that are less than one scrape interval apart count as the same scrape.
+So `count_over_time` is never less than the best server's count, and no scrape counts twice. A single missed scrape is not filled in, so `max_over_time` then sees only what that server saw.
+An `anchored` or `smoothed` range includes the lookback around it.
+
+### Rates and other changes
+
+Twins can have different values, so Stemma never subtracts one twin's value from another's. These rules apply to both floats and native histograms:
+
+| Function | When the window needs more than one twin |
+|---|---|
+| `rate`, `increase`, `delta` | They prefer a twin that spans the window. Otherwise they add up the changes that each twin saw. |
+| `deriv`, `predict_linear` | Each twin's rows are shifted to continue from the previous twin's. The last twin's rows stay as stored. |
+| `irate`, `idelta` | They use the last two rows of one twin. |
+| `resets` | It counts the resets that any twin saw. Resets within one scrape interval of each other count once. |
+
+If neither server saw a period, the answer has a warning. A period of up to 5 minutes or 2.2 scrape intervals counts at the window's mean rate, and a longer one counts as one interval at that rate.

@@ -19,7 +19,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
-// docs/performance.md has these benchmarks' results. Run each with -benchtime 1x.
+// journal/earlier-runs.md has these benchmarks' results. Run each with -benchtime 1x.
 
 // rig is a cluster for a benchmark.
 type rig struct {

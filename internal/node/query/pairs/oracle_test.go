@@ -13,7 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
-// The oracle is docs/pairs.md again, a row at a time and with nothing kept between windows.
+// The oracle is the exact rule of journal/pairs.md again, a row at a time and with nothing kept between windows.
 
 // sample is a row of a twin.
 type sample struct {

@@ -73,7 +73,7 @@ Each is one run. The cost is that a node keeps up only while its groups' evaluat
 - When a member returned, the slot at the hand-over could be left unrecorded, since the old evaluator gave the group up before it had evaluated that slot. The test on real processes found that, and the simulator had not.
   A story now hands groups over again and again.
 - The same hand-over cancelled the evaluations that were under way. They are now finished.
-- An independent tester found four ways to fire or resolve an alert falsely, and one to lose recordings. Each now has a test.
+- An independent test found four ways to fire or resolve an alert falsely, and one to lose recordings. Each now has a test.
   - A restore gives the rule groups first, and its marks on the days to come counted as accepted losses, so rules ran on the rows so far. Such a mark now refuses a rule.
   - After a takeover the due slot was evaluated before the missed ones were made up, so a range over the group's own recording was short. Those are now made up first, and the rule waits if that fails.
   - A deleted group marked its series stale at once, although a renamed copy went on recording them. It now waits two intervals and looks, as Prometheus does.

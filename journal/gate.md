@@ -52,7 +52,7 @@ Counting the source does not show that the gate runs it. `internal/lab/gate/plan
 from `-test.list`. A job that was given tests by name fails unless its log shows that each ran. The tags `clients` and `migration` are
 outside the gate, as they were before. `sim/planted`'s log ends with the number of bugs caught, which must equal the count above.
 
-A reviewer who wrote none of this got the same counts with other commands, found no test under a different build tag and no looser flag,
+An independent check got the same counts with other commands, found no test under a different build tag and no looser flag,
 matched the logs of a whole run at 18b53b68 against the source (every package, every test of `test/` and `api/prom`, 500 seeds and 312
 planted bugs), and saw `go test -short ./test` fail with a panic in `main` just after it had passed.
 

@@ -49,7 +49,7 @@ The second is the one to build. Until then the cost is disk space, and a head th
 ## What went wrong
 
 - A restore of a tenant that had groups and no rows said that nothing was restored. It now counts the groups.
-- Loading a group unchanged saved it again under its old version. A deletion that had failed, and lay on one node that was down, then beat that confirmed load when the node returned. An independent tester found it.
-  Giving every load a new version would grow a head without end under a job that loads every minute. Doing so only ten times a day left the bug in place for just such jobs, as the tester showed.
+- Loading a group unchanged saved it again under its old version. A deletion that had failed, and lay on one node that was down, then beat that confirmed load when the node returned. An independent test found it.
+  Giving every load a new version would grow a head without end under a job that loads every minute. Doing so only ten times a day left the bug in place for just such jobs, as that test showed.
   Now each change first saves an *intent* on two of three. Any later reading therefore knows of every version that may exist, goes above it whatever the clocks say, and otherwise adds no row.
 - An accepted loss on the lasting day could crowd a real gap out of a refusal's short list. The list now prefers gaps that nobody has accepted.

@@ -1,6 +1,6 @@
 # A holder could give a backup erased blocks before it had heard of their purge
 
-- **Found by** an independent tester, on real processes, from a doubt in [the design](../backup-histories.md). It repeated in six runs of six.
+- **Found by** an independent test, on real processes, from a doubt in [the design](../backup-histories.md). It repeated in six runs of six.
 - **How it showed.** A node that was cut off from control repaired some writes from peers that had erased a tenant from them, and served them to a running backup. That backup was killed, and the site was put back to before the purge. The next backup said `whole`, and had none of the tenant's rows.
 - **Cause.** A file names the purges that its holder knows of. Repair moved erased blocks without the rules, so this holder knew of none, and the file passed for whole.
 - **Fix.** A request for blocks names the asker's rules, and the reply has what those lack, as a write's receipt does. The asker takes them before it stores the blocks.

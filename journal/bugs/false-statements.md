@@ -18,7 +18,7 @@ Where the text promised more than the code did and the promise could be kept, th
 | CX34, CX36 to CX44, QX39, QX40, QX43, QX44, QX46 to QX48, OX39 to OX44, OX47 to OX50, and nginx's reload of `ca.pem` | Text: each now agrees with the page or the run that was right |
 | CX35, CX45 | Both sides were true |
 
-Three of the changed texts are in the guarantees, and none narrows what the code did or the brief asks:
+Three of the changed texts are in the guarantees, and none narrows what the code did or what was promised:
 
 - P5 now says that every member must be back. A partition has not healed while one is away.
 - P7 says what "catches up" always meant in rule 3: the node learns which writes exist, and answers for none whose rows it lacks.

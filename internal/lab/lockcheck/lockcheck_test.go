@@ -11,7 +11,7 @@ import (
 
 const module = "github.com/corvane-telemetry/stemma/"
 
-// The order of Stemma's locks, which docs/architecture.md explains.
+// The order of Stemma's locks, which CONTRIBUTING.md explains.
 func TestLocksAreTakenInOrderAndNothingIsCalledBackUnderOne(t *testing.T) {
 	t.Parallel()
 	rules := lockcheck.Rules{

@@ -89,7 +89,7 @@ func New(cfg Config) *Admin {
 	a := &Admin{Verifier: verify.New(peers, cfg.Store), Spares: &Spares{store: cfg.Store}, cfg: cfg, peers: peers}
 	a.Salvager = salvage.NewReceiver(peers, cfg.Session, cfg.Store, cfg.Budget)
 	a.Backups = backup.NewServer(peers, a.Salvager, cfg.Reader, cfg.Store, cfg.Budget)
-	a.Usage = usage.New(peers, cfg.Store, cfg.Budget)
+	a.Usage = usage.New(peers, cfg.Store, cfg.Reader, cfg.Budget)
 	a.overview = cache[control.Overview]{rt: cfg.Runtime, ask: a.askControl, lifetime: overviewLifetime}
 	a.controls = cache[[]control.Process]{rt: cfg.Runtime, ask: a.canvass, lifetime: overviewLifetime}
 	a.summary = cache[summary]{rt: cfg.Runtime, ask: a.summarize, lifetime: summaryLifetime}

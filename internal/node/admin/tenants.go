@@ -34,7 +34,7 @@ type Tenants struct {
 	// Message says what a change has done.
 	Message string   `json:"message,omitempty"`
 	Tenants []Tenant `json:"tenants"`
-	// Uncounted says what the figures leave out, because nodes did not answer, or because deleted rows are in files that do not count.
+	// Uncounted says what the figures leave out, because nodes did not answer or lack rows, or because deleted rows are in files that do not count.
 	Uncounted []string `json:"uncounted"`
 }
 

@@ -114,7 +114,7 @@ func (a *Admin) serveTenantMetrics(w http.ResponseWriter, r *http.Request) {
 	factory := promauto.With(registry)
 	factory.NewGauge(prometheus.GaugeOpts{Name: "stemma_tenants_active", Help: "Tenants with active series."}).Set(float64(traffic.ActiveTenants))
 	factory.NewGauge(prometheus.GaugeOpts{
-		Name: "stemma_tenants_count_partial", Help: "1 if the figures by tenant lack those of a node or a shard.",
+		Name: "stemma_tenants_count_partial", Help: "1 if the figures by tenant may lack those of a node or a shard.",
 	}).Set(float64(min(1, len(traffic.Uncounted))))
 	for _, m := range measures {
 		if m.metric == "" {

@@ -2,6 +2,9 @@ package main
 
 // tenantBugs each remove one guard of deleting a tenant, or of its retention.
 var tenantBugs = []bug{
+	{"usage: a member that lacks rows counts", "TestUsageIsCountedByAMemberThatHasEveryRow", []edit{
+		{"node/admin/usage/activity.go", "if req.Whole {", "if false {"},
+	}},
 	{"tenants: a deletion has no grace", "TestADeletedTenantIsHiddenAndPurgedOnlyAfterItsGrace", []edit{
 		{"control/tenantlines.go", " && old.Deletion.Since <= ripe", ""},
 	}},

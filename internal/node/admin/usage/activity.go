@@ -25,7 +25,9 @@ type tally struct {
 	// tenant is that of the last series.
 	tenant string
 	// keys shrink while they have too many series.
-	keys    extent.Range
+	keys extent.Range
+	// counted is the writes that have been read.
+	counted extent.ByDay
 	giveWay func()
 }
 
@@ -34,17 +36,23 @@ type seriesID struct {
 	key    extent.Key
 }
 
-func (c *Counter) countActivity(ctx context.Context, req *request) (*Totals, error) {
-	totals := Totals{}
+func (c *Counter) countActivity(ctx context.Context, req *request) (_ *Totals, err error) {
+	totals, from := Totals{}, req.Now-activeFor.Milliseconds()
+	var owed extent.ByDay
+	if req.Whole {
+		if owed, err = c.owed(ctx, req.Keys, from); err != nil {
+			return nil, err
+		}
+	}
 	for left := req.Keys; len(left) > 0; {
 		t := &tally{
-			activeFrom: req.Now - activeFor.Milliseconds(), rateFrom: req.Now - rateSpan.Milliseconds(), now: req.Now,
+			activeFrom: from, rateFrom: req.Now - rateSpan.Milliseconds(), now: req.Now,
 			series: map[seriesID]*rows.Samples{}, keys: left[0], giveWay: c.giveWay,
 		}
 		if err := t.count(ctx, c.store, t.keys); err != nil {
 			return nil, err
 		}
-		left = left.Subtract(extent.Ranges{t.keys})
+		left, owed = left.Subtract(extent.Ranges{t.keys}), owed.Subtract(t.counted.Clip(t.keys))
 		recentRows := map[string]int{}
 		for id, recent := range t.series {
 			totals.add(id.tenant, Usage{ActiveSeries: 1})
@@ -54,6 +62,9 @@ func (c *Counter) countActivity(ctx context.Context, req *request) (*Totals, err
 			totals.add(name, Usage{RowsPerSecond: float64(n) / rateSpan.Seconds()})
 		}
 	}
+	if len(owed) > 0 {
+		return nil, errLacksRows
+	}
 	return &totals, nil
 }
 
@@ -61,13 +72,16 @@ func (t *tally) count(ctx context.Context, s *store.Store, keys extent.Range) er
 	snapshot := s.Snapshot(keys, extent.DayOf(t.activeFrom), extent.MaxDay)
 	defer snapshot.Close()
 	for _, day := range snapshot.Days {
+		var read []extent.Extent
 		for _, p := range day.Parts {
+			read = append(read, p.Extent.Clip(keys))
 			if err := t.countPart(ctx, p, keys); err != nil {
 				s.Fail(ctx, p, err)
 				return err
 			}
 		}
 		for _, h := range day.Heads {
+			read = append(read, h.Extent)
 			for _, series := range h.HandlesIn(t.keys) {
 				if t.keys.Last.Less(series.Key) {
 					break
@@ -76,6 +90,7 @@ func (t *tally) count(ctx context.Context, s *store.Store, keys extent.Range) er
 				t.note(series.Tenant(), series.Key)
 			}
 		}
+		t.counted = t.counted.With(day.Day, extent.UnionAll(read...))
 	}
 	return ctx.Err()
 }

@@ -14,6 +14,7 @@ const reuseFor, reuseRatio = 5 * time.Second, 20
 // recentCount is a node's last count for those who poll.
 type recentCount struct {
 	keys    extent.Ranges
+	whole   bool
 	totals  *Totals
 	expires time.Duration
 }
@@ -34,7 +35,7 @@ func (c *Counter) serveActivity(ctx context.Context, req *request) (*Totals, err
 	}
 	defer c.polling.Release()
 	rt := c.peers.Runtime
-	if began := rt.Uptime(); began >= c.recent.expires || !slices.Equal(c.recent.keys, req.Keys) {
+	if began := rt.Uptime(); began >= c.recent.expires || !slices.Equal(c.recent.keys, req.Keys) || req.Whole && !c.recent.whole {
 		// The count goes on if its caller gives up, so that the next gets an answer.
 		counting, cancel := rt.WithTimeout(context.WithoutCancel(ctx), countTimeout)
 		defer cancel()
@@ -42,7 +43,7 @@ func (c *Counter) serveActivity(ctx context.Context, req *request) (*Totals, err
 		if err != nil {
 			return nil, err
 		}
-		c.recent = recentCount{req.Keys, totals, rt.Uptime() + max(reuseFor, reuseRatio*(rt.Uptime()-began))}
+		c.recent = recentCount{req.Keys, req.Whole, totals, rt.Uptime() + max(reuseFor, reuseRatio*(rt.Uptime()-began))}
 	}
 	return c.recent.totals, nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
@@ -42,6 +43,8 @@ type request struct {
 	Now  int64
 	// Recent allows a count that was made for an earlier request.
 	Recent bool `cbor:",omitempty"`
+	// Whole has the count fail unless it reads every saved row.
+	Whole bool `cbor:",omitempty"`
 }
 
 // Usage is one tenant's.
@@ -84,6 +87,7 @@ func (t Totals) addAll(other Totals) {
 type Counter struct {
 	peers  ask.Peers
 	store  *store.Store
+	reader *query.Reader
 	budget *pace.Budget
 	// weighing lets one count of bytes run at a time, and guards weights.
 	weighing *sched.Semaphore
@@ -95,8 +99,8 @@ type Counter struct {
 }
 
 // New returns a Counter, and registers the calls that it serves for other nodes.
-func New(peers ask.Peers, store *store.Store, budget *pace.Budget) *Counter {
-	c := &Counter{peers: peers, store: store, budget: budget, weighing: sched.NewSemaphore(peers.Runtime, 1), weights: map[lineage.PartID][]weight{}}
+func New(peers ask.Peers, store *store.Store, reader *query.Reader, budget *pace.Budget) *Counter {
+	c := &Counter{peers: peers, store: store, reader: reader, budget: budget, weighing: sched.NewSemaphore(peers.Runtime, 1), weights: map[lineage.PartID][]weight{}}
 	c.polling = sched.NewSemaphore(peers.Runtime, 1)
 	trafficMethod.Handle(peers.Endpoint, c.serveTraffic)
 	pingMethod.Handle(peers.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
@@ -161,37 +165,49 @@ func (c *Counter) rollCall(ctx context.Context, lacking string) (running []quoru
 	return running, missing
 }
 
-// activity has one member of each shard count its recent rows, and the next if that fails. It says if none did.
+// activity counts each shard's recent rows on a member that has them all, or else on any, and says what that may leave out.
 func (c *Counter) activity(ctx context.Context, req request, running []quorum.NodeID) (_ Totals, missing []string) {
-	totals, keys, table := Totals{}, req.Keys, c.peers.View.Table()
 	now, _ := c.peers.View.Clock.Now() // a time that is in doubt will do
+	req.Now, req.Whole = now.UnixMilli(), true
+	totals := Totals{}
+	short, why := c.addActivity(ctx, totals, req, running)
+	if len(short) == 0 {
+		return totals, nil
+	}
+	req.Keys, req.Whole = short, false
+	if uncounted, _ := c.addActivity(ctx, totals, req, running); len(uncounted) > 0 {
+		return totals, []string{"the rates and series of shards that no member could count"}
+	}
+	return totals, []string{fmt.Sprintf("some rates and series, since no member is sure to have all their rows (%v)", why)}
+}
+
+// addActivity has one member of each shard count, and the next if that fails. It returns the keys that none counted, with one reason.
+func (c *Counter) addActivity(ctx context.Context, totals Totals, req request, running []quorum.NodeID) (left extent.Ranges, why error) {
+	left, table := req.Keys, c.peers.View.Table()
 	for turn := range quorum.Replicas {
 		shares := make([]extent.Ranges, len(running))
 		for _, rec := range table {
 			if i, runs := slices.BinarySearch(running, longestSeated(rec)[turn].Node); runs {
-				shares[i] = shares[i].Union(keys.Intersect(extent.Ranges{rec.Keys}))
+				shares[i] = shares[i].Union(left.Intersect(extent.Ranges{rec.Keys}))
 			}
 		}
-		replies := make([]*Totals, len(running))
+		replies, errs := make([]*Totals, len(running)), make([]error, len(running))
 		c.peers.Each(len(running), len(running), func(i int) {
-			if len(shares[i]) == 0 {
-				return
-			}
-			if reply, err := ask.One(ctx, c.peers, activityMethod, running[i], &request{shares[i], now.UnixMilli(), req.Recent}, countTimeout); err == nil {
-				replies[i] = reply
+			if share := req; len(shares[i]) > 0 {
+				share.Keys = shares[i]
+				replies[i], errs[i] = ask.One(ctx, c.peers, activityMethod, running[i], &share, countTimeout)
 			}
 		})
 		for i, reply := range replies {
-			if reply != nil {
+			if errs[i] != nil {
+				why = fmt.Errorf("%s: %w", running[i], errs[i])
+			} else if reply != nil {
 				totals.addAll(*reply)
-				keys = keys.Subtract(shares[i])
+				left = left.Subtract(shares[i])
 			}
 		}
 	}
-	if len(keys) > 0 {
-		missing = []string{"the rates and series of shards that no member could count"}
-	}
-	return totals, missing
+	return left, why
 }
 
 // longestSeated orders a shard's members by how long they have been ones. A new member may lack recent rows.

@@ -142,8 +142,18 @@ func TestAcceptingALossEndsRefusalsButNotWarnings(t *testing.T) {
 	require.NotContains(t, reply, "disk fire")
 }
 
-func TestADoubtIsNarrowedWhenItIsAccepted(t *testing.T) {
-	f := start(t, harness.Config{}, oneTenant)
+func TestANodeThatCannotReadTheLimitsSaysSo(t *testing.T) {
+	f := start(t, harness.Config{NodeFlags: []string{forgetLog}}, oneTenant)
+	succeed(t, f.operator("tenants", "limits", "default", "--active-series", "10"))
+	f.loseEverything()
+	refuse(t, f.operator("tenants", "limits"), "the limits cannot be read")
+	_, reply := f.call(http.MethodGet, "/api/v1/status/limits", "")
+	require.Contains(t, reply, "may not be the cluster's latest")
+}
+
+// acceptADoubt wipes two of the three nodes, and accepts the loss of the rows from a time on.
+func (f *fixture) acceptADoubt() (from time.Time) {
+	t := f.t
 	f.write(10)
 	f.converge()
 	for _, n := range f.Nodes[1:] {
@@ -158,14 +168,32 @@ func TestADoubtIsNarrowedWhenItIsAccepted(t *testing.T) {
 	require.Equal(t, []string{"default"}, doubt.Tenants)
 	require.Contains(t, succeed(t, f.operator("holes")), "stemma holes accept "+doubt.ID+" --from")
 
-	from := doubt.To.Add(-11 * time.Minute).Truncate(time.Second)
+	from = doubt.To.Add(-11 * time.Minute).Truncate(time.Second)
 	succeed(t, f.operator("holes", "accept", doubt.ID, "--reason=two disks", "--from", from.Format(time.RFC3339)))
 	f.converge()
+	return from
+}
+
+func TestADoubtIsNarrowedWhenItIsAccepted(t *testing.T) {
+	f := start(t, harness.Config{}, oneTenant)
+	from := f.acceptADoubt()
 	for at, partial := range map[time.Time]bool{from: true, from.Add(-time.Second): false} {
 		code, reply := f.call(http.MethodGet, fmt.Sprintf("/api/v1/query?query=up&time=%d", at.Unix()), "")
 		require.Equal(t, http.StatusOK, code, reply)
 		require.Equal(t, partial, strings.Contains(reply, `"isPartial":true`), reply)
 	}
+}
+
+func TestAfterAnAcceptedLossSettingsAreMarkedAndBlocksImport(t *testing.T) {
+	f := start(t, harness.Config{}, oneTenant)
+	from := f.acceptADoubt()
+	require.Contains(t, succeed(t, f.operator("tenants", "limits")), "warning: changes of limits may have been lost")
+	refuse(t, f.operator("rules", "get"), "groups may be missing, or older")
+	refuse(t, f.operator("rules", "get", "app"), "may have been lost")
+
+	dir := t.TempDir()
+	writeBlock(t, dir, hourly(t, "up", from.Add(-time.Hour), 2))
+	require.Equal(t, 1, f.importBlocks(dir, "--tenant", "new").Imported)
 }
 
 func TestLineageFollowsAPartAcrossReplicas(t *testing.T) {

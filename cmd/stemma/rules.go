@@ -117,10 +117,16 @@ type getRulesCmd struct {
 }
 
 func (c *getRulesCmd) Run(ctx context.Context, rules *rulesCmd) error {
-	return rulesCall(rules, func(client rulesapi.Client) (said, error) {
-		text, err := client.Get(ctx, c.Namespace, c.Group)
+	var losses []string
+	err := rulesCall(rules, func(client rulesapi.Client) (said, error) {
+		text, warnings, err := client.Get(ctx, c.Namespace, c.Group)
+		losses = warnings
 		return said{string(text)}, err
 	})
+	if err == nil && len(losses) > 0 {
+		return fmt.Errorf("groups may be missing, or older than those last loaded: %s", strings.Join(losses, "; "))
+	}
+	return err
 }
 
 type deleteRulesCmd struct {

@@ -206,14 +206,18 @@ func Probe(state string, check func() error) http.Handler {
 func (s *server) limitsStatus(w http.ResponseWriter, r *http.Request) {
 	q := s.Limits.Quota(tenant.From(r.Context()), time.Now())
 	active, top := q.Active(r.Context())
-	writeJSON(w, http.StatusOK, map[string]any{
+	reply := map[string]any{
 		"status": "success",
 		"data": map[string]any{
 			"limits":        q.Limits,
 			"active_series": active,
 			"top_metrics":   append([]quota.MetricCount{}, top...),
 		},
-	})
+	}
+	if warnings := s.Limits.Warnings(); len(warnings) > 0 {
+		reply["isPartial"], reply["warnings"] = true, warnings
+	}
+	writeJSON(w, http.StatusOK, reply)
 }
 
 func writeJSON(w http.ResponseWriter, status int, body any) {

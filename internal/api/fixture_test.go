@@ -73,6 +73,7 @@ type loneCounter struct{ client *quota.Client }
 
 func (loneCounter) Settings() map[quota.Setting]uint32 { return nil }
 func (loneCounter) LimitsChanged()                     {}
+func (loneCounter) Warnings() []string                 { return nil }
 func (c loneCounter) Client() *quota.Client            { return c.client }
 
 func (f *front) readActive(_ context.Context, tenant string, each func(*rows.Series) error) (err error) {

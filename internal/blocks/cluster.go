@@ -123,7 +123,9 @@ func (r *run) lacking(ctx context.Context, tenant string, from, to int64, want t
 		for lines.Scan() {
 			alive()
 			set, count, err := jsonl.Count(lines.Bytes())
-			if err != nil {
+			if errors.Is(err, jsonl.ErrPartial) { // over an accepted loss, the rows that did come still count
+				continue
+			} else if err != nil {
 				return err
 			}
 			if hash := hashOf(labels.New(set...)); want[hash] > 0 {

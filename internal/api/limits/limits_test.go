@@ -91,6 +91,7 @@ type settings map[quota.Setting]uint32
 
 func (s settings) Settings() map[quota.Setting]uint32 { return s }
 func (settings) LimitsChanged()                       {}
+func (settings) Warnings() []string                   { return nil }
 func (settings) Client() *quota.Client                { return nil }
 
 func TestATenantsOwnLimitGoesBeforeADefaultAndTheClustersBeforeTheFiles(t *testing.T) {

@@ -43,6 +43,7 @@ type Registry struct {
 // Cluster has the limits that are set for all nodes, and the counts that they share. *quota.Service implements it.
 type Cluster interface {
 	Settings() map[quota.Setting]uint32
+	Warnings() []string
 	Client() *quota.Client
 	LimitsChanged()
 }
@@ -133,6 +134,14 @@ func (r *Registry) of(tenant string) (_ Limits, sharedRate bool) {
 		return r.config.Load().of(tenant, nil)
 	}
 	return r.config.Load().of(tenant, r.Cluster.Settings())
+}
+
+// Warnings says why the limits in force may not be what operators last set.
+func (r *Registry) Warnings() []string {
+	if r == nil || r.Cluster == nil {
+		return nil
+	}
+	return r.Cluster.Warnings()
 }
 
 // Quota returns a tenant's limits and usage, for one request made at now.

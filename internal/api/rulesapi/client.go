@@ -23,13 +23,17 @@ type Client struct {
 	Tenant string
 }
 
-func (c Client) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+func (c Client) call(ctx context.Context, method, path string, body []byte) (reply []byte, warnings []string, _ error) {
 	resp, err := c.Node.AsTenant(ctx, c.Tenant, method, path, "", bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer resp.Body.Close()
-	return io.ReadAll(resp.Body)
+	for _, header := range resp.Header.Values("Warning") {
+		warnings = append(warnings, strings.Trim(strings.TrimPrefix(header, warningCode), `"`))
+	}
+	reply, err = io.ReadAll(resp.Body)
+	return reply, warnings, err
 }
 
 func pathOf(names ...string) string {
@@ -44,18 +48,19 @@ func pathOf(names ...string) string {
 
 // Load creates or replaces the groups of a file.
 func (c Client) Load(ctx context.Context, namespace string, file []byte) error {
-	_, err := c.call(ctx, http.MethodPost, pathOf(namespace), file)
+	_, _, err := c.call(ctx, http.MethodPost, pathOf(namespace), file)
 	return err
 }
 
 // Get returns the YAML of a group. With an empty name it is that of a namespace, and with two that of all.
-func (c Client) Get(ctx context.Context, namespace, group string) ([]byte, error) {
+// The warnings name losses that may have undone changes.
+func (c Client) Get(ctx context.Context, namespace, group string) (text []byte, warnings []string, _ error) {
 	return c.call(ctx, http.MethodGet, pathOf(namespace, group), nil)
 }
 
 // Delete removes a group, or with an empty name all those of a namespace.
 func (c Client) Delete(ctx context.Context, namespace, group string) error {
-	_, err := c.call(ctx, http.MethodDelete, pathOf(namespace, group), nil)
+	_, _, err := c.call(ctx, http.MethodDelete, pathOf(namespace, group), nil)
 	return err
 }
 
@@ -64,7 +69,7 @@ type State struct{ Reply[Groups] }
 
 // State returns the tenant's.
 func (c Client) State(ctx context.Context) (state State, _ error) {
-	text, err := c.call(ctx, http.MethodGet, "/api/v1/rules", nil)
+	text, _, err := c.call(ctx, http.MethodGet, "/api/v1/rules", nil)
 	if err != nil {
 		return state, err
 	}

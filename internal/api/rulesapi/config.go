@@ -124,6 +124,9 @@ func idOf(r *http.Request) ruler.ID {
 	return ruler.ID{Tenant: tenant.From(r.Context()), Namespace: r.PathValue("namespace"), Name: r.PathValue("group")}
 }
 
+// warningCode begins a Warning header, whose quoted text follows.
+const warningCode = "199 - "
+
 func notFound(id ruler.ID) error {
 	if id.Name != "" {
 		return fmt.Errorf("%v is %w", id, ruler.ErrNotFound)
@@ -138,9 +141,12 @@ func (s *server) get(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	for _, warning := range warnings[:min(len(warnings), 3)] { // a proxy takes a node with long headers for broken
-		w.Header().Add("Warning", "199 - "+strconv.QuoteToASCII(fmt.Sprintf("%.200s", warning)))
+		w.Header().Add("Warning", warningCode+strconv.QuoteToASCII(fmt.Sprintf("%.200s", warning)))
 	}
 	if len(groups) == 0 && id.Namespace != "" {
+		if len(warnings) > 0 {
+			return fmt.Errorf("%w, and may have been lost: %s", notFound(id), warnings[0])
+		}
 		return notFound(id)
 	}
 	namespaces := map[rulefile.Text][]*rulefile.Group{}

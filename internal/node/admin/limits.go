@@ -25,6 +25,8 @@ type Limits struct {
 	Tenants  map[string]map[quota.Limit]uint32 `json:"tenants"`
 	// Late has the nodes that did not confirm a change.
 	Late []quorum.NodeID `json:"late,omitempty"`
+	// Warnings name the accepted losses that may have undone changes.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // LimitsChange sets limits of some tenants, or the defaults. A nil value unsets one.
@@ -43,7 +45,7 @@ func (a *Admin) Limits(ctx context.Context, names ...string) (Limits, error) {
 	if err != nil {
 		return Limits{}, err
 	}
-	list := Limits{Defaults: map[quota.Limit]uint32{}, Tenants: map[string]map[quota.Limit]uint32{}}
+	list := Limits{Defaults: map[quota.Limit]uint32{}, Tenants: map[string]map[quota.Limit]uint32{}, Warnings: settings.Warnings}
 	for _, name := range names {
 		list.Tenants[name] = map[quota.Limit]uint32{}
 	}
@@ -156,6 +158,9 @@ func (l Limits) Print(w io.Writer) {
 		row(name, l.Tenants[name], unsetLimit)
 	}
 	table.flush()
+	for _, line := range l.Warnings {
+		fmt.Fprintln(w, "warning:", line)
+	}
 	if len(l.Late) > 0 {
 		fmt.Fprintf(w, "The change is saved. %v did not confirm it, and will apply it within seconds of being back.\n", l.Late)
 	}

@@ -8,6 +8,7 @@ package quota
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"slices"
@@ -60,6 +61,8 @@ type Service struct {
 	client   *Client
 	counter  *Counter
 	settings atomic.Pointer[Settings]
+	// unread is why the settings may not be the latest, if the last look for changes failed.
+	unread atomic.Pointer[error]
 	// loading lets one reading of the settings run at a time, so that an older one never replaces a newer.
 	loading *sched.Semaphore
 	// timedOut has the nodes to which the last call failed, and not at once.
@@ -74,6 +77,7 @@ type Service struct {
 func New(life context.Context, cfg Config) *Service {
 	s := &Service{cfg: cfg, loading: sched.NewSemaphore(cfg.Runtime, 1), started: make(chan struct{})}
 	s.settings.Store(&Settings{})
+	s.unread.Store(new(errors.New("the node has just started")))
 	s.counter = NewCounter(life, cfg.Runtime, s.readSeries, cmp.Or(cfg.MemoryBytes, defaultMemoryBytes))
 	s.client = &Client{Runtime: cfg.Runtime, Counters: s.counters, Call: s.call}
 	cfg.Memory.Count("limits", s.counter.maxBytes, s.counter.bytes.Load)

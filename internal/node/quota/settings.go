@@ -54,12 +54,22 @@ type Setting struct {
 type Settings struct {
 	// Values lacks those that are not set. Zero means no limit.
 	Values map[Setting]uint32
+	// Warnings name the accepted losses that may have undone changes.
+	Warnings []string
 	// version is the highest of any change.
 	version uint64
 }
 
 // Settings returns the latest that this node has read.
 func (s *Service) Settings() map[Setting]uint32 { return s.settings.Load().Values }
+
+// Warnings says why Settings may not be what operators last set.
+func (s *Service) Warnings() []string {
+	if err := *s.unread.Load(); err != nil {
+		return []string{fmt.Sprintf("these limits are in force on this node, but may not be the cluster's latest: %v", err)}
+	}
+	return s.settings.Load().Warnings
+}
 
 // LimitsChanged tells this node's counter that some limit has changed.
 func (s *Service) LimitsChanged() { s.counter.LimitsChanged() }
@@ -88,7 +98,7 @@ func (s *Service) Load(ctx context.Context) (*Settings, error) {
 		value   string
 	}
 	latest := map[Setting]change{}
-	_, err := s.cfg.Reader.Stream(ctx, query.Request{
+	gaps, err := s.cfg.Reader.Stream(ctx, query.Request{
 		Tenant: rows.AnnexOf(rows.ClusterTenant), MinTime: extent.LastingDay.Start(), MaxTime: extent.LastingDay.End(),
 		Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, rows.MetricName, settingMetric)},
 	}, func(found query.Series) error {
@@ -103,6 +113,9 @@ func (s *Service) Load(ctx context.Context) (*Settings, error) {
 		return nil, fmt.Errorf("the limits cannot be read: %w", err)
 	}
 	settings := &Settings{Values: map[Setting]uint32{}}
+	for _, loss := range gaps.Strings() {
+		settings.Warnings = append(settings.Warnings, "changes of limits may have been lost: "+loss)
+	}
 	for setting, c := range latest {
 		settings.version = max(settings.version, c.version)
 		if value, err := strconv.ParseUint(c.value, 10, 32); err == nil {
@@ -183,7 +196,7 @@ func (s *Service) watch(ctx context.Context) {
 				readOnce, readTwice = known, readOnce
 			}
 		}
-		if err != nil || !known.Equal(readTwice) {
+		if s.unread.Store(&err); err != nil || !known.Equal(readTwice) {
 			wait = watchAgain
 		}
 		if err != nil && rt.Uptime()-began < patience { // the members may be starting too

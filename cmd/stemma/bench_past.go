@@ -20,6 +20,7 @@ type benchPast struct {
 	DaySteps int       `group:"The history: the same in every run" help:"Rows of a series in a day." default:"48"`
 	Series   int       `group:"The history: the same in every run" help:"Series, over all shares." default:"20000"`
 	Tenants  int       `group:"The history: the same in every run" help:"Tenants, of very uneven size." default:"600"`
+	Even     bool      `group:"The history: the same in every run" help:"Give all tenants the same size instead, which fills a large cluster sooner."`
 	Noise    bool      `group:"The history: the same in every run" help:"Send values that barely compress."`
 	Padding  int       `group:"The history: the same in every run" help:"Characters of a random label on each series, which fills disks for little CPU."`
 
@@ -54,7 +55,7 @@ func (c *benchPast) Run(ctx context.Context) error {
 	}
 	defer client.Close()
 	history := loadgen.NewHistory(loadgen.HistoryConfig{
-		Seed: c.Seed, Series: c.Series, Tenants: c.Tenants, Noise: c.Noise, Padding: c.Padding,
+		Seed: c.Seed, Series: c.Series, Tenants: c.Tenants, Even: c.Even, Noise: c.Noise, Padding: c.Padding,
 		Days: c.Days, DaySteps: c.DaySteps, Until: c.Until,
 	}, client, c.Share, c.Shares)
 	if history == nil {

@@ -23,7 +23,7 @@ const (
 type HistoryConfig struct {
 	Seed            uint64
 	Series, Tenants int
-	Noise           bool
+	Even, Noise     bool
 	Padding         int
 	// Days counts the day of Until too. That one has as many rows as the others, closer together.
 	Days     int
@@ -55,7 +55,7 @@ func NewHistory(cfg HistoryConfig, client *Client, index, count int) *History {
 	h := &History{cfg: cfg}
 	midnight, daySteps := cfg.Until.Add(-time.Second).Truncate(day), cfg.DaySteps+cfg.Repeats
 	shape := Config{
-		Seed: cfg.Seed, Series: cfg.Series, Tenants: cfg.Tenants, Noise: cfg.Noise, Padding: cfg.Padding,
+		Seed: cfg.Seed, Series: cfg.Series, Tenants: cfg.Tenants, Even: cfg.Even, Noise: cfg.Noise, Padding: cfg.Padding,
 		RequestRows: max(historyRequestRows*labelBytes/(labelBytes+cfg.Padding), 1), Lifetime: podDays * daySteps,
 	}
 	between := func(from, to time.Time, steps int) *Driver {

@@ -37,7 +37,8 @@ var (
 )
 
 // builtBinary is the variable by which a run passes its binary on to the runs that it starts.
-const builtBinary = "STEMMA_TEST_BINARY"
+// Were it to begin with STEMMA_, each process would first search every command's flags for it.
+const builtBinary = "TESTED_STEMMA"
 
 // quickTests are the ones that -short runs.
 var quickTests = []func(*testing.T){
@@ -78,6 +79,10 @@ func TestMain(m *testing.M) {
 	}
 	info, _ := debug.ReadBuildInfo()
 	race = slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	// The race detector would have each command sleep for a second after its main has returned.
+	if err := os.Setenv("GORACE", "atexit_sleep_ms=20 "+os.Getenv("GORACE")); err != nil {
+		panic(err)
+	}
 	if binary = os.Getenv(builtBinary); binary != "" {
 		m.Run()
 		return

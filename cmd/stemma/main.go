@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/signal"
 	"reflect"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -82,14 +83,14 @@ func newParser(grammar any) *kong.Kong {
 	)
 }
 
-// grammarFor leaves a node's command line without the other commands. Building
-// them all takes a quarter of the time until it can register.
+// grammarFor leaves the line of a one-word command without the others. Building them all takes
+// a quarter of the time until a node can register, and half of a short command's.
 func grammarFor(command string) any {
-	if command != "node" {
-		return &commands{}
+	named := func(field string) bool { return strings.ToLower(field) == command }
+	if field, ok := reflect.TypeFor[commands]().FieldByNameFunc(named); ok {
+		return reflect.New(reflect.StructOf([]reflect.StructField{field})).Interface()
 	}
-	node, _ := reflect.TypeFor[commands]().FieldByName("Node")
-	return reflect.New(reflect.StructOf([]reflect.StructField{node})).Interface()
+	return &commands{}
 }
 
 // withAliases accepts the other usual ways of asking for help and the version.

@@ -160,7 +160,7 @@ func (s *suite) compile(ctx context.Context, flags ...string) error {
 	return err
 }
 
-func (s *suite) env() string { return "STEMMA_TEST_BINARY=" + s.binary }
+func (s *suite) env() string { return "TESTED_STEMMA=" + s.binary }
 
 func (s *suite) job(name string, cores int, tests ...string) job {
 	j := job{name: name, cores: cores, dir: s.dir, mustRun: tests, args: []string{

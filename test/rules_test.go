@@ -50,6 +50,29 @@ func (f *fixture) awaitGroup(name string, via *harness.Node, what string, reache
 
 func evaluated(g rulesapi.Group) bool { return !g.LastEvaluation.IsZero() }
 
+// awaitEvaluators waits until each of three nodes evaluates some of a tenant's groups. Before that, a group may change hands in
+// the middle of its first evaluation. It loads groups that record nothing, and that are listed last.
+func (f *fixture) awaitEvaluators(name string) {
+	f.t.Helper()
+	groups := make([]string, 12)
+	for i := range groups {
+		groups[i] = fmt.Sprintf("{name: g%d, interval: 1s, rules: [{alert: Never, expr: vector(0) > 0}]}", i)
+	}
+	succeed(f.t, f.operator("rules", "load", "--tenant", name, "--namespace", "idle", ruleFile(f.t, "groups: ["+strings.Join(groups, ", ")+"]")))
+	f.must(harness.Await(f.ctx, "every node to evaluate", 200*time.Millisecond, func(ctx context.Context) error {
+		state, err := rulesapi.Client{Node: f.victim.Admin, Tenant: name}.State(ctx)
+		if err != nil {
+			return err
+		}
+		for _, n := range f.Nodes {
+			if !slices.ContainsFunc(state.Data.Groups, func(g rulesapi.Group) bool { return g.Evaluator == n.ID && evaluated(g) }) {
+				return fmt.Errorf("%s does not", n.ID)
+			}
+		}
+		return nil
+	}))
+}
+
 // sentAlert is one that a node has posted, with the tenant of the request.
 type sentAlert struct {
 	Tenant              string
@@ -222,8 +245,20 @@ func TestAGroupMovesWithItsAlertsWhenItsNodeIsKilled(t *testing.T) {
 	limits := filepath.Join(t.TempDir(), "limits.yml") // the recording leaves no room for the alerts' series
 	require.NoError(t, os.WriteFile(limits, []byte("tenants: {acme: {active_series: 1}}\n"), 0o600))
 	f := start(t, harness.Config{NodeFlags: []string{"--alertmanager-url", alertmanager, "--limits", limits}}, oneTenant)
+	awaitSent := func(what string, times int) {
+		f.must(harness.Await(f.ctx, what, 200*time.Millisecond, func(context.Context) error {
+			if len(sent()) < times {
+				return fmt.Errorf("the nodes have sent %v", sent())
+			}
+			return nil
+		}))
+	}
+	f.awaitEvaluators("acme")
 	succeed(t, f.operator("rules", "load", "--tenant", "acme", ruleFile(t, everFiring)))
-	before := f.awaitGroup("acme", f.victim, "an alert", func(g rulesapi.Group) bool { return g.Rules[1].State == "firing" && g.Rules[1].Health == "ok" })
+	before := f.awaitGroup("acme", f.victim, "both alerts", func(g rulesapi.Group) bool {
+		return !slices.ContainsFunc(g.Rules[1:], func(r rulesapi.Rule) bool { return len(r.Alerts) == 0 || r.Health != "ok" })
+	})
+	awaitSent("the evaluator to send the alert", 1)
 
 	lost := f.Nodes[slices.IndexFunc(f.Nodes, func(n *harness.Node) bool { return n.ID == before.Evaluator })]
 	via := f.Without(lost)[0]
@@ -241,12 +276,7 @@ func TestAGroupMovesWithItsAlertsWhenItsNodeIsKilled(t *testing.T) {
 			return nil
 		})
 	}))
-	f.must(harness.Await(f.ctx, "both evaluators to have sent the alert", 200*time.Millisecond, func(context.Context) error {
-		if len(sent()) < 2 {
-			return fmt.Errorf("they have sent %v", sent())
-		}
-		return nil
-	}))
+	awaitSent("the next evaluator to send it", 2)
 	for _, a := range sent() {
 		require.Equal(t, "acme", a.Tenant)
 		require.Equal(t, map[string]string{"alertname": "Firing", "tenant": "acme", "exported_tenant": "mine"}, a.Labels)

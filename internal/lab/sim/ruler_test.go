@@ -101,6 +101,39 @@ func TestAnotherNodeTakesOverAGroupAndItsPendingAlert(t *testing.T) {
 	})
 }
 
+// A shard's first groups go to the member that is ready first, and a moment later to those that they rank highest.
+func TestAMemberThatIsReadyLastGoesOnFromWhatTheFirstHasDone(t *testing.T) {
+	play(t, func(s *story) {
+		r := &ruled{story: s, Rulers: s.StartRulers()}
+		r.Interval = time.Second
+		r.Flip()
+		for i := range 30 {
+			r.groups = append(r.groups, fmt.Sprint("g", i))
+			r.NoError(r.Load(s.a, r.groups[i]))
+		}
+		var lifts []func()
+		for i, h := range r.Hosts {
+			lifts = append(lifts, r.delay(time.Duration(i+1)*200*time.Millisecond, calls(h, "query.")))
+		}
+		r.Sleep(3 * time.Second)
+		for _, lift := range lifts {
+			lift()
+		}
+		r.Sleep(10 * time.Second)
+		r.NoError(r.Do(r.a, func(ctx context.Context, own *ruler.Ruler) error {
+			groups, _, err := own.Report(ctx, sim.Ruled)
+			moved := false
+			for _, g := range groups {
+				first := r.Evaluations[slices.IndexFunc(r.Evaluations, func(e sim.Evaluation) bool { return e.Group == g.Name })]
+				r.Equal(first.Slot.UnixMilli(), g.Rules[1].Alerts[0].ActiveAt, g.Name)
+				moved = moved || first.Node != g.Node
+			}
+			r.True(moved)
+			return err
+		}))
+	})
+}
+
 func TestATakeoverJustAfterAChangeOfScheduleKeepsTheAlerts(t *testing.T) {
 	for name, change := range map[string]func(*ruled){
 		"interval": func(r *ruled) { r.Interval += 7013 * time.Millisecond },

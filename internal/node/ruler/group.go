@@ -44,6 +44,8 @@ type group struct {
 	confirmed version
 	// recalled says that its state is from a whole reading, and has been kept up since.
 	recalled bool
+	// stoodBy says that the node has not always been its evaluator since then.
+	stoodBy bool
 	// done is the latest slot that is evaluated or owed. A slot is an instant at which the group is due, in Unix milliseconds.
 	done  int64
 	debts []debt
@@ -132,7 +134,12 @@ func (g *group) step(ctx context.Context) time.Duration {
 	}
 	// The slot that is due goes with the group, so it is evaluated however often the group has moved since.
 	if !g.r.isEvaluator(g.key, now.UnixMilli()) {
+		g.stoodBy = true
 		return min(tick, g.stored.Every()/2)
+	}
+	if g.stoodBy { // a member whose offer began a moment sooner may have evaluated it
+		g.stoodBy, g.recalled = false, false
+		return 0
 	}
 	if slot > g.done {
 		g.evaluateInTurn(ctx, slot)

@@ -16,7 +16,11 @@ var rulerBugs = []bug{
 	}},
 	{"ruler: a node that was cut off keeps its old state", "TestANodeThatWasCutOffLearnsThatItsAlertHasResolvedAndBegunAgain", []edit{
 		{"node/ruler/group.go", "if g.overtaken.Swap(false) {", "if false {"},
+		{"node/ruler/group.go", "g.stoodBy = true", ""},
 		{"node/ruler/owners.go", "case first(h.key, members) != r.View.Self() ||", "case (g == nil && first(h.key, members) != r.View.Self()) ||"},
+	}},
+	{"ruler: a node that has stood by keeps its old state", "TestAMemberThatIsReadyLastGoesOnFromWhatTheFirstHasDone", []edit{
+		{"node/ruler/group.go", "g.stoodBy = true", ""},
 	}},
 	{"ruler: each node has its own instants", "TestTwoEvaluatorsAtOnceRecordEachSlotOnce", []edit{
 		{"node/ruler/group.go", "int64(g.key.Lo % uint64(interval))", "int64((g.key.Lo + uint64(g.r.View.Self()[1])) % uint64(interval))"},
@@ -29,6 +33,7 @@ var rulerBugs = []bug{
 	}},
 	{"ruler: a slot that fell to another node counts as recorded", "TestNoSlotIsLeftOutWhenGroupsChangeHandsAgainAndAgain", []edit{
 		{"node/ruler/group.go", "if !g.r.isEvaluator(g.key, now.UnixMilli()) {", "if !g.r.isEvaluator(g.key, slot) {\ng.done = max(g.done, slot)"},
+		{"node/ruler/group.go", "g.stoodBy = true", ""},
 	}},
 	{"ruler: all groups are evaluated at once", "TestGroupsWaitForEachOtherWhileQueriesAreSlow", []edit{
 		{"node/ruler/group.go", "g.makeUpFirst(ctx, slot)", "place.Leave()\ng.makeUpFirst(ctx, slot)"},

@@ -124,3 +124,21 @@ func TestARemoteReadThatFailsOnItsWayEndsWithinAFrame(t *testing.T) {
 	require.NotEmpty(t, got)
 	require.Equal(t, want[:len(got)], got)
 }
+
+// What a read holds while it sends can be had back only by cutting it off.
+func TestARemoteReadHoldsLittleWhileMemoryIsShort(t *testing.T) {
+	const memory, left = 16 << 20, 3 << 20
+	f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: memory})
+	want := f.writeUneven()
+	other := f.api.engine.NewCall(t.Context(), "other")
+	defer other.Finish()
+	require.NoError(t, other.Hold(memory-left))
+
+	var most int64
+	w := triggered{httptest.NewRecorder(), func() { most = max(most, left-f.api.engine.Spare()) }}
+	f.api.ServeHTTP(w, httptest.NewRequestWithContext(tenant.With(t.Context(), "t"), http.MethodPost, remoteReadPath, framesRequest(t)))
+	got, err := readFrames(t, w.Body)
+	require.NoError(t, err)
+	require.Equal(t, want, got)
+	require.Less(t, most-sendBytes, int64(512<<10), "a usual batch aims at 1 MiB")
+}

@@ -126,7 +126,7 @@ type fixture struct {
 }
 
 // start runs a cluster for a parallel test. Unless the workload says otherwise,
-// all its rows fall on yesterday.
+// all its rows fall on the day before yesterday, which is closed at any hour.
 func start(t *testing.T, cfg harness.Config, workload loadgen.Config) *fixture {
 	ctx := parallel(t)
 	cfg.Binary, cfg.Dir, cfg.Nodes = cmp.Or(cfg.Binary, binary), t.TempDir(), max(cfg.Nodes, 3)
@@ -137,7 +137,7 @@ func start(t *testing.T, cfg harness.Config, workload loadgen.Config) *fixture {
 	t.Cleanup(func() { assert.NoError(t, c.Close()) })
 
 	if workload.Start.IsZero() {
-		workload.Start = time.Now().Add(-24 * time.Hour).Truncate(24 * time.Hour)
+		workload.Start = time.Now().Add(-48 * time.Hour).Truncate(24 * time.Hour)
 	}
 	d, err := c.Driver(loadgen.New(workload))
 	require.NoError(t, err)

@@ -43,7 +43,7 @@ type file struct {
 	leased  atomic.Int64
 	offered atomic.Pointer[Part] // what it was then; nil once it is being deleted
 	aliases []fileKey
-	doomed  bool // it is in Store.garbage
+	doomed  bool // it is in Store.garbage or Store.kept
 	// retryAt is the uptime before which a deletion that has failed is not tried again. Each new piece
 	// of garbage wakes the janitor, and a disk that refuses everything makes much of that.
 	retryAt time.Duration

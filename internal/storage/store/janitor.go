@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
@@ -45,19 +46,24 @@ func (s *Store) deleteGarbage(ctx context.Context) (next time.Duration) {
 	var due []*file
 	s.mu.Lock()
 	now, isClosing := s.rt.Uptime(), s.state >= closing
-	s.garbage = slices.DeleteFunc(s.garbage, func(f *file) bool {
+	for ; len(s.kept) > 0 && (s.kept[0].till <= now || isClosing); s.kept = s.kept[1:] {
+		s.garbage, s.kept[0].file = append(s.garbage, s.kept[0].file), nil
+	}
+	for _, f := range s.garbage {
+		till := max(time.Duration(f.leased.Load()), f.retryAt)
 		switch {
 		case f.pins.Load() > 0 || f.part != nil || s.files[f.fileKey] != f:
 			f.doomed = false // collect will be called again if it needs to be
-		case f.keptTill() > now && !isClosing:
-			next = sooner(next, f.keptTill()-now)
-			return false
+		case till > now && !isClosing:
+			s.kept = slices.Insert(s.kept, sort.Search(len(s.kept), func(i int) bool { return s.kept[i].till > till }), keptFile{f, till})
 		default:
 			f.offered.Store(nil)
 			due = append(due, f)
 		}
-		return true
-	})
+	}
+	if s.garbage = nil; len(s.kept) > 0 {
+		next = s.kept[0].till - now
+	}
 	s.mu.Unlock()
 
 	s.closeReaders(maxOpenParts)
@@ -67,7 +73,11 @@ func (s *Store) deleteGarbage(ctx context.Context) (next time.Duration) {
 	return next
 }
 
-func (f *file) keptTill() time.Duration { return max(time.Duration(f.leased.Load()), f.retryAt) }
+// keptFile is garbage that waits for a lease to end, or for a retry. There may be thousands, so no wake looks at it sooner.
+type keptFile struct {
+	file *file
+	till time.Duration
+}
 
 // deleteFile deletes a file, or else leaves it in the garbage.
 func (s *Store) deleteFile(ctx context.Context, f *file) error {
@@ -81,7 +91,7 @@ func (s *Store) deleteFile(ctx context.Context, f *file) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err != nil { // retries fall due together, since each wake looks at all the garbage
+	if err != nil { // retries fall due together, and so share a wake
 		f.retryAt, s.garbage = (s.rt.Uptime() + pause).Truncate(retryInterval/4), append(s.garbage, f)
 		return err
 	}

@@ -122,6 +122,7 @@ type Store struct {
 	files   map[fileKey]*file // every file of the bucket in use, by its own id
 	aliases map[fileKey]*file // by the ids that claims gave them later
 	garbage []*file           // those to delete
+	kept    []keptFile        // and those to delete later, the soonest first
 
 	suspects suspects
 

@@ -260,9 +260,9 @@ func (c *Cluster) unknown(rec *quorum.Record, cells []store.Cell) *Row {
 		known[loss.Day] = known[loss.Day].Union(loss.Extent)
 	}
 	horizon := c.horizon()
-	for _, w := range c.ledger.writes {
-		keys, ok := w.keys.Intersect(rec.Keys)
-		if !ok || w.day < horizon || known[w.day].HasWrite(keys, w.id) {
+	for _, w := range c.ledger.writesIn(rec.Keys) {
+		keys, _ := w.keys.Intersect(rec.Keys)
+		if w.day < horizon || known[w.day].HasWrite(keys, w.id) {
 			continue
 		}
 		for _, r := range w.rows {

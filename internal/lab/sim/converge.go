@@ -18,6 +18,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // Status polls begin firstPoll apart, and slow down to lastPoll.
@@ -72,9 +73,14 @@ func (c *Cluster) convergeSince(began time.Duration) {
 		h.Start()
 	}
 	for _, h := range c.hostsIn(c.harm.struck) {
+		var retry sched.Backoff // a damaged file may stay unlisted for a lease, and each try reads all the others
 		c.awaitSince(began, h.Addr+" has scrubbed", func() bool {
 			c.Control.identifyIfNeeded()
-			return h.scrubHarm()
+			serving, seen := h.Serving(), h.scrubHarm()
+			if serving && !seen {
+				c.Sleep(retry.Next(pollEvery, time.Second))
+			}
+			return seen
 		})
 	}
 	for pause := firstPoll; ; pause = min(pause+pause/4, lastPoll) {

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -40,6 +42,19 @@ func Explore(seed uint64, opts Options, tweaks ...func(*Settings)) (Stats, error
 		}
 		c.countShapes()
 	})
+}
+
+// Weight guesses from a seed's settings what its run costs beside others. Rows of closed days cost most, in small shelves above all.
+func Weight(seed uint64) float64 {
+	s := randomSettings(rand.New(rand.NewPCG(seed, 0))) //nolint:gosec // as in Explore
+	var closed float64
+	if s.ToMidnight < time.Hour && s.Policy.CloseAfter != 0 {
+		closed = 1
+	} else if s.MaxLate > day {
+		closed = 0.8
+	}
+	perClosedRow := 10 + 10_000/float64(cmp.Or(s.Policy.ShelfBytes, math.MaxInt64))
+	return float64(s.Writers*s.BatchRows) / s.Rest.Seconds() * (1 + s.LateChance*closed*perClosedRow)
 }
 
 // A storm is one round of faults. It uses only some kinds, so that rare

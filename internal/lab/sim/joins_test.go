@@ -15,7 +15,7 @@ func fewShards(s *sim.Settings) { s.Policy.JoinAbove = 1 }
 
 // TestSeedsWithJoins has busy shards split and join again all the time, which the default policy never would.
 func TestSeedsWithJoins(t *testing.T) {
-	explore(t, max(*seedCount/4, 4), func(i int) uint64 { return *firstSeed + uint64(i) }, fewShards, func(s *sim.Settings) {
+	explore(t, max(*seedCount/4, 4), fewShards, func(s *sim.Settings) {
 		s.Nodes = max(s.Nodes, 4)
 		s.Policy.JoinedShare, s.Policy.SplitRowsPerSecond, s.Policy.Settle = 10, 2, time.Second
 	})

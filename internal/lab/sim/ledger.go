@@ -72,8 +72,27 @@ type write struct {
 	rows []*Row
 }
 
+// shardWrites is those of the ledger's first seen writes that have a row in one range of keys.
+type shardWrites struct {
+	seen   int
+	writes []write
+}
+
+// writesIn returns the writes that have a row at some keys. It is asked of every shard several times a second.
+func (l *ledger) writesIn(keys extent.Range) []write {
+	found := l.byShard[keys]
+	for _, w := range l.writes[found.seen:] {
+		if w.keys.Overlaps(keys) && slices.ContainsFunc(w.rows, func(r *Row) bool { return keys.Contains(r.series.Key) }) {
+			found.writes = append(found.writes, w)
+		}
+	}
+	l.byShard[keys] = shardWrites{len(l.writes), found.writes}
+	return found.writes
+}
+
 // ledger is the truth that the cluster is judged against.
 type ledger struct {
+	byShard map[extent.Range]shardWrites
 	series  []*history
 	byName  map[seriesName]*history
 	rows    []*Row
@@ -84,7 +103,7 @@ type ledger struct {
 }
 
 func newLedger() *ledger {
-	return &ledger{byName: map[seriesName]*history{}, byID: map[extent.WriteID]int{}, fates: map[string]*fate{}, audited: audited{}}
+	return &ledger{byShard: map[extent.Range]shardWrites{}, byName: map[seriesName]*history{}, byID: map[extent.WriteID]int{}, fates: map[string]*fate{}, audited: audited{}}
 }
 
 // enter notes that a client is about to send a row.

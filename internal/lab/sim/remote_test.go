@@ -144,5 +144,5 @@ func TestADamagedIndexWaitsForItsBucket(t *testing.T) {
 
 // TestSeeds has local buckets. Here every storm also takes remote ones away.
 func TestSeedsOnS3(t *testing.T) {
-	explore(t, max(*seedCount/8, 1), func(i int) uint64 { return *firstSeed + uint64(i) }, func(s *sim.Settings) { s.RemoteBucket = true })
+	explore(t, max(*seedCount/8, 1), func(s *sim.Settings) { s.RemoteBucket = true })
 }

@@ -2,13 +2,9 @@ package sim_test
 
 import (
 	"context"
-	"fmt"
 	"math"
-	"runtime"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
@@ -23,7 +19,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
-	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // failOnA makes a change that saves its last rows only on a, and then another while a is down.
@@ -204,13 +199,4 @@ func TestARestoreOfRuleGroupsWaitsForTheUpgradeToBeFinished(t *testing.T) {
 	})
 }
 
-func TestRuleGroupsSurviveStorms(t *testing.T) {
-	t.Parallel()
-	require.NoError(t, sched.Each(sched.Real, *seedCount/5, runtime.GOMAXPROCS(0), func(i int) error {
-		seed := *firstSeed + uint64(i)
-		if _, err := sim.ExploreRules(seed, options()); err != nil {
-			return fmt.Errorf("seed %d: %w", seed, err)
-		}
-		return nil
-	}))
-}
+func TestRuleGroupsSurviveStorms(t *testing.T) { runSeeds(t, *seedCount/5, sim.ExploreRules) }

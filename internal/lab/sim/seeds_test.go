@@ -1,19 +1,21 @@
 package sim_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
-	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 var (
@@ -51,30 +53,58 @@ func options() sim.Options {
 	return sim.Options{Trace: os.Stdout, Packets: *packets}
 }
 
-// explore runs seeds on every processor, and returns what happened in each.
-func explore(t *testing.T, count int, seed func(i int) uint64, tweaks ...func(*sim.Settings)) []sim.Stats {
+// processors has a place for each seed that is running, in whichever test.
+var processors = make(chan struct{}, runtime.GOMAXPROCS(0))
+
+// runSeeds runs so many seeds, and returns what happened in each. It makes the test parallel, but starts them
+// at once, the heaviest first. A few take a hundred times as long as most, and so should run beside all the rest.
+func runSeeds(t *testing.T, count int, run func(uint64, sim.Options) (sim.Stats, error)) []sim.Stats {
 	t.Helper()
 	runs := make([]sim.Stats, count)
-	require.NoError(t, sched.Each(sched.Real, count, runtime.GOMAXPROCS(0), func(i int) error {
-		began := time.Now()
+	one := func(i int) {
+		seed, began := *firstSeed+uint64(i), time.Now()
 		// Printed at once, since the test's own log is lost if the run is killed.
-		alarm := time.AfterFunc(*overdue, func() { fmt.Printf("seed %d is still running after %v\n", seed(i), *overdue) })
+		alarm := time.AfterFunc(*overdue, func() { fmt.Printf("%s: seed %d is still running after %v\n", t.Name(), seed, *overdue) })
 		defer alarm.Stop()
-		stats, err := sim.Explore(seed(i), options(), tweaks...)
+		stats, err := run(seed, options())
 		if took := time.Since(began); took > slowRun {
-			t.Logf("seed %d took %v for %d steps and %v", seed(i), took, stats.Steps, stats.Elapsed)
+			t.Logf("seed %d took %v for %d steps and %v", seed, took, stats.Steps, stats.Elapsed)
 		}
 		if err != nil {
-			t.Errorf("seed %d: %v", seed(i), err)
+			t.Errorf("seed %d: %v", seed, err)
 		}
 		runs[i] = stats
-		return nil
-	}))
+	}
+	order := make([]int, count)
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int {
+		return cmp.Compare(sim.Weight(*firstSeed+uint64(b)), sim.Weight(*firstSeed+uint64(a)))
+	})
+	var all sync.WaitGroup
+	all.Go(func() {
+		for _, i := range order {
+			processors <- struct{}{}
+			all.Go(func() {
+				defer func() { <-processors }()
+				one(i)
+			})
+		}
+	})
+	t.Parallel()
+	all.Wait()
 	return runs
 }
 
+// explore runs so many seeds of sim.Explore.
+func explore(t *testing.T, count int, tweaks ...func(*sim.Settings)) []sim.Stats {
+	t.Helper()
+	return runSeeds(t, count, func(seed uint64, opts sim.Options) (sim.Stats, error) { return sim.Explore(seed, opts, tweaks...) })
+}
+
 func TestSeeds(t *testing.T) {
-	runs := explore(t, *seedCount, func(i int) uint64 { return *firstSeed + uint64(i) })
+	runs := explore(t, *seedCount)
 	requireService(t, runs)
 	if len(runs) > steadySeeds { // so that a longer run checks all that the usual one does
 		requireService(t, runs[:steadySeeds])
@@ -83,7 +113,7 @@ func TestSeeds(t *testing.T) {
 
 // TestSeeds relays every tenant that has split. By default, a tenant of a few shards is written directly.
 func TestDefaultSpans(t *testing.T) {
-	requireService(t, explore(t, *seedCount, func(i int) uint64 { return *firstSeed + uint64(i) }, func(s *sim.Settings) { s.Tuning.SpanShards = 0 }))
+	requireService(t, explore(t, *seedCount, func(s *sim.Settings) { s.Tuning.SpanShards = 0 }))
 }
 
 // requireService requires that the runs served most requests and healed quickly.

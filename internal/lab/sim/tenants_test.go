@@ -399,6 +399,6 @@ func TestSeedsWithDeletions(t *testing.T) {
 	if count == steadySeeds {
 		count /= 5
 	}
-	explore(t, count, func(i int) uint64 { return *firstSeed + uint64(i) },
+	explore(t, count,
 		func(s *sim.Settings) { s.Namesakes, s.Tenants = true, max(s.Tenants, 2) })
 }

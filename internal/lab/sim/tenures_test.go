@@ -73,7 +73,7 @@ func TestANodeOnAnOldDiskStartsWhileAnyOneControlProcessIsDown(t *testing.T) {
 }
 
 func TestSeedsWithRivalControls(t *testing.T) {
-	explore(t, max(*seedCount/25, 4), func(i int) uint64 { return *firstSeed + uint64(i) }, func(s *sim.Settings) {
+	explore(t, max(*seedCount/25, 4), func(s *sim.Settings) {
 		s.Controls, s.RivalControls = 3, true
 	})
 }

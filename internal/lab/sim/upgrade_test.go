@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"runtime"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
-	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // beforeTheFinish begins a story at the previous cluster version, with every process on the new release.
@@ -173,14 +171,7 @@ func TestAnOldCopyOfControlDoesNotFinish(t *testing.T) {
 }
 
 func TestUpgradeSeeds(t *testing.T) {
-	runs := make([]sim.Stats, max(*seedCount/4, 1))
-	require.NoError(t, sched.Each(sched.Real, len(runs), runtime.GOMAXPROCS(0), func(i int) (err error) {
-		seed := *firstSeed + uint64(i)
-		if runs[i], err = sim.ExploreUpgrade(seed, options()); err != nil {
-			t.Errorf("seed %d: %v", seed, err)
-		}
-		return nil
-	}))
+	runs := runSeeds(t, max(*seedCount/4, 1), sim.ExploreUpgrade)
 	var total sim.Stats
 	for _, run := range runs {
 		total.Add(run)

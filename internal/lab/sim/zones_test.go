@@ -290,7 +290,7 @@ func TestNodesThatWereAllCutOffServeAsSoonAsTheyAreBack(t *testing.T) {
 }
 
 func TestSeedsWithZoneCuts(t *testing.T) {
-	explore(t, max(*seedCount/25, 4), func(i int) uint64 { return *firstSeed + uint64(i) }, func(s *sim.Settings) {
+	explore(t, max(*seedCount/25, 4), func(s *sim.Settings) {
 		s.Nodes, s.ZoneCuts = max(s.Nodes, 6), true
 	})
 }

@@ -35,6 +35,15 @@ type inode struct {
 	dirty          backlog[edit]
 	// spoiled, if set, says how the inode itself is corrupt. Images of the disk share it, and so are mended together.
 	spoiled *error
+	// in is the directory that names it, if any.
+	in *directory
+}
+
+func (f *inode) setCached(data []byte) {
+	if f.in != nil {
+		f.in.bytes += int64(len(data) - len(f.cached))
+	}
+	f.cached = data
 }
 
 // fault returns the error of every look-up of the file, if it has one.
@@ -75,7 +84,7 @@ func (e edit) apply(file []byte) []byte {
 }
 
 func (f *inode) change(e edit) {
-	f.cached = e.apply(f.cached)
+	f.setCached(e.apply(f.cached))
 	f.dirty.add(e)
 }
 
@@ -119,6 +128,19 @@ func tear(luck *rand.Rand, file []byte, edits []edit) []byte {
 type directory struct {
 	names, synced map[string]*inode
 	dirty         backlog[link]
+	// bytes adds up the files in names.
+	bytes int64
+}
+
+// name gives a name to a file that has none, or with nil takes it away.
+func (d *directory) name(name string, f *inode) {
+	if old := d.names[name]; old != nil {
+		old.in, d.bytes = nil, d.bytes-int64(len(old.cached))
+		delete(d.names, name)
+	}
+	if f != nil {
+		d.names[name], f.in, d.bytes = f, d, d.bytes+int64(len(f.cached))
+	}
 }
 
 // A link atomically removes the name from and gives file the name to. Either may be empty.
@@ -135,7 +157,8 @@ func (l link) apply(names map[string]*inode) {
 }
 
 func (d *directory) change(l link) {
-	l.apply(d.names)
+	d.name(l.from, nil)
+	d.name(l.to, l.file)
 	d.dirty.add(l)
 }
 
@@ -153,9 +176,11 @@ func (d *directory) survivor(luck *rand.Rand) *directory {
 	for _, l := range lucky(luck, d.dirty.changes) {
 		l.apply(names)
 	}
+	left := &directory{names: make(map[string]*inode, len(names))}
 	for _, name := range slices.Sorted(maps.Keys(names)) {
 		data := tear(luck, slices.Clone(names[name].synced), names[name].dirty.changes)
-		names[name] = &inode{cached: data, synced: slices.Clone(data), spoiled: names[name].spoiled}
+		left.name(name, &inode{cached: data, synced: slices.Clone(data), spoiled: names[name].spoiled})
 	}
-	return &directory{names: names, synced: maps.Clone(names)}
+	left.synced = maps.Clone(left.names)
+	return left
 }

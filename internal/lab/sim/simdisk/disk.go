@@ -237,9 +237,11 @@ func (d *Disk) Put(dir, name string, data []byte) {
 	f := in.names[name]
 	if f == nil {
 		f = &inode{}
-		in.names[name], in.synced[name] = f, f
+		in.name(name, f)
+		in.synced[name] = f
 	}
-	f.cached, f.synced = slices.Clone(data), slices.Clone(data)
+	f.setCached(slices.Clone(data))
+	f.synced = slices.Clone(data)
 	f.dirty.settle(f.dirty.end())
 }
 
@@ -249,7 +251,7 @@ func (d *Disk) Delete(dir, name string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	in := d.directory(dir)
-	delete(in.names, name)
+	in.name(name, nil)
 	delete(in.synced, name)
 	in.dirty.add(link{from: name})
 }

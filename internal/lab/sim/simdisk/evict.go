@@ -16,6 +16,6 @@ func (h *fileHandle) Evict() {
 	h.in.disk.mu.Lock()
 	defer h.in.disk.mu.Unlock()
 	if f := h.inode; len(f.dirty.changes) == 0 {
-		f.cached = slices.Clone(f.synced)
+		f.setCached(slices.Clone(f.synced))
 	}
 }

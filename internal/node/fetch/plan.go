@@ -188,9 +188,11 @@ func flushes(want extent.Extent, sources []*source) (jobs []job) {
 	return jobs
 }
 
-// paysToFlush reports whether e is too much to send by id. So is most of a head with many series, whose rows would each bring their labels.
+// paysToFlush reports whether e is too much to send by id. So is most of a head with many series, whose rows would each bring their labels,
+// if a cycle can take all its pieces. Otherwise each cycle would go on the newest rows of the first keys, and the other keys would starve.
 func (s *source) paysToFlush(e extent.Extent) bool {
-	return s.rowsOf(e) > s.flushRows || len(s.Pieces) > 1 && 2*s.rowsOf(e) > s.PiecesRows
+	rows := s.rowsOf(e)
+	return rows > s.flushRows || len(s.Pieces) > 1 && 2*rows > s.PiecesRows && rows*partRowBytes <= s.sliceBytes
 }
 
 // sharedOf takes out of e the few writes that keep another source from sharing its pieces. Replicas never end their heads at quite the same write.

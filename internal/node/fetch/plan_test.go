@@ -102,6 +102,13 @@ func TestAFewWritesDoNotKeepASourceFromSharingAFlush(t *testing.T) {
 	require.Equal(t, writes(1, 2), jobs[4].writes)
 }
 
+func TestFewRowsComeByIDIfACycleCannotTakeAllTheirPieces(t *testing.T) {
+	b := withLargeHead("b", writes(1, 1000), 50)
+	b.sliceBytes = 2000
+	got, _ := fetched(plan(writes(1, 1000), []*source{b})[:1])
+	require.Equal(t, writes(1, 1000), got)
+}
+
 func TestFewRowsOfManySeriesAreFlushedIfTheyAreMostOfTheirHead(t *testing.T) {
 	for last, kind := range map[uint32]jobKind{400: byID, 600: flushing} {
 		jobs := plan(writes(1, last), []*source{withLargeHead("b", writes(1, last), 50)})

@@ -39,8 +39,11 @@ var (
 	// heavy tests of test/ get wideCores, and start first.
 	heavy = regexp.MustCompile(`^Test(HistoryKeeps|ScenariosOnS3)`)
 	// long ones start before the rest, so that the run does not end by waiting for them.
-	long     = regexp.MustCompile(`WideSplit|NodeHeals|FloodOfNewSeries|RollingUpgrade|Released|ClosureOf|BackupRestoreAndSalvage`)
-	knownBug = regexp.MustCompile(`^TestKnown`)
+	long = regexp.MustCompile(`WideSplit|NodeHeals|FloodOfNewSeries|RollingUpgrade|Release|ClosureOf|BackupRestoreAndSalvage|ToS3|` +
+		`Overloaded|RandomRestarts|RuleGroupsAreRestored|RulesGiveWhat|BenchRecovers|IsDrained|ShortSoak|VerifyOfLongSeries|HealOfHistograms`)
+	// Likewise among packages.
+	longPackage = regexp.MustCompile(`/(engine|store|api|prom|compact|verify|shelving|query)$`)
+	knownBug    = regexp.MustCompile(`^TestKnown`)
 )
 
 // plan compiles what the chosen stages need into dir, and returns their jobs in
@@ -100,9 +103,7 @@ func plan(ctx context.Context, dir string, chosen []string) ([]job, error) {
 	for i, tests := range deal(prom.tests, promShards) {
 		shards = append(shards, prom.job(fmt.Sprint("race/prom-", i+1), 2, tests...))
 	}
-	isLong := func(j job) bool { return long.MatchString(j.name) }
-	longClusters := slices.DeleteFunc(slices.Clone(clusters), func(j job) bool { return !isLong(j) })
-	clusters = slices.DeleteFunc(clusters, isLong)
+	longClusters, clusters := partition(clusters, func(j job) bool { return long.MatchString(j.name) })
 	untimed := []job{
 		{name: "lint/vet", args: []string{"go", "vet", "-tags=integration,known", "./..."}},
 		{name: "lint/golangci", args: []string{"golangci-lint", "run", "./..."}},
@@ -139,7 +140,8 @@ func compileAll(ctx context.Context, binary string, flags ...string) ([]string, 
 	if err == nil {
 		_, err = output(ctx, "", "go", slices.Concat([]string{"build", "-buildvcs=false", "-o", binary}, flags, []string{"./cmd/stemma"})...)
 	}
-	return strings.Fields(dirs), err
+	sooner, later := partition(strings.Fields(dirs), longPackage.MatchString)
+	return append(sooner, later...), err
 }
 
 // A suite is a package whose tests are compiled once and run by many jobs.
@@ -179,6 +181,10 @@ func deal(tests []string, n int) [][]string {
 		hands[i%n] = append(hands[i%n], test)
 	}
 	return hands
+}
+
+func partition[T any](all []T, test func(T) bool) (passed, others []T) {
+	return slices.DeleteFunc(slices.Clone(all), func(x T) bool { return !test(x) }), slices.DeleteFunc(slices.Clone(all), test)
 }
 
 func without(all []string, some ...string) []string {

@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 func largeHeads(s *sim.Settings) { s.SeriesPerTenant, s.Tuning.RepairFlushRows = 400, 5 }
@@ -70,4 +73,40 @@ func TestASourceLosesPowerBetweenThePiecesOfAFlush(t *testing.T) {
 		s.awaitHealed()
 		s.unaided()
 	}, idleCompactor, largeHeads)
+}
+
+func TestARepairInterruptsItsSourcesRoutineFlushes(t *testing.T) {
+	play(t, func(s *story) {
+		rows := s.missALargeHead()
+		var asked *sim.Host
+		held := true
+		for _, h := range []*sim.Host{s.a, s.b} {
+			h.Disk.SetHook(func(op simdisk.Op) error {
+				for held && op.Dir == sim.BucketDir && op.Kind.Changes() {
+					sched.Sleep(t.Context(), h.Process, time.Millisecond)
+				}
+				return nil
+			})
+			h.Node.Store.Cut(extent.All)
+		}
+		s.drop(func(p simnet.Packet) bool {
+			if asked == nil && calls(s.c, "repair.flush")(p) {
+				asked = map[string]*sim.Host{s.a.Addr: s.a, s.b.Addr: s.b}[p.To]
+			}
+			return false
+		})
+		s.c.AwaitServing()
+		s.Await("c asks for a piece", func() bool { return asked != nil })
+		s.Sleep(200 * time.Millisecond)
+		before := len(asked.Parts())
+		held = false
+		s.Await("the flush has committed", func() bool { return len(asked.Parts()) > before })
+		s.NotEmpty(asked.Node.Store.Heads(), "it stopped early")
+
+		s.awaitHealed()
+		s.Sleep(10 * time.Second)
+		s.Equal(rows, rowsInParts(s.a), "the rest follows")
+		s.Equal(rows, rowsInParts(s.b))
+		s.unaided()
+	}, idleCompactor, largeHeads, func(s *sim.Settings) { s.Tuning.MaxPartBytes = 64 << 10 })
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -41,19 +42,26 @@ func (s *Store) FlushWrites(ctx context.Context, day extent.Day, e extent.Extent
 
 // flushNow flushes the heads for which chosen, which runs under s.mu, is true.
 func (s *Store) flushNow(ctx context.Context, chosen func(*dayHead) bool) error {
+	defer s.hurryFlush(ctx)()
+	defer s.wakeFlusher.Notify() // segments may be free now
+	return s.flush(ctx, endingWhole, func() []*dayHead {
+		return slices.DeleteFunc(s.allHeads(), func(h *dayHead) bool { return !chosen(h) })
+	})
+}
+
+// hurryFlush makes the flush that is under way as urgent as the work of ctx, until done is called.
+func (s *Store) hurryFlush(ctx context.Context) (done func()) {
 	class, background := pace.ClassOf(ctx)
 	if !background {
 		class = pace.Flush
 	}
 	s.locked(func() { s.flushesWaiting = append(s.flushesWaiting, class) })
-	defer s.locked(func() {
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
 		i := slices.Index(s.flushesWaiting, class)
 		s.flushesWaiting = slices.Delete(s.flushesWaiting, i, i+1)
-	})
-	defer s.wakeFlusher.Notify() // segments may be free now
-	return s.flush(ctx, func() []*dayHead {
-		return slices.DeleteFunc(s.allHeads(), func(h *dayHead) bool { return !chosen(h) })
-	})
+	}
 }
 
 // Cut ends the heads that overlap keys, so that later writes reach other parts.
@@ -149,7 +157,7 @@ func (s *Store) runFlusher(ctx context.Context) {
 	for ctx.Err() == nil {
 		var next time.Duration
 		width := pace.Width(s.flushContext(ctx))
-		flushErr := s.flush(ctx, func() (due []*dayHead) {
+		flushErr := s.flush(ctx, endingRoutinely, func() (due []*dayHead) {
 			due, next = s.dueHeads()
 			if len(due) > width { // the rest take their turn after any Flush
 				due, next = due[:width], 0
@@ -187,7 +195,7 @@ func (s *Store) dueHeads() (due []*dayHead, next time.Duration) {
 	var restBytes int64
 	next, now := sched.Forever, s.rt.Uptime()
 	for _, h := range s.allHeads() {
-		if at := s.dueAt(h); (h.frozen && !h.unhurried) || at <= now || h.segment <= urgent {
+		if at := s.dueAt(h); (h.frozen && !h.unhurried) || at <= now || (h.segment <= urgent && (!h.pieced.Load() || !s.restCanWait(h))) {
 			due = append(due, h)
 		} else {
 			rest, next = append(rest, sized{h, h.Bytes()}), sooner(next, at-now)
@@ -203,7 +211,7 @@ func (s *Store) dueHeads() (due []*dayHead, next time.Duration) {
 
 // flush freezes the heads that choose returns, under s.mu, and writes them into
 // parts. A head that fails stays frozen and readable, and is tried again.
-func (s *Store) flush(ctx context.Context, choose func() []*dayHead) error {
+func (s *Store) flush(ctx context.Context, how ending, choose func() []*dayHead) error {
 	if err := s.flushing.Acquire(ctx); err != nil {
 		return err
 	}
@@ -218,15 +226,19 @@ func (s *Store) flush(ctx context.Context, choose func() []*dayHead) error {
 	ctx = s.flushContext(ctx)
 	return sched.Each(s.rt, len(heads), s.cfg.Workers, func(i int) error {
 		return s.withReserve(s.cfg.ReserveBytes/flushFloorShare, func() error {
-			return s.flushHead(ctx, heads[i])
+			return s.flushHead(ctx, heads[i], how)
 		})
 	})
 }
 
-// flushHead writes one frozen head, or what its pieces have left, and takes it away.
-func (s *Store) flushHead(ctx context.Context, h *dayHead) error {
-	s.locked(func() { h.ending = true })
-	defer s.locked(func() { h.ending = false })
+// flushHead writes one frozen head, or what its pieces have left, and takes it away. If a repair interrupts it, the head stays.
+func (s *Store) flushHead(ctx context.Context, h *dayHead, how ending) error {
+	s.locked(func() {
+		if h.ending = how; !s.restCanWait(h) {
+			h.ending = endingWhole
+		}
+	})
+	defer s.stopEnding(h)
 	if err := s.awaitPieces(ctx, h); err != nil {
 		return err
 	}
@@ -240,11 +252,19 @@ func (s *Store) flushHead(ctx context.Context, h *dayHead) error {
 	}
 	job := s.newJob(h.day)
 	defer job.close()
-	if err := s.announce(ctx, guess, &job.edit, func() error { return s.writeKeys(ctx, job, h, keys) }); err != nil {
+	err := s.announce(ctx, guess, &job.edit, func(announcing func() bool) error {
+		if err := s.writeKeys(ctx, job, h, keys); err != nil {
+			return err
+		}
+		return s.heedInterruption(ctx, job, h, announcing)
+	})
+	if errors.Is(err, errInterrupted) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	var lostAPiece bool
-	err := s.commitFlush(job, func() {
+	err = s.commitFlush(job, func() {
 		if lostAPiece = h.pieced.Load() && len(s.unwritten(h)) > 0; !lostAPiece {
 			d := s.dayIfAny(h.day)
 			d.heads = slices.DeleteFunc(d.heads, func(o *dayHead) bool { return o == h })
@@ -267,7 +287,7 @@ func (h *dayHead) handles(ctx context.Context, keys extent.Range) rows.Sequence 
 
 var errLostPiece = errors.New("a part that had some of the flushed rows has gone meanwhile")
 
-// writeKeys writes a frozen head's rows on some keys into parts, and adds those to the job's edit.
+// writeKeys writes a frozen head's rows on some keys into parts, and adds those to the job's edit. An interruption ends it early.
 func (s *Store) writeKeys(ctx context.Context, job *job, h *dayHead, keys extent.Ranges) error {
 	var known extent.Known
 	s.locked(func() { known = h.known() })
@@ -277,7 +297,9 @@ func (s *Store) writeKeys(ctx context.Context, job *job, h *dayHead, keys extent
 		if err != nil {
 			return err
 		}
-		claims = append(claims, more...)
+		if claims = append(claims, more...); s.stopsWriting(h) {
+			break
+		}
 	}
 	job.edit.Known, job.edit.Claims = &known, index.EncodeClaims(claims...)
 	return nil
@@ -295,18 +317,24 @@ func (s *Store) commitFlush(job *job, then func()) error {
 
 // announce runs write, which adds a flush's parts to edit, and Config.Flushed. A repair may be waiting for both,
 // so they run side by side unless the parts are so small that their exact size matters.
-func (s *Store) announce(ctx context.Context, guess Flush, edit *index.Day, write func() error) error {
+func (s *Store) announce(ctx context.Context, guess Flush, edit *index.Day, write func(announcing func() bool) error) error {
+	var announcing atomic.Bool
 	if s.cfg.Flushed == nil {
-		return write()
+		return write(announcing.Load)
 	}
 	if guess.Bytes >= s.BlockBytes() {
 		var err error
 		group := sched.NewGroup(s.rt)
-		group.Go(func() { s.cfg.Flushed(ctx, guess) })
-		group.Join(func() { err = write() })
+		announcing.Store(true)
+		group.Go(func() {
+			s.cfg.Flushed(ctx, guess)
+			announcing.Store(false)
+			s.drained.Notify()
+		})
+		group.Join(func() { err = write(announcing.Load) })
 		return err
 	}
-	if err := write(); err != nil {
+	if err := write(announcing.Load); err != nil {
 		return err
 	}
 	s.cfg.Flushed(ctx, flushOf(edit, guess.Extent, guess.Series))
@@ -373,7 +401,7 @@ func (w *headWriter) fill(ctx context.Context, out *part.Writer, written func() 
 		if err != nil {
 			return keys, err
 		}
-		keys.Last, w.next = wave.Last, end
+		keys.Last, w.next, w.done = wave.Last, end, w.done || w.store.stopsWriting(w.head)
 	}
 	return keys, nil
 }

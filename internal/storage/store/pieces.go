@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 // A repair has a large head flushed in pieces, each a range of keys. Two sources can then share the work,
 // and one piece is copied while the next is written. The head stays whole and readable until an ordinary
 // flush has written the rest and told Config.Flushed of it all, for which the repair does not wait.
+// A routine flush that is already under way is interrupted, and what it has written becomes the first piece.
 
 const (
 	// A piece has pieceBlocks blocks' worth of the head's bytes, or a series for every pieceBytesPerSeries
@@ -26,6 +28,20 @@ const (
 	restWait, longestRestWait = 3 * time.Second, 30 * time.Second
 )
 
+// ending is how a flush is taking a head away.
+type ending uint8
+
+const (
+	notEnding ending = iota
+	// endingRoutinely becomes interrupted if a repair asks for a piece.
+	endingRoutinely
+	interrupted
+	// endingWhole is a flush that something waits for, and so goes on to its end.
+	endingWhole
+)
+
+var errInterrupted = errors.New("a repair has interrupted the flush")
+
 // addPieces says in an offer how its unflushed writes are best flushed.
 func (s *Store) addPieces(day extent.Day, o *Offer) {
 	if o.Unflushed.IsEmpty() {
@@ -39,7 +55,7 @@ func (s *Store) addPieces(day extent.Day, o *Offer) {
 			if n = max(n, h.SeriesCount()*pieceBytesPerSeries/s.BlockBytes()); n <= 1 || !h.extent().Overlaps(o.Unflushed) {
 				continue
 			}
-			if o.Flushing = o.Flushing || h.ending; n > most {
+			if o.Flushing = o.Flushing || h.ending == endingWhole; n > most {
 				largest, most = h, n
 			}
 		}
@@ -70,29 +86,35 @@ func (s *Store) FlushPiece(ctx context.Context, day extent.Day, e extent.Extent)
 
 func (s *Store) flushPieceOf(ctx context.Context, h *dayHead, e extent.Extent) error {
 	var keys extent.Ranges
-	var tooLate bool
+	var flush ending
 	s.locked(func() {
 		if !s.lists(h) {
 			return
 		}
 		keys = s.notInParts(h).Intersect(e).Keys()
-		if tooLate = h.ending; len(keys) > 0 && !tooLate {
-			h.unhurried, h.frozen = h.unhurried || !h.frozen, true
-			h.piecesUnderWay, h.due = h.piecesUnderWay+1, s.rt.Uptime()+restWait
-			h.pieced.Store(true)
-			s.restDue = h.due
+		if len(keys) > 0 && h.ending == endingRoutinely {
+			h.ending = interrupted
+		}
+		if flush = h.ending; len(keys) > 0 && flush == notEnding {
+			h.piecesUnderWay++
+			s.putOffRest(h)
 		}
 	})
 	switch {
 	case len(keys) == 0:
 		return nil
-	case tooLate:
+	case flush == endingWhole:
 		return s.flushNow(ctx, func(other *dayHead) bool { return other == h })
+	case flush == interrupted:
+		if err := s.awaitInterruption(ctx, h); err != nil {
+			return err
+		}
+		return s.flushPieceOf(ctx, h, e)
 	}
 	defer func() {
 		s.locked(func() {
-			s.restDue = s.rt.Uptime() + restWait
-			h.piecesUnderWay, h.due = h.piecesUnderWay-1, s.restDue
+			h.piecesUnderWay--
+			s.putOffRest(h)
 		})
 		s.drained.Notify()
 		s.wakeFlusher.Notify()
@@ -107,6 +129,61 @@ func (s *Store) flushPieceOf(ctx context.Context, h *dayHead, e extent.Extent) e
 	})
 }
 
+// putOffRest notes that a piece of a head has begun or ended. The caller holds s.mu.
+func (s *Store) putOffRest(h *dayHead) {
+	s.restDue = s.rt.Uptime() + restWait
+	h.frozen, h.unhurried, h.due = true, true, s.restDue
+	h.pieced.Store(true)
+}
+
+// restCanWait reports whether a head that is due may stay for a repair. It may not
+// if memory would be short, or its log is not to be trusted. The caller holds s.mu.
+func (s *Store) restCanWait(h *dayHead) bool {
+	return s.headBytes < s.shortBytesInRepair() &&
+		!slices.ContainsFunc(s.segments, func(seg *logSegment) bool { return seg.haste == distrusted && seg.Number >= h.segment })
+}
+
+func (s *Store) isInterrupted(h *dayHead) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return h.ending == interrupted
+}
+
+// stopsWriting reports whether what writes a head now is an interrupted flush. That waits for any pieces first, and those go on.
+func (s *Store) stopsWriting(h *dayHead) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return h.ending == interrupted && h.piecesUnderWay == 0
+}
+
+// awaitInterruption waits for an interrupted flush to commit what it has written, or to fail.
+func (s *Store) awaitInterruption(ctx context.Context, h *dayHead) error {
+	defer s.hurryFlush(ctx)()
+	s.drained.Notify()
+	return s.drained.Until(ctx, s.rt, func() bool { return !s.isInterrupted(h) })
+}
+
+// heedInterruption waits while a flush is being announced. If it is or was
+// interrupted, it commits the job's parts as a piece and returns errInterrupted.
+func (s *Store) heedInterruption(ctx context.Context, job *job, h *dayHead, announcing func() bool) error {
+	err := s.drained.Until(ctx, s.rt, func() bool { return !announcing() || s.isInterrupted(h) })
+	if err != nil || !s.isInterrupted(h) {
+		return err
+	}
+	defer s.stopEnding(h)
+	s.locked(func() { s.putOffRest(h) })
+	s.wakeFlusher.Notify()
+	if err := s.commitFlush(job, nil); err != nil {
+		return err
+	}
+	return errInterrupted
+}
+
+func (s *Store) stopEnding(h *dayHead) {
+	s.locked(func() { h.ending = notEnding })
+	s.drained.Notify()
+}
+
 // dueAt returns the uptime at which a head is flushed for its age. The caller holds s.mu.
 func (s *Store) dueAt(h *dayHead) time.Duration {
 	if !h.pieced.Load() {
@@ -119,10 +196,12 @@ func (s *Store) dueAt(h *dayHead) time.Duration {
 // soon have every series again. That growth ends by itself, so it is given more room. The caller holds s.mu.
 func (s *Store) shortBytes() int64 {
 	if slices.ContainsFunc(s.allHeads(), func(h *dayHead) bool { return h.pieced.Load() }) {
-		return s.cfg.MaxHeadBytes - s.cfg.MaxHeadBytes/4
+		return s.shortBytesInRepair()
 	}
 	return s.cfg.MaxHeadBytes / 2
 }
+
+func (s *Store) shortBytesInRepair() int64 { return s.cfg.MaxHeadBytes - s.cfg.MaxHeadBytes/4 }
 
 // awaitPieces waits for those of a head that are under way. One that outlived its head could bring back rows that were released or purged since.
 func (s *Store) awaitPieces(ctx context.Context, h *dayHead) error {

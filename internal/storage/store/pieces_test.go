@@ -14,7 +14,11 @@ import (
 
 // withLargeHead returns a node that has three unflushed writes, and the pieces in which it offers to flush them.
 func (w *world) withLargeHead(flushed func(context.Context, store.Flush)) (*node, []extent.Extent) {
-	n := w.started(store.Config{Flushed: flushed})
+	return w.withLargeHeadAnd(store.Config{Flushed: flushed})
+}
+
+func (w *world) withLargeHeadAnd(cfg store.Config) (*node, []extent.Extent) {
+	n := w.started(cfg)
 	for range 3 {
 		require.NoError(w.t, n.append(n.newWrite(today, extent.All, 400)))
 	}
@@ -134,6 +138,45 @@ func TestAnOfferSaysThatItsPiecesWouldWait(t *testing.T) {
 		n.flush()
 		require.Equal(t, []bool{false, true}, said)
 	})
+}
+
+func TestARepairInterruptsARoutineFlush(t *testing.T) {
+	for _, c := range []struct{ allWritten, powerCut bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		simulate(t, 1, func(w *world) {
+			var meanwhile func()
+			n, pieces := w.withLargeHeadAnd(store.Config{MaxPartBytes: 16 << 10, Flushed: func(context.Context, store.Flush) { meanwhile() }})
+			var written int64
+			meanwhile = func() { // so the piece cannot wait for the label file
+				if meanwhile = func() {}; c.allWritten {
+					sched.Sleep(ctx, n.cfg.Runtime, time.Second)
+				}
+				offer, err := n.Offer(ctx, today, ids(1, 3), store.Terms{MaxBytes: 1})
+				require.NoError(t, err)
+				require.False(t, offer.Flushing)
+				last := pieces[len(pieces)-1]
+				require.NoError(t, n.FlushPiece(ctx, today, last))
+				offer, err = n.Offer(ctx, today, last, store.Terms{MaxBytes: 1 << 20})
+				require.NoError(t, err)
+				require.True(t, offer.Unflushed.IsEmpty())
+				written = n.rowsInParts()
+			}
+			n.Cut(extent.All)
+			w.sleep(2 * time.Second)
+			require.Positive(t, written)
+			require.Equal(t, c.allWritten, written == 1200)
+			require.NotEmpty(t, n.Heads(), "the rest waits for the repair")
+			n.checkWhole()
+			if c.powerCut {
+				n.powerCut()
+				n.start()
+			} else {
+				w.sleep(5 * time.Second)
+				require.Empty(t, n.Heads())
+				require.EqualValues(t, 1200, n.rowsInParts())
+			}
+			n.checkWhole()
+		})
+	}
 }
 
 func TestAFlushLeavesNoPieceUnderWay(t *testing.T) {

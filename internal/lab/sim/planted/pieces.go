@@ -8,4 +8,7 @@ var pieceBugs = []bug{
 	{"pieces: the rest of a head is never written", "TestBothSourcesShareTheFlushOfALargeHead", []edit{
 		{"storage/store/pieces.go", "return s.notInParts(h).Keys()", "return nil"},
 	}},
+	{"pieces: a flush that stopped early takes its head away", "TestARepairInterruptsItsSourcesRoutineFlushes", []edit{
+		{"storage/store/pieces.go", "err != nil || !s.isInterrupted(h)", "true"},
+	}},
 }

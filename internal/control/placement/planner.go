@@ -35,8 +35,10 @@ func Plan(f Fleet, policy Policy) (steps []Step, stuck map[quorum.NodeID]string)
 		p.spreadSeats(f)
 	}
 	// Splits come before moves, since a piece that moves after every cut is copied many times.
-	for _, s := range p.shards {
-		p.split(s)
+	if !p.manySeatsSilent() {
+		for _, s := range p.shards {
+			p.split(s)
+		}
 	}
 	if !p.braked && !p.pace.held {
 		for _, s := range p.shards {

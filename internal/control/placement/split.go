@@ -58,6 +58,19 @@ func (f Fleet) populated() bool {
 	return used > 2*len(f.Nodes)
 }
 
+// manySeatsSilent reports whether a mass of the nodes that have seats is out of touch, so that no shard should be split.
+// A controller that has just taken over then lacks their rates, and finds every other shard hot beside the mean.
+// And with a zone away, a new record holds up a shard's requests until both remaining members have it.
+func (p *planner) manySeatsSilent() bool {
+	var silent int
+	for _, n := range p.nodes {
+		if !n.Live && len(n.seats) > 0 {
+			silent++
+		}
+	}
+	return massSilence.reachedBy(silent, p.serving)
+}
+
 // split cuts a shard that is too heavy to be placed evenly.
 func (p *planner) split(s *shard) {
 	// The recent rate wobbles, and a split is slow to undo. So it counts only as far as

@@ -115,7 +115,7 @@ func (p *planner) moveBack(s *shard, seat int) {
 // cover finds another node for the seat of a member that is quiet, evicted or forgotten.
 func (p *planner) cover(s *shard, seat int) {
 	away := s.members[seat]
-	gone := away.Quiet >= p.patience(away) || away.Forgotten
+	gone := away.Quiet >= p.patience(away) || away.Forgotten || p.cannotWait(s, away)
 	if (!gone && !away.Evicted) || (!gone && p.waitsItsTurn(s, away)) || !p.mayLeave(s, seat) || !p.pace.admits() {
 		return
 	}

@@ -1,8 +1,10 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -26,7 +28,7 @@ type start struct {
 	worriesUntil time.Duration
 }
 
-// Spare sets Spared for those of the nodes whose seats may wait for them, and Returned for those that were in an outage.
+// Spare sets ZoneAway for the nodes in an outage, Spared for those whose seats may wait for them, and Returned for those that were in one.
 func (o *Outages) Spare(nodes []Node, now time.Duration, p Policy) {
 	if o.out == nil {
 		o.out, o.absent, o.starts = map[string]time.Duration{}, map[quorum.NodeID]time.Duration{}, map[quorum.NodeID]start{}
@@ -46,6 +48,7 @@ func (o *Outages) Spare(nodes []Node, now time.Duration, p Policy) {
 		troubled = troubled || (!n.Forgotten && !inOutage(n) && (restarted || fell))
 	}
 	for i, n := range nodes {
+		nodes[i].ZoneAway = inOutage(n)
 		nodes[i].Spared = !troubled && inOutage(n)
 		if inOutage(n) && n.Quiet >= p.StandInAfter {
 			o.absent[n.ID] = now
@@ -86,6 +89,16 @@ func zonesAway(nodes []Node) (zones []string) {
 		}
 	}
 	return zones
+}
+
+// hurriedShare of StandInAfter is how long a seat waits for its zone if another member of the shard is slow.
+const hurriedShare = 5
+
+// cannotWait reports whether a member that is away with its zone needs a stand-in sooner than usual. Until it has
+// one, each write needs both other members, and one that is slow holds up nearly every request of a large tenant.
+func (p *planner) cannotWait(s *shard, away *node) bool {
+	return away.ZoneAway && !away.Live && away.Quiet >= p.StandInAfter/hurriedShare &&
+		slices.ContainsFunc(s.members[:], func(n *node) bool { return n != away && n.Health == health.Slow })
 }
 
 // patience returns how long a node may be quiet before others stand in for it. The wait for

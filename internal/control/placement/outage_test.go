@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 )
 
@@ -104,4 +105,38 @@ func TestTroubleElsewhereEndsTheWaitForAZone(t *testing.T) {
 			require.Equal(t, waits, len(before.pass(time.Minute)) == 0, "%s %v before it", name, ago)
 		}
 	}
+}
+
+func TestOnlyTheShardsOfASlowSurvivorGetTheirStandInsEarly(t *testing.T) {
+	o := newOutage(201, 1000)
+	slow := &o.Nodes[1]
+	slow.Health = health.Slow
+	o.cutZone()
+	require.Empty(t, o.pass(2*time.Second))
+	steps := o.pass(time.Second)
+	require.Len(t, steps, 24, "one for each of its seats")
+	for _, step := range steps {
+		require.NotNil(t, step.Shard.Member(slow.ID))
+		require.NotEqual(t, slow.ID, step.Move.Leaving)
+		require.Equal(t, step.Move.Leaving, step.Move.For)
+	}
+}
+
+func TestNoShardIsSplitUntilASilentZoneHasItsStandIns(t *testing.T) {
+	o := newOutage(30, 10)
+	o.cutZone()
+	hot := &o.Shards[0]
+	calm := hot.Load
+	heat := func() {
+		hot = &o.Shards[0]
+		hot.Load = steady(0, 1000)
+		hot.Quantiles = spreadOver(hot.Keys)
+	}
+	heat()
+	require.Empty(t, o.pass(time.Second))
+	hot.Load = calm
+	o.pass(policy.ZoneWait)
+	o.settle(t)
+	heat()
+	require.Equal(t, placement.Split, o.plan()[0].Action)
 }

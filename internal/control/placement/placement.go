@@ -94,9 +94,9 @@ type Node struct {
 	// Stopped says that its last start ended cleanly. Patience, if set, takes the place of Policy.ReplaceAfter for it.
 	Stopped  bool
 	Patience time.Duration
-	// Start counts its starts. Spared says that its zone is away, and that its seats may wait for it.
-	Start  uint64
-	Spared bool
+	// Start counts its starts. ZoneAway says that most of its zone is away, and Spared that its seats may wait for it.
+	Start            uint64
+	ZoneAway, Spared bool
 	// Returned says that it has been away with its zone, until BackFor ago.
 	Returned bool
 	BackFor  time.Duration

@@ -192,6 +192,14 @@ func (r *Record) Voters() []NodeID {
 	return voters
 }
 
+// VotersInTurn returns the Voters, beginning with one that a seed picks. Zero picks the first.
+func (r *Record) VotersInTurn(seed uint64) []NodeID {
+	const scatter = 0x9e3779b97f4a7c15 // Fibonacci hashing
+	voters := r.Voters()
+	first := seed * scatter >> 32 % uint64(len(voters))
+	return slices.Concat(voters[first:], voters[:first])
+}
+
 // Holders returns everyone who may hold the shard's rows: members, then former
 // holders. Forgotten members are left out.
 func (r *Record) Holders() []NodeID {

@@ -121,10 +121,16 @@ func (s *shardRead) turns() (reader, witness int) {
 		return s.lagging.end(n)
 	}
 	lacksHistory := func(n quorum.NodeID) bool { return s.rec.Member(n).For != "" || s.rec.Member(n).Partial }
-	order := slices.SortedStableFunc(slices.Values(voters), func(a, b quorum.NodeID) int {
+	order := slices.SortedStableFunc(slices.Values(readersOf(s.rec)), func(a, b quorum.NodeID) int {
 		return cmp.Or(cmp.Compare(s.poll.scoreOf(a), s.poll.scoreOf(b)), falseFirst(lacksHistory(a), lacksHistory(b)), cmp.Compare(lag(a), lag(b)))
 	})
 	return slices.Index(voters, order[0]), slices.Index(voters, order[1])
+}
+
+// readersOf orders a shard's voters for reading. The pieces of a tenant come from one shard, and so have their first seats
+// in one zone, or even on one node. Each starts from another seat, by where in the tenant it begins.
+func readersOf(rec *quorum.Record) []quorum.NodeID {
+	return rec.VotersInTurn(uint64(uint32(rec.Keys.First.Hi)) ^ rec.Keys.First.Lo)
 }
 
 // hearFrom returns a node's answer once it has one, or that is overdue.

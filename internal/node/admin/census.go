@@ -28,6 +28,8 @@ const (
 	checkTimeout       = 10 * time.Second
 	// timeoutPerNode is added to each of those, since all nodes are asked at once.
 	timeoutPerNode = 5 * time.Millisecond
+	// slowCensus is how long both rounds must take to be logged.
+	slowCensus = 5 * time.Second
 
 	// A census looks again at the shards that it caught in the middle of a move, until it has paused for movePatience.
 	// On busy nodes the looks themselves take time, and none begins after moveTimeout.
@@ -197,6 +199,8 @@ type witness struct {
 	quorum.Node
 	// agreed is the shards that it may check the short way.
 	agreed []repair.Glance
+	// took is how long its report was waited for.
+	took time.Duration
 	// These are from its answer to the roll call.
 	bucketAway, unchecked, failed, faltered, refusesWrites, repairing bool
 	report                                                            *report
@@ -233,6 +237,7 @@ func (a *Admin) countCopies(ctx context.Context, terms repair.Terms) *census {
 }
 
 func (a *Admin) countOnce(ctx context.Context, terms repair.Terms) *census {
+	began := a.cfg.Runtime.Uptime()
 	awaitOverview := a.beginOverview(ctx, len(terms.Leaving) > 0)
 	witnesses := a.callRoll(ctx, &terms)
 	if len(terms.Leaving) == 0 && !terms.Itemize && a.awaitRepairs(ctx, witnesses) {
@@ -249,7 +254,9 @@ func (a *Admin) countOnce(ctx context.Context, terms repair.Terms) *census {
 		}
 	}
 
+	asked := a.cfg.Runtime.Uptime()
 	a.collect(ctx, witnesses, terms)
+	a.logIfSlow(witnesses, began, asked)
 	c := newCensus(witnesses, a.cfg.View.Table())
 	c.horizon = a.cfg.View.Horizon()
 	c.overview, c.controlErr, c.present, c.unwell, c.leavers = overview, controlErr, terms.Nodes, terms.Unwell, leavers
@@ -260,6 +267,15 @@ func (a *Admin) countOnce(ctx context.Context, terms repair.Terms) *census {
 		c.shelves = a.cfg.View.History().Shelves
 	}
 	return c
+}
+
+// logIfSlow says where a census that has just got its reports spent its time. It is as slow as its slowest node.
+func (a *Admin) logIfSlow(witnesses []witness, began, asked time.Duration) {
+	if now := a.cfg.Runtime.Uptime(); now-began >= slowCensus && len(witnesses) > 0 {
+		byTime := slices.SortedFunc(slices.Values(witnesses), func(x, y witness) int { return cmp.Compare(y.took, x.took) })
+		a.cfg.Log.Info("slow status", "roll_call", (asked - began).Round(time.Millisecond), "reports", (now - asked).Round(time.Millisecond),
+			"median_report", byTime[len(byTime)/2].took.Round(time.Millisecond), "slowest", byTime[0].ID)
+	}
 }
 
 // awaitRepairs gives the witnesses that are repairing a moment to finish, and reports whether there were any.
@@ -335,7 +351,9 @@ func (a *Admin) collect(ctx context.Context, witnesses []witness, terms repair.T
 		if w := &witnesses[i]; w.err == nil {
 			req := &reportRequest{checkTimeout + allowance, terms}
 			req.Terms.Agreed = w.agreed
+			began := a.cfg.Runtime.Uptime()
 			w.report, w.err = ask.One(ctx, a.peers, reportMethod, w.ID, req, req.Within+pingTimeout+allowance)
+			w.took = a.cfg.Runtime.Uptime() - began
 		}
 	})
 }

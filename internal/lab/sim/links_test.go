@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/node/repair"
 )
 
 // What a peer knows and holds can be megabytes, which take longer over a slow link than the peer may stay silent.
@@ -48,4 +49,19 @@ func TestPeersTellOfNewAddressesWhileControlDoesNotAnswer(t *testing.T) {
 		s.save(outsider)
 		s.whole(outsider)
 	}, nodes(6))
+}
+
+func TestWritesGoRoundACutLinkWithinASyncInterval(t *testing.T) {
+	play(t, func(s *story) {
+		s.cut(s.a, s.b)
+		s.save(s.a)
+		s.Sleep(30 * time.Second)
+		lift := s.drop(fetches(s.b))
+		s.save(s.a)
+		s.False(s.Status(s.c).ThreeCopies, "the newest write is on two nodes")
+		lift()
+		s.Sleep(repair.DefaultSyncInterval + 5*time.Second)
+		s.True(holdsAll(s.b, s.a))
+		s.True(s.Status(s.c).ThreeCopies)
+	}, func(s *sim.Settings) { s.Tuning.SyncInterval = repair.DefaultSyncInterval })
 }

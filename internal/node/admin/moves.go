@@ -53,7 +53,8 @@ func (c *census) changing() extent.Ranges {
 func (c *census) changes(r *quorum.Record) bool {
 	changing := r.Move != nil && r.Move.For == ""
 	for _, m := range r.Members {
-		if down, listed := c.down[m.Node]; down || !listed || m.For != "" || m.Forgetful {
+		standsIn := m.For != "" && !r.Joining(m.For) // one that is giving the seat back will soon be gone
+		if down, listed := c.down[m.Node]; down || !listed || standsIn || m.Forgetful {
 			return false
 		}
 		seat := c.seat(m.Node, r)

@@ -1,9 +1,11 @@
 package sim_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 )
@@ -81,4 +83,35 @@ func TestLateRowsThatAFollowerHasMissedDoNotWaitForTheKeepersNextLook(t *testing
 		s.soon(12*time.Second, "three copies", func() bool { return s.Status(s.a).ThreeCopies })
 		s.Equal(len(s.Table()), s.Status(s.a).StandIns)
 	}, pacedMoves, func(s *sim.Settings) { s.Tuning.SyncInterval = 45 * time.Second })
+}
+
+func TestAFollowerIsSentLateRowsToo(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		s.handOver()
+		s.returnWithoutSeats()
+		s.Control.Kill() // so that c gets no seat
+		defer s.Control.Start()
+		s.Sleep(5 * time.Second) // every member has then heard that it follows
+		s.drop(fetches(s.c))
+		s.drop(fetches(s.z))
+		s.saveLate(s.a)
+		status := s.Status(s.a)
+		s.True(status.ThreeCopies, "a late write needs no keeper: %v", status.Reasons)
+
+		s.drop(func(p simnet.Packet) bool { return p.Method == "ingest.replicate" && !p.Reply && p.To == s.c.Addr })
+		s.saveLate(s.a)
+		s.False(s.Status(s.a).ThreeCopies, "but one that the follower has missed does")
+	}, pacedMoves)
+}
+
+func TestStatusOutwaitsASeatsReturn(t *testing.T) {
+	play(t, func(s *story) {
+		s.returnWithoutSeats()
+		s.delay(600*time.Millisecond, func(p simnet.Packet) bool { return p.Method == "control.propose" && !p.Reply })
+		for !slices.ContainsFunc(s.Table(), func(r *quorum.Record) bool { return r.Move != nil }) {
+			s.Less(s.World.Elapsed(), 5*time.Minute, "no seat returns")
+			s.Sleep(50 * time.Millisecond)
+		}
+		s.True(s.Status(s.a).ThreeCopies)
+	}, manyShards, pacedMoves)
 }

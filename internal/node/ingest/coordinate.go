@@ -49,7 +49,6 @@ func (r *Router) coordinate(rec *quorum.Record, day extent.Day, batch *rows.Pack
 	}
 	c.waiting = len(replicas)
 	var write rows.Write
-	open := !r.view.History().Closed(day)
 	err := r.view.Admit(rec, func() {
 		r.streams.Lock()
 		defer r.streams.Unlock()
@@ -61,9 +60,7 @@ func (r *Router) coordinate(rec *quorum.Record, day extent.Day, batch *rows.Pack
 		if !ended(c.own) || c.own.Err() == nil {
 			p := &parcel{record: rec, write: write, coordination: c, done: c.answered}
 			r.spread(p, replicas)
-			if open {
-				r.sendToFollowers(p)
-			}
+			r.sendToFollowers(p)
 			if rec.Move != nil {
 				r.owe(p, rec.Voters())
 			}

@@ -5,8 +5,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
-// A node that is back, and whose seat a stand-in still has, may follow the shard: coordinators send it each write
-// of an open day, as they do a member. It takes them as it would from a repair, and its copy never counts toward
+// A node that is back, and whose seat a stand-in still has, may follow the shard: coordinators send it each write,
+// as they do a member. It takes them as it would from a repair, and its copy never counts toward
 // saving one. The rows are then in its zone again long before the seat is.
 
 // SetFollowed replaces the keys on which a peer has asked to follow this node's writes.

@@ -32,6 +32,12 @@ var statusBugs = []bug{
 	{"status: held is not added up again after a loss", "TestStatusNoticesWhatAKeeperLosesAfterItWasSeen", []edit{
 		{"storage/store/day.go", "if len(d.stale) > 0 {", "if d.stale.Covers(extent.All) && d.inParts.IsEmpty() {"},
 	}},
+	{"followers: none is sent late rows", "TestAFollowerIsSentLateRowsToo", []edit{
+		{"node/ingest/followers.go", `seat.For == ""`, `seat.For == "" || p.write.Day < extent.DayOf(r.rt.Now().UnixMilli())-1`},
+	}},
+	{"status: a seat's return counts as a shortage", "TestStatusOutwaitsASeatsReturn", []edit{
+		{"node/admin/moves.go", " && !r.Joining(m.For)", ""},
+	}},
 	{"followers: the keepers are not told of earlier late rows", "TestLateRowsThatAFollowerHasMissedDoNotWaitForTheKeepersNextLook", []edit{
 		{"node/repair/following.go", "; len(late) > 0 {", "; len(late) < 0 {"},
 	}},

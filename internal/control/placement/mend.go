@@ -7,7 +7,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
-// deadLeaverPatience multiplies MoveTimeout when abandoning would only bring back a member that is down.
+// deadLeaverPatience multiplies MoveTimeout when abandoning would only bring back a member that is down, or keep one swamped.
 const deadLeaverPatience = 3
 
 // Many moves at once slow each other down, and abandoning them only repeats the work. So a move has
@@ -38,8 +38,13 @@ func (p *planner) whyAbandon(s *shard) string {
 	}
 	// In such a rush, nodes that are only busy also beat late.
 	grace := min(p.MoveTimeout/2, p.MoveTimeout*time.Duration(p.moving/movesPerTimeout)/maxTimeouts)
-	// Without both staying members the move cannot finish. Even an unwell leaver is then needed: it may have recovered.
+	// A swamped member beats late too, and takes seconds to let a joiner in. Only such moves will ever relieve it.
 	leaver := p.byID[s.Move.Leaving]
+	slowed := slices.ContainsFunc(s.members[:], func(n *node) bool { return n != leaver && n.isSwamped() })
+	if slowed {
+		grace = p.MoveTimeout
+	}
+	// Without both staying members the move cannot finish. Even an unwell leaver is then needed: it may have recovered.
 	if leaver.Live && slices.ContainsFunc(s.members[:], func(n *node) bool { return !n.Live && n.Overdue >= grace }) {
 		return "a staying member is down"
 	}
@@ -48,13 +53,22 @@ func (p *planner) whyAbandon(s *shard) string {
 	if leaver.Live && !leaver.DiskFails && slices.ContainsFunc(s.members[:], broken) {
 		return "a staying member cannot work"
 	}
-	if !leaver.Live || !leaver.Health.Works() {
+	if slowed || !leaver.Live || !leaver.Health.Works() {
 		timeouts *= deadLeaverPatience
 	}
 	if s.Age >= p.MoveTimeout*time.Duration(min(timeouts, maxTimeouts)) {
 		return tookTooLong
 	}
 	return ""
+}
+
+// isSwamped reports whether n is swamped now, whatever moves are under way.
+func (n *node) isSwamped() bool {
+	var recent float64
+	for _, s := range n.seats {
+		recent += s.weight[byRecent]
+	}
+	return recent >= swamped
 }
 
 func (p *planner) reseat(s *shard, seat int) {

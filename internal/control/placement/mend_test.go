@@ -76,6 +76,21 @@ func TestMoveIsAbandoned(t *testing.T) {
 	require.Equal(t, placement.Abandon, f.plan()[0].Action, "the muted leaver is needed at once")
 }
 
+func TestAMoveBesideASwampedMemberHasMoreTime(t *testing.T) {
+	f := newFleet(30)
+	f.Shards = f.Shards[:1]
+	s := &f.Shards[0]
+	s.Members, s.Move = [3]quorum.Member{{Node: "n0"}, {Node: "n1"}, {Node: "n2"}}, &quorum.Move{Leaving: "n0", Joining: "n3"}
+	s.Load, s.Age = steady(1e6, 1e5), 2*policy.MoveTimeout
+	f.silence("n1", time.Second)
+	require.Empty(t, f.plan())
+	f.node("n1").Overdue = policy.MoveTimeout
+	require.Equal(t, placement.Abandon, f.plan()[0].Action, "it is dead after all")
+	f.silence("n1", 0)
+	s.Age = 3 * policy.MoveTimeout
+	require.Equal(t, placement.Abandon, f.plan()[0].Action)
+}
+
 func TestAnUnwellLeaverIsNeededOnceAStayingMemberIsDown(t *testing.T) {
 	f := newFleet(4)
 	f.Shards = f.Shards[:1]

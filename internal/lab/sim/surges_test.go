@@ -9,6 +9,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
 func TestALargeNewTenantStopsNoWritesWhileItSpreads(t *testing.T) {
@@ -40,14 +41,22 @@ func TestALargeNewTenantStopsNoWritesWhileItSpreads(t *testing.T) {
 	})
 }
 
+// otherTenantOfTheShard returns a series that lies in the shard of the first, and is another tenant's.
+func (s *story) otherTenantOfTheShard() *rows.Series {
+	return s.Series[slices.IndexFunc(s.Series, func(o *rows.Series) bool {
+		return o.Tenant != s.Series[0].Tenant && s.Table().At(o.Key) == s.Table().At(s.Series[0].Key)
+	})]
+}
+
+func smallIntakes(s *sim.Settings) {
+	s.Tenants, s.SeriesPerTenant, s.Tuning.IntakeBytes = 200, 1, 1<<10
+}
+
 // The simulator has no limit on CPU. Slow replication stands in for it, and the story counts what the members begin.
 func TestMembersThatEveryRouterFloodsBeginLittleAndRecoverAtOnce(t *testing.T) {
 	const writes, slowBy, flood = 180, 900 * time.Millisecond, 4 * time.Second
 	play(t, func(s *story) {
-		routers, large := s.outsiders(), s.Series[0]
-		small := s.Series[slices.IndexFunc(s.Series, func(o *rows.Series) bool {
-			return o.Tenant != large.Tenant && s.Table().At(o.Key) == s.Table().At(large.Key)
-		})]
+		routers, large, small := s.outsiders(), s.Series[0], s.otherTenantOfTheShard()
 		s.Sleep(time.Second)
 		lift := s.delay(slowBy, func(p simnet.Packet) bool { return p.Method == "ingest.replicate" && !p.Reply })
 		var sent int
@@ -78,7 +87,53 @@ func TestMembersThatEveryRouterFloodsBeginLittleAndRecoverAtOnce(t *testing.T) {
 		for i, o := range outcomes {
 			s.NoError(o.err, "request %d", i)
 		}
-	}, nodes(12), func(s *sim.Settings) { s.Tenants, s.SeriesPerTenant, s.Tuning.IntakeBytes = 200, 1, 1<<10 })
+	}, nodes(12), smallIntakes)
+}
+
+func TestSwampedMembersShedOnlyAFloodOfQueriesAndAreSparedIt(t *testing.T) {
+	const writes, queries = 180, 400
+	play(t, func(s *story) {
+		routers, large, small := s.outsiders(), s.Series[0], s.otherTenantOfTheShard()
+		saved := s.World.Now()
+		s.NoError(s.Write(routers[0], s.NewRows(saved, large)))
+		s.NoError(s.Write(routers[0], s.NewRows(saved, small)))
+		s.Sleep(time.Second)
+		read := func(of *rows.Series, i int) error {
+			return s.Count(routers[i%len(routers)], query.Request{Tenant: of.Tenant, MinTime: saved.Add(-time.Minute).UnixMilli(), MaxTime: saved.Add(time.Second / 2).UnixMilli(), NoCache: true})
+		}
+		flood := func() (refused int) {
+			for _, o := range s.offer(queries, 0, func(i int) error {
+				s.Sleep(time.Duration(max(i-queries/4, 0)) * time.Millisecond) // a quarter come at once
+				return read(large, i)
+			}) {
+				if o.err != nil {
+					refused++
+				}
+			}
+			return refused
+		}
+
+		lift := s.delay(900*time.Millisecond, func(p simnet.Packet) bool { return p.Method == "ingest.replicate" && !p.Reply })
+		wait := s.Go(func() {
+			s.offer(writes, 2*time.Millisecond, func(i int) error { return s.Write(routers[i%len(routers)], s.NewRows(s.World.Now(), large)) })
+		})
+		s.Sleep(4 * time.Second) // each member has refused writes by now
+		asks := s.countCalls("query.ask")
+		other := s.Go(func() {
+			for _, o := range s.offer(20, 50*time.Millisecond, func(i int) error { return read(small, i) }) {
+				s.NoError(o.err, "another tenant of the shard")
+			}
+		})
+		refused := flood()
+		s.Greater(refused, queries/4, "queries refused")
+		s.Less(*asks, 2*queries, "questions")
+		other()
+		lift()
+		wait()
+
+		s.Sleep(25 * time.Second)
+		s.Zero(flood(), "queries refused in the calm")
+	}, nodes(12), smallIntakes, func(s *sim.Settings) { s.Tuning.Workers = 2 })
 }
 
 func TestWritesThatTakeTwoSecondsAreNotHeldBack(t *testing.T) {

@@ -191,7 +191,7 @@ func (r *Router) serveForward(ctx context.Context, msg *shipment) (*receipt, err
 	if len(msg.Items) > 0 { // a ping never waits
 		place := r.forwarded.enter(ctx, msg.Line, len(msg.Bytes))
 		if place == nil {
-			r.busy.Inc()
+			r.turnAway()
 			return nil, errBusy
 		}
 		defer r.forwarded.leave(place)

@@ -89,6 +89,8 @@ func (t *transit) maxMessageRows() int { return max(t.maxQueuedRows/messagesPerL
 type peer struct {
 	forwarding *link
 	replica    *replica
+	// busyRelay has the tenants whose rows it has just had no room to relay.
+	busyRelay sched.Pauses[string]
 }
 
 // Router saves batches, and coordinates and commits those of other nodes' routers.
@@ -110,6 +112,8 @@ type Router struct {
 	forwardTurns, replicateTurns *sched.Semaphore
 	// arrears is the cost, in rows, of the writes that are kept for the members of a later epoch.
 	arrears atomic.Int64
+	// swampedTill is the uptime until which the node counts as turning rows away.
+	swampedTill atomic.Int64
 
 	rowsCommitted, coordinated, hedges, dropped, shed, givenUp, relayRefusals, busy prometheus.Counter
 

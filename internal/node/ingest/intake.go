@@ -27,9 +27,22 @@ const (
 	intakePatience = time.Second
 	// busyFor is about how long a router sends a node no rows of a tenant for which the node had no room.
 	busyFor = time.Second
+	// swampedFor outlasts a split and its moves. Refusals stop sooner, as the routers' windows shrink.
+	swampedFor = 20 * time.Second
 )
 
 var errBusy = errors.New("overloaded: more rows are sent to it than it can save")
+
+// turnAway notes a call for which the node had no room.
+func (r *Router) turnAway() {
+	r.busy.Inc()
+	r.swampedTill.Store(int64(r.rt.Uptime() + swampedFor))
+}
+
+// Swamped reports whether the node has lately turned other routers' rows away, and is short of processors rather than held up by a disk or a peer.
+func (r *Router) Swamped() bool {
+	return int64(r.rt.Uptime()) < r.swampedTill.Load() && sched.Crowded(r.rt)
+}
 
 // intake bounds the calls of one kind that a node works on. Each tenant's wait in a line, and the line with the least under way goes first.
 type intake struct {

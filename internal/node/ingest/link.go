@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -79,8 +78,8 @@ type link struct {
 	queuedAt time.Duration
 	// takenAt is the uptime at which a call last began.
 	takenAt time.Duration
-	// busy has the tenants for which the peer has had no room, and the uptime until which it is sent nothing of each.
-	busy map[string]time.Duration
+	// busy has the tenants for which the peer has just had no room. Even to read and refuse all their retries would overload it.
+	busy sched.Pauses[string]
 }
 
 // send queues p, or fails at once without calling p.done.
@@ -91,7 +90,7 @@ func (l *link) send(p *parcel) error {
 	if l.queuedRows >= l.maxQueuedRows {
 		return errOverflow
 	}
-	if len(l.busy) > 0 && l.rt.Uptime() < l.busy[p.tenant] {
+	if l.busy.On(l.rt, p.tenant) {
 		return fmt.Errorf("%s: %w", l.peer, errBusy)
 	}
 	if len(l.queue) == 0 {
@@ -142,7 +141,7 @@ func (l *link) drain() {
 				l.failed()
 			}
 			if errors.Is(err, errBusy) {
-				l.backOff(lineOf(wanted))
+				l.busy.Begin(l.rt, lineOf(wanted), busyFor)
 			}
 			err = fmt.Errorf("%s: %w", l.peer, err)
 		}
@@ -159,19 +158,6 @@ func (l *link) drain() {
 			l.outdated(wanted, answer)
 		}
 	}
-}
-
-// backOff spares the peer a tenant's rows for a while. Even to read and refuse all their retries would overload it.
-func (l *link) backOff(tenant string) {
-	now := l.rt.Uptime()
-	until := now + sched.Jitter(l.rt, busyFor)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.busy == nil {
-		l.busy = map[string]time.Duration{}
-	}
-	maps.DeleteFunc(l.busy, func(_ string, until time.Duration) bool { return until <= now })
-	l.busy[tenant] = until
 }
 
 // lineOf returns the tenant of the largest parcel.

@@ -85,7 +85,10 @@ func (r *Router) relay(ctx context.Context, p piece) error {
 	req := newRelayRequest(p.batch)
 	req.Lines, req.Tenants = r.view.Lines(), new(r.view.Tenants().Mark())
 	hand := func(a *attempt, report func(error)) error {
-		to := r.view.Addr(a.node)
+		to, busy := r.view.Addr(a.node), &r.peer(a.node).busyRelay
+		if busy.On(r.rt, req.Tenant) {
+			return errRelayBusy
+		}
 		r.rt.Go(func() {
 			// The call outlives a request that another relay saves, so that a silent one is noticed.
 			ctx, cancel := r.rt.WithTimeout(r.life, forwardTimeout)
@@ -93,6 +96,8 @@ func (r *Router) relay(ctx context.Context, p piece) error {
 			answer, err := relay.Call(ctx, r.endpoint, to, req)
 			if err == nil {
 				r.view.OverhearTenants(answer.Tenants)
+			} else if errors.Is(err, errBusy) {
+				busy.Begin(r.rt, req.Tenant, busyFor)
 			}
 			report(err)
 		})
@@ -217,7 +222,7 @@ func (r *Router) serveRelay(ctx context.Context, req *relayRequest) (*receipt, e
 	r.view.OverhearLines(req.Lines)
 	place := r.relayed.enter(ctx, req.Tenant, len(req.Bytes))
 	if place == nil {
-		r.busy.Inc()
+		r.turnAway()
 		return nil, errRelayBusy
 	}
 	defer r.relayed.leave(place)

@@ -30,15 +30,15 @@ const (
 	maxPageBytes = rpc.MaxMessageBytes
 )
 
-// finalErrors are those in which every replica would fail.
-var finalErrors = []error{scan.ErrLarge, scan.ErrLong, scan.ErrTooLong, pushdown.ErrDeclined, pushdown.ErrPaired}
+// readErrors are errSwamped and the final ones, in which every replica would fail.
+var readErrors = []error{errSwamped, scan.ErrLarge, scan.ErrLong, scan.ErrTooLong, pushdown.ErrDeclined, pushdown.ErrPaired}
 
-var readMethod = rpc.NewMethod[readRequest, readReply]("query.read", finalErrors...).On(rpc.Rows)
+var readMethod = rpc.NewMethod[readRequest, readReply]("query.read", readErrors...).On(rpc.Rows)
 
 var pingMethod = rpc.NewMethod[struct{}, struct{}]("query.ping")
 
 func isFinal(err error) bool {
-	return slices.ContainsFunc(finalErrors, func(final error) bool { return errors.Is(err, final) })
+	return slices.ContainsFunc(readErrors[1:], func(final error) bool { return errors.Is(err, final) })
 }
 
 // readRequest asks for the selected rows of the writes in Want, lowest keys first.
@@ -102,7 +102,7 @@ func (r *Reader) readFrom(ctx context.Context, node quorum.NodeID, req *readRequ
 	if node == r.cfg.View.Self() {
 		return r.scan(ctx, req)
 	}
-	reply, err := readMethod.Call(ctx, r.cfg.Endpoint, r.cfg.View.Addr(node), req)
+	reply, err := callUnlessSpared(ctx, r, readMethod, tenantAt{req.Selection.Tenant, node}, req)
 	if err != nil {
 		return nil, err
 	}

@@ -63,6 +63,8 @@ type Config struct {
 	Metrics  prometheus.Registerer
 	// AskControl returns what a table lacks of the tenants' rules as they are at present.
 	AskControl func(ctx context.Context, own tenant.Rules) (*tenant.News, error)
+	// Swamped, if set, reports whether the node lacks the processors for the writes that it is sent.
+	Swamped func() bool
 	// PageBytes lowers the limit on an encoded page, so that a test can reach it.
 	PageBytes int
 	scan.Limits
@@ -85,11 +87,14 @@ type Reader struct {
 	results     *results.Store
 	// unsummarized has the uptime until which each plan is evaluated from its rows.
 	unsummarized *lru.Cache[results.Key, time.Duration]
-	metrics      metrics
+	// rations bounds the calls that this node serves while it is swamped, and spared those that it sends to one that is.
+	rations rations
+	spared  sched.Pauses[tenantAt]
+	metrics metrics
 }
 
 type metrics struct {
-	rolled, borrowed, remainders, hedges, refused, partial, reused prometheus.Counter
+	rolled, borrowed, remainders, hedges, refused, partial, reused, shed prometheus.Counter
 }
 
 // New returns a Reader, and registers its peer calls with the endpoint.
@@ -110,13 +115,15 @@ func New(cfg Config) *Reader {
 		refused:    counter("refused", "Selections refused for lack of coverage."),
 		reused:     counter("cached_steps", "Steps of queries that were taken from the result cache."),
 		partial:    counter("partial", "Selections answered in part."),
+		shed:       counter("shed_calls", "Other nodes' polls and reads that were refused, because this node was swamped with writes."),
 	}}
+	r.rations.paidAt = map[string]time.Duration{}
 	r.borrowers = cfg.Shares.NewHalves(maxBorrowers)
 	r.large, r.long = cfg.Shares.NewHalves(max(largePages, int(cfg.ScanBytes/largePageBytes))), cfg.Shares.NewSingle()
 	r.results = results.New(r.rt, cfg.Endpoint, cfg.Memory, cmp.Or(cfg.ScanBytes/resultsShare, defaultResultBytes))
 	r.unsummarized = lru.New[results.Key, time.Duration](maxUnsummarized)
-	askMethod.Handle(cfg.Endpoint, catching(r.rt, r.serveAsk))
-	readMethod.Handle(cfg.Endpoint, catching(r.rt, r.compileAndRead))
+	askMethod.Handle(cfg.Endpoint, catching(r.rt, r.admitAsk))
+	readMethod.Handle(cfg.Endpoint, catching(r.rt, r.admitRead))
 	pingMethod.Handle(cfg.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 	return r
 }

@@ -9,7 +9,13 @@ var floodBugs = []bug{
 		{"node/ingest/intake.go", "in.held < in.room || in.calls < fewCalls", "true"},
 	}},
 	{"floods: routers keep sending to a member that has no room", "TestMembersThatEveryRouterFloodsBeginLittleAndRecoverAtOnce", []edit{
-		{"node/ingest/link.go", "len(l.busy) > 0 &&", "false &&"},
+		{"node/ingest/link.go", "l.busy.On(l.rt, p.tenant)", "false"},
+	}},
+	{"floods: a swamped member serves every query", "TestSwampedMembersShedOnlyAFloodOfQueriesAndAreSparedIt", []edit{
+		{"node/query/ration.go", "r.paidAt[tenant] >= now+rationBurst", "false"},
+	}},
+	{"floods: queries keep calling a member that sheds them", "TestSwampedMembersShedOnlyAFloodOfQueriesAndAreSparedIt", []edit{
+		{"node/query/ration.go", "r.spared.On(r.rt, to)", "false"},
 	}},
 	{"floods: each refused write has its survey", "TestRefusedWritesSetOffNoFloodOfSurveys", []edit{
 		{"node/repair/cadence.go", "if newRecords {", "if true {"},

@@ -1,0 +1,112 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+)
+
+// Every node reads a tenant that has yet to spread from the same three members, and asks again when they fail. Together that can
+// bury them, so that they neither save rows nor hand any seat over. So a node that is swamped with writes gives each tenant's
+// queries a ration of its time, and a node that it refuses leaves it alone for a while. journal/bugs/large-new-tenant.md has the figures.
+
+const (
+	// rationShare is the part of a swamped node's processors that one tenant's queries may take, by its denominator.
+	rationShare = 4
+	// A tenant may be rationBurst ahead of its ration, and owes at most mostOwed.
+	rationBurst, mostOwed = time.Second, 3 * time.Second
+	// A question counts as askTime, and a read as readTime until it has ended.
+	askTime, readTime = 500 * time.Microsecond, 25 * time.Millisecond
+	// sparedFor is about how long a node is sent none of the calls of a tenant that has used up its ration there.
+	sparedFor = time.Second
+)
+
+var errSwamped = errors.New("overloaded: it is refusing writes, and the tenant's queries have had their share of it")
+
+// rations has, for each tenant, the uptime by which it will have earned what it has used.
+type rations struct {
+	mu      sync.Mutex
+	paidAt  map[string]time.Duration
+	sweepAt time.Duration
+}
+
+// take charges a tenant, unless it has used up its ration.
+func (r *rations) take(tenant string, cost, now time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if now >= r.sweepAt {
+		r.sweepAt = now + mostOwed
+		maps.DeleteFunc(r.paidAt, func(_ string, at time.Duration) bool { return at <= now })
+	}
+	if r.paidAt[tenant] >= now+rationBurst {
+		return false
+	}
+	r.paidAt[tenant] = max(r.paidAt[tenant], now) + cost
+	return true
+}
+
+// correct adds to what a tenant was charged, or takes from it.
+func (r *rations) correct(tenant string, by, now time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.paidAt[tenant] = min(max(r.paidAt[tenant], now)+by, now+mostOwed)
+}
+
+// rationed reports whether a call counts against a ration. The node's own queries, such as its rules', are bounded by their places.
+func (r *Reader) rationed(ctx context.Context) bool {
+	return r.cfg.Swamped != nil && r.cfg.Swamped() && rpc.Caller(ctx) != r.cfg.View.Self()
+}
+
+// price returns how long a tenant takes to earn some of the node's time.
+func (r *Reader) price(took time.Duration) time.Duration {
+	return took * rationShare / time.Duration(max(r.cfg.Workers, 2))
+}
+
+// admitAsk serves a question within its tenant's ration.
+func (r *Reader) admitAsk(ctx context.Context, req *askRequest) (*askReply, error) {
+	if r.rationed(ctx) && !r.rations.take(req.Tenant, r.price(askTime), r.rt.Uptime()) {
+		r.metrics.shed.Inc()
+		return nil, errSwamped
+	}
+	return r.serveAsk(ctx, req)
+}
+
+// admitRead serves a read within its tenant's ration. Its waits count too, so the ration buys less as the node falls behind.
+func (r *Reader) admitRead(ctx context.Context, req *readRequest) (*readReply, error) {
+	if r.rationed(ctx) {
+		tenant, began := req.Selection.Tenant, r.rt.Uptime()
+		if !r.rations.take(tenant, r.price(readTime), began) {
+			r.metrics.shed.Inc()
+			return nil, errSwamped
+		}
+		defer func() {
+			now := r.rt.Uptime()
+			r.rations.correct(tenant, r.price(askTime+now-began-readTime), now)
+		}()
+	}
+	return r.compileAndRead(ctx, req)
+}
+
+// tenantAt names one tenant's calls to one node.
+type tenantAt struct {
+	tenant string
+	node   quorum.NodeID
+}
+
+// callUnlessSpared makes a call, or fails at once if the node has just refused the tenant's. Even to refuse them all would overload it.
+func callUnlessSpared[Req, Reply any](ctx context.Context, r *Reader, method rpc.Method[Req, Reply], to tenantAt, req *Req) (*Reply, error) {
+	if r.spared.On(r.rt, to) {
+		return nil, errSwamped
+	}
+	reply, err := method.Call(ctx, r.cfg.Endpoint, r.cfg.View.Addr(to.node), req)
+	if errors.Is(err, errSwamped) {
+		r.spared.Begin(r.rt, to, sparedFor)
+		r.cfg.View.Refresh() // a refusal names no newer records
+	}
+	return reply, err
+}

@@ -188,6 +188,8 @@ func TestAfterAnAcceptedLossSettingsAreMarkedAndBlocksImport(t *testing.T) {
 	f := start(t, harness.Config{}, oneTenant)
 	from := f.acceptADoubt()
 	require.Contains(t, succeed(t, f.operator("tenants", "limits")), "warning: changes of limits may have been lost")
+	_, reply := f.call(http.MethodGet, "/api/v1/status/limits", "")
+	require.Contains(t, reply, "the count may lack series")
 	refuse(t, f.operator("rules", "get"), "groups may be missing, or older")
 	refuse(t, f.operator("rules", "get", "app"), "may have been lost")
 

@@ -214,7 +214,7 @@ func (s *server) limitsStatus(w http.ResponseWriter, r *http.Request) {
 			"top_metrics":   append([]quota.MetricCount{}, top...),
 		},
 	}
-	if warnings := s.Limits.Warnings(); len(warnings) > 0 {
+	if warnings := s.Limits.Warnings(r.Context(), tenant.From(r.Context())); len(warnings) > 0 {
 		reply["isPartial"], reply["warnings"] = true, warnings
 	}
 	writeJSON(w, http.StatusOK, reply)

@@ -71,10 +71,10 @@ func limitedFront(t *testing.T, file string) *front {
 // loneCounter is a cluster of one, with no limits of its own.
 type loneCounter struct{ client *quota.Client }
 
-func (loneCounter) Settings() map[quota.Setting]uint32 { return nil }
-func (loneCounter) LimitsChanged()                     {}
-func (loneCounter) Warnings() []string                 { return nil }
-func (c loneCounter) Client() *quota.Client            { return c.client }
+func (loneCounter) Settings() map[quota.Setting]uint32        { return nil }
+func (loneCounter) LimitsChanged()                            {}
+func (loneCounter) Warnings(context.Context, string) []string { return nil }
+func (c loneCounter) Client() *quota.Client                   { return c.client }
 
 func (f *front) readActive(_ context.Context, tenant string, each func(*rows.Series) error) (err error) {
 	f.mu.Lock()

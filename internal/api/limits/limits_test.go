@@ -1,6 +1,7 @@
 package limits_test
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -89,10 +90,10 @@ func TestEditsTakeEffectAndBadOnesDoNot(t *testing.T) {
 
 type settings map[quota.Setting]uint32
 
-func (s settings) Settings() map[quota.Setting]uint32 { return s }
-func (settings) LimitsChanged()                       {}
-func (settings) Warnings() []string                   { return nil }
-func (settings) Client() *quota.Client                { return nil }
+func (s settings) Settings() map[quota.Setting]uint32      { return s }
+func (settings) LimitsChanged()                            {}
+func (settings) Warnings(context.Context, string) []string { return nil }
+func (settings) Client() *quota.Client                     { return nil }
 
 func TestATenantsOwnLimitGoesBeforeADefaultAndTheClustersBeforeTheFiles(t *testing.T) {
 	registry, _, err := load(t, "default: {active_series: 1}\ntenants: {filed: {active_series: 2}, both: {active_series: 2}, other: {burst_rows: 9}}")

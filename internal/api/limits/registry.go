@@ -43,7 +43,7 @@ type Registry struct {
 // Cluster has the limits that are set for all nodes, and the counts that they share. *quota.Service implements it.
 type Cluster interface {
 	Settings() map[quota.Setting]uint32
-	Warnings() []string
+	Warnings(ctx context.Context, tenant string) []string
 	Client() *quota.Client
 	LimitsChanged()
 }
@@ -136,12 +136,12 @@ func (r *Registry) of(tenant string) (_ Limits, sharedRate bool) {
 	return r.config.Load().of(tenant, r.Cluster.Settings())
 }
 
-// Warnings says why the limits in force may not be what operators last set.
-func (r *Registry) Warnings() []string {
+// Warnings says why the limits in force may not be what operators last set, or a tenant's count may be short.
+func (r *Registry) Warnings(ctx context.Context, tenant string) []string {
 	if r == nil || r.Cluster == nil {
 		return nil
 	}
-	return r.Cluster.Warnings()
+	return r.Cluster.Warnings(ctx, tenant)
 }
 
 // Quota returns a tenant's limits and usage, for one request made at now.

@@ -160,9 +160,12 @@ func (s *Service) Members(tenant string) []quorum.NodeID {
 	return slices.SortedFunc(slices.Values(rec.Voters()), func(a, b quorum.NodeID) int { return cmp.Compare(rank(a), rank(b)) })
 }
 
-func (s *Service) readSeries(ctx context.Context, tenant string, each func(*rows.Series) error) error {
+func (s *Service) seriesRequest(tenant string) query.Request {
 	now, _ := s.cfg.View.Clock.Now() // a time that is in doubt is early, and finds more
-	req := query.Request{Tenant: tenant, MinTime: now.Add(-ActiveFor).UnixMilli(), MaxTime: math.MaxInt64, LabelsOnly: true}
+	return query.Request{Tenant: tenant, MinTime: now.Add(-ActiveFor).UnixMilli(), MaxTime: math.MaxInt64, LabelsOnly: true}
+}
+
+func (s *Service) readSeries(ctx context.Context, tenant string, each func(*rows.Series) error) error {
 	var pending []*rows.Series
 	turn := s.cfg.Shares.Turn(tenant)
 	count := func() error {
@@ -174,7 +177,7 @@ func (s *Service) readSeries(ctx context.Context, tenant string, each func(*rows
 		pending = pending[:0]
 		return err
 	}
-	_, err := s.cfg.Reader.Stream(ctx, req, func(found query.Series) error {
+	_, err := s.cfg.Reader.Stream(ctx, s.seriesRequest(tenant), func(found query.Series) error {
 		if pending = append(pending, found.Series); len(pending) < turnSeries {
 			return nil
 		}

@@ -63,14 +63,6 @@ type Settings struct {
 // Settings returns the latest that this node has read.
 func (s *Service) Settings() map[Setting]uint32 { return s.settings.Load().Values }
 
-// Warnings says why Settings may not be what operators last set.
-func (s *Service) Warnings() []string {
-	if err := *s.unread.Load(); err != nil {
-		return []string{fmt.Sprintf("these limits are in force on this node, but may not be the cluster's latest: %v", err)}
-	}
-	return s.settings.Load().Warnings
-}
-
 // LimitsChanged tells this node's counter that some limit has changed.
 func (s *Service) LimitsChanged() { s.counter.LimitsChanged() }
 
@@ -82,6 +74,13 @@ func (s *Service) AwaitStart(ctx context.Context) {
 		if len(s.Members(rows.ClusterTenant)) > 0 { // or the write is about to be refused
 			s.cfg.Runtime.Wait(ctx, s.started, patience)
 		}
+	}
+}
+
+func settingsRequest() query.Request {
+	return query.Request{
+		Tenant: rows.AnnexOf(rows.ClusterTenant), MinTime: extent.LastingDay.Start(), MaxTime: extent.LastingDay.End(),
+		Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, rows.MetricName, settingMetric)},
 	}
 }
 
@@ -98,10 +97,7 @@ func (s *Service) Load(ctx context.Context) (*Settings, error) {
 		value   string
 	}
 	latest := map[Setting]change{}
-	gaps, err := s.cfg.Reader.Stream(ctx, query.Request{
-		Tenant: rows.AnnexOf(rows.ClusterTenant), MinTime: extent.LastingDay.Start(), MaxTime: extent.LastingDay.End(),
-		Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, rows.MetricName, settingMetric)},
-	}, func(found query.Series) error {
+	gaps, err := s.cfg.Reader.Stream(ctx, settingsRequest(), func(found query.Series) error {
 		label := func(name string) string { return strings.Clone(rows.LabelValue(found.Labels, name)) }
 		setting, c := Setting{label("tenant"), Limit(label("limit"))}, change{slices.Max(found.Values), label("value")}
 		if old := latest[setting]; c.version > old.version || c.version == old.version && c.value > old.value {
@@ -112,10 +108,7 @@ func (s *Service) Load(ctx context.Context) (*Settings, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the limits cannot be read: %w", err)
 	}
-	settings := &Settings{Values: map[Setting]uint32{}}
-	for _, loss := range gaps.Strings() {
-		settings.Warnings = append(settings.Warnings, "changes of limits may have been lost: "+loss)
-	}
+	settings := &Settings{Values: map[Setting]uint32{}, Warnings: describe(lostChanges, gaps)}
 	for setting, c := range latest {
 		settings.version = max(settings.version, c.version)
 		if value, err := strconv.ParseUint(c.value, 10, 32); err == nil {

@@ -10,6 +10,12 @@ One machine with 32 cores has [cut a zone of up to 100 nodes](zone-cut-at-load.m
 
 The smallest fleet that answers them is the full one: 408 nodes, eight to each of 51 machines of eight cores, and eight more machines for the load. One loan serves all three.
 
+That run left three more, for one repeat on the same layout:
+
+4. Does a new tenant that begins at full load spread? One machine has too few routers to bury a shard as 400 did.
+5. Do the fixes since then serve every request through the cut, and bring three copies soon after the return?
+6. What are a rebuild's fixed cost and speed, from two sizes, and what does one slow receiver cost?
+
 ## The lost zone
 
 The nodes ran a build from shortly before 08a1dfde, with TLS. The load had to be raised in steps, because [the largest tenant did not spread](bugs/large-new-tenant.md) when it began at full rate.

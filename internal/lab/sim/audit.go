@@ -261,12 +261,11 @@ func (c *Cluster) unknown(rec *quorum.Record, cells []store.Cell) *Row {
 	}
 	horizon := c.horizon()
 	for _, w := range c.ledger.writesIn(rec.Keys) {
-		keys, _ := w.keys.Intersect(rec.Keys)
-		if w.day < horizon || known[w.day].HasWrite(keys, w.id) {
+		if w.day < horizon || known[w.day].HasWrite(w.keys, w.id) {
 			continue
 		}
 		for _, r := range w.rows {
-			if r.saved != never && keys.Contains(r.series.Key) && !doubted(rec, r) && !r.isIn(known[w.day]) {
+			if r.saved != never && !doubted(rec, r) && !r.isIn(known[w.day]) {
 				return r
 			}
 		}

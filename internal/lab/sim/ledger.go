@@ -72,27 +72,42 @@ type write struct {
 	rows []*Row
 }
 
-// shardWrites is those of the ledger's first seen writes that have a row in one range of keys.
+// shardWrites is the ledger's first seen writes, cut down to one range of keys.
+// Of those with the same rows, of which a refused request makes dozens, it has the last.
 type shardWrites struct {
-	seen   int
-	writes []write
+	seen int
+	all  []write
+	// latest finds them by their first row.
+	latest map[*Row]int
 }
 
-// writesIn returns the writes that have a row at some keys. It is asked of every shard several times a second.
+// writesIn returns what has been written at some keys. It is asked of every shard several times a second.
 func (l *ledger) writesIn(keys extent.Range) []write {
-	found := l.byShard[keys]
-	for _, w := range l.writes[found.seen:] {
-		if w.keys.Overlaps(keys) && slices.ContainsFunc(w.rows, func(r *Row) bool { return keys.Contains(r.series.Key) }) {
-			found.writes = append(found.writes, w)
+	if l.byShard[keys] == nil {
+		l.byShard[keys] = &shardWrites{latest: map[*Row]int{}}
+	}
+	s := l.byShard[keys]
+	for _, w := range l.writes[s.seen:] {
+		var overlaps bool
+		if w.keys, overlaps = w.keys.Intersect(keys); !overlaps {
+			continue
+		}
+		if w.rows = slices.DeleteFunc(slices.Clone(w.rows), func(r *Row) bool { return !w.keys.Contains(r.series.Key) }); len(w.rows) == 0 {
+			continue
+		}
+		if at, ok := s.latest[w.rows[0]]; ok && slices.Equal(s.all[at].rows, w.rows) {
+			s.all[at] = w
+		} else {
+			s.latest[w.rows[0]], s.all = len(s.all), append(s.all, w)
 		}
 	}
-	l.byShard[keys] = shardWrites{len(l.writes), found.writes}
-	return found.writes
+	s.seen = len(l.writes)
+	return s.all
 }
 
 // ledger is the truth that the cluster is judged against.
 type ledger struct {
-	byShard map[extent.Range]shardWrites
+	byShard map[extent.Range]*shardWrites
 	series  []*history
 	byName  map[seriesName]*history
 	rows    []*Row
@@ -103,7 +118,7 @@ type ledger struct {
 }
 
 func newLedger() *ledger {
-	return &ledger{byShard: map[extent.Range]shardWrites{}, byName: map[seriesName]*history{}, byID: map[extent.WriteID]int{}, fates: map[string]*fate{}, audited: audited{}}
+	return &ledger{byShard: map[extent.Range]*shardWrites{}, byName: map[seriesName]*history{}, byID: map[extent.WriteID]int{}, fates: map[string]*fate{}, audited: audited{}}
 }
 
 // enter notes that a client is about to send a row.

@@ -140,10 +140,12 @@ func requireService(t *testing.T, runs []sim.Stats) {
 		require.Greater(t, writes, 0.8)
 		require.Greater(t, queries, 0.75)
 		require.Less(t, heal, slowMeanHeal)
-	}
-	if len(runs) >= shortSeeds {
 		require.Greater(t, total.Writes.Fraction(), 0.7)
 		require.Greater(t, total.Queries.Fraction(), 0.6)
+	}
+	if len(runs) >= shortSeeds { // one of so few may make half of all the requests
+		require.Greater(t, writes, 0.7)
+		require.Greater(t, queries, 0.6)
 	}
 }
 

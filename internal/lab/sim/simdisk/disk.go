@@ -265,9 +265,7 @@ func (d *Disk) Used() int64 {
 
 func (d *Disk) used() (bytes int64) {
 	for _, dir := range d.dirs {
-		for _, f := range dir.names {
-			bytes += int64(len(f.cached))
-		}
+		bytes += dir.bytes
 	}
 	return bytes
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 )
@@ -108,10 +108,19 @@ func TestStatusOutwaitsASeatsReturn(t *testing.T) {
 	play(t, func(s *story) {
 		s.returnWithoutSeats()
 		s.delay(600*time.Millisecond, func(p simnet.Packet) bool { return p.Method == "control.propose" && !p.Reply })
-		for !slices.ContainsFunc(s.Table(), func(r *quorum.Record) bool { return r.Move != nil }) {
+		for _, h := range s.Hosts {
+			s.drop(fetches(h))
+		}
+		moves := func(series *rows.Series) bool { return s.Table().At(series.Key).Move != nil }
+		for !slices.ContainsFunc(s.Series, moves) {
 			s.Less(s.World.Elapsed(), 5*time.Minute, "no seat returns")
 			s.Sleep(50 * time.Millisecond)
 		}
+		// A write of the move reaches the follower only once that has the seat.
+		series := s.Series[slices.IndexFunc(s.Series, moves)]
+		follower := s.Host(s.Table().At(series.Key).Move.Joining)
+		s.delay(time.Second, func(p simnet.Packet) bool { return p.Method == "ingest.replicate" && !p.Reply && p.To == follower.Addr })
+		s.NoError(s.Write(s.a, s.NewRows(s.World.Now(), series)))
 		s.True(s.Status(s.a).ThreeCopies)
 	}, manyShards, pacedMoves)
 }

@@ -60,9 +60,10 @@ func FuzzDecodeEntry(f *testing.F) {
 	for _, e := range stored(f, formed(3))[:5] {
 		f.Add(e.Key, e.Value[headerBytes:len(e.Value)-checksumBytes])
 	}
+	f.Add("0", []byte("\xc30")) // well formed, but a tag of the wrong type
 	f.Fuzz(func(t *testing.T, key string, body []byte) {
 		_, _ = Serial([]Entry{{key, body}})
-		if len(body) > 0 && cbor.Wellformed(body) == nil { // past the checksum
+		if _, err := cbor.Marshal(cbor.RawMessage(body)); len(body) > 0 && err == nil { // past the checksum
 			if v, err := decodeEntry(encodeEntry(formatVersion, key, cbor.RawMessage(body))); err == nil {
 				require.NotNil(t, v)
 			}

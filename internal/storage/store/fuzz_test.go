@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"bytes"
 	"io"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
@@ -54,29 +56,42 @@ func fuzzRecord(f *testing.F, name string, magic wal.Magic, dump func(io.Writer,
 		f.Add(record, uint16(80), []byte{0xff, 0})
 	}
 	f.Fuzz(func(t *testing.T, record uint8, at uint16, patch []byte) {
-		simulate(t, 1, func(w *world) {
-			n := w.stopped()
-			file, err := wal.Scanner{Magic: magic, Runtime: w.main}.Open(n.disk.Dir(w.main, "data"), name, 0)
-			require.NoError(t, err)
-			r := file.Records[int(record)%len(file.Records)]
-			body, err := file.Body(r.Place, new([]byte))
-			require.NoError(t, err)
-			payload := slices.Concat(r.Head, body)
-			copy(payload[int(at)%len(payload):], patch)
-			writer, err := file.Resume()
-			require.NoError(t, err)
-			_, err = writer.Add(payload[:len(r.Head)], payload[len(r.Head):])
-			require.NoError(t, err)
-			require.NoError(t, writer.Commit())
+		startAfterForgery(t, name, magic, dump, record, func(payload []byte) { copy(payload[int(at)%len(payload):], patch) })
+	})
+}
 
-			require.NotEmpty(t, n.dump(name, dump))
-			n.start()
-			n.write(1)
-			_ = n.Flush(ctx, extent.All) // rows may now lie outside their write's keys
-			_, _ = n.Scrub(ctx)          // and claims may contradict the index
-			w.sleep(time.Second)
-			_, err = n.Close(ctx)
-			require.NoError(t, err)
+func startAfterForgery(t *testing.T, name string, magic wal.Magic, dump func(io.Writer, disk.File) error, record uint8, patch func([]byte)) {
+	simulate(t, 1, func(w *world) {
+		n := w.stopped()
+		file, err := wal.Scanner{Magic: magic, Runtime: w.main}.Open(n.disk.Dir(w.main, "data"), name, 0)
+		require.NoError(t, err)
+		r := file.Records[int(record)%len(file.Records)]
+		body, err := file.Body(r.Place, new([]byte))
+		require.NoError(t, err)
+		payload := slices.Concat(r.Head, body)
+		patch(payload)
+		writer, err := file.Resume()
+		require.NoError(t, err)
+		_, err = writer.Add(payload[:len(r.Head)], payload[len(r.Head):])
+		require.NoError(t, err)
+		require.NoError(t, writer.Commit())
+
+		require.NotEmpty(t, n.dump(name, dump))
+		n.start()
+		n.write(1)
+		_ = n.Flush(ctx, extent.All) // rows may now lie outside their write's keys
+		_, _ = n.Scrub(ctx)          // and claims may contradict the index
+		w.sleep(time.Second)
+		_, err = n.Close(ctx)
+		require.NoError(t, err)
+	})
+}
+
+func TestKnownAnIndexWhosePartHasUnknownWritesIsRebuilt(t *testing.T) {
+	known.Fails(t, "contradictory-index-panics", "holds writes that it does not know", func(t *testing.T) {
+		startAfterForgery(t, index.FileName, index.Magic, index.Dump, 19, func(flush []byte) {
+			stream := []byte{7: 7}
+			flush[bytes.LastIndex(flush, stream)+len(stream)] = 48 // the part's one write
 		})
 	})
 }

@@ -124,6 +124,55 @@ was left as it is.
 The cost of narrow claims is that a node which fetches a wide split in short offers records it as several claims. Catalogs have always
 taken a claim in pieces, so no format changed.
 
+## When it had grown to 19 minutes
+
+At 9ae66cde the gate had 183 jobs and took 1,140 s. The simulator's job ended last, so one slow seed seemed to be the whole cause. But the
+jobs with cores of their own had reserved 26,700 core-seconds, and by themselves needed 895 s with the compiling. Both had to shrink.
+
+### Two seconds for each command
+
+With the race detector, `stemma version` took 2.2 s inside a test, and a test runs from a few commands to over a hundred.
+
+| Cause | Cost | Change |
+|---|---|---|
+| Every command but `node` built the flags of all the others | 0.55 s | A one-word command builds only its own |
+| The tests passed their binary in `STEMMA_TEST_BINARY`. Each process, nodes too, then built all flags again to see whether that was a misspelling | 0.55 s | The variable is `TESTED_STEMMA` |
+| The race detector sleeps when `main` returns | 1 s | 20 ms |
+
+These are single runs, before on four cores within the gate, and after on three of a busy machine.
+
+| Test | Before | After |
+|---|---|---|
+| `TestTwoReleasesShareAPlace` | 46 s | 18 s |
+| `TestNightlyBackupsGoOnAfterASiteIsPutBack` | 36 s | 8 s |
+| `TestATenantIsHiddenBroughtBackAndPurged` | 32 s | 14 s |
+| `TestSalvage` | 17 s | 9 s |
+| `TestEveryDiskIsReplacedInTurn` | 15 s | 5 s |
+
+The jobs of many packages now begin with their slowest. Giving two cores to the tests that mostly wait was not built: it would save
+about 26 s by the jobs' times, and would make their limits harder to meet.
+
+### Waiting for one seed, eight times
+
+Eight seeded tests ran one after another. Each ended by waiting for its slowest seed on one core, and the stories began only after them all.
+They now share one limit, run beside the stories, and start with the seeds whose settings look heaviest. No seed's history changes by that.
+[The slow seeds](slow-seeds.md#the-tail-at-9ae66cde) were also made cheaper.
+
+### A floor that failed by chance
+
+Under `-short`, twenty seeds had to serve 70% of all their writes and 60% of all their queries. Some seeds rightly serve almost no query: control is
+wiped while a disk is lost or old, the operator accepts the doubt, and every answer about that time is marked from then on. Seed 35 served 3 of 856.
+One long seed of that kind outweighs the other nineteen. These figures are from 20,000 draws of twenty among 1,200 real runs.
+
+| Statistic | Its median for writes, and for queries | Draws under 70% of writes | Draws under 60% of queries |
+|---|---|---|---|
+| All requests pooled | 90% and 84% | 1.2% | 1.9% |
+| **The mean seed** | 89% and 81% | 0.02% | 0.2% |
+| The median seed | 99% and 97% | None | 0.1% |
+
+The mean lies a little nearer to the same floors, so it notices a loss of service in all seeds no later, and fails by chance a tenth as often. The median would
+pass a cluster that served nothing in nine seeds of twenty. Runs of 200 seeds or more, of which the gate has two, check the pool as before.
+
 ## The README's command
 
 `go test -short ./...` took 216 s on four cores, once compiled, while the machine's other cores were busy. Within the whole gate it took 293 s.

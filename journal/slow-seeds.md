@@ -83,6 +83,29 @@ In 5011071 control is wiped, two of the three original nodes are replaced by emp
 stands against one, and the rebuild takes the stranger's identity. The true disk is then refused. `inbox.file` gives a tie to whoever came first. A rebuild should
 rather wait, and say why, while two identities tie.
 
+## The tail at 9ae66cde
+
+The mean seed took 4 CPU-seconds, but seed 185 took 476, seed 322 took 176 and seed 412 took 106. The first guess was that a node with a failing disk
+fetched without a pause. It does pause, for up to a second, and its failed fetches cost little. All three seeds send 30% of their rows late, and split shards or
+shelves at tiny sizes. In its first two minutes, seed 185 makes 58,000 slices to fetch.
+
+| Cause | Share | Change |
+|---|---|---|
+| Each wake of a store's janitor looked at every file that was waiting for a lease to end | 14% of 185 | They wait in order of their time |
+| `CheckVouchers` looked at every write for every shard, and at a refused request's rows once for each try | 10% of 185 | The ledger keeps each shard's writes, and only the last try |
+| A simulated disk added up its files whenever it was asked for its free space | 6% of 185 | It keeps a total |
+| The simulator scrubbed a node every 20 ms until a damaged file's lease had ended | 5 of 412's 11 million steps | The pause doubles up to a second |
+| `listingsOf` goes through all of a day's label files after each flush | 22% of 322 | None |
+
+Seed 185 then took 130 s and seed 412 took 41, but both had other histories by then, so those are no measure of the gain. With only some of the changes, one
+history of 185 took 507 s on a crowded machine. The rest of these profiles is flat, and a seed of several minutes remains about one in 500.
+
+## New rows starved old ones (100274 at 9ae66cde)
+
+A replaced node still lacked a row after ten minutes. Its cycles were limited to one block, and its source's head of nine rows was offered in pieces. Each cycle had the first piece
+flushed and copied. Refused writes kept arriving, so the first keys always had something new, and the last were never reached. A small head now comes by id unless one cycle
+can take all its pieces. With that change switched on only after the storm, the same seed converged. With default limits, such a head always fits a cycle.
+
 ## What a seed costs
 
 At 29c020a, 300 seeds took 590 CPU-seconds on a crowded machine, or 2.0 each, and the slowest 34 s. The profile is flat: allocation is

@@ -27,6 +27,7 @@ type poolFlags struct {
 	Pooled    bool          `group:"Pooled" help:"Send many small requests, count only those due during a heal, and repeat the heal until there are enough."`
 	Writes    float64       `group:"Pooled" help:"Writes a second. Default: 2000, or the usual number in lost-disk."`
 	Requests  int           `group:"Pooled" help:"How many writes, and how many queries, are enough." default:"3000"`
+	PoolFile  string        `group:"Pooled" placeholder:"FILE" type:"path" help:"Add this run's heals to a file, and also report on all the runs in it. Use one for each build and case."`
 	Busy      float64       `group:"Pooled" placeholder:"SHARE" help:"Speed the load up until the nodes' cores are this busy, such as 0.8."`
 	Admit     string        `group:"Pooled" help:"The probe after which a node that has returned gets clients: ${enum}." enum:"ready,serving" default:"ready"`
 	After     time.Duration `group:"Pooled" help:"How long after each heal to watch for the node to serve its own clients well."`
@@ -39,8 +40,8 @@ func (f poolFlags) validate() error {
 		return errors.New("--requests must be above 0, and --writes and --check-rows at least 0")
 	case f.Busy < 0 || f.Busy >= 1:
 		return errors.New("--busy is a share of the cores, such as 0.8")
-	case (f.Busy > 0 || f.After != 0) && !f.Pooled:
-		return errors.New("each of --busy and --after needs --pooled")
+	case (f.Busy > 0 || f.After != 0 || f.PoolFile != "") && !f.Pooled:
+		return errors.New("each of --busy, --after and --pool-file needs --pooled")
 	}
 	return nil
 }
@@ -49,7 +50,9 @@ func (f poolFlags) pooling() *bench.Pooling {
 	if !f.Pooled {
 		return nil
 	}
-	return &bench.Pooling{Writes: f.Writes, Requests: f.Requests, Busy: f.Busy, Admit: f.Admit, After: f.After, CheckRows: f.CheckRows}
+	return &bench.Pooling{
+		Writes: f.Writes, Requests: f.Requests, Busy: f.Busy, Admit: f.Admit, After: f.After, CheckRows: f.CheckRows, File: f.PoolFile,
+	}
 }
 
 // denseFlag changes the defaults of other flags.

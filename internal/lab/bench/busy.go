@@ -18,12 +18,16 @@ func busyDuring(ctx context.Context, d time.Duration, nodes []*harness.Node) (fl
 	if err != nil {
 		return 0, window{}, err
 	}
+	used, w := usageDuring(ctx, d, pidsOf(nodes)...)
+	return used.CPUSeconds / w.seconds() / float64(cpus.Count()), w, ctx.Err()
+}
+
+func pidsOf(nodes []*harness.Node) []int {
 	pids := make([]int, len(nodes))
 	for i, n := range nodes {
 		pids[i] = n.Pid()
 	}
-	used, w := usageDuring(ctx, d, pids...)
-	return used.CPUSeconds / w.seconds() / float64(cpus.Count()), w, ctx.Err()
+	return pids
 }
 
 // makeBusy changes the speed of running drivers until some nodes use a share of their CPUs.

@@ -39,6 +39,8 @@ type Pooling struct {
 	After time.Duration
 	// CheckRows is about how many rows are read back at the end, or 0 for all.
 	CheckRows int64
+	// File, if set, gathers the heals of several runs.
+	File string
 }
 
 func (p Pooling) topSpeed() float64 {
@@ -127,11 +129,13 @@ func (p *pool) watchCalm(ctx context.Context, d time.Duration) error {
 			return err
 		}
 	}
+	settling := window{from: time.Now()}
 	if err := p.settle(ctx, d/3); err != nil {
 		return err
 	}
+	settling.to = time.Now()
 	p.env.say("watching the calm")
-	calm, err := p.report.watchCalm(ctx, max(d, p.timeForEnough(ctx, d/3)), p.c, p.drivers[0], serving, p.Busy)
+	calm, err := p.report.watchCalm(ctx, max(d, p.timeForEnough(settling)), p.c, p.drivers[0], serving, p.Busy)
 	writes, queries := p.drivers[0].Writes.Summarize(calm.sawEnd), p.drivers[0].Queries.Summarize(calm.sawEnd)
 	p.calm, p.calmP99 = calm, time.Duration(max(writes.P99, queries.P99)*float64(time.Millisecond))
 	return err
@@ -154,13 +158,12 @@ func (p *pool) settle(ctx context.Context, look time.Duration) error {
 	return ctx.Err()
 }
 
-// timeForEnough looks at the load, and returns the time in which it makes enough requests of each kind, with a tenth to spare.
-func (p *pool) timeForEnough(ctx context.Context, look time.Duration) time.Duration {
+// timeForEnough returns the time in which the load of a window makes enough requests of each kind, with a tenth to spare.
+func (p *pool) timeForEnough(w window) time.Duration {
 	const longest = 2 * time.Minute
-	w := wait(ctx, look)
 	t := p.traffic()
 	fewest := min(len(t.writes.during(w)), len(t.queries.during(w)))
-	return min(look*time.Duration(p.Requests*11/10)/time.Duration(max(1, fewest)), longest)
+	return min(w.to.Sub(w.from)*time.Duration(p.Requests*11/10)/time.Duration(max(1, fewest)), longest)
 }
 
 // leave takes clients away from the victims, as a load balancer would.
@@ -175,6 +178,8 @@ func (p *pool) leave(ctx context.Context) {
 func (p *pool) timeHeal(ctx context.Context, see func(admin.Status), begin func() error) (float64, admin.Status, error) {
 	p.catchUp(ctx)
 	p.away = false
+	sources := pidsOf(p.c.Without(p.victims...))
+	before := harness.UsageOf(sources...)
 	healing := window{from: time.Now()}
 	if err := begin(); err != nil {
 		return 0, admin.Status{}, err
@@ -189,6 +194,7 @@ func (p *pool) timeHeal(ctx context.Context, see func(admin.Status), begin func(
 	if err != nil {
 		return 0, status.Status, err
 	}
+	used := harness.UsageOf(sources...).Since(before)
 	took, err := admitted()
 	if err != nil {
 		return 0, status.Status, err
@@ -198,6 +204,8 @@ func (p *pool) timeHeal(ctx context.Context, see func(admin.Status), begin func(
 	p.heals = append(p.heals, healing)
 	p.awaitUseful(ctx, healing)
 	p.catchUp(ctx) // every request that fell due must leave
+	p.env.say("its p99s were %.1f ms for writes and %.1f for queries, and the nodes that stayed used %.2f CPU-seconds",
+		p.drivers[0].Writes.Between(healing.from, healing.to).P99, p.traffic().queries.in(healing).P99, used.CPUSeconds)
 	return healing.seconds(), status.Status, nil
 }
 
@@ -284,6 +292,11 @@ func (p *pool) repeat(ctx context.Context, round func(context.Context) (int64, e
 // addTraffic reports what clients felt. The load must have stopped, or the slowest requests could be missing.
 func (p *pool) addTraffic() {
 	p.report.addPooled(p.traffic(), p.calm, p.heals, harness.URLs(p.victims...), p.Requests)
+	if p.File != "" {
+		if err := p.report.addAllRuns(p.File, p.traffic(), p.calm, p.heals); err != nil {
+			p.report.Misses = append(p.report.Misses, fmt.Sprintf("this run was not added to %s: %v", p.File, err))
+		}
+	}
 	if p.After > 0 {
 		p.report.addUseful(p.traffic(), p.calm, p.heals, harness.URLs(p.victims...), p.After)
 	}

@@ -2,11 +2,13 @@ package bench
 
 import (
 	"errors"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 )
@@ -38,6 +40,28 @@ func TestOnlyRequestsDueInAHealArePooled(t *testing.T) {
 		assert.Contains(t, text.String(), miss)
 	}
 	assert.Regexp(t, `\nheal: write_p99_over_calm=5 .* failed=2\n$`, text.String())
+}
+
+func TestRunsArePooledInAFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "runs.json")
+	calm, heal := window{time.Unix(0, 0), time.Unix(1, 0)}, window{time.Unix(1, 0), time.Unix(3, 0)}
+	run := func(name string, count int, took time.Duration) (*Report, error) {
+		rs := requests{{Due: calm.from, Took: time.Millisecond}}
+		for range count {
+			rs = append(rs, loadgen.Request{Due: heal.from, Took: took})
+		}
+		r := &Report{Name: name}
+		return r, r.addAllRuns(path, traffic{rs, rs}, calm, []window{heal})
+	}
+	_, err := run("kill", 5, 7*time.Millisecond)
+	require.NoError(t, err)
+	_, err = run("pause", 100, time.Second)
+	require.ErrorContains(t, err, `the runs of "kill"`)
+	r, err := run("kill", 195, 2*time.Millisecond)
+	require.NoError(t, err)
+	assert.Subset(t, r.Figures, []Figure{
+		{"all_runs_heals", 2}, {"all_runs_heal_seconds", 2}, {"all_runs_healing_write_count", 200}, {"all_runs_query_p99_over_calm", 7},
+	})
 }
 
 func TestANodeIsUsefulOnceItsOwnClientsAreServedWell(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
@@ -137,7 +138,11 @@ func (s *shardRead) hearQuorum(ctx context.Context) (answers, error) {
 func (s *shardRead) vouch(ctx context.Context) error {
 	if s.prepare(s.rec.Voters(), false); s.rec.Counts(s.cfg.View.Self()) {
 		// The task started last runs first, and the questions have further to go.
-		if s.readAhead(ctx); !s.hearWitness(ctx) {
+		switch s.readAhead(ctx); {
+		case s.hearWitness(ctx):
+		case s.passOn():
+			s.askInTurn(ctx)
+		default:
 			s.askTwo(ctx)
 		}
 	} else {
@@ -177,6 +182,25 @@ func (s *shardRead) vouch(ctx context.Context) error {
 		s.want = extent.UnionByDay(s.want, s.unvouched)
 	}
 	return nil
+}
+
+// passOn reports whether this member is cold or sick while both others are fit, and then has the poll prefer either one of those.
+// The first would otherwise read for all of this node's clients, just when it also supplies the heal.
+func (s *shardRead) passOn() bool {
+	if s.poll.scoreOf(s.cfg.View.Self()) < rpc.Cold {
+		return false
+	}
+	var fit []int
+	for i, a := range s.poll.answers() {
+		if seat := s.rec.Member(a.node); a.score == rpc.Fit && seat.For == "" && !seat.Partial {
+			fit = append(fit, i)
+		}
+	}
+	if len(fit) != 2 {
+		return false
+	}
+	s.poll.update(fit[s.rt.Uint64()%2], func(a *answer) { a.score = rpc.Outrun })
+	return true
 }
 
 func (s *shardRead) unvouchedGap(heard answers) Gap {

@@ -134,3 +134,29 @@ func TestALongScanInTurnIsNotRepeated(t *testing.T) {
 		require.Equal(t, []int{2, 0}, []int{s.count(s.a, "pages"), s.count(s.b, "pages")})
 	})
 }
+
+func TestAColdMemberSharesItsReadsBetweenTheOthers(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(scrape("up", 5, noon), s.a, s.b)
+		s.c.Endpoint.SayHealing(time.Hour)
+		const queries = 100
+		var calls int
+		s.Intercept = func(to *querytest.Node, _ string) error {
+			if to != s.c {
+				calls++
+			}
+			return nil
+		}
+		for range queries {
+			s.exact(s.c)
+		}
+		require.Equal(t, 2*queries, calls)
+		require.Greater(t, s.count(s.a, "pages"), queries/10)
+		require.Greater(t, s.count(s.b, "pages"), queries/10)
+
+		s.a.Frozen = true
+		for range 10 {
+			require.Less(t, s.exact(s.c), 200*time.Millisecond, "its own answer makes the quorum")
+		}
+	})
+}

@@ -140,13 +140,20 @@ func (s *Store) tidyLog() (next time.Duration, err error) {
 		})
 	}
 	for _, seg := range plan.remove {
-		if e := s.cfg.Dir.Remove(segment.Name(seg.Number)); e != nil && !errors.Is(e, fs.ErrNotExist) && !disk.BadInode(e) {
-			err = errors.Join(err, e)
-			continue
-		}
-		s.forgetSegment(seg)
+		err = errors.Join(err, s.removeSegment(seg))
 	}
 	return plan.next, err
+}
+
+func (s *Store) removeSegment(seg *logSegment) error {
+	name := segment.Name(seg.Number)
+	return disk.FreeInSteps(s.cfg.Dir, name, func() error {
+		if err := s.cfg.Dir.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) && !disk.BadInode(err) {
+			return err
+		}
+		s.forgetSegment(seg)
+		return nil
+	})
 }
 
 type logPlan struct {

@@ -71,7 +71,8 @@ func (e Env) onCluster(ctx context.Context, nodes int, w *loadgen.Workload, run 
 			return err
 		}
 		defer takeBack()
-		cfg.NodeCPUs, cfg.NodeFlags = lists, append([]string{fmt.Sprint("--cores=", e.NodeCores)}, cfg.NodeFlags...)
+		// A node then counts its CPUs itself, as on a machine of its own. A number would turn off its spare processor.
+		cfg.NodeCPUs, cfg.NodeFlags = lists, append([]string{"--cores=0"}, cfg.NodeFlags...)
 	}
 	return inDirs(ctx, append([]string{cfg.Dir}, e.Disks...), func(dirs []string) error {
 		cfg.Dir, cfg.NodeDirs, cfg.Nodes = dirs[0], dirs[1:], nodes

@@ -245,7 +245,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	keyBytes := n.openLabels(cfg, log)
 	n.Reader = query.New(query.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.Session.Routes, Store: n.Store, Index: n.labels, Metrics: cfg.Metrics,
-		AskControl: n.Session.PresentTenants, Swamped: n.Router.Swamped,
+		AskControl: n.Session.PresentTenants, Strain: n.Router.Strain,
 		Limits: scan.Limits{
 			Workers: cfg.Workers, PageRows: cfg.PageRows, KeyBytes: keyBytes, ScanBytes: cfg.ScanBytes, Memory: n.Memory, Shares: n.Budget.Shares,
 		},

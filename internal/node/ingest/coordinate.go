@@ -196,6 +196,7 @@ func (r *Router) serveForward(ctx context.Context, msg *shipment) (*receipt, err
 		}
 		defer r.forwarded.leave(place)
 	}
+	defer r.noteIfLate(r.rt.Uptime())
 	parcels, err := r.receiveInTurn(ctx, r.forwardTurns, msg)
 	if err != nil {
 		return nil, err
@@ -232,6 +233,7 @@ func (r *Router) receiveInTurn(ctx context.Context, turns *sched.Semaphore, msg 
 }
 
 func (r *Router) serveReplicate(ctx context.Context, msg *shipment) (*receipt, error) {
+	defer r.noteIfLate(r.rt.Uptime())
 	parcels, err := r.receiveInTurn(ctx, r.replicateTurns, msg)
 	if err != nil {
 		return nil, err

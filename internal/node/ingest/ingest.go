@@ -112,8 +112,8 @@ type Router struct {
 	forwardTurns, replicateTurns *sched.Semaphore
 	// arrears is the cost, in rows, of the writes that are kept for the members of a later epoch.
 	arrears atomic.Int64
-	// swampedTill is the uptime until which the node counts as turning rows away.
-	swampedTill atomic.Int64
+	// These are the uptimes until which the node counts as turning rows away, and as late with them.
+	swampedTill, lateTill atomic.Int64
 
 	rowsCommitted, coordinated, hedges, dropped, shed, givenUp, relayRefusals, busy prometheus.Counter
 

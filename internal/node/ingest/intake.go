@@ -29,6 +29,8 @@ const (
 	busyFor = time.Second
 	// swampedFor outlasts a split and its moves. Refusals stop sooner, as the routers' windows shrink.
 	swampedFor = 20 * time.Second
+	// lateFor spans the time between two shipments that are given up.
+	lateFor = forwardTimeout
 )
 
 var errBusy = errors.New("overloaded: more rows are sent to it than it can save")
@@ -39,9 +41,22 @@ func (r *Router) turnAway() {
 	r.swampedTill.Store(int64(r.rt.Uptime() + swampedFor))
 }
 
-// Swamped reports whether the node has lately turned other routers' rows away, and is short of processors rather than held up by a disk or a peer.
-func (r *Router) Swamped() bool {
-	return int64(r.rt.Uptime()) < r.swampedTill.Load() && sched.Crowded(r.rt)
+// noteIfLate notes a shipment that has been here for long.
+func (r *Router) noteIfLate(began time.Duration) {
+	if now := r.rt.Uptime(); now-began > intakePatience {
+		r.lateTill.Store(int64(now + lateFor))
+	}
+}
+
+// Strain reports whether the node has lately turned other routers' rows away, and whether it has just been late with some.
+// It reports neither while the node has processors to spare, and so is held up by a disk or a peer.
+func (r *Router) Strain() (refusing, late bool) {
+	now := int64(r.rt.Uptime())
+	refusing, late = now < r.swampedTill.Load(), now < r.lateTill.Load()
+	if (refusing || late) && sched.Crowded(r.rt) {
+		return refusing, late
+	}
+	return false, false
 }
 
 // intake bounds the calls of one kind that a node works on. Each tenant's wait in a line, and the line with the least under way goes first.

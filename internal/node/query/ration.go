@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // Every node reads a tenant that has yet to spread from the same three members, and asks again when they fail. Together that can
@@ -22,17 +23,21 @@ const (
 	rationBurst, mostOwed = time.Second, 3 * time.Second
 	// A question counts as askTime, and a read as readTime until it has ended.
 	askTime, readTime = 500 * time.Microsecond, 25 * time.Millisecond
+	// With few routers, queries can bury a node long before it refuses a write. So once writes are late, a tenant with pileOfScans is rationed for piledUpFor.
+	pileOfScans, piledUpFor = 64, 5 * time.Second
 	// sparedFor is about how long a node is sent none of the calls of a tenant that has used up its ration there.
 	sparedFor = time.Second
 )
 
-var errSwamped = errors.New("overloaded: it is refusing writes, and the tenant's queries have had their share of it")
+var errSwamped = errors.New("overloaded: it cannot keep up with its writes, and the tenant's queries have had their share of it")
 
 // rations has, for each tenant, the uptime by which it will have earned what it has used.
 type rations struct {
 	mu      sync.Mutex
 	paidAt  map[string]time.Duration
 	sweepAt time.Duration
+	// piledUp has the tenants whose scans have piled up while writes were late.
+	piledUp sched.Pauses[string]
 }
 
 // take charges a tenant, unless it has used up its ration.
@@ -58,8 +63,16 @@ func (r *rations) correct(tenant string, by, now time.Duration) {
 }
 
 // rationed reports whether a call counts against a ration. The node's own queries, such as its rules', are bounded by their places.
-func (r *Reader) rationed(ctx context.Context) bool {
-	return r.cfg.Swamped != nil && r.cfg.Swamped() && rpc.Caller(ctx) != r.cfg.View.Self()
+func (r *Reader) rationed(ctx context.Context, tenant string) bool {
+	if r.cfg.Strain == nil {
+		return false
+	}
+	refusing, late := r.cfg.Strain()
+	piledUp := r.rations.piledUp.On(r.rt, tenant)
+	if late && !piledUp && r.Scanner.Scans(tenant) >= pileOfScans {
+		r.rations.piledUp.Begin(r.rt, tenant, piledUpFor)
+	}
+	return (refusing || piledUp) && rpc.Caller(ctx) != r.cfg.View.Self()
 }
 
 // price returns how long a tenant takes to earn some of the node's time.
@@ -69,7 +82,7 @@ func (r *Reader) price(took time.Duration) time.Duration {
 
 // admitAsk serves a question within its tenant's ration.
 func (r *Reader) admitAsk(ctx context.Context, req *askRequest) (*askReply, error) {
-	if r.rationed(ctx) && !r.rations.take(req.Tenant, r.price(askTime), r.rt.Uptime()) {
+	if r.rationed(ctx, req.Tenant) && !r.rations.take(req.Tenant, r.price(askTime), r.rt.Uptime()) {
 		r.metrics.shed.Inc()
 		return nil, errSwamped
 	}
@@ -78,8 +91,8 @@ func (r *Reader) admitAsk(ctx context.Context, req *askRequest) (*askReply, erro
 
 // admitRead serves a read within its tenant's ration. Its waits count too, so the ration buys less as the node falls behind.
 func (r *Reader) admitRead(ctx context.Context, req *readRequest) (*readReply, error) {
-	if r.rationed(ctx) {
-		tenant, began := req.Selection.Tenant, r.rt.Uptime()
+	if tenant := req.Selection.Tenant; r.rationed(ctx, tenant) {
+		began := r.rt.Uptime()
 		if !r.rations.take(tenant, r.price(readTime), began) {
 			r.metrics.shed.Inc()
 			return nil, errSwamped

@@ -63,8 +63,8 @@ type Config struct {
 	Metrics  prometheus.Registerer
 	// AskControl returns what a table lacks of the tenants' rules as they are at present.
 	AskControl func(ctx context.Context, own tenant.Rules) (*tenant.News, error)
-	// Swamped, if set, reports whether the node lacks the processors for the writes that it is sent.
-	Swamped func() bool
+	// Strain, if set, reports whether the node refuses writes for want of processors, and whether it is late with them.
+	Strain func() (refusing, late bool)
 	// PageBytes lowers the limit on an encoded page, so that a test can reach it.
 	PageBytes int
 	scan.Limits

@@ -89,6 +89,12 @@ func (c *pool) count(tenant string, add int) (all, own int) {
 	return c.scans, c.byTenant[tenant]
 }
 
+// Scans returns how many of a tenant's scans run or wait.
+func (r *Scanner) Scans(tenant string) int {
+	_, own := r.pool.count(tenant, 0)
+	return own
+}
+
 // take gives up the place for one of places.
 func (p *place) take(ctx context.Context, places *pace.Places) (err error) {
 	if p.among == places {

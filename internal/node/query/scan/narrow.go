@@ -19,8 +19,8 @@ import (
 const (
 	// coldSeries take longer to check one by one than another replica takes to answer.
 	coldSeries = 16 << 10
-	// manyNewSeries of a head take a few milliseconds.
-	manyNewSeries = 8 << 10
+	// manyNewSeries of a head take a few milliseconds, whether one scan checks them or several check some each. fewNewSeries are not worth a wait.
+	manyNewSeries, fewNewSeries = 8 << 10, 256
 )
 
 // errCold sends a read on to another replica while this one lacks the label index for it.
@@ -139,7 +139,7 @@ func (sc *scan) filesOfHead(ctx context.Context, src *source) []*labelindex.Stor
 		sc.abandon(errCold)
 		return nil
 	}
-	if unlisted > manyNewSeries {
+	if unlisted > fewNewSeries && unlisted*sc.Scans(sc.sel.Tenant) > manyNewSeries {
 		defer sc.index.Hurry()()
 		turn, err := sc.checking.Take(ctx, sc.sel.Tenant)
 		if err != nil {

@@ -311,7 +311,9 @@ func TestRuleGroupsAreRestoredUnlessTheirTenantIsDeleted(t *testing.T) {
 	requireNamespaces(map[string]string{"kept": "app:", "other": "{}"})
 	succeed(t, to.operator("restore", place))
 	requireNamespaces(map[string]string{"kept": "app:", "other": "app:", "hidden": "{}", "reopened": "new:"})
-	g := to.awaitGroup("other", to.victim, "an evaluation", evaluated)
+	// One that began before the restore had ended was rightly refused.
+	restored := time.Now()
+	g := to.awaitGroup("other", to.victim, "an evaluation", func(g rulesapi.Group) bool { return g.LastEvaluation.After(restored.Add(time.Second)) })
 	require.Equal(t, "ok", g.Rules[0].Health)
 	to.converge()
 	succeed(t, to.operator("verify"))

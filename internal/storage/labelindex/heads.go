@@ -86,7 +86,11 @@ func (b *Builder) RunHeads(ctx context.Context) {
 	for st := b.cfg.Store; ctx.Err() == nil; {
 		grown, replayed := st.Changes(), st.Replayed(extent.All, extent.MinDay, extent.MaxDay)
 		before := b.followedSeries.Load()
-		if b.Follow(ctx); replayed {
+		// A pass keeps alive the heads that are flushed meanwhile. Writes are refused if that takes too much memory, but a replay goes on.
+		if replayed || b.drafts > 1 {
+			b.Follow(ctx)
+		}
+		if replayed {
 			b.rt.Wait(ctx, grown, sched.Forever)
 		}
 		if b.followedSeries.Load()-before >= busySeries && !b.cfg.Budget.Bypassed() {

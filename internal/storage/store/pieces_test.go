@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -192,6 +193,30 @@ func TestAFlushLeavesNoPieceUnderWay(t *testing.T) {
 			parts := n.Parts()
 			tasks.Wait()
 			require.Len(t, n.Parts(), len(parts))
+			require.EqualValues(t, 1200, n.rowsInParts())
+			n.checkWhole()
+		})
+	}
+}
+
+func TestPiecesMayComeAtAnyPointOfARoutineFlush(t *testing.T) {
+	for seed := range uint64(40) {
+		simulate(t, seed, func(w *world) {
+			n, pieces := w.withLargeHeadAnd(store.Config{MaxPartBytes: 16 << 10, Flushed: func(context.Context, store.Flush) {}})
+			n.disk.SetFaults(simdisk.Faults{Latency: 20 * time.Millisecond, SyncLatency: 300 * time.Millisecond})
+			n.Cut(extent.All)
+			rt := n.cfg.Runtime
+			require.NoError(t, sched.Each(rt, len(pieces)/2, len(pieces), func(i int) error {
+				sched.Sleep(ctx, rt, time.Duration(rt.Uint64()%uint64(time.Second<<i)))
+				if err := n.FlushPiece(ctx, today, pieces[2*i]); err != nil {
+					return err
+				}
+				offer, err := n.Offer(ctx, today, pieces[2*i], store.Terms{MaxBytes: 1 << 20})
+				require.True(t, offer.Unflushed.IsEmpty())
+				return err
+			}))
+			w.sleep(time.Minute)
+			require.Empty(t, n.Heads())
 			require.EqualValues(t, 1200, n.rowsInParts())
 			n.checkWhole()
 		})

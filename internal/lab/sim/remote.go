@@ -89,11 +89,11 @@ func (b remoteBucket) Create(ctx context.Context, name string) (bucket.Upload, e
 	return b.Bucket.Create(ctx, name)
 }
 
-func (b remoteBucket) Delete(ctx context.Context, name string) error {
+func (b remoteBucket) Delete(ctx context.Context, names ...string) error {
 	if err := b.reach(ctx); err != nil {
 		return err
 	}
-	return b.Bucket.Delete(ctx, name)
+	return b.Bucket.Delete(ctx, names...)
 }
 
 func (b remoteBucket) List(ctx context.Context) ([]disk.Entry, error) {

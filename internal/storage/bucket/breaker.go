@@ -271,12 +271,14 @@ func (u notedUpload) note(err error) error {
 }
 
 // Delete implements Bucket.
-func (b *Breaker) Delete(ctx context.Context, name string) error {
-	if err := b.refuseChange(name); err != nil {
-		return err
+func (b *Breaker) Delete(ctx context.Context, names ...string) error {
+	for _, name := range names {
+		if err := b.refuseChange(name); err != nil {
+			return err
+		}
+		b.witness(name, func(w *witnesses) { w.forget(name) })
 	}
-	b.witness(name, func(w *witnesses) { w.forget(name) })
-	return b.note(b.Bucket.Delete(ctx, name))
+	return b.note(b.Bucket.Delete(ctx, names...))
 }
 
 // List implements Bucket.

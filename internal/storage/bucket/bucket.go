@@ -19,8 +19,8 @@ type Bucket interface {
 	Open(ctx context.Context, name string) (Object, error)
 	// Sync makes durable every object that has been placed.
 	Sync() error
-	// Delete durably removes an object. Removing a missing one succeeds.
-	Delete(ctx context.Context, name string) error
+	// Delete durably removes some objects. Removing a missing one succeeds. After an error, any of them may be left.
+	Delete(ctx context.Context, names ...string) error
 	// List returns every committed object, sorted by name. All of them are durable.
 	// One that cannot be looked up just now has its Err set. The parts in a pack are objects like any other.
 	// The pack itself is listed only if it is empty, or with Err set, if it may have more parts than were found.

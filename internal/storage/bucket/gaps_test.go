@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
@@ -78,4 +79,38 @@ func TestAMarkWhoseSyncFailedDoesNotBringAPartBackAsZeros(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, listed, 1)
 	}
+}
+
+func TestPartsThatLeaveAPackTogetherShareItsSyncs(t *testing.T) {
+	const content = "abcdefgh"
+	table := pack.Table{ID: 0xc0}
+	var names []string
+	for i := range len(content) {
+		m := pack.Member{Day: 1, ID: lineage.PartID(0xc0 + i), Offset: int64(i), Size: 1}
+		table.Add(m)
+		names = append(names, m.Name())
+	}
+	syncsToDelete := func(parts int) (syncs int) {
+		d := simdisk.New(1)
+		d.Put("bucket", table.ID.Name(), append([]byte(content), table.Tail()...))
+		d.SetHook(func(op simdisk.Op) error {
+			if op.Kind == simdisk.Sync {
+				syncs++
+			}
+			return nil
+		})
+		require.NoError(t, bucket.InDir(d.Dir(sched.Real, "bucket")).Delete(t.Context(), names[:parts]...))
+		d.SetHook(nil)
+
+		d.DropUnsynced()
+		listed, err := bucket.InDir(d.Dir(sched.Real, "bucket")).List(t.Context())
+		require.NoError(t, err)
+		require.Len(t, listed, len(content)-parts)
+		if len(listed) > 0 {
+			require.Equal(t, append(make([]byte, parts), content[parts:]...), d.Bytes("bucket", table.ID.Name())[:len(content)])
+		}
+		return syncs
+	}
+	require.Equal(t, syncsToDelete(1), syncsToDelete(len(content)-1))
+	require.Less(t, syncsToDelete(len(content)), syncsToDelete(1), "a pack that is left empty needs no marks")
 }

@@ -77,13 +77,15 @@ func (b local) Create(ctx context.Context, name string) (Upload, error) {
 
 func (b local) Open(_ context.Context, name string) (Object, error) { return b.dir.Open(name) }
 
-func (b local) Delete(_ context.Context, name string) error {
-	err := b.dir.Remove(name)
-	if errors.Is(err, fs.ErrNotExist) { // an abort may have failed to remove its upload
-		err = b.dir.Remove(name + uploadSuffix)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+func (b local) Delete(_ context.Context, names ...string) error {
+	for _, name := range names {
+		err := b.dir.Remove(name)
+		if errors.Is(err, fs.ErrNotExist) { // an abort may have failed to remove its upload
+			err = b.dir.Remove(name + uploadSuffix)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return b.dir.Sync()
 }

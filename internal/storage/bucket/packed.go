@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
 
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -95,14 +97,29 @@ func partial(t *pack.Table) error {
 }
 
 // Delete fails for a part whose pack is damaged. Only the pack as a whole can then be deleted, by its own name.
-func (b packed) Delete(ctx context.Context, name string) error {
-	_, id, isPart := part.ParseName(name)
-	if err := b.local.Delete(ctx, name); err != nil || !isPart {
+func (b packed) Delete(ctx context.Context, names ...string) error {
+	if err := b.local.Delete(ctx, names...); err != nil {
 		return err
 	}
-	p, err := b.openPack(pack.Of(id))
+	byPack := map[pack.ID][]lineage.PartID{}
+	for _, name := range names {
+		if _, id, isPart := part.ParseName(name); isPart {
+			byPack[pack.Of(id)] = append(byPack[pack.Of(id)], id)
+		}
+	}
+	for _, from := range slices.Sorted(maps.Keys(byPack)) {
+		if err := b.deleteFrom(ctx, from, byPack[from]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deleteFrom takes some parts out of their pack, if there is one. They share its syncs.
+func (b packed) deleteFrom(ctx context.Context, from pack.ID, ids []lineage.PartID) error {
+	p, err := b.openPack(from)
 	if errors.Is(err, fs.ErrNotExist) {
-		return b.dropUploadOf(pack.Of(id))
+		return b.dropUploadOf(from)
 	} else if err != nil {
 		return err
 	}
@@ -110,15 +127,15 @@ func (b packed) Delete(ctx context.Context, name string) error {
 	if err := partial(p.Table); err != nil {
 		return err
 	}
-	if p.HasOthers(id) {
-		// The mark is written even if it is there, since its sync may have failed.
-		if err := errors.Join(p.MarkDeleted(p, id), p.Sync()); err != nil {
+	if p.HasOthers(ids...) {
+		// A mark is written even if it is there, since its sync may have failed.
+		if err := errors.Join(p.MarkDeleted(p, ids...), p.Sync()); err != nil {
 			return err
 		}
 		// The others may have been deleted meanwhile.
 		if p.Table, err = readTable(p.File, p.ID); err != nil {
 			return err
-		} else if p.Partial != nil || p.HasOthers(id) {
+		} else if p.Partial != nil || p.HasOthers(ids...) {
 			return cmp.Or(partial(p.Table), p.clearGaps())
 		}
 	}

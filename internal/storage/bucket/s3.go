@@ -84,7 +84,16 @@ func (b *s3) DropUploads() error {
 // Sync does nothing, since an object is durable once the server has taken it.
 func (b *s3) Sync() error { return nil }
 
-func (b *s3) Delete(ctx context.Context, name string) error {
+func (b *s3) Delete(ctx context.Context, names ...string) error {
+	for _, name := range names {
+		if err := b.remove(ctx, name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *s3) remove(ctx context.Context, name string) error {
 	ctx, cancel := withTimeout(ctx, 0)
 	defer cancel()
 	err := b.client.RemoveObject(ctx, b.bucket, b.prefix+name, minio.RemoveObjectOptions{})

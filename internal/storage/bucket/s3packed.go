@@ -146,13 +146,15 @@ func (b *s3Packed) find(ctx context.Context, name string) (m pack.Member, found 
 	return m, found, err
 }
 
-func (b *s3Packed) Delete(ctx context.Context, name string) error {
-	if _, id, isPart := part.ParseName(name); isPart {
-		if err := b.unpack(ctx, pack.Of(id), name); err != nil {
-			return err
+func (b *s3Packed) Delete(ctx context.Context, names ...string) error {
+	for _, name := range names {
+		if _, id, isPart := part.ParseName(name); isPart {
+			if err := b.unpack(ctx, pack.Of(id), name); err != nil {
+				return err
+			}
 		}
 	}
-	return b.s3.Delete(ctx, name)
+	return b.s3.Delete(ctx, names...)
 }
 
 // unpack gives the parts of a pack, but for one, objects of their own, and deletes the pack.

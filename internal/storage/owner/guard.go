@@ -31,11 +31,11 @@ func (g guarded) Create(ctx context.Context, name string) (bucket.Upload, error)
 	return g.Bucket.Create(ctx, name)
 }
 
-func (g guarded) Delete(ctx context.Context, name string) error {
+func (g guarded) Delete(ctx context.Context, names ...string) error {
 	if err := g.places.confirm(ctx); err != nil {
 		return err
 	}
-	return g.Bucket.Delete(ctx, name)
+	return g.Bucket.Delete(ctx, names...)
 }
 
 // List looks at the label last, so that no part of a later holder is listed, and then adopted.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -115,20 +116,24 @@ func (t *Table) Find(day extent.Day, id lineage.PartID) (Member, bool) {
 // IsEmpty reports whether the pack has no part.
 func (t *Table) IsEmpty() bool { return t.slots == [Slots]slot{} }
 
-// HasOthers reports whether the pack has any part but the one with this id.
-func (t *Table) HasOthers(id lineage.PartID) bool {
+// HasOthers reports whether the pack has any part but those with these ids.
+func (t *Table) HasOthers(ids ...lineage.PartID) bool {
 	for m := range t.Members() {
-		if m.ID != id {
+		if !slices.Contains(ids, m.ID) {
 			return true
 		}
 	}
 	return false
 }
 
-// MarkDeleted changes one byte of the file that the table was read from, so no power cut can tear it.
-func (t *Table) MarkDeleted(file io.WriterAt, id lineage.PartID) error {
-	_, err := file.WriteAt([]byte{deleted}, t.marksAt+int64(id%Slots))
-	return err
+// MarkDeleted changes one byte for each part, in the file that the table was read from, so no power cut can tear a mark.
+func (t *Table) MarkDeleted(file io.WriterAt, ids ...lineage.PartID) error {
+	for _, id := range ids {
+		if _, err := file.WriteAt([]byte{deleted}, t.marksAt+int64(id%Slots)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // MarkAgain writes the marks that were read. One whose sync has failed is only in the page cache, and no later sync would store it.

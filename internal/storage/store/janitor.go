@@ -17,7 +17,7 @@ const retryInterval = time.Second
 // damagedPackRetry is how soon the deletion of a part in a damaged pack is tried again. Each attempt searches the pack.
 const damagedPackRetry = time.Minute
 
-// deletesAtOnce is how many files are deleted together. Each deletion waits for a sync or for S3, and one merge
+// deletesAtOnce is how many files or packs are deleted from together. Each deletion waits for a sync or for S3, and one merge
 // can free hundreds of files, so one at a time would fall ever further behind.
 const deletesAtOnce = 16
 
@@ -67,7 +67,8 @@ func (s *Store) deleteGarbage(ctx context.Context) (next time.Duration) {
 	s.mu.Unlock()
 
 	s.closeReaders(maxOpenParts)
-	if err := sched.Each(s.rt, len(due), deletesAtOnce, func(i int) error { return s.deleteFile(ctx, due[i]) }); err != nil {
+	groups := byPack(due)
+	if err := sched.Each(s.rt, len(groups), deletesAtOnce, func(i int) error { return s.deleteFiles(ctx, groups[i]) }); err != nil {
 		return sooner(next, retryInterval)
 	}
 	return next
@@ -79,11 +80,33 @@ type keptFile struct {
 	till time.Duration
 }
 
-// deleteFile deletes a file, or else leaves it in the garbage.
-func (s *Store) deleteFile(ctx context.Context, f *file) error {
+// byPack groups the files that may be in one pack. A deletion from a pack takes four syncs, and
+// writes more than a small part has. A file whose deletion has failed goes alone, so that it holds up no other.
+func byPack(files []*file) (groups [][]*file) {
+	places := map[pack.ID]int{}
+	for _, f := range files {
+		switch i, seen := places[pack.Of(f.id)]; {
+		case f.retryAt > 0:
+			groups = append(groups, []*file{f})
+		case seen:
+			groups[i] = append(groups[i], f)
+		default:
+			places[pack.Of(f.id)] = len(groups)
+			groups = append(groups, []*file{f})
+		}
+	}
+	return groups
+}
+
+// deleteFiles deletes some files, or else leaves them all in the garbage.
+func (s *Store) deleteFiles(ctx context.Context, files []*file) error {
+	names := make([]string, len(files))
+	for i, f := range files {
+		names[i] = f.name()
+	}
 	err, pause := ctx.Err(), retryInterval
 	if err == nil { // or a stop would wait for each request to a silent bucket
-		err = s.cfg.Bucket.Delete(ctx, f.name())
+		err = s.cfg.Bucket.Delete(ctx, names...)
 	}
 	if errors.Is(err, pack.ErrDamaged) { // it goes only with its pack, which a listing has to note as Unread
 		pause = damagedPackRetry
@@ -91,12 +114,14 @@ func (s *Store) deleteFile(ctx context.Context, f *file) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err != nil { // retries fall due together, and so share a wake
-		f.retryAt, s.garbage = (s.rt.Uptime() + pause).Truncate(retryInterval/4), append(s.garbage, f)
-		return err
+	for _, f := range files {
+		if err == nil {
+			s.untrack(f)
+		} else { // retries fall due together, and so share a wake
+			f.retryAt, s.garbage = (s.rt.Uptime() + pause).Truncate(retryInterval/4), append(s.garbage, f)
+		}
 	}
-	s.untrack(f)
-	return nil
+	return err
 }
 
 // sooner returns the shorter of two waits, of which the first may be sched.Forever.

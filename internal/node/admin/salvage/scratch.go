@@ -81,7 +81,9 @@ func (o overlay) Open(ctx context.Context, name string) (bucket.Object, error) {
 }
 
 // Delete leaves an object of base in place. The store has stopped listing it, which is enough.
-func (o overlay) Delete(ctx context.Context, name string) error { return o.added.Delete(ctx, name) }
+func (o overlay) Delete(ctx context.Context, names ...string) error {
+	return o.added.Delete(ctx, names...)
+}
 
 // List fails for a pack that S3 has not answered for. A node would look again later, but a salvage would leave its rows out.
 func (o overlay) List(ctx context.Context) ([]disk.Entry, error) {

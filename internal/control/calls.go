@@ -128,7 +128,6 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 			p.beat, p.waiting = nil, false
 			if entry.Wiped {
 				p.shelves = nil
-				t.replan.Notify()
 			}
 			p.news.Notify() // ends a beat of the start before
 		}
@@ -136,6 +135,9 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 	})
 	if err != nil {
 		return nil, err
+	}
+	if entry.Wiped {
+		t.replan.Notify() // a plan sees only what has been committed
 	}
 	if old := sought.nodes[id]; old != nil && old.Node.Addr != entry.Node.Addr {
 		t.announceAddress(s, entry.Node.Epoch)

@@ -15,6 +15,8 @@ const (
 	trialBytes = 512
 	// idleTrialEvery is how often a disk with no commits is tried.
 	idleTrialEvery = 5 * time.Second
+	// A trial writes some five blocks. A disk whose trials take dearTrial while it heals is tried only as often as an idle one.
+	dearTrial = 100 * time.Millisecond
 	// hardTrialSyncs is how many syncs a trial makes on an evicted node. With no other
 	// work, a disk that allows only a few operations a second would pass a single one.
 	hardTrialSyncs = 8
@@ -62,6 +64,7 @@ func (m *Monitor) checkDisk() {
 	// One slow trial shows nothing, so an idle disk does not wait for its second.
 	unconfirmed := d.sync.last >= detourAbove && d.sync.before < detourAbove
 	d.idle = pulse.Groups == 0 && !doubted && !unconfirmed && !d.trying
+	onlyFull := d.sync.least() >= dearTrial && d.found.Failure == "" && !evicted && m.cfg.Endpoint.Healing(m.cfg.Endpoint.Self())
 	stalled := pulse.UnderWay
 	switch {
 	case d.trying:
@@ -69,6 +72,7 @@ func (m *Monitor) checkDisk() {
 	case pulse.Groups > 0 && !doubted:
 		d.sync.add(commitTime)
 		d.steppedAt = now
+	case onlyFull && now-d.steppedAt < idleTrialEvery:
 	case unconfirmed || doubted || now-d.steppedAt >= idleTrialEvery:
 		d.trying, d.steppedAt = true, now
 		m.rt.Go(func() { m.tryDisk(evicted) })

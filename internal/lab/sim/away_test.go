@@ -58,6 +58,11 @@ func TestTwoKeepersConvergeWhileTheThirdStaysAway(t *testing.T) {
 		s.y.Wipe()
 		s.saveLate(s.a)
 		s.ConvergeWithout(s.x)
-		s.NotEmpty(closedRows(s.y))
+		second := s.y
+		if !s.shelf().Keeps(s.y.ID) { // a wiped node's shelves are dealt to its whole zone
+			second = s.b
+		}
+		s.NotEmpty(closedRows(second))
+		s.Equal(closedRows(s.z), closedRows(second))
 	})
 }

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
@@ -134,6 +136,27 @@ func TestSwampedMembersShedOnlyAFloodOfQueriesAndAreSparedIt(t *testing.T) {
 		s.Sleep(25 * time.Second)
 		s.Zero(flood(), "queries refused in the calm")
 	}, nodes(12), smallIntakes, func(s *sim.Settings) { s.Tuning.Workers = 2 })
+}
+
+func TestAWriteOutwaitsFullHeads(t *testing.T) {
+	play(t, func(s *story) {
+		flushes := false
+		for _, h := range s.Hosts {
+			h.Disk.SetHook(func(op simdisk.Op) error {
+				if !flushes && op.Dir == sim.BucketDir && op.Kind == simdisk.Write {
+					return errors.New("503 Slow Down")
+				}
+				return nil
+			})
+		}
+		s.Await("the heads are full", func() bool { return s.Write(s.a, s.Scrape()) != nil })
+		s.Sleep(3 * time.Second)
+		began := s.World.Elapsed()
+		s.ErrorContains(s.Write(s.a, s.NewRows(s.World.Now(), s.Series[0])), "waiting to be flushed")
+		s.Greater(s.World.Elapsed()-began, 3*time.Second, "the time over which its tries are spread")
+		flushes = true
+		s.Await("writes are saved", func() bool { return s.Write(s.a, s.Scrape()) == nil })
+	}, onS3, func(s *sim.Settings) { s.Tuning.FlushInterval, s.Tuning.MaxHeadBytes = 2*time.Second, 64<<10 })
 }
 
 func TestWritesThatTakeTwoSecondsAreNotHeldBack(t *testing.T) {

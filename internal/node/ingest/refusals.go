@@ -2,14 +2,23 @@ package ingest
 
 import (
 	"maps"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
 // refusingFor is how long a shard counts as refusing after a write to it has failed in every round.
 const refusingFor = 2 * time.Second
+
+// Pauses are flushPauses times as long, up to longestFlushPause, while a member's heads are full. Each try is
+// encoded and decoded before it is refused, and quick ones would take the processors from the flush that they wait for.
+const flushPauses, longestFlushPause = 16, 2 * time.Second
+
+// awaitsFlush reports whether a write has met full heads. A peer's failure arrives only as text.
+func awaitsFlush(err error) bool { return strings.Contains(err.Error(), store.ErrBusy.Error()) }
 
 // refusals remembers the shards that save nothing for now, as when two members' disks are full. A write to one
 // waits as long as any other, but is tried only twice. Each try costs every member a call, and may cost it a commit.

@@ -102,6 +102,8 @@ func (r *Router) persist(ctx context.Context, p piece, round int) error {
 		next, pause = r.refusals.next(p.record.Ref(), round, r.rt.Uptime())
 		if errors.Is(err, errBusy) { // it waits for room, or for the shard to be split or moved, as long as its request may
 			next, pause = round, busyFor/4
+		} else if awaitsFlush(err) {
+			pause = min(flushPauses*pause, longestFlushPause)
 		}
 		pause = sched.Jitter(r.rt, pause)
 	}

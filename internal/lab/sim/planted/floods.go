@@ -17,6 +17,9 @@ var floodBugs = []bug{
 	{"floods: queries keep calling a member that sheds them", "TestSwampedMembersShedOnlyAFloodOfQueriesAndAreSparedIt", []edit{
 		{"node/query/ration.go", "r.spared.On(r.rt, to)", "false"},
 	}},
+	{"floods: a write is retried quickly at full heads", "TestAWriteOutwaitsFullHeads", []edit{
+		{"node/ingest/route.go", "awaitsFlush(err)", "false"},
+	}},
 	{"floods: each refused write has its survey", "TestRefusedWritesSetOffNoFloodOfSurveys", []edit{
 		{"node/repair/cadence.go", "if newRecords {", "if true {"},
 	}},

@@ -1,4 +1,4 @@
-# A large new tenant stopped all writes (R18): four causes fixed, and still open on 408 nodes
+# A large new tenant stopped all writes (R18): seven causes fixed, and still open
 
 **Found by** [a run on 405 nodes](../keepers-at-400.md), whose fixes had only unit and planner tests.
 
@@ -61,7 +61,7 @@ A layout of 36 nodes was useless, since the other 33 ran out of CPU once the ten
 **Tests.** `TestMembersThatEveryRouterFloodsBeginLittleAndRecoverAtOnce` has two planted bugs, for the bound and for the pause. The simulator has no limit on CPU, so the other causes have unit tests:
 `TestAnOutdatedBeatStaysOpenUntilTheNextHasBegun` and `TestASwampedShardMovesOnWhileItIsFilledOnlyIfItIsYoung`.
 
-## Again on 408 nodes: still open
+## Again on 408 nodes
 
 With all three fixes, the tenant saved almost nothing in four minutes, and nearly all its queries failed. One machine was also lost during that run.
 Some pieces did reach other nodes. One of the first three had 7,500 goroutines, nearly all parked, but the other two were too busy to give a dump.
@@ -72,12 +72,69 @@ A trial had it answer 64 at once, drop those given up, and be asked only twice a
 (no write failed), and stalled with 600 (nothing saved after 30 s, and 31 moves abandoned). It also failed a story about S3, so it was left out.
 That layout has too few routers to flood a member with polls. In its stall, scans of unindexed heads took 45% of a hot node, and writes under 10%.
 
-What is missing seems to be one rule for the whole node: while its run queue is long, it should refuse the heavy tenant's scans and polls, and give its time to moves.
+## Queries buried the members
+
+In that run, control's log shows the shard split in eight within seconds. Six pieces then stayed put, since each move was abandoned for a member that seemed down or unable to work.
+
+The earlier trials had missed this because the load kept only a quarter of a second's queries in flight. With `--tenant-senders 3000`, queries keep coming whatever becomes of earlier ones.
+The old build then collapsed in each of three layouts. In one, a member had 19,000 goroutines and had not reached control for 36 s. Three more causes showed.
+
+**Queries multiplied as they failed.** A poll asks an unproven member again every 160 ms or sooner, and a refused read polls and reads all holders up to five times.
+Now a node that has refused a write in the last 20 s, and has more tasks ready than cores, gives each tenant's polls and reads a quarter of its time (`query/ration.go`).
+A router that it refuses sends it none of that tenant's for a second, and those queries use other replicas or get a 503. In the story, 400 queries made about 330 polls with that pause, and 7,000 without.
+
+A long run queue alone was not made the trigger, since any burst of queries has one. The first version held for 5 s after a refusal, and lapsed while the node was still swamped: refusals stop as the routers' windows shrink.
+With a dozen routers the first refusal could come 10 to 25 s late. So a tenant is also rationed once it has 64 scans on a node whose writes take over a second.
+
+**Moves beside a swamped member were given up too soon.** A joiner may wait five seconds for that member's undecided writes, and a move had three. Each timeout also halved the window for moves.
+Such a move now has nine seconds, and the member may be three seconds overdue. If it really dies then, the shard's writes wait that much longer.
+
+**Scans starved the index that makes them cheap.** Only a scan that had 8,192 unindexed series to check hurried the indexer. Sixteen scans with fewer each took 30 to 58% of a hot node's CPU, and left it 3 to 4%.
+Now their sum counts. In one run that made it 13% and 6%.
+
+Fifteen nodes shared three cores, except for the first three. Those were stopped and continued every 20 ms, which left each about a tenth of a core. The tenant sent 8,000 rows and 120 queries a second. Each line is one run.
+
+| Build | Rows a second in each 10 s | Moves abandoned |
+|---|---|---|
+| Before | 5,900, 200, 0, 0, 0, 0 | 65 |
+| With rations | 2,792, 0, 300, 26,997, 9,796, 8,199 | 110 |
+| With more time for moves too | 2,300, 9,171, 12,400, 8,200, 7,999 | 14 |
+| The same | 3,500, 200, 16,373, 10,990, 8,899 | 23 |
+| The same, with reads first charged 25 ms and not 50 | 3,700, 100, 200, 299, 4,300, 19,799 | 147 |
+| With the rule of 64 scans too | 7,800, 8,200, 7,995, 7,999, 8,000 | 0 |
+| The same | 3,800, 2,899, 3,399, 21,566, 8,300 | 33 |
+| With the hurried index too, and 150 queries a second | 7,300, 7,185, 7,739, 9,800, 7,999 | 42 |
+
+Runs of one build differ more than the later builds do, so the table does not show what each later change gains. The best run shed nothing at all.
+With 16,000 or 25,000 rows and 250 or 500 queries a second, rations kept the members alive, but the other nodes filled their three cores and hardly any rows were saved.
+
+## On 150 nodes: the tenant spreads, and then the machine is full
+
+The first three members had a core each, and 147 nodes shared 29 with the load: 450,000 rows and 1,000 queries a second. Each build ran once.
+
+| | Before | After |
+|---|---|---|
+| Most goroutines seen on a first member | 24,384 | 1,381, on the two whose figures were kept |
+| Its longest time without an answer from control, under load | 10.6 s | 0.8 s |
+| Moves abandoned | 386 in about a minute | None in the first 45 s, which had 64 splits |
+| Rows a second in each 10 s | Not kept | 265,158, 600, 28,383, 40,685, 69,538, 0, 0 |
+
+So the first members survive and hand the tenant over. But the other nodes' cores were nearly full from 10 s on, and the cluster had not recovered after 80 s.
+They spent 28% of their CPU on scans and 13% on indexing new series. From 45 s on, control took many of them for slow, failed or down, and added 800 moves to the load.
+Those nodes had a fifth of a core each, and it was not tried whether they could carry that load once settled. A cluster that is short of CPU as a whole can still collapse.
+
+## A bulk load with one node down
+
+One tenant loaded three nodes of 1 GiB on four cores as fast as 200 senders could, at 2.5 M rows a second. After one node was killed, each of three runs had ten seconds in which nothing was saved.
+Both survivors' heads were full. Each write was encoded, decoded and refused in up to eight quick rounds, and that starved the flush.
+Those pauses are now 16 times as long, up to 2 s. In one run with that, the worst ten seconds saved 720,000 rows a second. `TestAWriteOutwaitsFullHeads` has a planted bug for it.
 
 ## What remains
 
+- A cluster whose every node is short of CPU is not shown to recover. Evictions and stand-ins then add to its load.
+- A member that is sent no writes at all rations nothing, so queries alone can still bury it.
+- `TestSwampedMembersShedOnlyAFloodOfQueriesAndAreSparedIt` has planted bugs for the ration and the pause, and a unit test covers the moves. No test covers the rule of 64 scans, the hurried index or the pause for relays.
 - A request needs all its shards, so the tenant saves little until the last piece has two members with time to spare.
 - Placement sees the rows that were committed, not those that were refused, so it underestimates the tenant at first.
-- Queries are bounded only as before, by the places for scans. Matching series in heads that had no index yet took 30 to 40% of a hot node's CPU.
 - The intake is of a fixed size. A node whose writes take two seconds coordinates at most about 256 KiB a second for each core, for one tenant of other nodes' routers.
 - In the large run, status once said that control was down. The cause was not found.

@@ -53,12 +53,12 @@ type oversize struct {
 // TestTenTimesEachLimitLeavesANodeServing sends one real node input far past each
 // limit of docs/limits.md and docs/querying.md, while it serves a checked load.
 func TestTenTimesEachLimitLeavesANodeServing(t *testing.T) {
-	// docs/limits.md states these three.
-	const writeMemory, queryMemory, memoryCap = "512MiB", "64MiB", 1 << 30
+	// Garbage may fill half of the budget, so that half is below the cap. The collector's own limit is not.
+	const budget, writeMemory, queryMemory, memoryCap = "1280MiB", "512MiB", "64MiB", 1 << 30
 	path := filepath.Join(t.TempDir(), "limits.yml")
 	require.NoError(t, os.WriteFile(path, []byte(oneLimitEach), 0o600))
 	f := start(t, harness.Config{NodeFlags: []string{
-		"--limits=" + path, "--write-memory-bytes=" + writeMemory, "--query-memory-bytes=" + queryMemory,
+		"--limits=" + path, "--memory-bytes=" + budget, "--write-memory-bytes=" + writeMemory, "--query-memory-bytes=" + queryMemory,
 	}}, loadgen.Config{Series: 600})
 	n := f.Nodes[0]
 	f.d.Client.Use(n.URL)

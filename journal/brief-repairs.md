@@ -105,8 +105,8 @@ A trace put the slow calm in the relays' tick of 80 ms: that build relayed a ten
 On four shared cores, four heals of eight took 15 to 32 s. In the one that was diagnosed, the wants had ended after 9 s. Status then said that keepers lacked rows of past days.
 Late rows that arrive after the zone's keepers have caught up, and before its node follows the shard, were in two zones until the members next looked at their stores. Members now tell the keepers when a node begins to follow. In the simulator that took three copies from 17, 4 and 37 s to 3, 4 and 5.
 
-**That did not cure the benchmark.** Two later heals on a very busy machine took 16 and 45 s, with the same reasons in their status. From reading, the keepers' rests of up to 5 s and their second round of questions
-may be the rest of the delay. The next thing to try is a follower that copies the members' late writes from their logs, as a member that has missed a few already does.
+**That did not cure the benchmark.** Two later heals on a very busy machine took 16 and 45 s, with the same reasons in their status. The cause was that
+[followers were sent no late rows](a-lost-zones-slowest.md#three-copies-after-the-return).
 
 The returned nodes' own commits take 100 to 400 ms all through the heal. Clients do not wait for those unless another node fails.
 A source learns its disk's cap only after two periods of stalls in a row, so short bursts of reads can stall a query's cold read for 100 ms. That happened to one query in the run above.

@@ -34,7 +34,7 @@ The nodes ran a build from shortly before 08a1dfde, with TLS. The load had to be
 **The hosts were short of CPU.** In the calm, 9 of 51 machines lost a core or more to other guests, and one lost over five of its eight throughout. 24 nodes on quiet machines had calm p99s of 8 to 11 ms.
 The tail halved once the starved machine's nodes were evicted, even though seats were returning then. So the seats' return is no longer a problem, and the calm is no true calm.
 
-These are the causes, the gravest first. They are read from logs and profiles of one run, and none was confirmed by removing it.
+These are the causes, the gravest first. They are read from logs and profiles of one run, and none was confirmed by removing it. [A second reading](a-lost-zones-slowest.md) has what was done about them.
 
 1. **The largest tenant stalled from 5 to 14 s after the cut,** with all 160 of its failures. No surviving node averaged over 0.8 of a core, so it was waiting. Two things coincide with that:
    - With a zone away, each write needs both other members, and six nodes of the starved machine took 46 to 411 ms to answer a ping. Each request of that tenant touches all its shards. Seating stand-ins at once where a survivor is slow would shorten this, and evicting a node that keeps turning slow would prevent it.
@@ -42,7 +42,7 @@ These are the causes, the gravest first. They are read from logs and profiles of
 2. **The return's flushes.** Sources flush what the zone has missed, and index its labels. In the profiles that was about 200 of a survivor's 550 ms of CPU a second, and nearly half of it wrote label deltas. Those could wait until the rows are copied.
 3. **A status took 7 to 10 s** in the first 36 s of the return, so it could not have shown three copies within 15 s. At 19 s, 35 MB of 2,273 were still on two copies.
 4. **`three_copies` never came.** The starved machine's nodes were evicted 5 to 14 s after the return. The returning zone had no seats yet, and so seemed the best place for their stand-ins, which left 84 shards in two zones. A planner's test reproduces that, and it is fixed: a stand-in's zone is now chosen by the seats' owners.
-5. **A survivor spent four times as much on reads during the outage,** where the lost zone's share explains twice. Most of that fell on four of the twelve profiled nodes, and two thirds of it went to finding the series. Heads that are cut for an outage now wait up to two minutes for their flush, which may be why.
+5. **A survivor spent four times as much on reads during the outage,** where the lost zone's share explains twice. Most of that fell on four of the twelve profiled nodes, and two thirds of it went to finding the series. The lost zone had served all of the largest tenant's reads.
 
 ### CPU for a row
 

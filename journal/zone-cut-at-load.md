@@ -111,6 +111,12 @@ A follower's copies add to the survivors' load, and its clients now stay away lo
 400 nodes on four cores show a slow start too, and 0.6.0 took about 60 s there. Each node got all records with a heartbeat, and then asked for them all again every half second until control answered in time. Each time that it did not, the node asked three peers.
 Reading them once took the start from 78 and over 80 s to 28 and 68 s, and control's CPU from 59 and over 44 s to 13 and 24 s. Nodes that hear nothing from control for 10 s also take themselves for cut off, and then connect to every other. That is not fixed.
 
+At 73ed564e, 1,000 nodes were ready in 56 s. **The partition then overwhelmed the machine.** The default 40,000 rows and 100 queries a second kept about 20 of its 32 cores busy before the cut, and all of them after it.
+The nodes' resident memory, with the binary counted in each, rose from 83 to 154 GB in 110 s. Nearly all were then gone, presumably for lack of memory. They had not ended the compaction that comes midway, so the zone never returned.
+
+180 nodes on four cores, with the same load on each, collapse the same way, and so do those of 0.6.0. Up to 750 moves were under way at once, since a fleet with so little load on each node is not paced.
+About a sixth of a survivor's CPU then went to reading routes: two reads a second, each of which timed out at control and then asked three peers. Another 6% went to dials. The cut-off zone used an eighth of the machine while it served nobody.
+
 In `bench recover zone-return --uncapped` on four shared cores, a zone of 8 among 24 nodes missed 120 million rows and fetched 982 MB. It converged after 48 s, and the proof by wiping passed. Four hours at the fleet's load would be 2.6 billion rows, which has not been run.
 
 ## Relays and shards of a large tenant

@@ -113,7 +113,11 @@ func TestSeeds(t *testing.T) {
 
 // TestSeeds relays every tenant that has split. By default, a tenant of a few shards is written directly.
 func TestDefaultSpans(t *testing.T) {
-	requireService(t, explore(t, *seedCount, func(s *sim.Settings) { s.Tuning.SpanShards = 0 }))
+	count := *seedCount
+	if testing.Short() {
+		count = max(count/5, 1)
+	}
+	requireService(t, explore(t, count, func(s *sim.Settings) { s.Tuning.SpanShards = 0 }))
 }
 
 // requireService requires that the runs served most requests and healed quickly.

@@ -75,8 +75,9 @@ Each is one run. The cost is that a node keeps up only while its groups' evaluat
 - The same hand-over cancelled the evaluations that were under way. They are now finished.
 - The test that kills an evaluator failed by chance, and in 19 of 96 runs with 16 at once on six cores. Each time an alert's start had moved, and the kill had nothing to do with it.
   A shard's three members make their first offers up to a second or two apart, so its first groups are evaluated by one member and at once move to another. That one had read the group's state while it
-  waited for its own offer to begin, and did not read it again. It now does, which left 3 failures in 64 runs: it can still read the state just before the other's rows are saved. Closing that window would take a call between the two
-  at each hand-over, to spare a new alert one interval, so the manual states it instead, and the test begins its alerts once all three members evaluate.
+  waited for its own offer to begin, and did not read it again. It now does, which left 3 failures in 64 runs: it can still read the state just before the other's rows are saved. So a node now also
+  begins no evaluation within half an interval, or 1.5 s, of losing the group. The unchanged test then passed 128 of 128. An evaluation that takes longer than that can still cost a new alert one interval.
+  Only a call between the two at each hand-over would prevent it, so the manual states it, and the test begins its alerts once all three members evaluate.
 - An independent test found four ways to fire or resolve an alert falsely, and one to lose recordings. Each now has a test.
   - A restore gives the rule groups first, and its marks on the days to come counted as accepted losses, so rules ran on the rows so far. Such a mark now refuses a rule.
   - After a takeover the due slot was evaluated before the missed ones were made up, so a range over the group's own recording was short. Those are now made up first, and the rule waits if that fails.

@@ -105,7 +105,7 @@ func TestAnotherNodeTakesOverAGroupAndItsPendingAlert(t *testing.T) {
 func TestAMemberThatIsReadyLastGoesOnFromWhatTheFirstHasDone(t *testing.T) {
 	play(t, func(s *story) {
 		r := &ruled{story: s, Rulers: s.StartRulers()}
-		r.Interval = time.Second
+		r.Interval, r.Slow = time.Second, 100*time.Millisecond
 		r.Flip()
 		for i := range 30 {
 			r.groups = append(r.groups, fmt.Sprint("g", i))
@@ -113,7 +113,7 @@ func TestAMemberThatIsReadyLastGoesOnFromWhatTheFirstHasDone(t *testing.T) {
 		}
 		var lifts []func()
 		for i, h := range r.Hosts {
-			lifts = append(lifts, r.delay(time.Duration(i+1)*200*time.Millisecond, calls(h, "query.")))
+			lifts = append(lifts, r.delay(time.Duration(1+4*i)*100*time.Millisecond, calls(h, "query.")))
 		}
 		r.Sleep(3 * time.Second)
 		for _, lift := range lifts {

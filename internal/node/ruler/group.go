@@ -133,9 +133,11 @@ func (g *group) step(ctx context.Context) time.Duration {
 		g.done = slot - g.interval()
 	}
 	// The slot that is due goes with the group, so it is evaluated however often the group has moved since.
-	if !g.r.isEvaluator(g.key, now.UnixMilli()) {
+	// A node that is about to lose the group leaves it too, or the next would recall the state before this slot's rows are saved.
+	soon := min(tick, g.stored.Every()/2)
+	if !g.r.isEvaluator(g.key, now.UnixMilli()) || !g.r.isEvaluator(g.key, now.Add(soon).UnixMilli()) {
 		g.stoodBy = true
-		return min(tick, g.stored.Every()/2)
+		return soon
 	}
 	if g.stoodBy { // a member whose offer began a moment sooner may have evaluated it
 		g.stoodBy, g.recalled = false, false

@@ -22,6 +22,9 @@ var rulerBugs = []bug{
 	{"ruler: a node that has stood by keeps its old state", "TestAMemberThatIsReadyLastGoesOnFromWhatTheFirstHasDone", []edit{
 		{"node/ruler/group.go", "g.stoodBy = true", ""},
 	}},
+	{"ruler: an evaluation begins just before a hand-over", "TestAMemberThatIsReadyLastGoesOnFromWhatTheFirstHasDone", []edit{
+		{"node/ruler/group.go", "now.Add(soon)", "now"},
+	}},
 	{"ruler: each node has its own instants", "TestTwoEvaluatorsAtOnceRecordEachSlotOnce", []edit{
 		{"node/ruler/group.go", "int64(g.key.Lo % uint64(interval))", "int64((g.key.Lo + uint64(g.r.View.Self()[1])) % uint64(interval))"},
 	}},
@@ -32,7 +35,7 @@ var rulerBugs = []bug{
 		{"node/ruler/recall.go", "changed)), due-g.interval())", "changed)), due)"},
 	}},
 	{"ruler: a slot that fell to another node counts as recorded", "TestNoSlotIsLeftOutWhenGroupsChangeHandsAgainAndAgain", []edit{
-		{"node/ruler/group.go", "if !g.r.isEvaluator(g.key, now.UnixMilli()) {", "if !g.r.isEvaluator(g.key, slot) {\ng.done = max(g.done, slot)"},
+		{"node/ruler/group.go", "if !g.r.isEvaluator(g.key, now.UnixMilli()) || !g.r.isEvaluator(g.key, now.Add(soon).UnixMilli()) {", "if !g.r.isEvaluator(g.key, slot) {\ng.done = max(g.done, slot)"},
 		{"node/ruler/group.go", "g.stoodBy = true", ""},
 	}},
 	{"ruler: all groups are evaluated at once", "TestGroupsWaitForEachOtherWhileQueriesAreSlow", []edit{

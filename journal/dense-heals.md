@@ -62,7 +62,7 @@ Go's execution tracer ran on all three nodes, and the slowest 2% of requests wer
 
 ## At full size
 
-**No target for the heal is met, and the last build is the slowest.** Its tails after a kill are shorter than at the start, but its heal is longer.
+These first runs met no target, and the last build looked the slowest. [Later runs](#what-the-slow-run-was) did not repeat that.
 
 Each build had one run on 32 cores. The driver was that of `stemma bench heal --dense --node-cores 4`, patched to do several faults on one cluster, with a calm of 9 s and a read-back of under a thousandth of the rows.
 The last run ended before its read-back. A wiped node also missed 225 or 300 M rows. Traced heals pay for the tracer. No request failed in a calm or a heal. Release 0.6.0 was not run beside them.
@@ -78,12 +78,72 @@ The last run ended before its read-back. A wiped node also missed 225 or 300 M r
 | c1897540, with the last three changes above | 5.0, 6.1 | Kill | 16.5 | 54, 137 | 15.5 |
 | | | Wipe | 12.3 | 40, 93 | Not within 19.4 |
 
-So those three changes are not shown to help. The last run had no trace, and why it was slower is not known.
-Three things differ: tenants have two turns beside the flush, nodes have a spare Go processor and always yield their thread, and the machine's cores waited 30 s for their host, against under 1 s in the other runs. Timing each apart is the next step.
+## What the slow run was
 
-**Four missed hours were not measured.** To load 5.4 billion rows in minutes, the patched build switched fair shares off, gave the two sources all cores, and was offered 28 M rows a second in requests of 120,000.
+The run of 16.5 s had four suspects: tenants' two turns beside the flush, the spare Go processor, the `sched_yield` on a busy node, and a machine whose cores had waited 30 s for their host.
+
+Five more kills were timed, each on a new cluster, with a profile and a log of every piece. Each row is one run, and no request failed. The first two had almost no calm before the kill, so they have none to compare with.
+The others had a calm of 6 s, and their machine's memory had been touched beforehand. "Host" is how long the machine's 32 cores waited for their host in the whole run.
+
+| Build | Variant | Host, s | Heal, s | Cores used by a source | Write and query p99, ms | Calm |
+|---|---|---|---|---|---|---|
+| 9ae66cde | As it was; the machine's first run | 0.5 | 8.7 | 3.4 | 14, 13 | |
+| | No `sched_yield` on a busy node | 0.3 | 7.3 | 3.3 | 8.6, 8.2 | |
+| 00276436 | As it was; the machine's first run | 4.3 | 11.2 | 3.4 | 20, 23 | 5.2, 6.0 |
+| | **The spare processor** | 0.4 | 7.4 | 3.6 | 7.4, 7.6 | 4.2, 5.2 |
+| | That, and no `sched_yield` | 0.3 | 6.3 | 3.7 | 12, 9.9 | 4.5, 5.3 |
+
+- **The spare processor had never run in this benchmark.** `--node-cores` passed `--cores`, which switches it off, although a node with default flags has it. The benchmark now leaves the default.
+- **The `sched_yield` costs about a seventh of the heal's speed, and stays.** With the spare processor, it is what keeps the write p99 within twice the calm's.
+- **The machine probably explains the rest.** Nearly the same code took 8.7, 11.2 and 16.5 s where the cores waited 0.5, 4.3 and 30 s. A flush gets only what requests leave, so it loses twice from a slower core.
+  That also means that the table overstates the spare processor's gain, since the run without it was disturbed.
+- **The two turns were not timed apart,** and stay. Nothing was reverted.
+
+The heal of 7.4 s went like this. The node was ready after 0.16 s and had its offers by 0.2 s. From then on both sources wrote pieces, at 1.1 million series a second between them, and the copying kept up.
+One source used 26 CPU-seconds, of which 12.9 went into encoding and 1.3 into giving way. Most of the rest served clients.
+
+So the roofline above was too low for this machine, on which a series costs 3.5 µs beside the load. That makes about 28 CPU-seconds, and requests leave the sources about 4.5 cores, which gives **about 6 s**.
+The heal is within a fifth of that. Only a cheaper flush, or copying the log as it is, would make it much shorter.
+
+## Four missed hours
+
+**The first attempt failed.** To load 5.4 billion rows in minutes, the patched build switched fair shares off, gave the two sources all cores, and was offered 28 M rows a second in requests of 120,000.
 It saved 3.6 M a second, where the ordinary backlog gets 7 to 8.6 M, and was stopped after five minutes. A small model collapsed too: full heads refused the peer's writes, and each node had 7 GB on its disk for under 675 M rows.
-A tenant that is alone has no share to hold it back, so the product may do the same, which was not tried. With 200,000 series, the same 720 steps healed in 0.47 s.
+With 200,000 series, the same 720 steps healed in 0.47 s.
+
+**The second reached two and a half hours, or 3.36 billion rows.** While the third node was away, a patched driver restarted the sources with 13 cores and 32 GiB each, and sent 408 steps, 68 to a request, in 269 s.
+It then restarted them with four cores and 16 GiB, and sent the usual 40 steps, which stayed unflushed. The parts were probably still in the page cache, and the sources were still merging them, which four real hours would have left time for.
+The build was 00276436 with the spare processor and a few later changes. Its cores waited 89 s for their host over the whole run. No request failed, and 9.8 M rows were read back.
+
+| Missed | Fetched | Heal | Write and query p99 |
+|---|---|---|---|
+| 300 M rows | 610 MB | 7.4 s | 7.4 and 7.6 ms |
+| 3.36 billion rows | 6.6 GB | 25.4 s, where a plain copy took 3.1 | 15 and 110 ms |
+| 5.4 billion rows, **extrapolated** | About 10.6 GB | 31 to 37 s | |
+
+The lower estimate adds 4 GB at the 740 MB/s of that heal's first six seconds. The higher one draws a line through the two runs. So the target of 30 s is probably missed.
+
+| Seconds | What happened in the large heal |
+|---|---|
+| 0 to 6 | 4.5 GB of parts were copied, while both sources flushed. |
+| 6 to 12 | The flushes went on, and little was copied. At 10 s the cycles ran out of time, and six cells were planned again. |
+| 12 to 15 | Almost nothing was flushed or copied. |
+| 15 to 22 | One source wrote nearly all the pieces that were left. The other got none, and began the routine flush of its largest head. |
+| 22 to 25 | One cell was planned once more, and 1.6 GB were copied. |
+
+So about half of the time was not the flush's cost, but the order of the work. The last copies could have run from the sixth second, and both sources could have shared the last head. Why they did not was not traced.
+A cycle's budget of bytes and its limit of ten seconds are the first things to look at. Merges also took 10.5 of one source's 89 CPU-seconds.
+
+## A lone tenant's bulk load
+
+The collapse of that first attempt needs no patch, because a tenant that is alone has no share to hold it back. Two nodes of one core and 4 GiB each, with the third down, were sent 1.9 million series by 30 senders, in requests of 120,000 rows.
+
+| Tenants | Rows saved a second | |
+|---|---|---|
+| 50 | 3.0 M | |
+| 1 | 1.1 M | Heads filled, and writes got a 503. A flush of half a million series took 21 to 40 s. |
+
+These are single runs on shared cores. The flush probably gets too little of the processor beside requests that will only be refused. This is not mended.
 
 ## What it cost
 

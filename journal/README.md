@@ -87,6 +87,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [The clients' tail during a heal](clients-tail.md) |
 | | [Background work gives way](giving-way.md) |
 | | [Both sources flush for a repair, in pieces](flush-in-pieces.md) |
+| | [The last of the clients' tail](last-of-the-tail.md) |
 | | [Healing a dense node](dense-heals.md) |
 | | [A merge barrier, and no write id on rows](barrier-or-row-ids.md) |
 | | [Backups by extent, restores by block](backups.md) |

@@ -61,7 +61,7 @@ The benchmark sends its backlog about a hundred times faster than the live load,
 
 ## What is left
 
-[The manual](../docs/performance.md#what-clients-feel) has the last runs. After a kill the median heal is now as quick as the release's, and clients wait far less in all three cases. Three things remain, and none was traced at full size.
+[These runs](earlier-runs.md#single-heals-of-070-beside-060) ended this step, and [a later page](last-of-the-tail.md) takes up what they left. After a kill the median heal is now as quick as the release's, and clients wait far less in all three cases. Three things remain, and none was traced at full size.
 
 - **A pause heals in 0.8 to 1.2 s, against the release's 0.43.** In one smaller trace, both sources were in the middle of a routine flush as the node woke. Such a flush now gives way, so it probably ends later than the release's did. A repair then waits for all of it and for its label file.
   Letting a repair turn a flush that is under way into pieces would be the next thing to try.

@@ -77,7 +77,7 @@ With caps of 3 MB/s, on 12 nodes, small tenants' write p99 was 19 ms against 13,
 
 ## Sixty nodes
 
-**Here the result is worse than before.** One run of `bench recover lost-disk --calm 12s` at 304d3dca, on 32 idle cores, took 45 s for 79 MB. That is 35% of the roofline, where earlier builds had 62%.
+**One run here was much worse than before.** [Later runs](#what-follows-a-rebuild) did not repeat it. That run of `bench recover lost-disk --calm 12s` at 304d3dca, on 32 idle cores, took 45 s for 79 MB. That is 35% of the roofline, where earlier builds had 62%.
 It then passed the proof by wiping, of 208 million rows.
 
 | Second | 3 | 7 | 12 | 20 | 28 | 34 | 43 |
@@ -85,10 +85,50 @@ It then passed the proof by wiping, of 208 million rows.
 | Fetched, % of the lost bytes | 9 | 54 | 79 | 102 | 110 | 111 | 111 |
 | ETA, s | 35 | 15 | 10 | 4 | None | None | None |
 
-Small tenants' write p99 was 1,178 ms against 4.2, and queries' 650 against 232. The disks wrote 2.2 times the lost bytes. The run did not record what status was waiting for; the benchmark now prints that. These are the suspects:
+Small tenants' write p99 was 1,178 ms against 4.2, and queries' 650 against 232. The disks wrote 2.2 times the lost bytes. The run did not record what status was waiting for; the benchmark now prints that. These were the suspects:
 
 - A receiver that is done stops counting as healing, and starts on label files, trims and moves with a disk whose speed it has not learnt. Status allows a write only 1.5 s to reach its third copy.
 - One node hung for six seconds and was evicted, after which its copies did not count for 30 s. A first short hang is now forgiven sooner.
 - The wiped node writes what its seal knows in one edit, 1.5 MB on 30 nodes, and then releases it shard by shard.
 
 On 30 nodes, a receiver at a third has a cap below its share of the live load. The rebuild itself then ended in about 31 s, but that node was evicted, and three copies came only after 80 and 97 s.
+
+## What follows a rebuild
+
+The same command was run again at aefab6ed, on 32 cores, while each node's disk and metrics were sampled every second. It took 22.8 s, which is 69% of the roofline, and had no long tail.
+But two receivers and the wiped node kept their disks full after their last byte had come, and the write p99 reached 1,256 ms just as three copies showed. The benchmark stops looking at that moment.
+
+So the next trials went on watching. They began from a stopped copy of 24 nodes, which gave each receiver the same 4 MB and each node about the same load as on 60.
+In the first, the wiped node wrote at its cap for 24 s after the rebuild, although its budget had admitted only a tenth of that. Control evicted it as slow 16 s after three copies, and status then lost `three_copies` again.
+
+`strace` showed what it was writing. A receiver whose shelf is dealt again deletes what it has copied, once the next one has taken that over. Those parts lie in packs.
+**Each part's deletion took four syncs, and punched every earlier gap of its pack again.** That wrote several times the part's own 10 kB. Sixteen ran at once, outside the budget, and the log got three or four commits a second.
+
+This is the likely cause of the 45 s too: it begins when control sees the last shelf copied, and if no status has shown three copies by then, the next ones meet full disks. That is inferred, since the slow run kept no trace.
+
+These trials ran alternately on four cores. Each row adds one change to the row above, and each trial watched for 16 s after three copies. The roofline is 15.8 s.
+
+| With | Seconds for 29.5 MB | Median's share of the roofline | Verdicts of "unwell" afterwards |
+|---|---|---|---|
+| None | 18.8, 19.2, 20.0 | 82% | 2, 2, 1. The last was evicted |
+| The parts of one pack deleted together | 18.7, 20.1, 19.2 | 82% | 0, 0, 1 |
+| The planner woken after the wiped node's registration is committed. It had been woken before, found nothing, and slept for a second | 19.4, 17.0, 17.6 | 90% | 0, 0, 1 |
+| A healing node's full disk tried every 5 s, not every second. A trial writes 16 kB or more | 17.1, 17.9, 18.6 | 88% | 1, 0, 0 |
+| Tried and dropped: dealing the wiped node 2 MB less, for the knowledge that it has to write | 17.6, 17.1 | 91% | 0, 1 |
+
+The first change does not speed the rebuild up. With it the wiped node's disk is mostly free within ten seconds, where it had stayed nearly full to the end of the watch. Deletions are still outside the budget.
+The third should free about 3% of a cap of 400 kB/s, which these runs are too few to show. Earlier trials, while other work overloaded the machine, took 18.8 to 21.9 s with no order among the builds.
+One of those, with the dropped change, did not end in two minutes: disks hung in all three zones, probably because the one that they shared had stalled.
+
+With the three changes, 60 nodes on 32 cores took 21.3 s from a stopped copy, which is 74%. They fetched 100% of the lost bytes, not 109%, and `three_copies` held for the 14 s that were watched.
+The disks of all zones were still nearly full for four seconds after the rebuild, for a reason that was not found. The write p99 was then 780 ms, and there were eight verdicts of "unwell", with no eviction.
+
+These guesses were wrong, or gained nothing:
+
+| Guess | Result |
+|---|---|
+| Label files and merges of finished receivers slow the end, and partners' flushes the start. All three were put off during a rebuild | 19.0 s against 18.5. With uneven disks and one receiver at a third, 23.4 against 22.0. At 250 kB/s, 33.6 against 31.0. Each is one run. Fewer of the partners' commits were slow in the first two seconds, but clients' p99 was no better |
+| The wiped node's label files fill its disk afterwards | It went on writing them after the disk had become free |
+| With large folios, a commit rewrites all the zeros that were written ahead of it | A small commit costs 4.6 kB after zeros of any size, and 8.5 kB with none |
+
+On 60 nodes the middle runs above the roofline. What is lost is fixed: two seconds before the receivers' disks are full, and three or four from the last byte's arrival to a status that shows it. The target allows 2.8 s beyond the roofline's 15.7.

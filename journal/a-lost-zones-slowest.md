@@ -1,7 +1,7 @@
 # What held up a lost zone's clients, and its three copies
 
 [The first cut of 408 nodes](fleet-on-many-machines.md#the-lost-zone) missed every target. Its logs, metrics and profiles were read again, for causes that a small change could remove.
-Two smaller cases in which `three_copies` came late are here too.
+Two smaller cases in which `three_copies` came late are here too. [The second cut](fleet-on-many-machines.md#the-lost-zone-again) had all the changes together.
 
 ## The stall after the cut
 

@@ -19,7 +19,15 @@ That run left three more, for one repeat on the same layout:
 ## The lost zone
 
 The nodes ran a build from shortly before 08a1dfde, with TLS. The load had to be raised in steps, because [the largest tenant did not spread](bugs/large-new-tenant.md) when it began at full rate.
-[The figures](../docs/performance.md#on-separate-machines) miss every target. These are the medians of each second's p99, in ms.
+The figures miss every target. They leave out 2,913 requests to nodes that clients could not reach.
+
+| Build 08a1dfde | Failed | Served in the worst ten seconds | Calm p99 | p99 in the worst ten seconds |
+|---|---|---|---|---|
+| The largest tenant's writes | 160 of 104,873 | 96.3 to 97.1% | 0.44 to 0.46 s | 8.7 to 8.9 s |
+| Other tenants' writes | 1 of 317,306 | 99.96 to 100% | 0.13 to 0.17 s | 1.2 to 1.7 s |
+| Queries | None of 629,345, but 39 before the cut | 100% | 0.26 to 0.36 s | 1.7 to 5.4 s |
+
+These are the medians of each second's p99, in ms.
 
 | Seconds | Largest tenant's writes | Others' writes | Others' queries | Cores busy on a surviving machine, of 8 |
 |---|---|---|---|---|
@@ -64,6 +72,38 @@ So the fleet was not at rest, and starved hosts make any work dearer. Even the l
 | A count | 2,942 | 0.037, 0.028, 0.030 | 50,006 | 0.44, 0.38 |
 | A sum of rates over a minute | 44,000 | 0.08, 0.20, 0.21 | 750,000 | 2.8, 2.5 |
 | The same of its widest metric | 150,000 | 0.23, 0.42, 0.43 | 2,550,000 | 3.8, 3.7 |
+
+## The lost zone again
+
+A second loan asked whether [the changes since](a-lost-zones-slowest.md) had removed the stall, and whether [the largest tenant could start at full load](bugs/large-new-tenant.md#on-408-nodes-the-writes-recover-first).
+It had the same layout and load, on fe4c07c6. This time the calm began only once balancing had ended. [No request to a reachable node failed](../docs/performance.md#on-separate-machines), and the 4.6 million rows that were read back were right.
+
+| Seconds | Largest tenant's writes | Others' writes | Others' queries |
+|---|---|---|---|
+| Calm | 116 to 212 | 27 to 53 | 31 to 95 |
+| 0 to 10 after the cut | 155 and 161 | 45 and 50 | 49 and 51 |
+| 10 to 40, with the stand-ins | 196 to 352 | 62 to 106 | 87 to 119 |
+| 0 to 50 after the return | 129 to 149 | 28 to 45 | 30 to 64 |
+
+These are again the medians of each second's p99, in ms. The return no longer shows. The worst seconds are now around the seating of the stand-ins, when survivors use about twice the CPU of the calm.
+
+**The two runs differ in more than the build.** Seven machines lost a core or more to their hosts in the calm, but none lost over 3.3, and control found no survivor slow during the cut. The active control was not in the lost zone.
+So early stand-ins and a takeover were not exercised, and no gain can be put down to one change. Nodes of all three zones now scanned many pages.
+
+| Measure | First run | Second run |
+|---|---|---|
+| Rows per CPU-second on 408 nodes, and on 24 beside them | 36,400 and 83,800 | 53,000 and 68,200 |
+| Their ratio | 2.3 | 1.29 |
+| A status during the return | 7 to 10 s | 1.5 to 4 s, and twice about 7 |
+| From the return to `three_copies`, and to `converged` | Over 85 s | 18.7 and 51.8 s |
+| A sum of rates of the largest tenant's widest metric | 3.8 and 3.7 s | 0.97, 0.86 and 1.6 s |
+
+**The 1.29 is flattered.** One of the 24 nodes' three machines lost a core to its host this time. Against their first figure, the ratio is 1.58.
+
+No byte was on two copies 11.8 s after the return, but that status still did not say `three_copies`, for a reason that was not found. The next one ran as seats began to move. After the first true one, the status of 28 s was false again, with six moves under way.
+In each of the two slow ones, the median node reported within 8 ms, and the reports took 6 s. The slowest came from a node of the returned zone.
+
+62 s after the return, the lost zone's control process logged that it had no quorum, left etcd, and joined again within two seconds. The active control then changed. Clients saw no failure, and the cause is not known.
 
 ## The lost disk
 

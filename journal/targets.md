@@ -58,17 +58,17 @@ The target is 50 M rows a second of a billion series on 400 nodes, shown first o
 ### A zone lost at full load
 
 These are for the worst ten seconds of a two-minute cut and the return, with default settings and cores a third busy, on 12, 100 and 400 nodes.
-Each figure is one run. On 12 and 100 nodes it is of [a cut of 32 s](zone-cut-at-load.md#with-followers), by 1ada7388, and the 12 were only 27% busy. [The 408](fleet-on-many-machines.md#the-lost-zone) ran on hosts that were short of CPU.
+Each figure is one run. On 12 and 100 nodes it is of [a cut of 32 s](zone-cut-at-load.md#with-followers), by 1ada7388, and the 12 were only 27% busy. The full two minutes have not been run on 12 or 100, nor beside 0.6.0. [The 408](fleet-on-many-machines.md#the-lost-zone-again) ran fe4c07c6 and were a fifth busy. Their ratios are the worst sender's.
 
 | Measure | Must | Aim | Figure on 12, 100 and 408 nodes | Verdict |
 |---|---|---|---|---|
-| Writes and queries served, for every tenant | 99.9% | 100% | 100%; 100%; 96.3% | **Missed on 408** |
-| The largest tenant's write p99 ÷ calm | 3 | 1.5 | 3.1 from 11 ms; 1.45 from 87 ms; 20 from 446 ms | Met on 100. **Missed narrowly on 12, and on 408** |
-| Other tenants' write p99 ÷ calm | 3 | 1.5 | 3.1 from 5.2 ms; 6.3 from 3.9 ms; 9.6 from 130 ms | **Missed** |
-| Query p99 ÷ calm | 3 | 1.5 | 2.8 from 6.2 ms; 6.4 from 5.9 ms; 15 from 361 ms | Met on 12. **Missed on 100 and 408** |
-| From the return to `three_copies` | 15 s | 10 s | 9.5 s; 10.6 s; over 85 s | **Missed on 408** |
-| CPU for a row on 408 nodes ÷ on 24 | 1.25 | 1.1 | 2.3 | **[Missed](fleet-on-many-machines.md#cpu-for-a-row)** |
-| 1,000 nodes converge after a partition | A minute | | 32 s at 0.2.0. [The one new run](zone-cut-at-load.md#a-thousand-nodes-and-a-long-outage) spent its time starting | **Not shown** |
+| Writes and queries served, for every tenant | 99.9% | 100% | 100%; 100%; 100% | Met. An earlier run on 408, with a starved machine, had 96.3% |
+| The largest tenant's write p99 ÷ calm | 3 | 1.5 | 3.1 from 11 ms; 1.45 from 87 ms; 3.3 from 194 ms | Met on 100. **Missed narrowly on 12 and 408** |
+| Other tenants' write p99 ÷ calm | 3 | 1.5 | 3.1 from 5.2 ms; 6.3 from 3.9 ms; 3.1 from 39 ms | **Missed** |
+| Query p99 ÷ calm | 3 | 1.5 | 2.8 from 6.2 ms; 6.4 from 5.9 ms; 4.3 from 85 ms | Met on 12. **Missed on 100 and 408** |
+| From the return to `three_copies` | 15 s | 10 s | 9.5 s; 10.6 s; 18.7 s, and false once more at 28 s | **Missed on 408** |
+| CPU for a row on 408 nodes ÷ on 24 | 1.25 | 1.1 | 1.29, or 1.58 against an earlier and quieter run of the 24 | **[Missed](fleet-on-many-machines.md#the-lost-zone-again)** |
+| 1,000 nodes converge after a partition | A minute | | 32 s at 0.2.0. At 73ed564e they started in 56 s, and then [overwhelmed the machine during the cut](zone-cut-at-load.md#a-thousand-nodes-and-a-long-outage) | **Missed** |
 | A zone of 24 nodes heals four missed hours | 10 minutes | | 48 s for 4,000 steps, but of only 30,000 series: a twentieth of four hours at the fleet's load | Met at that size |
 
 ### Rules for every tenant

@@ -117,6 +117,9 @@ The nodes' resident memory, with the binary counted in each, rose from 83 to 154
 180 nodes on four cores, with the same load on each, collapse the same way, and so do those of 0.6.0. Up to 750 moves were under way at once, since a fleet with so little load on each node is not paced.
 About a sixth of a survivor's CPU then went to reading routes: two reads a second, each of which timed out at control and then asked three peers. Another 6% went to dials. The cut-off zone used an eighth of the machine while it served nobody.
 
+Two changes were tried together: doubling the pause between reads of routes with each that is still under way, and keeping a router's first sightings of series in a small set. The 180 nodes collapsed as before, so both were left out.
+The next thing to try is to pace a zone's stand-ins by how long moves take, and not by the rate of rows.
+
 In `bench recover zone-return --uncapped` on four shared cores, a zone of 8 among 24 nodes missed 120 million rows and fetched 982 MB. It converged after 48 s, and the proof by wiping passed. Four hours at the fleet's load would be 2.6 billion rows, which has not been run.
 
 ## Relays and shards of a large tenant

@@ -123,6 +123,23 @@ So the first members survive and hand the tenant over. But the other nodes' core
 They spent 28% of their CPU on scans and 13% on indexing new series. From 45 s on, control took many of them for slow, failed or down, and added 800 moves to the load.
 Those nodes had a fifth of a core each, and it was not tried whether they could carry that load once settled. A cluster that is short of CPU as a whole can still collapse.
 
+## On 408 nodes: the writes recover first
+
+With all of these fixes, at fe4c07c6, a new cluster of 408 nodes again got 3 M rows and 3,000 queries a second at once. **It recovered with no help.** This is one run. The tenant sent about 10,000 queries in each ten seconds, and each had 10 s to finish.
+
+| Seconds | Rows a second, all tenants | Failed writes | Failed queries |
+|---|---|---|---|
+| 0 to 10 | 2.3 M | 10 | 6,484 |
+| 10 to 20 | 3.7 M | 1,035 | 10,483 |
+| 20 to 90 | 3.0 M | None | 2,300 to 6,000 in each ten |
+| 90 to 110 | 3.0 M | None | 1,017 |
+| 110 to 150 | 3.0 M | None | None, with p99s of 1 to 5 s |
+| 150 to 170 | 3.0 M | None | 449 |
+| From 180 | 3.0 M | None | None, with p99s of about 0.1 s or less |
+
+The five senders that had only other tenants saw no failure. History was being stored at about the time of the relapse, which may explain it.
+The hottest nodes spent 45% of their CPU sifting parts that had no label file yet. Those were probably the parts that new members had just fetched, so the next thing to try is to index them sooner.
+
 ## A bulk load with one node down
 
 One tenant loaded three nodes of 1 GiB on four cores as fast as 200 senders could, at 2.5 M rows a second. After one node was killed, each of three runs had ten seconds in which nothing was saved.

@@ -11,6 +11,31 @@ Unless a section says otherwise, its runs had an idle 32-core virtual machine wi
 stemma bench heal --fault kill --backlog 150 --before 10 --span 10 --window 3s --pooled --node-cores 4 --skip-proof --check-rows 200000
 ```
 
+## Beside the release
+
+**A kill and a pause keep the p99s within twice the calm's, and a wipe does not.** These are the last runs, with `--requests 1000` and a `--pool-file` for each build and fault. The builds took turns,
+but there was time for only one run of 0.6.0 after a pause, and one of each build after a wipe. No request failed. Each cell has the p99 in ms, the calm's, and their ratio.
+
+| Fault | Build | Heals, s | Writes | Queries | Calm rows per CPU-second |
+|---|---|---|---|---|---|
+| Kill | 677e7f37 | 0.36, 0.67 | 5.2, 3.7, 1.4 | 5.0, 4.8, 1.1 | 24,623 |
+| | | 0.33, 0.31, 0.15, 0.17, 0.61 | 6.7, 3.8, 1.8 | 6.1, 4.4, 1.4 | 24,905 |
+| | | 0.68, 0.95 | 7.5, 4.5, 1.7 | 9.3, 5.4, 1.7 | 23,549 |
+| | | **All: 8,466 writes and 4,233 queries** | **6.8, 4.0, 1.7** | **7.5, 4.8, 1.6** | |
+| | 0.6.0 | 0.51, 0.47, 0.66 | 25, 5.8, 4.3 | 21, 6.7, 3.1 | 21,946 |
+| | | 0.46, 0.61 | 14, 3.7, 3.8 | 14, 4.1, 3.4 | 24,139 |
+| | | 0.69, 0.65 | 21, 4.3, 4.9 | 24, 4.8, 5.1 | 23,270 |
+| | | All: 8,063 and 4,032 | 21, 4.7, 4.5 | 21, 5.5, 3.8 | |
+| Pause | 677e7f37 | 1.02 | 5.8, 3.6, 1.6 | 7.0, 4.3, 1.6 | 25,759 |
+| | | 0.48, 0.40, 1.01 | 5.1, 3.8, 1.4 | 6.3, 4.1, 1.5 | 25,858 |
+| | | 0.83, 1.01 | 5.5, 5.1, 1.1 | 6.7, 5.8, 1.2 | 22,812 |
+| | | **All: 9,515 and 4,757** | **5.5, 4.3, 1.3** | **6.7, 4.8, 1.4** | |
+| | 0.6.0, with 1,619 queries | 0.60, 1.02 | 17, 4.0, 4.1 | 16, 4.6, 3.6 | 23,985 |
+| Wipe | 677e7f37, with 3,001 queries | 0.35, 0.42, 0.28, 0.22, 0.22, 0.24, 0.48, 0.41, 0.19, 0.19 | **8.1, 3.4, 2.4** | **9.9, 4.0, 2.5** | 25,380 |
+| | 0.6.0, with 1,019 | 0.51, 0.51 | 35, 4.0, 8.9 | 49, 4.6, 11 | 23,670 |
+
+Kills vary more than the release's: the median is shorter, but the slowest is longer, and one run of three was slower throughout. The wipe's tail was not traced. `cells` and `zone-return` were not run again.
+
 ## What the benchmark needed
 
 | Change | Why | What it does to the figures |

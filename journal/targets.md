@@ -12,19 +12,19 @@ Many are one or two runs of earlier builds, so their verdicts are as last measur
 
 | Measure | Must | Aim | Figure | Verdict |
 |---|---|---|---|---|
-| Write and query p99 ÷ calm: `parts`, at a third of its size | 2 | 1.3 | Three runs of 52396b2d: writes 0.9, 1.5 and 2.4, and queries 0.6 to 1.0. Writes took 7.7 to 10.3 ms, and slow calms of 8.3 and 6.2 flatter the first two | **[Missed by writes in one run](brief-repairs.md)** |
+| Write and query p99 ÷ calm: `parts`, at a third of its size | 2 | 1.3 | Four heals shortly before 677e7f37, on one disk: writes 1.8 to 2.7 from 3.7 ms, and queries 1.2 to 1.4 from 3.8. With the sources on tmpfs, 1.5 and 1.0, on about 2,500 queries | **[Missed by writes on a shared disk](last-of-the-tail.md#parts-is-bound-by-the-disks-queue)** |
 | The same in `cells`, at size 0.4 | 2 | 1.3 | Three heals of 52396b2d: writes 1.2, 1.2 and 2.1, and queries 1.1, 1.4 and 2.4, from calms of 3.3 to 4.5 ms | Met by the medians; **[missed in one run](brief-repairs.md)** |
-| The same after a kill | 2 | 1.3 | Three heals of cb7ff967: writes 1.3, 1.8 and 4.0, and queries 1.3, 1.6 and 8.4, from calms of 3.8 to 6.0 ms | **[Missed in one run](../docs/performance.md#what-clients-feel)** |
-| The same after a wipe | 2 | 1.3 | Three heals of cb7ff967: writes 1.1, 1.3 and 1.8, and queries 1.1, 1.2 and 2.04, from calms of 3.8 to 5.2 ms | **[Just missed in one run](../docs/performance.md#what-clients-feel)** |
+| The same after a kill | 2 | 1.3 | Nine heals of 677e7f37: writes 1.7 (6.8 ms from 4.0), and queries 1.6 (7.5 from 4.8). 0.6.0 had 4.5 and 3.8 | [Met](last-of-the-tail.md#beside-the-release), in each of three runs |
+| The same after a wipe | 2 | 1.3 | Ten heals of 677e7f37, in one run: writes 2.4 (8.1 ms from 3.4), and queries 2.5 (9.9 from 4.0). 0.6.0 had 8.9 and 11 | **[Missed](last-of-the-tail.md#beside-the-release)** |
 | The same in `zone-return`, at size 0.1 | 2 | 1.3 | One run of 747762d6: queries 1.1, from 5.9 ms. Writes took 77 ms from a calm of 78, whose cause has since been removed | Met once by queries; [not shown for writes](brief-repairs.md#zone-return) |
-| The same after a pause | 2 | 1.3 | Three heals of cb7ff967: writes 1.1, 1.6 and 1.6, and queries 1.1, 1.4 and 1.5, from calms of 3.9 to 5.3 ms | [Met](../docs/performance.md#what-clients-feel), but by a slower heal |
-| Calm p99s, and rows per CPU-second | No worse than 0.6.0 | | At 52396b2d, `cells` is no worse. In `parts` rows per CPU-second are 8% higher, but short calms had p99s of 4.2 to 8.3 ms, against 4.0 and 4.5 in one run of 0.6.0 | Met in `cells`; not shown in `parts` |
-| The reference heal's time | No worse than 0.6.0's 0.49 s | 80% of a plain copy's rate | With 45 M missed rows and the pooled load, at cb7ff967. Kill: 0.29, 0.50 and 2.95 s against 0.47, 0.58 and 0.74. Pause: 0.80 to 1.17 against 0.43. Wipe: 0.33 to 0.51 against 0.37 | Met by the median after a kill; **[missed after a pause and a wipe](flush-in-pieces.md#what-is-left)** |
-| `parts`: share of a plain copy's rate | 60% | 85% | 48, 55 and 50% at 52396b2d, at a third of its size | **[Missed](brief-repairs.md#the-roofline)** |
+| The same after a pause | 2 | 1.3 | Six heals of 677e7f37: writes 1.3 (5.5 ms from 4.3), and queries 1.4 (6.7 from 4.8). 0.6.0 had 4.1 and 3.6 | [Met](last-of-the-tail.md#beside-the-release), in each of three runs, but probably by a slower heal |
+| Calm p99s, and rows per CPU-second | No worse than 0.6.0 | | Before kills, 677e7f37 had 4.0 and 4.8 ms against 4.7 and 5.5, and 23,500 to 24,900 rows against 21,900 to 24,100. At 52396b2d, `cells` was no worse, but short calms in `parts` had 4.2 to 8.3 ms against 4.0 and 4.5 | Met in `heal` and `cells`; not shown in `parts` |
+| The reference heal's time | No worse than 0.6.0's 0.49 s | 80% of a plain copy's rate | Medians at 677e7f37, with 45 M missed rows, not the reference's 300 M. Kill: 0.36 s against 0.61. Wipe: 0.26 against 0.51. Pause: 0.92, against two heals of 0.60 and 1.02, and an earlier one of 0.43 | Met after a kill and a wipe; **[missed after a pause](last-of-the-tail.md#beside-the-release)** |
+| `parts`: share of a plain copy's rate | 60% | 85% | 46 and 59% on two machines shortly before 677e7f37, at a third of its size. 49% with the sources on tmpfs | **[Missed](last-of-the-tail.md#parts-is-bound-by-the-disks-queue)** |
 | `cells`: time ÷ 0.6.0's | Half | A fifth | 0.47 by the medians, at 52396b2d: 0.34, 0.40 and 0.34 s against 0.64, 0.72 and 0.75 | [Just met by the medians](brief-repairs.md); two of the three pairs were over half |
-| With cores 80% busy: the heal's time ÷ its idle time | 8 | 4 | 4.0 in one run of cb7ff967, 75% busy: 1.99 s against the median of 0.50 | Met |
-| With cores 80% busy: p99 ÷ that load's calm | 3 | 2 | 1.8 and 4.0 in that run: 31 and 72 ms, from 17 and 18 | Met by writes; **missed by queries** |
-| Beside a bad customer: others' p99 ÷ calm | 10 | 2 | 1.3 to 5.8 beside three customers on a quiet host. 4.1 to 12.7 beside four at cb7ff967, on a host that was short of CPU | **[Missed as last measured](../docs/performance.md#beside-a-bad-customer)** |
+| With cores 80% busy: the heal's time ÷ its idle time | 8 | 4 | 6.0 and 6.9: two heals shortly before 677e7f37 took 2.19 and 2.51 s, against that build's median of 0.36 on another machine. One on a host that was short of CPU took 4.08 s | Met in the two quiet runs |
+| With cores 80% busy: p99 ÷ that load's calm | 3 | 2 | In those two, writes 1.4 and 2.7 (53 and 54 ms), and queries 2.2 and 3.8 (98 and 86 ms) | Met by writes; **[missed by queries in one of two](last-of-the-tail.md#a-cold-node-sent-all-its-queries-to-one-source)** |
+| Beside a bad customer: others' p99 ÷ calm | 10 | 2 | Single runs of ac124eff, of 7 s each, from calms of 2.3 to 3.9 ms. Beside four readers, 1.1 to 5.9. Beside three writers, at worst 11, 12 and 25 | Met beside readers; **[missed beside writers](last-of-the-tail.md#floods-of-writes)** |
 
 ### Dense nodes
 

@@ -141,6 +141,29 @@ What failed:
 | The proof by wiping is incomplete | Shards that had a member on both of those machines were rightly refused. Of 30 samples, 24 passed, with 1.1 million rows. Two got 503s, and one was stopped. |
 | The other three samples reported a wrong answer, of a series `{}` | The checker read the error line that ends a failed export as a series with no labels. That is fixed. The lines themselves were not kept, so this is inferred. |
 
+### Two sizes and uneven disks
+
+The repeat ran fe4c07c6, with the same caps and load. The history was filled with `--even`, so that no tenant's relays held it up. That is an easier history, so these runs do not compare exactly with those above.
+
+| | 44 days | 88 days | 88 days, uneven |
+|---|---|---|---|
+| Lost and fetched, MB | 874, 945 | 1,730, 1,811 | 1,788, 1,851 |
+| Seconds to 5%, 50%, 95% and three copies | 11, 37, 60, 68 | 12, 60, 111, 130 | 25, 63, 104, 119 |
+| **Disks' speed**, of a roofline of 90 | **51** | **53** | **60** |
+| Receivers that wrote over 200 kB/s in the middle, of 136 | About 85 | About 80 | About 100 |
+| The busiest receiver, MB | 13.4 | 24.8 | 24.4 |
+| The ETA's error: median, worst | 30%, 69% | 18%, 50% | 8%, 45% |
+
+**The fit is a start of 5 s and 55 disks' speed, so the 65 is missed.** The earlier guess, that a larger disk would go at the middle's 73 to 81, did not hold.
+
+The work was not shared evenly. In the first two runs, about 50 of the zone's nodes fetched under half as much as the others, whose disks were full. Sources were mostly idle. In the earlier run 110 receivers had been busy.
+Why control gave those nodes so little, also when it dealt again, was not found. It is the first thing to look at, and could be a regression since ef03fc42.
+
+The uneven run was faster because more nodes took part. Its caps were in force: the slow receiver wrote 83 kB/s, and some others over 260. Two nodes of other zones had hung and been evicted just before it.
+Nodes also hung for 3 to 6 s early in the larger run. Large edits of the index are still not paced, and are the suspect.
+
+After the last run all nodes were killed, and two zones were wiped. All 102 samples of the history passed, with 1.2 million rows, which is 2% of it.
+
 ## The commands
 
 These load and watch a fleet:

@@ -45,15 +45,15 @@ The target is 50 M rows a second of a billion series on 400 nodes, shown first o
 
 | Measure | Must | Aim | Figure | Verdict |
 |---|---|---|---|---|
-| Disk speeds for 5 TB on 400 nodes, fitted from two sizes | 65 | 75 | 56 and 52, in runs of a minute. The second size was not run, so there is no fit | **[Missed](fleet-on-many-machines.md#the-lost-disk)** |
-| The same with uneven disks and one receiver at a third | 55 | 70 | Not measured: two machines were lost first. The model gives 81 | |
-| Share of the roofline on 30 and on 60 nodes | 85% | 95% | On 30, 89, 88, 82 and 83% with the benchmark's history and a similar load on four cores; 0.6.0 has 71% in the benchmark itself. On 60, 35% in one run, where earlier builds had 62% | **[Missed](rebuild-on-slow-disks.md#sixty-nodes), and worse on 60** |
-| Write and query p99 ÷ calm meanwhile | 2 | 1.3 | On 408 nodes, writes 4.6 and 1.5, and queries 1.3 and 1.4. On 60, 280 (1,178 ms against 4.2) and 2.8 | **[Missed](rebuild-on-slow-disks.md#what-clients-wait-for)** |
-| From a lone node's death to three copies of 5 TB | 25 minutes | | Not measured. The wait of 15 minutes and the raw speeds give 25 to 26 | |
+| Disk speeds for 5 TB on 400 nodes, fitted from two sizes | 65 | 75 | 55, with a start of 5 s. The raw runs gave 51 and 53 | **[Missed](fleet-on-many-machines.md#two-sizes-and-uneven-disks)** |
+| The same with uneven disks and one receiver at a third | 55 | 70 | 60, in one run of one size, with no fit | [Met in that run](fleet-on-many-machines.md#two-sizes-and-uneven-disks) |
+| Share of the roofline on 30 and on 60 nodes | 85% | 95% | On 60, 74% in one run from a stopped copy. Earlier builds had 62, 35 and 69%. 30 nodes were not run with the last changes; 24 on four cores had 93, 88 and 85% | **[Missed](rebuild-on-slow-disks.md#what-follows-a-rebuild)** |
+| Write and query p99 ÷ calm meanwhile | 2 | 1.3 | On 408 nodes, the larger loss's worst ten seconds had 702 ms for writes and 181 for queries, against 72 and 28 just before. On 60, writes 3.2 (264 ms against 82) and queries 1.9 (15 against 8). On 24, writes 7 to 12 | **[Missed](rebuild-on-slow-disks.md#what-clients-wait-for)** |
+| From a lone node's death to three copies of 5 TB | 25 minutes | | Not measured. The wait of 15 minutes and the fit give 25.1, on disks of 150 MB/s | |
 | A full-size node: proven after a reboot | 5 s | 2 s | 0.30 s with all its parts, 8% of its blocks and 0.7% of its series. At 7% of the size, 1.1 s | [Met at that size](label-deltas.md#the-parts-of-5-tb) |
 | Its idle CPU | 5% of a core | | 1.6% in the first of those runs | Met at that size |
-| The ETA's error, from a fifth of the way on | 30% | 15% | On 408 nodes a median of 23 and 29%, and 49% at worst. On 30, medians of 9 to 21%, and 30 to 100% at worst. On 60, no ETA through the tail | **Missed** |
-| A run of 60 nodes or more that ends with the proof by wiping | One | | One, of 208 million rows | Met |
+| The ETA's error, from a fifth of the way on | 30% | 15% | On 408 nodes, medians of 30, 18 and 8%, and 69, 50 and 45% at worst. On 60, a median of 17%, and 52% at worst | **Missed** |
+| A run of 60 nodes or more that ends with the proof by wiping | One | | One on 60 nodes, of all 208 million rows, and one on 408, of a sample of 1.2 million | Met |
 
 ### A zone lost at full load
 

@@ -113,7 +113,7 @@ With 200,000 series, the same 720 steps healed in 0.47 s.
 
 **The second reached two and a half hours, or 3.36 billion rows.** While the third node was away, a patched driver restarted the sources with 13 cores and 32 GiB each, and sent 408 steps, 68 to a request, in 269 s.
 It then restarted them with four cores and 16 GiB, and sent the usual 40 steps, which stayed unflushed. The parts were probably still in the page cache, and the sources were still merging them, which four real hours would have left time for.
-The build was 00276436 with the spare processor and a few later changes. Its cores waited 89 s for their host over the whole run. No request failed, and 9.8 M rows were read back.
+The build was c72a345c, with the spare processor. Its cores waited 89 s for their host over the whole run. No request failed, and 9.8 M rows were read back.
 
 | Missed | Fetched | Heal | Write and query p99 |
 |---|---|---|---|

@@ -28,14 +28,14 @@ Many are one or two runs of earlier builds, so their verdicts are as last measur
 
 ### Dense nodes
 
-The target is 50 M rows a second of a billion series on 400 nodes, shown first on three nodes of four cores and 16 GiB. The figures are single runs, [those of heals on c1897540](dense-heals.md#at-full-size), and 0.6.0 was not run beside them.
+The target is 50 M rows a second of a billion series on 400 nodes, shown first on three nodes of four cores and 16 GiB. The figures are single runs, [those of a kill on 00276436](dense-heals.md#what-the-slow-run-was) and of a wipe on c1897540. No heal was timed on the final build, and 0.6.0 was not run beside them.
 
 | Measure | Must | Aim | Figure |
 |---|---|---|---|
 | Calm p99 of writes, and of queries | 10 ms | 5 ms | 5.0 and 6.1 ms. Met |
-| Those ÷ calm in a heal, after a kill and after a wipe | 2 | 1.3 | **Missed:** 11 (54 ms) and 22 (137 ms) after a kill, and 7.9 (40 ms) and 15 (93 ms) after a wipe |
-| The heal of four missed hours, or 5.4 billion rows | 30 s | 70% of a plain copy's rate | Not measured: the backlog could not be loaded in the time there was. 300 M rows took 16.5 s |
-| From a node's start to serving its own clients at twice the calm p99 | 10 s | 3 s | **Missed:** 15.5 s after a kill, and over 19 s after a wipe |
+| Those ÷ calm in a heal, after a kill and after a wipe | 2 | 1.3 | After a kill, 1.8 (7.4 ms from 4.2) and 1.4 (7.6 from 5.2) in the one run with default processors, but 3.9 (20 ms) and 3.8 (23 ms) with `--cores 4` on a busier host. **Missed,** and not run again: 7.9 (40 ms) and 15 (93 ms) after a wipe |
+| The heal of four missed hours, or 5.4 billion rows | 30 s | 70% of a plain copy's rate | **Probably missed:** 3.36 billion rows took 25.4 s, at 12% of a plain copy's rate. That [extrapolates](dense-heals.md#four-missed-hours) to 31 to 37 s |
+| From a node's start to serving its own clients at twice the calm p99 | 10 s | 3 s | Met after a kill, at 0.1 and 1.8 s, while the node still passes requests on. **Missed,** and not run again: over 19 s after a wipe |
 | Live heap for an active series | 450 bytes | 300 bytes | 308 bytes. Met, but not the aim |
 | Query p99 with 9 M series in a day of churn | 50 ms | 15 ms | 35 ms in one run. Met; [not the aim](label-deltas.md#the-second-in-a-day-of-churn) |
 | Rows per CPU-second for each copy ÷ a single VictoriaMetrics' | 2 | 4 | 2.2 and 2.3, at full size on shared cores. Met; [not the aim](cost-per-row.md#dense-nodes) |

@@ -25,10 +25,10 @@ type bookmark struct {
 	opened  *openedBlock
 }
 
-// leaveBookmarks keeps the open blocks that go on after a page's last key.
+// leaveBookmarks keeps the open blocks that go on after a page's last key. A part that failed to open at its bookmark gets none.
 func (sc *scan) leaveBookmarks(last extent.Key) {
 	for _, src := range sc.sources {
-		if opened := src.opened.Load(); opened != nil && last.Less(opened.contents.Block.Keys.Last) {
+		if opened := src.opened.Load(); opened != nil && src.reader != nil && last.Less(opened.contents.Block.Keys.Last) {
 			b := opened.contents.Block
 			sc.bookmarks.Put(bookmarkID{src.part.ID, last.Next()}, bookmark{src.reader.On(nil), opened}, b.Size+b.Series*openSeriesBytes)
 		}

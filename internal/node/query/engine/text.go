@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/strutil"
 
+	"github.com/corvane-telemetry/stemma/internal/core/pattern"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 )
@@ -91,8 +92,8 @@ func (c *Call) chargeText(ctx context.Context) (err error) {
 }
 
 func checkRepeats(terms int) error {
-	if terms > scan.MaxRepeatedTerms {
-		return fmt.Errorf("the regular expressions exceed the limit of %d terms in counted repetitions and Unicode classes", scan.MaxRepeatedTerms)
+	if terms > pattern.MaxRepeatedTerms {
+		return pattern.ErrRepeats
 	}
 	return nil
 }
@@ -114,10 +115,10 @@ func (c *Call) InTurn(ctx context.Context, parse func() error) error {
 func repeatedTerms(texts []string) (terms int) {
 	for _, text := range texts {
 		var item parser.Item
-		for lexer := parser.Lex(text); item.Typ != parser.EOF && item.Typ != parser.ERROR && terms <= scan.MaxRepeatedTerms; {
+		for lexer := parser.Lex(text); item.Typ != parser.EOF && item.Typ != parser.ERROR && terms <= pattern.MaxRepeatedTerms; {
 			if lexer.NextItem(&item); item.Typ == parser.STRING {
-				pattern, _ := strutil.Unquote(item.Val)
-				terms += scan.RepeatedTerms(pattern)
+				expr, _ := strutil.Unquote(item.Val)
+				terms += pattern.RepeatedTerms(expr)
 			}
 		}
 	}

@@ -371,6 +371,9 @@ func (t *term) drain(ctx context.Context, req *DrainRequest) (*Ordered, error) {
 
 func (t *term) forget(ctx context.Context, req *ForgetRequest) (*Ordered, error) {
 	s, err := t.transact(ctx, func(d *draft) error {
+		if req.isLate(d.nodes[req.Node]) {
+			return ErrLate
+		}
 		p := t.nodes[req.Node]
 		live := p != nil && p.live(t.Runtime.Uptime())
 		if d.Rebuilding && !live {
@@ -401,10 +404,11 @@ func (t *term) throttle(ctx context.Context, req *ThrottleRequest) (*Ordered, er
 		return nil, fmt.Errorf("%w: the rate is negative", ErrRefused)
 	}
 	s, err := t.amend(ctx, func(d *draft) error {
-		if d.BulkBytesPerSecond != req.BytesPerSecond {
-			d.publishOrders()
-			d.BulkBytesPerSecond, d.Throttled = req.BytesPerSecond, d.Ordered
+		if d.BulkBytesPerSecond != req.BytesPerSecond && d.changedSince(req.Basis, d.Throttled) {
+			return ErrLate
 		}
+		d.publishOrders() // even for the same rate, which must overtake an abandoned request too
+		d.BulkBytesPerSecond, d.Throttled = req.BytesPerSecond, d.Ordered
 		return nil
 	})
 	if err != nil {
@@ -432,7 +436,7 @@ func (t *term) overview(context.Context, *Empty) (*Overview, error) {
 	for _, id := range s.ids {
 		n := t.presence(id).overview(s, id, t.Runtime.Uptime())
 		n.HoldsZone = placement.Node{Quiet: n.Quiet, Draining: n.Draining, Forgotten: n.Node.Forgotten}.HoldsZone(t.Policy)
-		n.Shelves, n.FormerShelves = kept[id], former[id]
+		n.Shelves, n.FormerShelves, n.Changes = kept[id], former[id], s.nodes[id].changes()
 		o.Nodes = append(o.Nodes, n)
 	}
 	return o, nil

@@ -186,11 +186,12 @@ func (d *draft) drain(req *DrainRequest) error {
 	if others < quorum.Replicas && !req.Undo {
 		return fmt.Errorf("%w: only %d nodes would be left to hold %d replicas; add a node first", ErrRefused, others, quorum.Replicas)
 	}
-	if d.nodes[req.Node].Draining == req.Undo {
-		d.publishOrders()
-		entry := d.editNode(req.Node)
-		entry.Draining, entry.Drained = !req.Undo, d.Ordered
+	if old := d.nodes[req.Node]; old.Draining == req.Undo && d.changedSince(req.Basis, old.Drained) {
+		return ErrLate
 	}
+	d.publishOrders() // even if nothing changes, since that must overtake an abandoned request too
+	entry := d.editNode(req.Node)
+	entry.Draining, entry.Drained = !req.Undo, d.Ordered
 	return nil
 }
 

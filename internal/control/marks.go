@@ -13,7 +13,7 @@ import (
 const maxShardLosses = 4096
 
 // Mark changes the marks of restores, in one transaction. It may be repeated.
-var Mark = rpc.NewMethod[MarkRequest, Marked]("control.mark", ErrRefused)
+var Mark = rpc.NewMethod[MarkRequest, Marked]("control.mark", ErrRefused, ErrLate)
 
 // MarkRequest lifts marks, and then adds some. Control sets each Loss.At.
 type MarkRequest struct {
@@ -22,6 +22,8 @@ type MarkRequest struct {
 	// Abandon lifts the marks of all rows that are still to come, or with Tenant those of restores of just that tenant.
 	Abandon bool
 	Tenant  string
+	// Basis, for Abandon, is the Epoch of an Overview.
+	Basis *quorum.Epoch `cbor:",omitempty"`
 }
 
 // Marked answers a MarkRequest.
@@ -48,12 +50,17 @@ func (d *draft) markRestores(req *MarkRequest) (records []*quorum.Record, err er
 	}
 	var before, after []*quorum.Record
 	for _, old := range d.table {
+		onRecord := func(l quorum.Loss) bool { return l.Unrestored.Keys.Overlaps(old.Keys) }
+		// A restore that is run again may find its marks in place. The new epoch keeps an earlier Abandon from lifting them.
+		begins := slices.ContainsFunc(req.Add, func(l quorum.Loss) bool { return l.Unrestored.Pending && onRecord(l) })
 		switch r := req.ApplyTo(old, d.latest); {
 		case len(r.Losses) > max(maxShardLosses, len(old.Losses)):
 			return nil, fmt.Errorf("%w: shard %v would have more than %d marks; end some restores first", ErrRefused, r.Keys, maxShardLosses)
-		case !r.SameMarks(old):
+		case d.changedSince(req.Basis, old.Epoch) && !r.SameMarks(old):
+			return nil, ErrLate
+		case begins || !r.SameMarks(old):
 			before, after = append(before, old), append(after, r)
-		case slices.ContainsFunc(req.Add, func(l quorum.Loss) bool { return l.Unrestored.Keys.Overlaps(r.Keys) }):
+		case slices.ContainsFunc(req.Add, onRecord):
 			records = append(records, old)
 		}
 	}

@@ -19,23 +19,29 @@ var (
 	// GetOverview returns what the controller knows of the fleet.
 	GetOverview = rpc.NewMethod[Empty, Overview]("control.overview")
 	// Drain moves every seat and shelf off a node, or stops doing so.
-	Drain = rpc.NewMethod[DrainRequest, Ordered]("control.drain", ErrRefused)
+	Drain = rpc.NewMethod[DrainRequest, Ordered]("control.drain", ErrRefused, ErrLate)
 	// Forget declares a node that is down gone for good. Its id cannot be used again.
-	Forget = rpc.NewMethod[ForgetRequest, Ordered]("control.forget", ErrRefused)
+	Forget = rpc.NewMethod[ForgetRequest, Ordered]("control.forget", ErrRefused, ErrLate)
 	// Accept records losses. The reply has the current records for all the keys named.
 	Accept = rpc.NewMethod[AcceptRequest, Update]("control.accept", ErrRefused)
 	// Throttle sets the fleet's rate of bulk copying.
-	Throttle = rpc.NewMethod[ThrottleRequest, Ordered]("control.throttle", ErrRefused)
+	Throttle = rpc.NewMethod[ThrottleRequest, Ordered]("control.throttle", ErrRefused, ErrLate)
 )
 
 // DrainRequest names the node to drain. With Undo, it may take seats again.
 type DrainRequest struct {
 	Node quorum.NodeID
 	Undo bool
+	// Basis is the Epoch of an Overview.
+	Basis *quorum.Epoch `cbor:",omitempty"`
 }
 
 // ForgetRequest names the node to forget.
-type ForgetRequest struct{ Node quorum.NodeID }
+type ForgetRequest struct {
+	Node quorum.NodeID
+	// Basis is the node's Changes in an Overview.
+	Basis *uint64 `cbor:",omitempty"`
+}
 
 // AcceptRequest lists losses to accept, in one transaction.
 type AcceptRequest struct{ Losses []Acceptance }
@@ -50,7 +56,11 @@ type Acceptance struct {
 }
 
 // ThrottleRequest sets the rate for the whole fleet. Zero restores the default.
-type ThrottleRequest struct{ BytesPerSecond int64 }
+type ThrottleRequest struct {
+	BytesPerSecond int64
+	// Basis is the Epoch of an Overview.
+	Basis *quorum.Epoch `cbor:",omitempty"`
+}
 
 // Overview is the controller's view of the fleet.
 type Overview struct {
@@ -93,6 +103,8 @@ type NodeOverview struct {
 	Live     bool
 	Quiet    time.Duration // since it was last heard
 	Draining bool
+	// Changes rises whenever it starts, or is drained or taken back.
+	Changes uint64 `cbor:",omitempty"`
 	// Build is that of its latest start, if that has reported one.
 	Build compat.Build `cbor:",omitzero"`
 	// Health is how well it works. It says nothing of a node that is not Live, unless that was evicted.

@@ -58,8 +58,8 @@ type TenantChange struct {
 	Retention time.Duration
 	// DryRun only says what the rules would be.
 	DryRun bool
-	// Basis is the Version that a dry run has just returned. Without it, a request that
-	// the network has delayed or repeated could overturn what an operator did afterwards.
+	// Basis is the Version of a dry run, or the Epoch of an Overview. Without it, a request
+	// that was delayed or repeated could overturn what an operator did afterwards.
 	Basis quorum.Epoch
 }
 
@@ -95,9 +95,10 @@ func (t *term) changeTenants(ctx context.Context, c *TenantChange) (*TenantsChan
 		for _, name := range c.Names {
 			rule := d.tenants.Of(name).Clone()
 			if !c.DryRun && max(rule.Version, d.TenantsBase) > c.Basis {
-				return ErrRuleChanged
-			}
-			if err := t.act(d, c, rule); err != nil {
+				if !c.holdsIn(rule) {
+					return ErrRuleChanged
+				}
+			} else if err := t.act(d, c, rule); err != nil {
 				return err
 			}
 			if answerClaim(c.Action, rule) {
@@ -130,6 +131,24 @@ func (t *term) changeTenants(ctx context.Context, c *TenantChange) (*TenantsChan
 		return nil, err
 	}
 	return &TenantsChanged{Rules: rules, Version: s.tenants.Version, Generation: s.Generation, Grace: t.PurgeAfter}, nil
+}
+
+// holdsIn reports whether a rule is already as the change would have it, as when a request arrives twice.
+func (c *TenantChange) holdsIn(r *tenant.Rule) bool {
+	holds := false
+	switch c.Action {
+	case DeleteTenant:
+		holds = r.Deletion != nil
+	case DeleteTenantNow:
+		holds = r.Deletion != nil && r.Deletion.Stage == tenant.Hurried
+	case UndoDeletion, ReopenTenant:
+		holds = r.Deletion == nil
+	case SetTenantRetention:
+		holds = r.Retention == c.Retention
+	case ConfirmRule:
+		holds = true
+	}
+	return holds && r.Unconfirmed == nil
 }
 
 func isStored(r *tenant.Rule) bool { return r.Version != 0 }

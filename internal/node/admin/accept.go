@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -31,6 +32,9 @@ func (a *Admin) Accept(ctx context.Context, req AcceptRequest) (Accepted, error)
 		return Accepted{}, err
 	}
 	if !req.DryRun && len(losses) > 0 {
+		if err := checkAll(ctx, idsOfLosses(listed)); req.All && err != nil {
+			return Accepted{}, err
+		}
 		update, err := tell(ctx, a, control.Accept, &control.AcceptRequest{Losses: losses})
 		if err != nil {
 			return Accepted{}, err
@@ -41,6 +45,26 @@ func (a *Admin) Accept(ctx context.Context, req AcceptRequest) (Accepted, error)
 		}
 	}
 	return Accepted{req.DryRun, listed}, nil
+}
+
+// AcceptBasis is the first call of an acceptance of all that is open.
+func (a *Admin) AcceptBasis(ctx context.Context) (Basis, error) {
+	all, err := a.Accept(ctx, AcceptRequest{All: true, DryRun: true})
+	return basisOfAll(idsOfLosses(all.Losses)), err
+}
+
+func (a *Admin) prepareAccept(ctx context.Context, f *form) (Basis, error) {
+	if !optional(f, "all", strconv.ParseBool) || optional(f, "dry_run", strconv.ParseBool) {
+		return 0, f.err // an id means the same whenever it arrives
+	}
+	return a.AcceptBasis(ctx)
+}
+
+func idsOfLosses(losses []Loss) (ids []string) {
+	for _, l := range losses {
+		ids = append(ids, l.ID)
+	}
+	return ids
 }
 
 func (req AcceptRequest) validate() error {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
@@ -16,7 +17,8 @@ const (
 	surveyPath   = Prefix + "backup/survey"
 	readPath     = Prefix + "backup/read"
 	announcePath = Prefix + "backup/announce"
-	markPath     = Prefix + "backup/mark"
+	markPath     = Prefix + markCommand
+	markCommand  = "backup/mark"
 )
 
 func (a *Admin) routeBackup(mux *http.ServeMux) {
@@ -25,6 +27,7 @@ func (a *Admin) routeBackup(mux *http.ServeMux) {
 	mux.Handle("POST "+readPath, inTurn(a.cfg.Budget.NewTurns(), a.Backups.Read))
 	mux.Handle("POST "+announcePath, serveStep(a.Backups.Announce, "By"))
 	mux.Handle("POST "+markPath, serveStep(a.Backups.Mark))
+	routePrepare(mux, markCommand, a.prepareControl)
 }
 
 // outline refuses the commands of release 0.6.0 once nothing can go back to it. They do not see the place's later histories,
@@ -75,5 +78,15 @@ func (r remoteServer) Announce(ctx context.Context, inv *salvage.Inventory) (*sa
 }
 
 func (r remoteServer) Mark(ctx context.Context, req *control.MarkRequest) (*salvage.Marked, error) {
-	return stepAround[salvage.Marked](ctx, r.detour, markPath, req)
+	if !req.Abandon {
+		return stepAround[salvage.Marked](ctx, r.detour, markPath, req)
+	}
+	basis, err := r.via.Load().prepare(ctx, markCommand, nil)
+	if err != nil {
+		return nil, err
+	}
+	based := *req
+	based.Basis = (*quorum.Epoch)(basis)
+	marked, err := stepAround[salvage.Marked](ctx, r.detour, markPath, &based)
+	return marked, unanswered(err, mayBeMade)
 }

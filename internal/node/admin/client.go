@@ -98,7 +98,7 @@ func (c *Client) Accept(ctx context.Context, req AcceptRequest) (Accepted, error
 			form.Set(name, t.Format(time.RFC3339Nano))
 		}
 	}
-	return call[Accepted](ctx, c, http.MethodPost, "holes/accept", form)
+	return command[Accepted](ctx, c, "holes/accept", form)
 }
 
 // Job is work that a node can be told to do at once.
@@ -151,17 +151,17 @@ func (c *Client) OkToStopZone(ctx context.Context, zone string) (StopCheck, erro
 // Drain starts moving every shard off a node, or with undo lets it take shards again.
 // The node is drained once its status no longer Holds anything.
 func (c *Client) Drain(ctx context.Context, node quorum.NodeID, undo bool) (Done, error) {
-	return call[Done](ctx, c, http.MethodPost, "drain", url.Values{"node": {string(node)}, "undo": {strconv.FormatBool(undo)}})
+	return command[Done](ctx, c, "drain", url.Values{"node": {string(node)}, "undo": {strconv.FormatBool(undo)}})
 }
 
 // Forget declares a node that is down gone for good.
 func (c *Client) Forget(ctx context.Context, node quorum.NodeID, force bool) (Done, error) {
-	return call[Done](ctx, c, http.MethodPost, "forget", url.Values{"node": {string(node)}, "force": {strconv.FormatBool(force)}})
+	return command[Done](ctx, c, "forget", url.Values{"node": {string(node)}, "force": {strconv.FormatBool(force)}})
 }
 
 // Throttle sets the fleet's rate of bulk copying. Zero restores the default.
 func (c *Client) Throttle(ctx context.Context, bytesPerSecond int64) (Done, error) {
-	return call[Done](ctx, c, http.MethodPost, "throttle", url.Values{"bytes_per_second": {strconv.FormatInt(bytesPerSecond, 10)}})
+	return command[Done](ctx, c, "throttle", url.Values{"bytes_per_second": {strconv.FormatInt(bytesPerSecond, 10)}})
 }
 
 // Verify compares the rows of every shard's members. progress may be nil.

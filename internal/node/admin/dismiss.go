@@ -34,6 +34,9 @@ func (a *Admin) Dismiss(ctx context.Context, req DismissRequest) (Dismissed, err
 	if err != nil || len(doubts) == 0 {
 		return result, err
 	}
+	if err := checkAll(ctx, result.Dismissed); req.All && err != nil {
+		return Dismissed{}, err
+	}
 	update, err := tell(ctx, a, control.Dismiss, &control.DismissRequest{Doubts: doubts})
 	if err != nil {
 		return Dismissed{}, err
@@ -41,6 +44,12 @@ func (a *Admin) Dismiss(ctx context.Context, req DismissRequest) (Dismissed, err
 	a.cfg.View.Adopt(update.Records...)
 	a.cfg.Log.Warn("dismissed doubts, on an operator's word that no disk was put back", "ids", result.Dismissed)
 	return result, nil
+}
+
+// DismissBasis is the first call of a dismissal.
+func (a *Admin) DismissBasis(ctx context.Context) (Basis, error) {
+	_, all, err := a.takeCensus(ctx).planDismiss(DismissRequest{All: true})
+	return basisOfAll(all.Dismissed), err
 }
 
 // planDismiss returns what to tell control, and the same for the operator to read.
@@ -75,7 +84,7 @@ func (a *Admin) postDismiss(ctx context.Context, f *form) (any, error) {
 
 // Dismiss ends doubts whose only ground is that a disk may be an old copy.
 func (c *Client) Dismiss(ctx context.Context, req DismissRequest) (Dismissed, error) {
-	return call[Dismissed](ctx, c, http.MethodPost, "holes/dismiss", url.Values{"id": req.IDs, "all": {strconv.FormatBool(req.All)}})
+	return command[Dismissed](ctx, c, "holes/dismiss", url.Values{"id": req.IDs, "all": {strconv.FormatBool(req.All)}})
 }
 
 // Print writes which doubts have ended, and which have not.

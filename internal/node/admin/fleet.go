@@ -24,7 +24,21 @@ func (a *Admin) Drain(ctx context.Context, node quorum.NodeID, undo bool) (Done,
 	if undo {
 		done.Message = fmt.Sprintf("%s takes shards again", node)
 	}
-	return order(ctx, a, control.Drain, &control.DrainRequest{Node: node, Undo: undo}, done)
+	return order(ctx, a, control.Drain, &control.DrainRequest{Node: node, Undo: undo, Basis: epochOf(ctx)}, done)
+}
+
+// ForgetBasis is the first call of a forget.
+func (a *Admin) ForgetBasis(ctx context.Context, node quorum.NodeID) (Basis, error) {
+	overview, err := tell(ctx, a, control.GetOverview, &control.Empty{})
+	if err != nil {
+		return 0, err
+	}
+	for _, n := range overview.Nodes {
+		if n.Node.ID == node {
+			return Basis(n.Changes), nil
+		}
+	}
+	return 0, nil
 }
 
 // Forget declares a node that is down gone for good. Without force it is refused if that could lose saved rows.
@@ -35,7 +49,7 @@ func (a *Admin) Forget(ctx context.Context, node quorum.NodeID, force bool) (Don
 		}
 	}
 	done := Done{Node: node, Message: fmt.Sprintf("%s is forgotten. Other nodes take over its shards, and its id can be used again only on an empty disk", node)}
-	return order(ctx, a, control.Forget, &control.ForgetRequest{Node: node}, done)
+	return order(ctx, a, control.Forget, &control.ForgetRequest{Node: node, Basis: (*uint64)(basisOf(ctx))}, done)
 }
 
 // Throttle sets the fleet's rate of bulk copying. Zero restores the default.
@@ -47,7 +61,7 @@ func (a *Admin) Throttle(ctx context.Context, bytesPerSecond int64) (Done, error
 	if bytesPerSecond > 0 {
 		done.Message = fmt.Sprintf("bulk copying is limited to %s/s across the cluster", humanize.Bytes(uint64(bytesPerSecond)))
 	}
-	return order(ctx, a, control.Throttle, &control.ThrottleRequest{BytesPerSecond: bytesPerSecond}, done)
+	return order(ctx, a, control.Throttle, &control.ThrottleRequest{BytesPerSecond: bytesPerSecond, Basis: epochOf(ctx)}, done)
 }
 
 // ProvisionalNote ends the message of a request that is provisional.
@@ -75,6 +89,8 @@ func tell[Req, Reply any](ctx context.Context, a *Admin, m rpc.Method[Req, Reply
 	switch {
 	case errors.Is(err, control.ErrRefused):
 		return nil, refuse(http.StatusConflict, "%v", err)
+	case errors.Is(err, control.ErrLate), errors.Is(err, control.ErrRuleChanged):
+		return nil, errOvertaken
 	case err != nil:
 		return nil, fmt.Errorf("control did not confirm the change, which is safe to repeat: %w", err)
 	}

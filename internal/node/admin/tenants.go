@@ -25,8 +25,6 @@ const (
 	spreadPoll                    = 25 * time.Millisecond
 	// A reopening searches every searchEvery while nodes erase the tenant. erasePatience outlasts a transfer's hold on a file.
 	searchEvery, erasePatience = 2 * time.Second, 45 * time.Second
-	// changeAttempts is how often a change is tried while others overtake it.
-	changeAttempts = 3
 )
 
 // Tenants lists tenants, by name.
@@ -266,20 +264,16 @@ func (a *Admin) awaitPurge(ctx context.Context, changed *control.TenantsChanged)
 	return ctx.Err()
 }
 
-// tellChange rehearses a change, and then makes it on that basis.
-func (a *Admin) tellChange(ctx context.Context, change control.TenantChange) (changed *control.TenantsChanged, err error) {
+// tellChange makes a change on the command's basis, or else on that of a rehearsal. It never tries again on a later one.
+func (a *Admin) tellChange(ctx context.Context, change control.TenantChange) (*control.TenantsChanged, error) {
 	rehearsal := change
 	rehearsal.DryRun = true
-	for range changeAttempts {
-		if changed, err = tell(ctx, a, control.ChangeTenants, &rehearsal); err != nil || change.DryRun {
-			break
-		}
-		change.Basis = changed.Version
-		if changed, err = tell(ctx, a, control.ChangeTenants, &change); !errors.Is(err, control.ErrRuleChanged) {
-			break
-		}
+	would, err := tell(ctx, a, control.ChangeTenants, &rehearsal)
+	if err != nil || change.DryRun {
+		return would, err
 	}
-	return changed, err
+	change.Basis = *cmp.Or(epochOf(ctx), &would.Version)
+	return tell(ctx, a, control.ChangeTenants, &change)
 }
 
 // awaitSpread waits until no query can miss a change, and no loss of control's data can undo it.

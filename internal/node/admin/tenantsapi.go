@@ -28,10 +28,10 @@ func (a *Admin) routeTenants(mux *http.ServeMux) {
 		return a.Limits(ctx, f.tenants()...)
 	}))
 	mux.Handle("POST "+Prefix+"tenants/limits", serveJSON(a.postLimits))
-	mux.Handle("POST "+Prefix+"tenants/delete", serveJSON(a.postDeleteTenant))
-	mux.Handle("POST "+Prefix+"tenants/reopen", serveJSON(a.postReopenTenant))
-	mux.Handle("POST "+Prefix+"tenants/confirm", serveJSON(a.postConfirmRules))
-	mux.Handle("POST "+Prefix+"tenants/retention", serveJSON(a.postRetention))
+	routeCommand(mux, "tenants/delete", a.prepareControl, a.postDeleteTenant)
+	routeCommand(mux, "tenants/reopen", a.prepareControl, a.postReopenTenant)
+	routeCommand(mux, "tenants/confirm", a.prepareControl, a.postConfirmRules)
+	routeCommand(mux, "tenants/retention", a.prepareControl, a.postRetention)
 }
 
 // tenants returns those that a request names. One parameter may list several, with commas, since a form has at most 10,000.
@@ -116,7 +116,7 @@ func (c *Client) Tenants(ctx context.Context, names ...string) (Tenants, error) 
 
 // DeleteTenant deletes a tenant, or undoes that.
 func (c *Client) DeleteTenant(ctx context.Context, req DeleteRequest) (Tenants, error) {
-	return call[Tenants](ctx, c, http.MethodPost, "tenants/delete", url.Values{
+	return command[Tenants](ctx, c, "tenants/delete", url.Values{
 		"tenant": {req.Name}, "reason": {req.Reason},
 		"now": {strconv.FormatBool(req.Now)}, "undo": {strconv.FormatBool(req.Undo)}, "dry_run": {strconv.FormatBool(req.DryRun)},
 	})
@@ -124,7 +124,7 @@ func (c *Client) DeleteTenant(ctx context.Context, req DeleteRequest) (Tenants, 
 
 // ReopenTenant lets the name of a tenant that is deleted for good take new rows.
 func (c *Client) ReopenTenant(ctx context.Context, name string) (Tenants, error) {
-	return call[Tenants](ctx, c, http.MethodPost, "tenants/reopen", url.Values{"tenant": {name}})
+	return command[Tenants](ctx, c, "tenants/reopen", url.Values{"tenant": {name}})
 }
 
 // ConfirmRules confirms the unconfirmed rules of the named tenants, or with no names of all.
@@ -133,12 +133,12 @@ func (c *Client) ConfirmRules(ctx context.Context, names []string, dryRun bool) 
 	if len(names) > 0 {
 		form.Set("tenant", strings.Join(names, ","))
 	}
-	return call[Tenants](ctx, c, http.MethodPost, "tenants/confirm", form)
+	return command[Tenants](ctx, c, "tenants/confirm", form)
 }
 
 // SetRetention gives tenants a retention of their own, or with 0 the cluster's.
 func (c *Client) SetRetention(ctx context.Context, names []string, retention time.Duration, dryRun bool) (Tenants, error) {
-	return call[Tenants](ctx, c, http.MethodPost, "tenants/retention", url.Values{
+	return command[Tenants](ctx, c, "tenants/retention", url.Values{
 		"tenant": {strings.Join(names, ",")}, "dry_run": {strconv.FormatBool(dryRun)},
 		"retention": {choose(retention == 0, clustersRetention, model.Duration(retention).String())},
 	})

@@ -2,6 +2,21 @@ package main
 
 // tenantBugs each remove one guard of deleting a tenant, or of its retention.
 var tenantBugs = []bug{
+	{"commands: a node takes a fresh basis for a late request", "TestNoAbandonedCommandUndoesALaterOne", []edit{
+		{"node/admin/tenants.go", "cmp.Or(epochOf(ctx), &would.Version)", "cmp.Or(&would.Version)"},
+	}},
+	{"commands: a drain or a throttle has no basis", "TestNoAbandonedCommandUndoesALaterOne", []edit{
+		{"control/basis.go", "return basis != nil && (", "return false && ("},
+	}},
+	{"commands: a forget has no basis", "TestAnAbandonedForgetSparesANodeThatHasComeBack", []edit{
+		{"control/basis.go", "return req.Basis != nil && ", "return false && "},
+	}},
+	{"commands: all means what is open when the request arrives", "TestAnAbandonedCommandForAllSettlesNoLaterDoubt", []edit{
+		{"node/admin/basis.go", "b != nil && *b != basisOfAll(ids)", "b != nil && false"},
+	}},
+	{"commands: a restore that is run again takes no new epoch", "TestAnAbandonedEndOfARestoreLiftsNoLaterMarks", []edit{
+		{"control/marks.go", "case begins || ", "case begins && false || "},
+	}},
 	{"usage: a member that lacks rows counts", "TestUsageIsCountedByAMemberThatHasEveryRow", []edit{
 		{"node/admin/usage/activity.go", "if req.Whole {", "if false {"},
 	}},

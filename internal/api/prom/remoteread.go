@@ -24,8 +24,8 @@ import (
 
 const (
 	remoteReadPath = "/api/v1/read"
-	// frameBytes is about the most chunks in a frame.
-	frameBytes = 1 << 20
+	// framesBytes is how much of a stream is gathered before it is sent.
+	framesBytes = 1 << 20
 	// samplesGrowth bounds the memory of an answer of samples, in all its forms, as a multiple of its rows'.
 	samplesGrowth = 8
 	framesType    = "application/x-streamed-protobuf; proto=prometheus.ChunkedReadResponse"
@@ -72,9 +72,12 @@ func (c *call) readSelectors(ctx context.Context) ([][]*labels.Matcher, error) {
 	return selectors, nil
 }
 
-// markGaps begins an answer, unless that has been done. Only its header can show a gap, so one that is found too late fails it.
+// markGaps begins an answer, unless that has been done. Only its header can show a gap, and Prometheus shows no header.
+// So a gap fails a read that has not asked for a partial answer, even if the loss was accepted, and any read that finds it too late.
 func (c *call) markGaps() error {
 	switch partial := !c.Gaps().IsEmpty(); {
+	case partial && !c.Partial:
+		return unavailable(fmt.Errorf("a remote read has no warnings, so it needs partial_response=true in its URL to get the rows that are left: %w", &query.GapError{Gaps: c.Gaps()}))
 	case c.sending && partial && c.w.Header().Get(partialHeader) == "":
 		return errors.New("the rest of the answer may lack rows")
 	case c.sending:
@@ -101,8 +104,8 @@ func (c *call) streamFrames() error {
 	out := recordStream{w: c.w, r: c.r, contentType: framesType}
 	for i, q := range c.read.Queries {
 		if err := c.StreamRaw(ctx, q.StartTimestampMs, q.EndTimestampMs, selectors[i], func(series storage.Series) error {
-			err := c.computing(ctx, func() (err error) { out.pending, err = appendFrames(out.pending, i, series); return err })
-			if err != nil || len(out.pending) < frameBytes {
+			err := c.computing(ctx, func() (err error) { out.pending, err = appendFrame(out.pending, i, series); return err })
+			if err != nil || len(out.pending) < framesBytes {
 				return err
 			}
 			if err := c.markGaps(); err != nil {
@@ -180,26 +183,25 @@ func compileMatchers(sent []*prompb.LabelMatcher) (matchers []*labels.Matcher, _
 	return matchers, nil
 }
 
-func appendFrames(out []byte, query int, series storage.Series) ([]byte, error) {
-	frame, size := &prompb.ChunkedSeries{Labels: prompb.FromLabels(series.Labels(), nil)}, 0
+// appendFrame never splits a series, though the protocol allows that: Prometheus would take each frame for a series of its own.
+func appendFrame(out []byte, query int, series storage.Series) ([]byte, error) {
+	frame := &prompb.ChunkedSeries{Labels: prompb.FromLabels(series.Labels(), nil)}
 	chunks := storage.NewSeriesToChunkEncoder(series).Iterator(nil)
-	for more := chunks.Next(); more; {
+	for chunks.Next() {
 		chunk := chunks.At()
 		frame.Chunks = append(frame.Chunks, prompb.Chunk{
 			MinTimeMs: chunk.MinTime, MaxTimeMs: chunk.MaxTime, Type: prompb.Chunk_Encoding(chunk.Chunk.Encoding()), Data: chunk.Chunk.Bytes(),
 		})
-		size += len(chunk.Chunk.Bytes())
-		if more = chunks.Next(); more && size < frameBytes {
-			continue
-		}
-		message, err := (&prompb.ChunkedReadResponse{ChunkedSeries: []*prompb.ChunkedSeries{frame}, QueryIndex: int64(query)}).Marshal()
-		if err != nil {
-			return nil, err
-		}
-		out = binary.BigEndian.AppendUint32(binary.AppendUvarint(out, uint64(len(message))), crc32.Checksum(message, castagnoli))
-		out, frame.Chunks, size = append(out, message...), nil, 0
 	}
-	return out, chunks.Err()
+	if chunks.Err() != nil || len(frame.Chunks) == 0 {
+		return out, chunks.Err()
+	}
+	message, err := (&prompb.ChunkedReadResponse{ChunkedSeries: []*prompb.ChunkedSeries{frame}, QueryIndex: int64(query)}).Marshal()
+	if err != nil {
+		return nil, err
+	}
+	out = binary.BigEndian.AppendUint32(binary.AppendUvarint(out, uint64(len(message))), crc32.Checksum(message, castagnoli))
+	return append(out, message...), nil
 }
 
 // encodeSamples returns the one message of an answer that is not streamed.
@@ -212,7 +214,11 @@ func (c *call) encodeSamples(ctx context.Context, results [][]storage.Series) (e
 		for _, result := range results {
 			list := new(prompb.QueryResult)
 			for _, series := range result {
-				list.Timeseries = append(list.Timeseries, samplesOf(series))
+				samples, err := samplesOf(series)
+				if err = cmp.Or(err, ctx.Err()); err != nil {
+					return err
+				}
+				list.Timeseries = append(list.Timeseries, samples)
 			}
 			answer.Results = append(answer.Results, list)
 		}
@@ -223,7 +229,7 @@ func (c *call) encodeSamples(ctx context.Context, results [][]storage.Series) (e
 	return encoded, err
 }
 
-func samplesOf(series storage.Series) *prompb.TimeSeries {
+func samplesOf(series storage.Series) (*prompb.TimeSeries, error) {
 	out, it := &prompb.TimeSeries{Labels: prompb.FromLabels(series.Labels(), nil)}, series.Iterator(nil)
 	for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
 		switch kind {
@@ -236,5 +242,5 @@ func samplesOf(series storage.Series) *prompb.TimeSeries {
 			out.Samples = append(out.Samples, prompb.Sample{Timestamp: t, Value: value})
 		}
 	}
-	return out
+	return out, it.Err()
 }

@@ -110,7 +110,8 @@ A stale marker ends only its own twin, so the series lasts as long as any server
 
 A window uses the twin that has the most rows in it, or the first by label in a tie. Another twin fills in where that one missed at least two scrapes, or begins or ends two scrape intervals short of the other.
 Rows that are less than one scrape interval apart count as the same scrape.
-So `count_over_time` is never less than the best server's count, and no scrape counts twice. A single missed scrape is not filled in, so `max_over_time` then sees only what that server saw.
+So `count_over_time` is never less than the best server's count, and no scrape counts twice. A single missed scrape is not filled in.
+`max_over_time`, `min_over_time` and their `ts_of_` forms also take any row of another twin that is beyond all of those.
 An `anchored` or `smoothed` range includes the lookback around it.
 
 ### Rates and other changes

@@ -146,6 +146,9 @@ func (j *Joined) pointsOf(function string, p purpose, after, until int64) promql
 	default:
 		j.addLevelled(runs)
 	}
+	if sign, ok := peakSigns[function]; ok {
+		j.preferPeak(sign)
+	}
 	return j.points
 }
 

@@ -69,6 +69,8 @@ type Plan struct {
 	KeepName bool `cbor:"14,keyasint,omitempty"`
 	// Summary asks for a summary of each window in place of the function's result.
 	Summary bool `cbor:"15,keyasint,omitempty"`
+	// MayJoinPeaks takes the place of MayJoin for a function that must see every twin's peaks, which release 0.7.0 does not.
+	MayJoinPeaks bool `cbor:"16,keyasint,omitempty"`
 }
 
 // Valid reports whether the plan can be evaluated. Its other methods require that.

@@ -24,7 +24,7 @@ const twinsPerTask = 64
 func (r *Scanner) Scan(ctx context.Context, req *Request) (*Page, error) {
 	p, err := r.scanPage(ctx, req)
 	sel := &req.Selection
-	if !errors.Is(err, pushdown.ErrPaired) || !sel.Plan.MayJoin || len(sel.Keys().Subtract(req.Want.Keys())) > 0 {
+	if !errors.Is(err, pushdown.ErrPaired) || !sel.Plan.MayJoin && !sel.Plan.MayJoinPeaks || len(sel.Keys().Subtract(req.Want.Keys())) > 0 {
 		return p, err
 	}
 	raw := *req

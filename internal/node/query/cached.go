@@ -10,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
 
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
@@ -20,7 +21,7 @@ import (
 )
 
 // A plan's result is kept with the writes that it covers. The next query polls as any does, and takes from it
-// only the steps in whose windows no other write has a row, and no row has been hidden or brought back.
+// only the steps in whose windows no other write has a row, and no row has vanished, been hidden or been brought back.
 
 const (
 	// The cache takes at most resultsShare of the memory for scans, by its denominator, beside that.
@@ -79,6 +80,7 @@ func (ru *rollup) cached(ctx context.Context, evaluate func(context.Context, []l
 	if groups := scan.EncodeGroups(ru.table.Groups()); int64(len(groups)) <= ru.results.MaxBytes {
 		newer.Groups, newer.Basis = groups, &results.Basis{
 			Start: ru.plan.Start, Steps: ru.plan.Steps, From: due.from, Covered: due.covered(ctx, noted.all), Conflicts: ru.table.Conflicts(),
+			Sources: extent.UnionByDay(due.writes(), noted.writes()), // a step that was reused has only rows that are owed
 		}
 	}
 	return gaps, nil
@@ -110,12 +112,12 @@ func (ru *rollup) openSlot(ctx context.Context, room *pace.Place) *results.Slot 
 }
 
 // key is the same for plans that differ only in which of one series of steps they have. Those of
-// very different lengths are kept apart, or they would replace each other.
+// very different lengths are kept apart, or they would replace each other. So are those of two releases, whose answers may differ.
 func (ru *rollup) key() results.Key {
 	req, plan, shape := ru.req, ru.plan, *ru.plan
 	shape.Start, shape.Steps, shape.Sliced = (plan.Start%plan.Step+plan.Step)%plan.Step, bits.Len(uint(plan.Steps)), false
 	encoded, _ := cbor.Marshal([]any{ // cannot fail
-		&scan.Selection{Tenant: req.Tenant, Matchers: req.Matchers, Subset: req.Subset, Plan: &shape}, req.skip, req.Piece, []byte(ru.expression),
+		&scan.Selection{Tenant: req.Tenant, Matchers: req.Matchers, Subset: req.Subset, Plan: &shape}, req.skip, req.Piece, []byte(ru.expression), compat.Release,
 	})
 	return sha256.Sum256(encoded)
 }
@@ -156,7 +158,7 @@ func (ru *rollup) reuse(ctx context.Context, old results.Result, due *owed) []le
 	_, maxT := plan.Times()
 	groups, err := scan.DecodeGroups(old.Groups, &pushdown.Plan{Steps: old.Steps})
 	// Of all conflicts only one is known. Once that is out of range, only the rows can tell whether there are others.
-	if c := old.Conflicts; err != nil || c.Count > 0 && (c.Time < due.from || maxT < c.Time) {
+	if c := old.Conflicts; err != nil || len(old.Sources) == 0 || c.Count > 0 && (c.Time < due.from || maxT < c.Time) {
 		return []leg{{plan, 0}}
 	}
 	shift := int((old.Start - plan.Start) / plan.Step)
@@ -168,7 +170,7 @@ func (ru *rollup) reuse(ctx context.Context, old results.Result, due *owed) []le
 	}
 	mark(0, shift)
 	mark(shift+old.Steps, plan.Steps)
-	changed := due.beyond(ctx, old.Covered)
+	changed := due.changes(ctx, old.Basis)
 	// Where both plans have steps, the rows between the two earliest times were hidden from one of them.
 	begins := max(old.Start, plan.Start) - plan.Window + 1
 	if was, is := max(old.From, begins), max(due.from, begins); was != is {

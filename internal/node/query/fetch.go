@@ -64,6 +64,7 @@ type readReply struct {
 	Declined bool      `cbor:"6,keyasint,omitempty"`
 	// TooLong takes the place of a page.
 	TooLong *scan.TooLongError `cbor:"7,keyasint,omitempty"`
+	Arrived extent.ByDay       `cbor:"8,keyasint,omitempty"`
 }
 
 // compileAndRead serves a read from another node.
@@ -86,7 +87,7 @@ func (r *Reader) serveRead(ctx context.Context, req *readRequest) (*readReply, e
 	} else if err != nil {
 		return nil, err
 	}
-	reply := &readReply{Last: p.Last, Read: p.Read, Words: p.Words, Rolled: p.Rolled}
+	reply := &readReply{Last: p.Last, Read: p.Read, Arrived: p.Arrived, Words: p.Words, Rolled: p.Rolled}
 	if reply.Recycle = true; p.Rolled == nil {
 		reply.Bytes = scan.EncodeSeries(p.Series)
 	} else {
@@ -112,7 +113,7 @@ func (r *Reader) readFrom(ctx context.Context, node quorum.NodeID, req *readRequ
 // page decodes the reply to a read of keys, and frees it.
 func (reply *readReply) page(sel *scan.Selection, keys extent.Ranges) (p *scan.Page, err error) {
 	defer rpc.FreeBuffer(reply.Bytes)
-	p = &scan.Page{Last: reply.Last, Read: reply.Read, Words: reply.Words, Rolled: reply.Rolled}
+	p = &scan.Page{Last: reply.Last, Read: reply.Read, Arrived: reply.Arrived, Words: reply.Words, Rolled: reply.Rolled}
 	switch plan := sel.Plan; {
 	case reply.TooLong != nil:
 		return nil, reply.TooLong

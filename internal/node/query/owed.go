@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/query/results"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -84,14 +85,14 @@ func (s *shardRead) askKeepers(ctx context.Context, heard answers, keys extent.R
 
 // eachDay calls f for each day of some writes of each shard, with the members' time bounds. Those of all days would
 // cost more than the rest of a refresh, so it asks only for these. Where nobody answers, a write may lie at any time of its day.
-func (o *owed) eachDay(ctx context.Context, some func(want extent.ByDay) extent.ByDay, f func(extent.DayExtent, answers)) {
+func (o *owed) eachDay(ctx context.Context, some func(*shardRead) extent.ByDay, f func(extent.DayExtent, answers)) {
 	const fewDays = 8
 	rt := o.shards[0].rt
 	ctx, cancel := rt.WithTimeout(ctx, owedPatience)
 	defer cancel()
 	_ = sched.Each(rt, len(o.shards), shardWidth, func(i int) error {
 		s, together := o.shards[i], 1
-		writes := some(s.want)
+		writes := some(s)
 		if len(writes) > fewDays {
 			together = len(writes)
 		}
@@ -136,10 +137,14 @@ func (as answers) known() (known extent.ByDay) {
 	return known
 }
 
-// beyond returns the times at which the writes that are owed, and not covered, may have rows.
-func (o *owed) beyond(ctx context.Context, covered extent.ByDay) (times extent.Periods) {
-	newer := func(want extent.ByDay) extent.ByDay { return want.Subtract(covered) }
-	o.eachDay(ctx, newer, func(d extent.DayExtent, heard answers) { times = times.Union(heard.periods(d.Day, d.Extent)) })
+// changes returns the times at which a result may lack rows, or have too many. The first are those of writes that are owed and not covered.
+// The second are those of its sources that are not owed: they lie at other times, or were never saved and may have vanished with a disk.
+func (o *owed) changes(ctx context.Context, old *results.Basis) (times extent.Periods) {
+	differing := func(s *shardRead) extent.ByDay {
+		sources := old.Sources.Since(extent.DayOf(s.sel.MinTime)).Before(extent.DayOf(s.sel.MaxTime) + 1).ClipTo(s.keys)
+		return extent.UnionByDay(s.want.Subtract(old.Covered), sources.Subtract(s.want))
+	}
+	o.eachDay(ctx, differing, func(d extent.DayExtent, heard answers) { times = times.Union(heard.periods(d.Day, d.Extent)) })
 	return times
 }
 
@@ -154,9 +159,9 @@ func (o *owed) writes() extent.ByDay {
 // covered returns the writes that are owed, less those that any of the readings may have passed over.
 // A reading has its own poll, which need not have heard of a write that was not yet saved.
 func (o *owed) covered(ctx context.Context, readings []*reading) extent.ByDay {
-	unread := func(want extent.ByDay) (all extent.ByDay) {
+	unread := func(s *shardRead) (all extent.ByDay) {
 		for _, r := range readings {
-			all = extent.UnionByDay(all, r.unread(want))
+			all = extent.UnionByDay(all, r.unread(s.want))
 		}
 		return all
 	}

@@ -13,10 +13,12 @@ type reading struct {
 	keys       extent.Ranges
 	minT, maxT int64
 	read       extent.ByDay
+	// arrived is the further writes of which it may have had some.
+	arrived extent.ByDay
 }
 
 func (req Request) reading(read extent.ByDay) *reading {
-	return &reading{req.keys(), req.MinTime, req.MaxTime, read}
+	return &reading{req.keys(), req.MinTime, req.MaxTime, read, nil}
 }
 
 func (req Request) keys() extent.Ranges { return req.selection().Keys().Subtract(req.skip) }
@@ -51,6 +53,15 @@ func (rs *readings) add(r *reading) {
 	}
 }
 
+// writes returns those of which any reading may have had a row.
+func (rs *readings) writes() extent.ByDay {
+	var all []extent.ByDay
+	for _, r := range rs.all {
+		all = append(all, r.read, r.arrived)
+	}
+	return extent.UnionByDay(all...)
+}
+
 // run is runVisible, and adds what it has read to the context's readings. The rows of a failed selection are in no result.
 func (r *Reader) run(ctx context.Context, req Request, sel *scan.Selection, width int, deliver func(*scan.Page) error) (Gaps, error) {
 	noted, _ := ctx.Value(readingsKey{}).(*readings)
@@ -58,10 +69,12 @@ func (r *Reader) run(ctx context.Context, req Request, sel *scan.Selection, widt
 		return r.runVisible(ctx, req, sel, width, deliver)
 	}
 	var mu sync.Mutex
-	own := req.reading(nil)
-	gaps, err := r.runVisible(ctx, req, sel, width, func(p *scan.Page) error {
+	own, exact := req.reading(nil), *sel
+	exact.Arrivals = true
+	gaps, err := r.runVisible(ctx, req, &exact, width, func(p *scan.Page) error {
 		mu.Lock()
 		own.read = extent.UnionByDay(own.read, p.Read.Clip(extent.UpTo(p.Last)))
+		own.arrived = extent.UnionByDay(own.arrived, p.Arrived)
 		mu.Unlock()
 		return deliver(p)
 	})

@@ -15,7 +15,10 @@ var queryBugs = []bug{
 		{"node/query/history.go", "reply.Shelves = h.Shelves", ""},
 	}},
 	{"cache: a late row changes no step", "TestAPanelIsNeverStale", []edit{
-		{"node/query/cached.go", "due.beyond(ctx, old.Covered)", "due.beyond(ctx, old.Covered)[:0]"},
+		{"node/query/owed.go", "s.want.Subtract(old.Covered)", "nil"},
+	}},
+	{"cache: a vanished write changes no step", "TestAPanelForgetsAWriteThatHasVanished", []edit{
+		{"node/query/owed.go", "sources.Subtract(s.want)", "sources[:0]"},
 	}},
 	{"cache: a whole answer is checked only at its last step", "TestAComputedPanelIsNeverStale", []edit{
 		{"node/query/cached.go", "	runs := runsOf(plan, stale)", "if ru.expression != \"\" {\nclear(stale[:len(stale)-1])\n}\nruns := runsOf(plan, stale)"},

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,6 +46,8 @@ type Basis struct {
 	// Covered is the writes of which it has every selected row.
 	Covered   extent.ByDay   `cbor:"4,keyasint"`
 	Conflicts rows.Conflicts `cbor:"5,keyasint,omitzero"`
+	// Sources is the writes of which it may have any row. A store of release 0.7.0 drops them, and the result is then of no use.
+	Sources extent.ByDay `cbor:"6,keyasint,omitempty"`
 }
 
 // Result is immutable. Groups is in the form of scan.EncodeGroups.
@@ -56,7 +59,7 @@ type Result struct {
 func (r Result) bytes() int64 {
 	const fixedBytes, dayBytes, decodedFactor = 256, 64, 4
 	size := fixedBytes + cap(r.Groups) + len(r.Conflicts.Labels)
-	for _, d := range r.Covered {
+	for _, d := range slices.Concat(r.Covered, r.Sources) {
 		size += dayBytes + decodedFactor*len(d.Extent.Append(nil))
 	}
 	return int64(size)

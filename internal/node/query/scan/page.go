@@ -15,6 +15,8 @@ import (
 type Page struct {
 	Last extent.Key
 	Read extent.ByDay
+	// Arrived is the writes that came during the scan, if the selection asks for them. The page has no rows but theirs and Read's.
+	Arrived extent.ByDay
 	// Series is in the order of rows.Compare, each series once.
 	Series []Series
 	// Words are label names or values: sorted, each once.
@@ -32,6 +34,7 @@ func (p *Page) Merge(o *Page) {
 		p.Last = o.Last
 	}
 	p.Read = extent.UnionByDay(p.Read, o.Read)
+	p.Arrived = extent.UnionByDay(p.Arrived, o.Arrived)
 	p.Words = UnionWords(p.Words, o.Words)
 	p.Series = unionSeries(p.Series, o.Series)
 	for len(p.Series) > 0 && p.Last.Less(p.Series[len(p.Series)-1].Key) {

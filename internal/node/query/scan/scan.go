@@ -95,6 +95,10 @@ func (r *Scanner) scanPage(ctx context.Context, req *Request) (*Page, error) {
 	}
 	defer place.end()
 	r.pages.Inc()
+	var before extent.ByDay
+	if req.Selection.Arrivals {
+		before = r.store.Held(keys, from, to)
+	}
 	snapshot := r.store.Snapshot(keys, from, to)
 	defer snapshot.Close()
 	sc := &scan{Scanner: r, place: place, sel: &req.Selection, optional: req.Optional, long: req.Long, small: req.Small}
@@ -130,7 +134,23 @@ func (r *Scanner) scanPage(ctx context.Context, req *Request) (*Page, error) {
 		p.Read = extent.UnionByDay(p.Read, loan.Read)
 	}
 	p.Read = p.Read.Clip(extent.UpTo(p.Last))
+	if req.Selection.Arrivals {
+		p.Arrived = extent.UnionByDay(loan.Arrived, r.heldByNow(snapshot, keys).Subtract(before))
+	}
 	return p, ctx.Err()
+}
+
+// heldByNow returns what is held on the days of a snapshot's heads, which go on growing. Unlike Held, Days waits for a write that is being added.
+func (r *Scanner) heldByNow(snapshot *store.Snapshot, keys extent.Range) (held extent.ByDay) {
+	for _, day := range snapshot.Days {
+		if len(day.Heads) == 0 {
+			continue
+		}
+		for _, cell := range r.store.Days(keys, day.Day, day.Day) {
+			held = held.With(cell.Day, cell.Held.ClipTo(extent.Ranges{keys}))
+		}
+	}
+	return held
 }
 
 // sparseSeries is the most candidates in a part for which its blocks are read with no reading ahead.

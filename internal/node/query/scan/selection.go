@@ -47,6 +47,8 @@ type Selection struct {
 	Subset *Subset `cbor:"20,keyasint,omitempty"`
 	// Only, if set, lets the series be left out whose keys end in none of these, which are in order.
 	Only []uint64 `cbor:"30,keyasint,omitempty"`
+	// Arrivals asks for Page.Arrived.
+	Arrivals bool `cbor:"31,keyasint,omitempty"`
 }
 
 // Keys returns where matching series can lie: in the metrics that the matchers

@@ -47,7 +47,7 @@ func (r *Scanner) Scan(ctx context.Context, req *Request) (*Page, error) {
 	}
 	rolled := &Rolled{Groups: table.Groups(), Conflicts: table.Conflicts(), Unseen: table.Unseen.Load(), Series: int64(len(p.Series))}
 	rolled.Samples = table.Count(pushdown.Counts{})
-	return &Page{Last: p.Last, Read: p.Read, Rolled: rolled}, nil
+	return &Page{Last: p.Last, Read: p.Read, Arrived: p.Arrived, Rolled: rolled}, nil
 }
 
 // EvaluateTwins joins all the series of a selection, and adds them to a table that has its plan's steps, on several

@@ -29,7 +29,7 @@ func (f *fixture) remoteRead(params string, as prompb.ReadRequest_ResponseType) 
 		AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{as},
 	}).Marshal()
 	require.NoError(f.t, err)
-	resp, err := http.Post(f.url+"read?"+params, "", bytes.NewReader(snappy.Encode(nil, raw))) //nolint:bodyclose // read does
+	resp, err := http.Post(f.url+"read?"+params, "", bytes.NewReader(snappy.Encode(nil, raw)))
 	status, body = f.read(resp, err)
 	return status, resp.Header.Get(partialHeader), body
 }

@@ -11,10 +11,18 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 )
 
-// previousRelease returns the path of a real build of the release before this one.
+// lastPatch is the latest release that has this build's cluster version.
+const lastPatch = "0.7.0"
+
+// previousRelease returns the path of a real build of the cluster version before this one.
 func previousRelease(t *testing.T) string {
 	t.Helper()
-	path, err := exec.LookPath("stemma-" + compat.Previous().Release)
+	return releasedBuild(t, compat.Previous().Release)
+}
+
+func releasedBuild(t *testing.T, release string) string {
+	t.Helper()
+	path, err := exec.LookPath("stemma-" + release)
 	require.NoError(t, err, ".ci/install builds it from the repository's history, and .ci/run puts it on the PATH")
 	return path
 }

@@ -15,26 +15,34 @@ import (
 )
 
 func TestARollingUpgradeFailsNoRequest(t *testing.T) {
-	testRolling(t, harness.Config{TLS: true}, false)
+	testRolling(t, harness.Config{TLS: true}, history.Rollout{Previous: previousRelease(t)})
 }
 
 func TestARollingUpgradeSurvivesKillsAndTheLossOfControl(t *testing.T) {
-	testRolling(t, harness.Config{}, true)
+	testRolling(t, harness.Config{}, history.Rollout{Previous: previousRelease(t), Rough: true})
 }
 
 func TestARollingUpgradeOnS3SurvivesKillsAndTheLossOfControl(t *testing.T) {
-	testRolling(t, harness.Config{Bucket: s3test.Start(t)}, true)
+	testRolling(t, harness.Config{Bucket: s3test.Start(t)}, history.Rollout{Previous: previousRelease(t), Rough: true})
 }
 
-// testRolling takes a cluster of the previous release forward, back, forward and through the finish.
-func testRolling(t *testing.T, cfg harness.Config, rough bool) {
+func TestARollingUpgradeFromTheLastPatchFailsNoRequest(t *testing.T) {
+	testRolling(t, harness.Config{TLS: true}, history.Rollout{Previous: releasedBuild(t, lastPatch), Patch: true})
+}
+
+func TestARollingUpgradeFromTheLastPatchSurvivesKillsAndTheLossOfControl(t *testing.T) {
+	testRolling(t, harness.Config{}, history.Rollout{Previous: releasedBuild(t, lastPatch), Patch: true, Rough: true})
+}
+
+// testRolling takes a cluster of an earlier release forward, back, forward and through any finish.
+func testRolling(t *testing.T, cfg harness.Config, plan history.Rollout) {
 	cfg.Binary, cfg.Dir, cfg.Nodes = binary, t.TempDir(), 4
 	t.Cleanup(func() { inspectLogs(t, cfg.Dir) })
 	local := history.Local{Cluster: cfg, Tenants: 6, Timeout: time.Minute}
 	load := history.Load{
 		Seed: 1, Rows: 2500, Queries: 15, Backfill: 0.2, Record: filepath.Join(cfg.Dir, "history.jsonl.zst"), Progress: t.Output(),
 	}
-	require.NoError(t, history.Roll(t.Context(), local, load, history.Rollout{Previous: previousRelease(t), Rough: rough}))
+	require.NoError(t, history.Roll(t.Context(), local, load, plan))
 	report, err := history.Check(history.Events(load.Record), 0.6)
 	require.NoError(t, err)
 	report.Print(t.Output())

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,6 +45,11 @@ func testRestoringAReleasedBackup(t *testing.T, archive string) {
 		expected[name] = rowsOf(t, string(export))
 	}
 	f.restoresExactly(filepath.Join(root, "backups"), expected)
+	if want := (&upgraded{t: t, expected: filepath.Join(root, "expected")}); hasSettings(want.expected) {
+		require.YAMLEq(t, want.file("rules.yml"), succeed(t, f.operator("rules", "get", "--tenant", releasedTenants[0])))
+		require.Equal(t, want.file("limits.txt"), strings.TrimSpace(succeed(t, f.operator("tenants", "limits"))))
+		require.Empty(t, f.countsOf("gone"))
+	}
 }
 
 func TestANewBackupFollowsAReleasedOneInItsPlace(t *testing.T) {
@@ -69,9 +75,13 @@ func testFollowingAReleasedBackup(t *testing.T, archive string) {
 	var made place.Summary
 	require.NoError(t, json.Unmarshal(output, &made))
 	require.Equal(t, place.Whole, made.State)
-	require.Equal(t, made.Bytes, made.Copied, "it uses none of the release's files")
 	succeed(t, stemma(t.Context(), "backup", "expire", backups, "--keep=1"))
-	require.Contains(t, succeed(t, stemma(t.Context(), "backup", "list", backups)), string(place.Intact), "the release's backup stays")
+	if hasSettings(u.expected) { // such a release has histories too
+		require.Less(t, made.Copied, made.Bytes, "it goes on from the release's files")
+	} else {
+		require.Equal(t, made.Bytes, made.Copied, "it uses none of the release's files")
+		require.Contains(t, succeed(t, stemma(t.Context(), "backup", "list", backups)), string(place.Intact), "the release's backup stays")
+	}
 	require.NoError(t, u.plan.Stop())
 
 	t.Run("restored", func(t *testing.T) {

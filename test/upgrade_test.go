@@ -35,6 +35,8 @@ const (
 	releasedRetention  = 50 * 365 * 24 * time.Hour
 	releasedThrottle   = 123_000_000
 	releasedTenantRows = 7 * 4 * (12*8 + 3 + 2)
+	// releasedSettingRows store the versions of the rule groups and the limits.
+	releasedSettingRows = 17
 )
 
 // exportAll asks for every row that an archive holds.
@@ -82,6 +84,7 @@ func testUpgrade(u *upgraded) {
 	}
 	u.checkReplicas()
 	u.checkControl()
+	u.checkSettings()
 
 	// New rows join the old ones' series and days, and merges rewrite the old parts.
 	u.addRows()
@@ -89,7 +92,9 @@ func testUpgrade(u *upgraded) {
 	u.checkReplicas()
 
 	// What this build has made of the files opens too.
-	u.finish()
+	if !hasSettings(u.expected) { // a release that has them began at the newest version
+		u.finish()
+	}
 	all := slices.Concat(u.plan.Nodes, u.plan.Control)
 	for _, p := range all {
 		require.NoError(u.t, harness.Process{Process: p}.Kill(u.ctx))
@@ -98,6 +103,7 @@ func testUpgrade(u *upgraded) {
 	u.start(all...)
 	u.checkReplicas()
 	u.checkControl()
+	u.checkSettings()
 	require.Contains(u.t, u.operate("upgrade", "status"), "upgrade: finished")
 }
 
@@ -108,9 +114,11 @@ func (u *upgraded) finish() {
 }
 
 // operate runs an operator's command through the first node.
-func (u *upgraded) operate(args ...string) string {
+func (u *upgraded) operate(args ...string) string { return u.operateWith("admin.token", args...) }
+
+func (u *upgraded) operateWith(tokenFile string, args ...string) string {
 	ca := filepath.Join(creds.Authority(u.plan.Config.Credentials).NodeDir(), creds.CAFile)
-	return succeed(u.t, stemma(u.ctx, append(args, "--addr", u.plan.Nodes[0].URL, "--token", u.file("admin.token"), "--ca", ca)...))
+	return succeed(u.t, stemma(u.ctx, append(args, "--addr", u.plan.Nodes[0].URL, "--token", u.file(tokenFile), "--ca", ca)...))
 }
 
 // upgraded is a released build's cluster, to be run by this build on new ports.
@@ -320,7 +328,11 @@ func (u *upgraded) checkReplicas() {
 	verification, err := first.Verify(u.ctx, func(admin.Verification) {})
 	require.NoError(u.t, err)
 	require.True(u.t, verification.OK, verification.Problems)
-	require.EqualValues(u.t, len(releasedTenants)*len(u.rows[releasedTenants[0]]), verification.Rows)
+	want := len(releasedTenants) * len(u.rows[releasedTenants[0]])
+	if hasSettings(u.expected) {
+		want += releasedSettingRows
+	}
+	require.EqualValues(u.t, want, verification.Rows)
 	u.eachNode(func(client *admin.Client) error {
 		if err := client.Scrub(u.ctx); err != nil {
 			return err
@@ -341,6 +353,26 @@ func (u *upgraded) checkControl() {
 	require.Equal(u.t, u.plan.Generation, overview.Generation)
 	require.Equal(u.t, releasedRetention, overview.Retention)
 	require.EqualValues(u.t, releasedThrottle, overview.BulkBytesPerSecond)
+}
+
+// hasSettings reports whether an archive's release had rule groups and limits.
+func hasSettings(expected string) bool {
+	_, err := os.Stat(filepath.Join(expected, "rules.yml"))
+	return err == nil
+}
+
+// checkSettings requires the release's rule groups and limits, and that its purged tenant stays deleted.
+func (u *upgraded) checkSettings() {
+	u.t.Helper()
+	if !hasSettings(u.expected) {
+		return
+	}
+	require.YAMLEq(u.t, u.file("rules.yml"), u.operateWith(releasedTenants[0]+".rules", "rules", "get"))
+	require.Equal(u.t, u.file("limits.txt"), strings.TrimSpace(u.operate("tenants", "limits")))
+	_, err := u.call("gone.write", "import", `{"metric":{"__name__":"late"},"values":[1],"timestamps":[1709251200000]}`)
+	require.ErrorContains(u.t, err, "is deleted")
+	export, _ := u.call("gone.read", exportAll, "")
+	require.Empty(u.t, export)
 }
 
 // rowsOf describes each row of an export, in sorted order. It does not use the parser under test.

@@ -11,7 +11,7 @@ import (
 )
 
 // Release is this build's number. The minor number is the newest cluster version that it supports.
-const Release = "0.7.0"
+const Release = "0.7.1"
 
 // Version is a cluster version. Zero is what a build that knows of none reports, and stands for Oldest.
 type Version uint32

@@ -37,6 +37,8 @@ type Rollout struct {
 	Previous string
 	// Rough kills processes in place of stopping them, kills one more in each stage, and wipes control while the builds are mixed.
 	Rough bool
+	// Patch says that both binaries have the same cluster version. There is no finish then, and rules run throughout.
+	Patch bool
 }
 
 // rollout is a trial that changes its cluster's binary.
@@ -70,13 +72,29 @@ func (r *rollout) run(ctx context.Context) error {
 	defer stop()
 	// Control is wiped once in each direction: beside mixed nodes as either release, and then while it is mixed itself.
 	firstZone := len(r.cluster.Control)
-	for _, stage := range []func() error{
+	stages := []func() error{
 		func() error { return r.roll(ctx, r.next, firstZone, r.zones) },
 		func() error { return r.roll(ctx, r.Previous, firstZone, r.zones) },
 		func() error { return r.roll(ctx, r.next, 0, r.zones[1:]) },
-		func() error { return r.finishAfter(ctx, r.zones[0]) },
-		func() error { return r.shutOutPrevious(ctx) },
-	} {
+	}
+	if r.Patch {
+		ruled, err := r.grantRules(ctx)
+		if err != nil {
+			return err
+		}
+		stopRuling := r.rule(ctx, ruled)
+		defer stopRuling()
+		stages = append(stages,
+			func() error { return r.restartNodes(ctx, run(r.next), r.cluster.InZone(r.zones[0])...) },
+			func() error {
+				stopRuling()
+				r.auditRules(ctx, ruled)
+				return nil
+			})
+	} else {
+		stages = append(stages, func() error { return r.finishAfter(ctx, r.zones[0]) }, func() error { return r.shutOutPrevious(ctx) })
+	}
+	for _, stage := range stages {
 		sleep(ctx, calm)
 		if err := stage(); err != nil {
 			return err

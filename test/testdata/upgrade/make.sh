@@ -7,6 +7,7 @@
 # The archive has the cluster twice, as "killed" and as "stopped". Each has four nodes with their seals, three
 # control processes and tokens.json. "expected" has each tenant's tokens, and its rows as that build exported them.
 # "backups" is a place with two backups, of which the newer has all those rows. 0.2.0 had no backups.
+# From 0.7.0 on, "expected" also has a tenant's rule groups and the limits, and the tokens of "gone", which is purged.
 set -euo pipefail
 stemma=$(realpath "$1") out=$(realpath "$2")
 root=/tmp/stemma-released
@@ -65,6 +66,24 @@ backup() { STEMMA_TOKEN_FILE=$root/expected/backup.token "$stemma" backup create
 
 on() { for id in "${@:2}"; do "$stemma" "$1" "$id"; done; }
 
+# settle stores rule groups and limits, each with a superseded version, and purges a tenant.
+settle() {
+  local tenant=${tenants[0]}
+  for threshold in 1 2; do
+    jq -n --arg n $threshold '{groups: [("kept", "deleted") |
+      {name: ., rules: [{alert: "Quiet", expr: "never_written > \($n)", annotations: {note: "hôte {{ $value }}"}}]}]}' >$root/team.yml
+    "$stemma" rules load $root/team.yml --token-file "$root/expected/$tenant.rules"
+    "$stemma" tenants limits "$tenant" --active-series ${threshold}0000
+  done
+  "$stemma" rules delete team deleted --token-file "$root/expected/$tenant.rules"
+  "$stemma" tenants limits --defaults --rows-per-second 500000
+  "$stemma" rules get --token-file "$root/expected/$tenant.rules" >$root/expected/rules.yml
+  "$stemma" tenants limits >$root/expected/limits.txt
+  (tenants=(gone) && write 0)
+  on flush n0 n1 n2 n3
+  "$stemma" tenants delete gone --now --reason "has left"
+}
+
 # keep copies the cluster, which is down.
 keep() {
   mkdir -p "$root/$1/seals"
@@ -82,8 +101,8 @@ wait $up
 seals=$(dirname "$(jq -r '.nodes[0].seal' $live/cluster.json)")
 cp $secrets/admin.token $root/expected
 "$stemma" credentials token $secrets --access backup >$root/expected/backup.token
-for tenant in "${tenants[@]}"; do
-  for access in read write; do
+for tenant in "${tenants[@]}" gone; do
+  for access in read write rules; do
     "$stemma" credentials token $secrets --tenant "$tenant" --access $access >"$root/expected/$tenant.$access"
   done
 done
@@ -93,6 +112,7 @@ for id in c0 c1 c2 n0 n1 n2 n3; do start $id; done
 "$stemma" throttle 123MB
 for round in 0 1 2; do write $round; on flush n0 n1 n2 n3; done
 on compact n0 n1 n2
+settle
 
 # n3 misses writes, and fetches them from parts that its peers have merged.
 end KILL n3

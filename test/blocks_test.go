@@ -63,9 +63,12 @@ func amendMeta(f *fixture, block, section string) {
 	f.must(os.WriteFile(filepath.Join(block, "meta.json"), bytes.Replace(text, []byte("{"), []byte(`{"thanos": `+section+","), 1), 0o600))
 }
 
+func (f *fixture) importRecord() string {
+	return filepath.Join(filepath.Dir(f.victim.Dir), "imported.txt")
+}
+
 func (f *fixture) importCommand(source string, flags ...string) *exec.Cmd {
-	record := filepath.Join(filepath.Dir(f.victim.Dir), "imported.txt")
-	return f.operator(append([]string{"import-blocks", source, "--record", record}, flags...)...)
+	return f.operator(append([]string{"import-blocks", source, "--record", f.importRecord()}, flags...)...)
 }
 
 // importBlocks requires that the command fails just when a block does.

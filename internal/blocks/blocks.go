@@ -1,33 +1,25 @@
 // Package blocks imports the blocks of Prometheus, Thanos and Mimir, as an ordinary client of a cluster.
 //
-// find.go lists them, read.go turns one into requests, and cluster.go sends those and counts the rows afterwards.
+// find.go lists them and plan.go chooses among them. check.go shows that one is sound, send.go saves its rows, and compare.go reads them back.
 package blocks
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"maps"
-	"net/http"
+	"io"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
-	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-const (
-	// requestsAtOnce is how many writes of one block are under way.
-	requestsAtOnce = 3
-	progressEvery  = 2 * time.Second
-)
+const progressEvery = 2 * time.Second
 
 // Import says what to import, and where to.
 type Import struct {
@@ -37,7 +29,7 @@ type Import struct {
 	Tenant string
 	// From and To are the first and last times to import, in Unix milliseconds.
 	From, To int64
-	// Labels are set on every series.
+	// Labels are added to every series that lacks them. One with no value is removed.
 	Labels []labels.Label
 	// Record is the path of the file that says which blocks are done.
 	Record string
@@ -57,27 +49,11 @@ type run struct {
 	report Report
 }
 
-// span is one tenant's blocks that have the same range of time, as Mimir's shards and replicas do. They are counted together.
-type span struct {
-	retention
-	blocks []*block
-	// from and to are the first and last times that are imported.
-	from, to int64
-}
-
-func (s *span) names() string {
-	names := make([]string, len(s.blocks))
-	for i, b := range s.blocks {
-		names[i] = b.name()
-	}
-	return strings.Join(names, " ")
-}
-
-func (b *block) name() string { return cmp.Or(b.dir, ".") }
-
 // Run imports what it can. A block that fails is in the report. An error means that the import broke off.
 func (im Import) Run(ctx context.Context) (Report, error) {
-	r := &run{Import: im, report: Report{DryRun: im.DryRun, Tenants: map[string]int{}, Passed: map[Reason]int{}, Failures: []Failure{}}}
+	r := &run{Import: im, report: Report{
+		DryRun: im.DryRun, Tenants: map[string]int{}, Passed: map[Reason]int{}, PassedBlocks: map[Reason][]string{}, Unread: []string{}, Failures: []Failure{},
+	}}
 	ctx, cancel := context.WithCancel(ctx)
 	var shown sync.WaitGroup
 	shown.Go(func() { r.showProgress(ctx) })
@@ -85,6 +61,7 @@ func (im Import) Run(ctx context.Context) (Report, error) {
 	cancel()
 	shown.Wait()
 	slices.SortStableFunc(r.report.Failures, func(a, b Failure) int { return strings.Compare(a.Blocks, b.Blocks) })
+	slices.Sort(r.report.Unread)
 	return r.report, err
 }
 
@@ -122,11 +99,12 @@ func (r *run) importAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	spans = slices.DeleteFunc(spans, func(s *span) bool {
-		done := record.done[r.keyOf(s)]
-		r.note(func(report *Report) { report.expect(s, done) })
-		return done
-	})
+	if spans, err = r.withoutImported(ctx, spans, record); err != nil {
+		return err
+	}
+	for _, s := range spans {
+		r.note(func(report *Report) { report.expect(s, 1) })
+	}
 	if r.DryRun {
 		return nil
 	}
@@ -136,141 +114,115 @@ func (r *run) importAll(ctx context.Context) error {
 	}
 	defer file.Close()
 	r.note(func(*Report) { r.began = time.Now() })
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(r.Concurrency)
-	for _, s := range spans {
-		group.Go(func() error {
-			whole, err := r.importSpan(ctx, s)
-			if !whole {
-				return err
-			}
-			r.note(func(report *Report) { report.Imported += len(s.blocks) })
-			_, err = fmt.Fprintln(file, r.keyOf(s), s.Tenant, s.names())
-			return err
-		})
-	}
-	return group.Wait()
+	return inParallel(ctx, r.Concurrency, len(spans), func(ctx context.Context, i int) error { return r.importSpan(ctx, spans[i], file) })
 }
 
-// expect counts a span among those to come, unless it is done.
-func (r *Report) expect(s *span, done bool) {
-	if done {
-		r.Passed[Earlier] += len(s.blocks)
-		return
+// judge puts a failure of some blocks in the report, or returns it if it ends the import.
+func (r *run) judge(ctx context.Context, blocks string, err error) error {
+	end := fatal(ctx, err)
+	if end == nil && err != nil {
+		r.fail(blocks, err)
 	}
+	return end
+}
+
+// importSpan sends a span's blocks, reads them back, and records the span if it is whole. It returns only the errors that end the import.
+func (r *run) importSpan(ctx context.Context, s *span, record io.Writer) error {
+	if within, err := r.followHorizon(ctx, s); !within {
+		return r.judge(ctx, s.names(), err)
+	}
+	stored, err := r.stored(ctx, s)
+	if err != nil {
+		return r.judge(ctx, s.names(), err)
+	}
+	sent, seen := map[*block]contents{}, origins{}
 	for _, b := range s.blocks {
-		r.Planned++
-		r.Tenants[s.Tenant]++
-		r.PlannedRows += int64(float64(b.meta.Stats.NumSamples) * float64(s.to+1-s.from) / float64(b.meta.MaxTime-b.meta.MinTime))
-		if max(b.meta.MinTime, s.from-1) < s.Oldest {
-			r.Trimmed++
+		if want, err := r.importBlock(ctx, s, b, stored, seen); err == nil {
+			sent[b] = want
+		} else if err := r.judge(ctx, b.name(), err); err != nil {
+			return err
 		}
 	}
+	if len(sent) == 0 {
+		return nil
+	}
+	if stored, err = r.stored(ctx, s); err != nil {
+		return r.judge(ctx, s.names(), err)
+	}
+	var whole int
+	for b, want := range sent {
+		if err := r.readBack(ctx, s, b, want, stored); err == nil {
+			whole++
+		} else if err := r.judge(ctx, b.name(), err); err != nil {
+			return err
+		}
+	}
+	if r.note(func(report *Report) { report.Imported += whole }); whole == len(s.blocks) {
+		_, err = fmt.Fprintln(record, r.keyOf(s)+proofMark+proofOf(stored), s.Tenant, s.names())
+	}
+	return err
 }
 
-// plan asks the cluster how far back each tenant takes rows, and returns the spans within that, the newest first.
-func (r *run) plan(ctx context.Context, found []*block) (spans []*span, _ error) {
-	byTenant := map[string][]*block{}
-	for _, b := range found {
-		if b.passed == "" && b.err == nil {
-			byTenant[b.tenant] = append(byTenant[b.tenant], b)
-		}
+// followHorizon cuts a span to the retention, which moves during a long import, and reports whether any of it is left.
+func (r *run) followHorizon(ctx context.Context, s *span) (within bool, _ error) {
+	kept, err := r.retention(ctx, s.Tenant)
+	if err != nil {
+		return false, err
 	}
-	names := slices.Sorted(maps.Keys(byTenant))
-	ofTenants := make([][]*span, len(names))
-	err := inParallel(len(names), func(i int) error {
-		kept, err := r.retention(ctx, names[i])
-		ofTenants[i] = r.spansOf(kept, byTenant[names[i]])
+	r.note(func(report *Report) {
+		report.expect(s, -1)
+		s.Oldest, s.times.Mint = max(s.Oldest, kept.Oldest), max(s.times.Mint, kept.Oldest)
+		if within = s.times.Mint <= s.times.Maxt; within {
+			report.expect(s, 1)
+		} else {
+			report.pass(TooOld, s.blocks...)
+		}
+	})
+	return within, nil
+}
+
+// importBlock checks a block, and sends those of its rows that are not stored.
+func (r *run) importBlock(ctx context.Context, s *span, b *block, stored tally, seen origins) (want contents, _ error) {
+	err := b.read(ctx, r.Source, func(from *reader) (err error) {
+		if err := from.check(ctx); err != nil {
+			return err
+		}
+		if want, err = from.survey(ctx, s.times, seen); err != nil {
+			return err
+		}
+		held, err := r.held(ctx, s, from, want, stored)
+		if err != nil {
+			return err
+		}
+		sent, err := r.send(ctx, s, from, held)
+		r.note(func(report *Report) {
+			if report.Joined += want.joined; err == nil {
+				report.Saved += want.total().rows - sent
+			}
+		})
 		return err
 	})
-	for _, b := range found {
-		if b.err != nil {
-			r.fail(b.name(), b.err)
-		} else if b.passed != "" {
-			r.note(func(report *Report) { report.Passed[b.passed]++ })
-		}
-	}
-	spans = slices.Concat(ofTenants...)
-	slices.SortStableFunc(spans, func(a, b *span) int { return cmp.Compare(b.to, a.to) })
-	return spans, err
+	return want, err
 }
 
-func (r *run) spansOf(kept retention, blocks []*block) (spans []*span) {
-	byRange := map[[2]int64]*span{}
-	for _, b := range blocks {
-		times := [2]int64{b.meta.MinTime, b.meta.MaxTime}
-		switch from, to := max(times[0], r.From), min(times[1]-1, r.To); {
-		case from > to:
-			b.passed = OutOfRange
-		case to < kept.Oldest:
-			b.passed = TooOld
-		case byRange[times] == nil:
-			byRange[times] = &span{kept, []*block{b}, max(from, kept.Oldest), to}
-			spans = append(spans, byRange[times])
-		default:
-			byRange[times].blocks = append(byRange[times].blocks, b)
-		}
+// readBack requires that each row of a block is stored.
+func (r *run) readBack(ctx context.Context, s *span, b *block, want contents, stored tally) error {
+	if want.matches(stored) {
+		return nil
 	}
-	return spans
-}
-
-// importSpan sends a span's blocks, and counts their rows in the cluster. It returns only the errors that end the import.
-func (r *run) importSpan(ctx context.Context, s *span) (whole bool, fatal error) {
-	whole = true
-	judge := func(blocks string, err error) {
-		if fatal = context.Cause(ctx); fatal == nil && (errors.Is(err, errOutage) || statusOf(err) == http.StatusUnauthorized) {
-			fatal = err
-		}
-		if fatal == nil && err != nil {
-			r.fail(blocks, err)
-		}
-		whole = whole && err == nil && fatal == nil
-	}
-	// A long import sees the horizon move.
-	kept, err := r.retention(ctx, s.Tenant)
-	if judge(s.names(), err); !whole {
-		return false, fatal
-	}
-	from, counts := max(s.from, kept.Oldest), tally{}
-	for _, b := range s.blocks {
-		if judge(b.name(), r.send(ctx, s.Tenant, &reader{block: b, from: from, to: s.to, extra: r.Labels, counts: counts})); fatal != nil {
-			break
-		}
-	}
-	if !whole || len(counts) == 0 {
-		return whole, fatal
-	}
-	short, err := r.lacking(ctx, s.Tenant, from, s.to, counts)
+	short, err := r.lacking(ctx, s, b, want, stored)
 	if err == nil && short > 0 {
 		err = fmt.Errorf("read back, the cluster lacks %d of the rows, as when they have just expired or the tenant was deleted", short)
 	}
-	judge(s.names(), err)
-	return whole, fatal
+	return err
 }
 
-// send saves one block's rows. It goes on past those that the cluster rejects, and then fails with the first reason.
-func (r *run) send(ctx context.Context, tenant string, from *reader) error {
+// inParallel calls f for each number below n, so many at once, until one fails.
+func inParallel(ctx context.Context, atOnce, n int, f func(ctx context.Context, i int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(requestsAtOnce)
-	var rejection error
-	var once sync.Once
-	from.emit = func(req *writev2.Request, rows int64) error {
-		group.Go(func() error {
-			switch err := r.write(ctx, tenant, req); {
-			case err == nil:
-				r.note(func(report *Report) { report.Saved += rows })
-			case statusOf(err) == http.StatusBadRequest:
-				once.Do(func() { rejection = fmt.Errorf("some of its rows were rejected; the first such reply was %w", err) })
-			default:
-				return err
-			}
-			return nil
-		})
-		return ctx.Err()
+	group.SetLimit(atOnce)
+	for i := range n {
+		group.Go(func() error { return f(ctx, i) })
 	}
-	err := onDisk(ctx, r.Source, from.dir, func(dir string) error { return from.read(ctx, dir) })
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return errors.Join(err, rejection)
+	return group.Wait()
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -30,6 +31,14 @@ const (
 
 // errOutage ends the whole import, since the other blocks would fail too.
 var errOutage = errors.New("the cluster has failed a request for too long")
+
+// fatal returns the failure that ends the whole import, if there is one.
+func fatal(ctx context.Context, err error) error {
+	if ctx.Err() == nil && (errors.Is(err, errOutage) || statusOf(err) == http.StatusUnauthorized) {
+		return err
+	}
+	return context.Cause(ctx)
+}
 
 // statusOf returns that of a refusal, or 0.
 func statusOf(err error) int {
@@ -106,36 +115,37 @@ func (r *run) write(ctx context.Context, tenant string, req *writev2.Request) er
 	})
 }
 
-// lacking reads a tenant's rows of some time back, and returns by how many its series fall short of a tally.
-func (r *run) lacking(ctx context.Context, tenant string, from, to int64, want tally) (short int64, _ error) {
+// export visits the cluster's rows in a span's time, some of one series at a time. It calls begin before each attempt.
+func (r *run) export(ctx context.Context, s *span, begin func(), visit func(id seriesID, times interval, rows []rowID) error) error {
 	seconds := func(ms int64) []string { return []string{strconv.FormatFloat(float64(ms)/1000, 'f', 3, 64)} }
-	path := "/api/v1/export?" + url.Values{"match[]": {`{__name__!=""}`}, "start": seconds(from), "end": seconds(to)}.Encode()
-	var found tally
+	path := "/api/v1/export?" + url.Values{"match[]": {`{__name__!=""}`}, "start": seconds(s.times.Mint), "end": seconds(s.times.Maxt)}.Encode()
+	var visitErr error // it is not the cluster's, and no reason to try again
 	err := r.persevere(ctx, func(ctx context.Context, alive func()) error {
-		resp, err := r.Node.AsTenant(ctx, tenant, http.MethodGet, path, "", nil)
+		resp, err := r.Node.AsTenant(ctx, s.Tenant, http.MethodGet, path, "", nil)
 		if err != nil {
 			return err
 		}
 		defer resp.Body.Close()
-		found = make(tally, len(want))
+		begin()
 		lines := bufio.NewScanner(resp.Body)
-		lines.Buffer(make([]byte, requestBytes), jsonl.MaxLineBytes)
-		for lines.Scan() {
+		lines.Buffer(nil, jsonl.MaxLineBytes)
+		for visitErr == nil && lines.Scan() {
 			alive()
-			set, count, err := jsonl.Count(lines.Bytes())
+			line, err := jsonl.Parse(lines.Bytes())
 			if errors.Is(err, jsonl.ErrPartial) { // over an accepted loss, the rows that did come still count
 				continue
 			} else if err != nil {
 				return err
 			}
-			if hash := hashOf(labels.New(set...)); want[hash] > 0 {
-				found[hash] += int64(count)
+			ids, err := identifyExported(&line.Samples)
+			if err != nil {
+				return err
+			}
+			if len(ids) > 0 {
+				visitErr = visit(idOf(labels.New(line.Labels...)), interval{Mint: slices.Min(line.Times), Maxt: slices.Max(line.Times)}, ids)
 			}
 		}
 		return lines.Err()
 	})
-	for hash, count := range want {
-		short += max(0, count-found[hash])
-	}
-	return short, err
+	return errors.Join(err, visitErr)
 }

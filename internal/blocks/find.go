@@ -2,6 +2,7 @@ package blocks
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,7 +12,6 @@ import (
 
 	"github.com/oklog/ulid/v2"
 	"github.com/prometheus/prometheus/tsdb"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
@@ -24,10 +24,16 @@ const (
 	deletionMark       = "deletion-mark.json"
 	markersDir         = "markers"
 	tenantDeletionMark = "tenant-deletion-mark.json"
-	mimirsOwnDir       = "__mimir_cluster"
 
-	// listingsAtOnce is how many requests of the source are under way while blocks are found.
-	listingsAtOnce = 32
+	// While blocks are found, so many requests of the source are under way for each of so many tenants.
+	listingsAtOnce, tenantsAtOnce = 32, 4
+)
+
+var (
+	// blockless are the directories that those programs keep beside their blocks.
+	blockless = []string{markersDir, "wbl", "chunks_head", "__mimir_cluster", "lost+found"}
+	// resolutions are those of Thanos's downsampled blocks, in milliseconds.
+	resolutions = []int64{300_000, 3_600_000}
 )
 
 // block is a directory that is named like one.
@@ -37,68 +43,113 @@ type block struct {
 		tsdb.BlockMeta
 		Thanos struct {
 			Labels     map[string]string `json:"labels"`
+			Source     string            `json:"source"`
 			Downsample struct {
 				Resolution int64 `json:"resolution"`
 			} `json:"downsample"`
 		} `json:"thanos"`
 	}
+	labelling labelling
 	// passed says why it is not to be imported, and err why it cannot be.
 	passed Reason
 	err    error
+	// doubtful says that only meta.json speaks for passing it over.
+	doubtful bool
 }
+
+func (b *block) name() string { return cmp.Or(b.dir, ".") }
+
+func (b *block) times() interval { return interval{Mint: b.meta.MinTime, Maxt: b.meta.MaxTime - 1} }
 
 func isBlockName(name string) bool {
 	_, err := ulid.ParseStrict(name)
 	return err == nil
 }
 
-// find returns the blocks of a source, which is one block, a directory of them, or a directory of tenants' directories.
-func (r *run) find(ctx context.Context) (found []*block, _ error) {
+// find returns the blocks of a source, which is one block, or a directory of blocks and of tenants' directories.
+func (r *run) find(ctx context.Context) ([]*block, error) {
 	files, dirs, err := r.Source.List(ctx, "")
-	switch {
-	case err != nil:
-		return nil, err
-	case slices.Contains(files, metaFile):
-		found = []*block{{tenant: r.Tenant}}
-	case slices.ContainsFunc(dirs, func(dir string) bool { return isBlockName(dir) && !r.hasBlocks(ctx, dir) }):
-		found, err = r.blocksIn(ctx, "", r.Tenant)
-	default:
-		found, err = r.tenantsBlocks(ctx, dirs)
-	}
 	if err != nil {
 		return nil, err
 	}
-	if len(found) == 0 {
-		return nil, errors.New("found no blocks: they must lie at ULID/ or TENANT/ULID/, and in the second case --tenant may only name one of those tenants")
+	if slices.Contains(files, metaFile) {
+		b := &block{tenant: r.Tenant}
+		b.err = r.describe(ctx, b)
+		return []*block{b}, ctx.Err()
 	}
-	return found, inParallel(len(found), func(i int) error {
-		found[i].err = r.describe(ctx, found[i])
-		return ctx.Err()
-	})
-}
-
-// hasBlocks tells a tenant that is named like a block from one.
-func (r *run) hasBlocks(ctx context.Context, dir string) bool {
-	_, dirs, _ := r.Source.List(ctx, dir) // a failure shows when it is listed again
-	return slices.ContainsFunc(dirs, isBlockName)
-}
-
-func (r *run) tenantsBlocks(ctx context.Context, names []string) ([]*block, error) {
-	names = slices.DeleteFunc(names, func(name string) bool {
-		return name == mimirsOwnDir || name == "lost+found" || (r.Tenant != "" && name != r.Tenant)
-	})
-	found := make([][]*block, len(names))
-	err := inParallel(len(names), func(i int) (err error) {
-		if found[i], err = r.blocksIn(ctx, names[i], names[i]); err != nil {
-			r.fail(names[i], err)
+	tenants, err := r.tenantsAmong(ctx, dirs)
+	if err != nil {
+		return nil, err
+	}
+	found, err := r.blocksIn(ctx, "", r.Tenant, tenants)
+	switch {
+	case err != nil:
+		return nil, err
+	case slices.Contains(tenants, r.Tenant):
+		tenants = []string{r.Tenant}
+		for _, b := range found {
+			b.passed, b.err = NotTheTenants, nil
+		}
+	case r.Tenant != "" && len(found) == 0:
+		tenants = nil
+	case r.Tenant != "":
+		for _, name := range tenants {
+			r.fail(name, fmt.Errorf("it seems to be a tenant's directory, and was not read; import it with --tenant %s", name))
+		}
+		tenants = nil
+	}
+	ofTenants := make([][]*block, len(tenants))
+	err = inParallel(ctx, tenantsAtOnce, len(tenants), func(ctx context.Context, i int) (err error) {
+		if ofTenants[i], err = r.blocksIn(ctx, tenants[i], tenants[i], nil); err != nil {
+			r.fail(tenants[i], err)
 		}
 		return ctx.Err()
 	})
-	return slices.Concat(found...), err
+	if found = append(found, slices.Concat(ofTenants...)...); err == nil && len(found) == 0 {
+		err = errors.New("found no blocks: they must lie at ULID/ or TENANT/ULID/, and in the second case --tenant may only name one of those tenants")
+	}
+	return found, err
 }
 
-// blocksIn lists one tenant's blocks. Mimir keeps its marks of deletion beside them.
-func (r *run) blocksIn(ctx context.Context, dir, name string) (found []*block, _ error) {
+// tenantsAmong returns the directories that have blocks in them, whatever their names are, or that cannot be listed and so may have.
+func (r *run) tenantsAmong(ctx context.Context, dirs []string) ([]string, error) {
+	tenants := make([]string, len(dirs))
+	err := inParallel(ctx, listingsAtOnce, len(dirs), func(ctx context.Context, i int) error {
+		_, inner, err := r.Source.List(ctx, dirs[i])
+		// One that is named like a block fails as a block.
+		if slices.ContainsFunc(inner, isBlockName) || err != nil && !isBlockName(dirs[i]) && dirs[i] != "lost+found" {
+			tenants[i] = dirs[i]
+		}
+		return ctx.Err()
+	})
+	return slices.DeleteFunc(tenants, func(name string) bool { return name == "" }), err
+}
+
+// blocksIn describes one tenant's blocks, which are all in a directory but for some of its entries. A compactor uploads
+// a block before it marks that block's sources, so the directory is listed again until it has nothing new.
+func (r *run) blocksIn(ctx context.Context, dir, name string, except []string) (found []*block, _ error) {
+	seen := map[string]bool{}
+	for _, entry := range except {
+		seen[entry] = true
+	}
+	for {
+		fresh, err := r.listUnseen(ctx, dir, name, seen)
+		if err != nil || len(fresh) == 0 {
+			return found, err
+		}
+		err = inParallel(ctx, listingsAtOnce, len(fresh), func(ctx context.Context, i int) error {
+			fresh[i].err = r.describe(ctx, fresh[i])
+			return ctx.Err()
+		})
+		if err != nil {
+			return found, err
+		}
+		found = append(found, fresh...)
+	}
+}
+
+// listUnseen lists the blocks of a directory that are not yet seen. Mimir keeps its marks of deletion beside them.
+func (r *run) listUnseen(ctx context.Context, dir, name string, seen map[string]bool) (found []*block, _ error) {
 	_, dirs, err := r.Source.List(ctx, dir)
 	var marks []string
 	if err == nil && slices.Contains(dirs, markersDir) {
@@ -107,18 +158,21 @@ func (r *run) blocksIn(ctx context.Context, dir, name string) (found []*block, _
 	if err != nil {
 		return nil, err
 	}
-	if slices.Contains(dirs, logDir) {
-		r.note(func(report *Report) { report.Logs++ })
-	}
-	for _, id := range dirs {
-		if !isBlockName(id) {
-			continue
+	for _, entry := range dirs {
+		switch {
+		case seen[entry]:
+		case isBlockName(entry):
+			b := &block{dir: path.Join(dir, entry), tenant: name}
+			if slices.Contains(marks, tenantDeletionMark) || slices.Contains(marks, entry+"-"+deletionMark) {
+				b.passed = Deleted
+			}
+			found = append(found, b)
+		case entry == logDir:
+			r.note(func(report *Report) { report.Logs++ })
+		case !slices.Contains(blockless, entry):
+			r.note(func(report *Report) { report.Unread = append(report.Unread, path.Join(dir, entry)) })
 		}
-		b := &block{dir: path.Join(dir, id), tenant: name}
-		if slices.Contains(marks, tenantDeletionMark) || slices.Contains(marks, id+"-"+deletionMark) {
-			b.passed = Deleted
-		}
-		found = append(found, b)
+		seen[entry] = true
 	}
 	return found, nil
 }
@@ -144,24 +198,18 @@ func (r *run) describe(ctx context.Context, b *block) error {
 	if err := json.Unmarshal(text.Bytes(), &b.meta); err != nil {
 		return fmt.Errorf("%s: %w", metaFile, err)
 	}
-	switch {
+	b.labelling = newLabelling(b.meta.Thanos.Labels, r.Labels)
+	switch resolution := b.meta.Thanos.Downsample.Resolution; {
 	case b.meta.MinTime >= b.meta.MaxTime:
 		return fmt.Errorf("%s has no range of time", metaFile)
 	case b.meta.Compaction.Deletable:
 		b.passed = Deleted
-	case b.meta.Thanos.Downsample.Resolution != 0:
+	case slices.Contains(resolutions, resolution):
 		b.passed = Downsampled
+	case resolution != 0:
+		return fmt.Errorf("%s has the unknown resolution %d", metaFile, resolution)
 	case b.tenant != "":
 		return tenant.Check(b.tenant)
 	}
 	return nil
-}
-
-func inParallel(n int, f func(i int) error) error {
-	var group errgroup.Group
-	group.SetLimit(listingsAtOnce)
-	for i := range n {
-		group.Go(func() error { return f(i) })
-	}
-	return group.Wait()
 }

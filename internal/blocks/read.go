@@ -1,145 +1,135 @@
 package blocks
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"runtime/debug"
-	"strings"
+	"slices"
 
-	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
-	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
+	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
-	"github.com/zeebo/xxh3"
-
-	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/prometheus/prometheus/tsdb/chunks"
+	"github.com/prometheus/prometheus/tsdb/index"
+	"github.com/prometheus/prometheus/tsdb/tombstones"
 )
 
-// A request ends at about requestBytes, of which a float takes floatBytes.
-const requestBytes, floatBytes = 1 << 20, 20
+// interval has a first and a last time.
+type interval = tombstones.Interval
 
-// tally has the number of rows of each series, by the hash of its labels.
-type tally map[xxh3.Uint128]int64
+func overlap(a, b interval) bool { return max(a.Mint, b.Mint) <= min(a.Maxt, b.Maxt) }
 
-func hashOf(set labels.Labels) xxh3.Uint128 { return xxh3.HashString128(rows.EncodeLabels(set)) }
-
-// reader turns the rows of a block into remote write requests.
+// reader reads a block's files.
 type reader struct {
 	*block
-	// from and to are the first and last times that are wanted.
-	from, to int64
-	extra    []labels.Label
-	// emit takes a request of so many rows.
-	emit   func(*writev2.Request, int64) error
-	counts tally
-
-	symbols writev2.SymbolsTable
-	pending []writev2.TimeSeries
-	rows    int64
-	bytes   int
+	path   string
+	index  tsdb.IndexReader
+	chunks tsdb.ChunkReader
+	stones tombstones.Reader
 }
 
-// read emits the rows that no tombstone covers. Each has passed its chunk's checksum, even if a later one then fails.
-func (r *reader) read(ctx context.Context, dir string) (err error) {
-	// The files are mapped, so a failed read is a fault. Damage can also take the library past a slice's end.
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("its files cannot be read: %v", cause)
-		}
-	}()
-	opened, err := tsdb.OpenBlock(nil, dir, chunkenc.NewPool(), nil)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, opened.Close()) }()
-	querier, err := tsdb.NewBlockQuerier(opened, r.from, r.to)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, querier.Close()) }()
+// series is an entry of a block's index.
+type series struct {
+	ref storage.SeriesRef
+	// own are its labels in the block, and labels those in the cluster.
+	own, labels labels.Labels
+	chunks      []chunks.Meta
+	deleted     []interval
+}
 
-	r.symbols = writev2.NewSymbolTable()
-	var it chunkenc.Iterator
-	all := querier.Select(ctx, false, nil, labels.MustNewMatcher(labels.MatchEqual, "", ""))
+// read opens the block for as long as use runs.
+func (b *block) read(ctx context.Context, from Source, use func(*reader) error) error {
+	return onDisk(ctx, from, b.dir, func(path string) (err error) {
+		// The files are mapped, so a failed read is a fault. Damage can also take the library past a slice's end.
+		defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+		defer func() {
+			if cause := recover(); cause != nil {
+				err = fmt.Errorf("its files cannot be read: %v", cause)
+			}
+		}()
+		opened, err := tsdb.OpenBlock(nil, path, chunkenc.NewPool(), nil)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, opened.Close()) }()
+		r := &reader{block: b, path: path}
+		if r.index, err = opened.Index(); err != nil {
+			return err
+		}
+		defer r.index.Close()
+		if r.chunks, err = opened.Chunks(); err != nil {
+			return err
+		}
+		defer r.chunks.Close()
+		if r.stones, err = opened.Tombstones(); err != nil {
+			return err
+		}
+		defer r.stones.Close()
+		return use(r)
+	})
+}
+
+func (r *reader) eachSeries(ctx context.Context, visit func(series) error) error {
+	name, value := index.AllPostingsKey()
+	all, err := r.index.Postings(ctx, name, value)
+	if err != nil {
+		return err
+	}
 	for all.Next() {
-		it = all.At().Iterator(it)
-		if err := r.series(r.relabel(all.At().Labels()), it); err != nil {
+		s, err := r.series(all.At())
+		if err != nil {
+			return err
+		}
+		if err := cmp.Or(visit(s), ctx.Err()); err != nil {
 			return err
 		}
 	}
-	if err := all.Err(); err != nil {
-		return err
-	}
-	return r.flush()
+	return all.Err()
 }
 
-// relabel adds the labels that Thanos would add to an answer. Mimir's all begin with two underscores, and reach no answer.
-func (r *reader) relabel(set labels.Labels) labels.Labels {
-	b := labels.NewBuilder(set)
-	for name, value := range r.meta.Thanos.Labels {
-		if !strings.HasPrefix(name, "__") {
-			b.Set(name, value)
-		}
+func (r *reader) series(ref storage.SeriesRef) (s series, err error) {
+	var own labels.ScratchBuilder
+	if err := r.index.Series(ref, &own, &s.chunks); err != nil {
+		return s, err
 	}
-	for _, l := range r.extra {
-		b.Set(l.Name, l.Value)
-	}
-	return b.Labels()
+	s.ref, s.own = ref, own.Labels()
+	s.labels = r.labelling.apply(s.own)
+	s.deleted, err = r.stones.Get(ref)
+	return s, err
 }
 
-func (r *reader) series(set labels.Labels, it chunkenc.Iterator) error {
-	var count int64
-	for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
-		if count == 0 || r.rows == 0 {
-			r.pending = append(r.pending, writev2.TimeSeries{LabelsRefs: r.symbols.SymbolizeLabels(set, nil)})
-			r.bytes += int(set.ByteSize())
-		}
-		r.bytes += addRow(&r.pending[len(r.pending)-1], kind, it)
-		if count, r.rows = count+1, r.rows+1; r.bytes >= requestBytes {
-			if err := r.flush(); err != nil {
+// eachRow visits a series' rows within a range, in order, but for those that are deleted or skipped. Of chunks that overlap, it visits each time once.
+func (r *reader) eachRow(s series, within interval, skipped []interval, visit func(chunkenc.ValueType, chunkenc.Iterator) error) error {
+	var iterators []chunkenc.Iterator
+	for _, meta := range s.chunks {
+		if meta.OverlapsClosedInterval(within.Mint, within.Maxt) {
+			chunk, _, err := r.chunks.ChunkOrIterable(meta)
+			if err != nil {
 				return err
 			}
+			iterators = append(iterators, chunk.Iterator(nil))
 		}
 	}
-	if hash := hashOf(set); count > r.counts[hash] {
-		r.counts[hash] = count
-	}
-	return it.Err()
-}
-
-// addRow adds the iterator's row to a series, and returns about how many bytes it takes there.
-//
-// A chunk pads its histograms with empty buckets, and marks all but its first as no reset. Both depend on where
-// chunks were cut, so both are undone, and a histogram that is in two blocks is one row.
-func addRow(to *writev2.TimeSeries, kind chunkenc.ValueType, it chunkenc.Iterator) int {
-	var encoded writev2.Histogram
-	switch kind {
-	case chunkenc.ValHistogram:
-		t, h := it.AtHistogram(new(histogram.Histogram))
-		encoded = writev2.FromIntHistogram(it.AtST(), t, h.Compact(0))
-	case chunkenc.ValFloatHistogram:
-		t, h := it.AtFloatHistogram(new(histogram.FloatHistogram))
-		encoded = writev2.FromFloatHistogram(it.AtST(), t, h.Compact(0))
-	default:
-		t, v := it.At()
-		to.Samples = append(to.Samples, writev2.Sample{Value: v, Timestamp: t, StartTimestamp: it.AtST()})
-		return floatBytes
-	}
-	if encoded.ResetHint == writev2.Histogram_RESET_HINT_NO {
-		encoded.ResetHint = writev2.Histogram_RESET_HINT_UNSPECIFIED
-	}
-	to.Histograms = append(to.Histograms, encoded)
-	return encoded.Size()
-}
-
-func (r *reader) flush() error {
-	if r.rows == 0 {
+	if len(iterators) == 0 {
 		return nil
 	}
-	req, count := &writev2.Request{Symbols: r.symbols.Symbols(), Timeseries: r.pending}, r.rows
-	r.symbols, r.pending, r.rows, r.bytes = writev2.NewSymbolTable(), nil, 0, 0
-	return r.emit(req, count)
+	skipped = slices.Concat(skipped, s.deleted)
+	slices.SortFunc(skipped, func(a, b interval) int { return cmp.Compare(a.Mint, b.Mint) })
+	it := storage.ChainSampleIteratorFromIterators(nil, iterators)
+	for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
+		t := it.AtT()
+		for len(skipped) > 0 && skipped[0].Maxt < t {
+			skipped = skipped[1:]
+		}
+		if !within.InBounds(t) || len(skipped) > 0 && skipped[0].InBounds(t) {
+			continue
+		}
+		if err := visit(kind, it); err != nil {
+			return err
+		}
+	}
+	return it.Err()
 }

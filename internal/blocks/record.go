@@ -13,10 +13,14 @@ import (
 // recordHeading is the first line of a record, so that no other file is taken for one.
 const recordHeading = "# Blocks that stemma import-blocks has imported and counted. Delete a line to import its blocks again."
 
+// proofMark parts a line's key from its proof. The lines of 0.7.0 have none, and are not believed.
+const proofMark = ":"
+
 // record is the file with which an import resumes. Losing any of it only has blocks imported again.
 type record struct {
 	path, text string
-	done       map[string]bool
+	// done has the latest proof of each key.
+	done map[string]string
 }
 
 func readRecord(path string) (*record, error) {
@@ -24,18 +28,20 @@ func readRecord(path string) (*record, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	r := &record{path, string(text), map[string]bool{}}
+	r := &record{path, string(text), map[string]string{}}
 	if r.text != "" && !strings.Contains(r.text, recordHeading) {
 		return nil, fmt.Errorf("%s is some other file; name another with --record", path)
 	}
 	for line := range strings.Lines(r.text) {
-		key, _, _ := strings.Cut(line, " ")
-		r.done[key] = true
+		first, _, _ := strings.Cut(line, " ")
+		if key, proof, ok := strings.Cut(first, proofMark); ok {
+			r.done[key] = proof
+		}
 	}
 	return r, nil
 }
 
-// open returns the file, ready for more lines. Each begins with a key.
+// open returns the file, ready for more lines. Each begins with a key and its proof.
 func (r *record) open() (*os.File, error) {
 	f, err := os.OpenFile(r.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	switch {
@@ -50,12 +56,15 @@ func (r *record) open() (*os.File, error) {
 
 // keyOf names everything that decides which rows a span gives to which cluster.
 func (r *run) keyOf(s *span) string {
-	text := fmt.Appendf(nil, "%s %q %q %d %d", s.Cluster, s.Tenant, r.Labels, r.From, r.To)
+	text := fmt.Appendf(nil, "%s %q %q %d %d", s.Cluster, s.Tenant, r.Labels, s.times.Mint, s.times.Maxt)
 	for _, b := range s.blocks {
 		text = fmt.Appendf(text, " %v %q", b.meta.ULID, b.meta.Thanos.Labels)
 	}
-	if s.blocks[0].meta.MinTime < s.Oldest { // a longer retention would take more of it
-		text = fmt.Appendf(text, " %d", s.Oldest)
-	}
 	return fmt.Sprintf("%x", xxh3.Hash128(text).Bytes())
+}
+
+// proofOf stands for all the rows that the cluster has in a span's time.
+func proofOf(stored tally) string {
+	all := stored.total()
+	return fmt.Sprintf("%d-%x", all.rows, all.sum)
 }

@@ -81,18 +81,6 @@ func Parse(text []byte) (Line, error) {
 	return line, nil
 }
 
-// Count returns the labels of a line, and how many samples it has. For one that [Append] wrote, it is far quicker than [Parse].
-func Count(text []byte) ([]labels.Label, int, error) {
-	metric, rest, _ := bytes.Cut(text, []byte(`,"values":[`))
-	values, _, _ := bytes.Cut(rest, []byte("]"))
-	var set labelList
-	if bytes.HasSuffix(rest, []byte("}")) && json.Unmarshal(bytes.TrimPrefix(metric, []byte(`{"metric":`)), &set) == nil {
-		return set, 1 + bytes.Count(values, []byte(",")), nil
-	}
-	line, err := Parse(text)
-	return line.Labels, line.Len(), err
-}
-
 // explain rewords the JSON decoder's errors, which speak of Go's types.
 func explain(err error) error {
 	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {

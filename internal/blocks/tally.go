@@ -1,0 +1,125 @@
+package blocks
+
+import (
+	"context"
+	"encoding/binary"
+	"math"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/zeebo/xxh3"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+)
+
+type seriesID = xxh3.Uint128
+
+func idOf(set labels.Labels) seriesID { return xxh3.HashString128(rows.EncodeLabels(set)) }
+
+// rowID is a hash of a row's time and value. It leaves out what differs between a block and a live write of the same
+// row: the start, empty buckets, the hint of a reset, and whether a stale marker is a histogram.
+type rowID uint64
+
+// identify takes the bits of a float, or a histogram, which it changes.
+func identify(t int64, bits uint64, h *histogram.FloatHistogram) rowID {
+	if h != nil && value.IsStaleNaN(h.Sum) {
+		bits = value.StaleNaN
+	} else if h != nil {
+		h.CounterResetHint = histogram.UnknownCounterReset
+		bits = xxh3.HashString(rows.EncodeExtra(rows.Extra{FloatHistogram: h.Compact(0)}))
+	}
+	var both [16]byte
+	binary.LittleEndian.PutUint64(both[:], uint64(t))
+	binary.LittleEndian.PutUint64(both[8:], bits)
+	return rowID(xxh3.Hash(both[:]))
+}
+
+func identifyRead(kind chunkenc.ValueType, it chunkenc.Iterator) rowID {
+	if kind == chunkenc.ValFloat {
+		t, v := it.At()
+		return identify(t, math.Float64bits(v), nil)
+	}
+	t, h := it.AtFloatHistogram(new(histogram.FloatHistogram))
+	return identify(t, 0, h)
+}
+
+func identifyExported(s *rows.Samples) ([]rowID, error) {
+	ids := make([]rowID, s.Len())
+	for i, t := range s.Times {
+		extra, err := rows.DecodeExtra(s.Extra(i))
+		if err != nil {
+			return nil, err
+		}
+		if extra.Histogram != nil {
+			extra.FloatHistogram = extra.Histogram.ToFloat(nil)
+		}
+		ids[i] = identify(t, s.Values[i], extra.FloatHistogram)
+	}
+	return ids, nil
+}
+
+// digest stands for a set of rows.
+type digest struct {
+	rows int64
+	sum  rowID
+}
+
+func (d digest) plus(other digest) digest { return digest{d.rows + other.rows, d.sum + other.sum} }
+
+// tally has the digest of each series.
+type tally map[seriesID]digest
+
+// matches reports whether each of its series has just the same rows in other.
+func (t tally) matches(other tally) bool {
+	for id, d := range t {
+		if other[id] != d {
+			return false
+		}
+	}
+	return true
+}
+
+func (t tally) total() (all digest) {
+	for id, d := range t {
+		name := id.Bytes()
+		all = all.plus(digest{d.rows, rowID(xxh3.HashSeed(name[:], uint64(d.sum)))})
+	}
+	return all
+}
+
+// contents is what a block gives to an import.
+type contents struct {
+	tally
+	refs map[seriesID][]storage.SeriesRef
+	// joined counts the series that continue another under the same labels.
+	joined int
+}
+
+// survey reads the rows within a range, and adds their series to those seen.
+func (r *reader) survey(ctx context.Context, within interval, seen origins) (contents, error) {
+	c := contents{tally: tally{}, refs: map[seriesID][]storage.SeriesRef{}}
+	err := r.eachSeries(ctx, func(s series) error {
+		var d digest
+		times := interval{Mint: math.MaxInt64}
+		err := r.eachRow(s, within, nil, func(kind chunkenc.ValueType, it chunkenc.Iterator) error {
+			d = d.plus(digest{1, identifyRead(kind, it)})
+			times.Maxt = it.AtT()
+			times.Mint = min(times.Mint, times.Maxt)
+			return nil
+		})
+		if err != nil || d.rows == 0 {
+			return err
+		}
+		id := idOf(s.labels)
+		c.tally[id], c.refs[id] = c.tally[id].plus(d), append(c.refs[id], s.ref)
+		joined, err := seen.admit(s, id, origin{idOf(s.own), times})
+		if joined {
+			c.joined++
+		}
+		return err
+	})
+	return c, err
+}

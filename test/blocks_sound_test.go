@@ -1,0 +1,180 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/blocks"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+)
+
+// oneRowEach fills a block with a series for each value of a label.
+func oneRowEach(f *fixture, at time.Time, label string, values ...string) func(storage.Appender) {
+	return func(a storage.Appender) {
+		for i, v := range values {
+			_, err := a.Append(0, labels.FromStrings("__name__", "m", label, v), at.UnixMilli(), float64(i))
+			f.must(err)
+		}
+	}
+}
+
+func TestAnImportGivesTheLabelsThatRemoteWriteWould(t *testing.T) {
+	f, dir, at := start(t, harness.Config{}, oneTenant), t.TempDir(), time.Now().Add(-time.Hour)
+	for _, replica := range []string{"a", "b"} {
+		amendMeta(f, writeBlock(t, dir, oneRowEach(f, at, "cluster", "orders", "")), `{"labels": {"__org_id__": "x", "__replica__": "`+replica+`"}}`)
+	}
+	require.Equal(t, 2, f.importBlocks(dir, "--label=cluster=prod").Imported)
+	require.Equal(t, []string{
+		`{__name__="m", __replica__="a", cluster="orders"}`, `{__name__="m", __replica__="a", cluster="prod"}`,
+		`{__name__="m", __replica__="b", cluster="orders"}`, `{__name__="m", __replica__="b", cluster="prod"}`,
+	}, slices.Sorted(maps.Keys(f.countsOf("default"))))
+
+	for flag, reason := range map[string]string{"cluster=orders": "would both become", "cluster=": "would both become", "__replica__=": "would mix"} {
+		failures := f.importBlocks(dir, "--tenant=merged", "--label="+flag).Failures
+		require.Len(t, failures, 2)
+		require.Contains(t, failures[0].Error, reason)
+	}
+	require.Empty(t, f.countsOf("merged"))
+}
+
+func TestAnImportGivesEveryDirectoryAVerdict(t *testing.T) {
+	f, dir, from := start(t, harness.Config{}, oneTenant), t.TempDir(), time.Now().Add(-10*time.Hour)
+	for _, name := range []string{"", "alpha", "gone", "omega", "deeper/still"} {
+		writeBlock(t, filepath.Join(dir, name), hourly(t, "m", from, 5))
+	}
+	require.Equal(t, 1, f.importBlocks(dir, "--tenant=gone").Passed[blocks.NotTheTenants])
+	succeed(t, f.operator("tenants", "delete", "gone", "--reason=left"))
+
+	report := f.importBlocks(dir)
+	require.Equal(t, []string{"deeper"}, report.Unread)
+	require.Len(t, report.Failures, 1)
+	require.Contains(t, report.Failures[0].Error, "is deleted")
+	for _, name := range []string{"default", "alpha", "omega"} {
+		require.Equal(t, map[string]int{`{__name__="m"}`: 5}, f.countsOf(name))
+	}
+	require.Len(t, f.importBlocks(dir, "--tenant=other").Failures, 3, "the tenants' directories were not read")
+}
+
+// watchedSource calls a function after each listing.
+type watchedSource struct {
+	blocks.Source
+	listed func(dir string)
+}
+
+func (s watchedSource) List(ctx context.Context, dir string) (files, dirs []string, _ error) {
+	defer s.listed(dir)
+	return s.Source.List(ctx, dir)
+}
+
+// importWatched imports one block at a time, and calls then after the first listing of a directory whose path ends in a suffix.
+func (f *fixture) importWatched(dir, suffix string, then func()) blocks.Report {
+	source, err := blocks.OpenSource(dir)
+	f.must(err)
+	then = sync.OnceFunc(then)
+	report, err := blocks.Import{
+		Source: watchedSource{source, func(listed string) {
+			if strings.HasSuffix(listed, suffix) {
+				then()
+			}
+		}},
+		Node: admin.NewClient(f.peers[0].URL, "", nil), From: math.MinInt64, To: math.MaxInt64,
+		Record: f.importRecord(), Concurrency: 1, Patience: time.Minute, Progress: func(string) {},
+	}.Run(f.ctx)
+	f.must(err)
+	require.Empty(f.t, report.Failures)
+	return report
+}
+
+func TestAnImportFindsWhatIsCompactedWhileItLists(t *testing.T) {
+	f, dir, from := start(t, harness.Config{}, oneTenant), t.TempDir(), time.Now().Add(-10*time.Hour)
+	source, successor := writeBlock(t, filepath.Join(dir, "shop"), hourly(t, "m", from, 5)), writeBlock(t, t.TempDir(), hourly(t, "m", from, 5))
+	f.must(os.Mkdir(filepath.Join(dir, "shop", "markers"), 0o700))
+	f.importWatched(dir, "markers", func() {
+		assert.NoError(t, os.Rename(successor, filepath.Join(dir, "shop", filepath.Base(successor))))
+		assert.NoError(t, os.WriteFile(filepath.Join(source, "deletion-mark.json"), nil, 0o600))
+	})
+	require.Equal(t, map[string]int{`{__name__="m"}`: 5}, f.countsOf("shop"))
+}
+
+func TestAnImportRecordsNoBlockThatExpiredBeforeItsTurn(t *testing.T) {
+	f, dir := start(t, harness.Config{}, oneTenant), t.TempDir()
+	f.importBlocks(writeBlock(t, t.TempDir(), hourly(t, "m", time.Now().Add(-time.Hour), 1)))
+	for _, daysAgo := range []int{2, 20} {
+		writeBlock(t, dir, hourly(t, "m", time.Now().AddDate(0, 0, -daysAgo), 5))
+	}
+	report := f.importWatched(dir, "chunks", func() { assert.NoError(t, f.operator("tenants", "retention", "default", "10d").Run()) })
+	require.Equal(t, []int{1, 1, 1}, []int{report.Planned, report.Imported, report.Passed[blocks.TooOld]})
+
+	succeed(t, f.operator("tenants", "retention", "default", "default"))
+	require.Equal(t, 1, f.importBlocks(dir).Imported)
+	require.Equal(t, map[string]int{`{__name__="m"}`: 11}, f.countsOf("default"))
+}
+
+// whileSiteIsDown kills every process, does something to each, and starts them again.
+func (f *fixture) whileSiteIsDown(change func(harness.Process) error) {
+	all := slices.Clone(f.Control)
+	for _, n := range f.Nodes {
+		all = append(all, n.Process)
+	}
+	for _, step := range []func(harness.Process) error{func(p harness.Process) error { return p.Kill(f.ctx) }, change, harness.Process.Start} {
+		for _, p := range all {
+			f.must(step(p))
+		}
+	}
+	f.converge()
+}
+
+func TestAnImportsRecordDoesNotOutliveARollback(t *testing.T) {
+	f, from := start(t, harness.Config{}, oneTenant), time.Now().Add(-10*time.Hour)
+	block := writeBlock(t, t.TempDir(), hourly(t, "m", from, 2))
+	copies := t.TempDir()
+	f.whileSiteIsDown(func(p harness.Process) error { return os.CopyFS(filepath.Join(copies, p.ID), os.DirFS(p.Dir)) })
+	require.Equal(t, 1, f.importBlocks(block).Imported)
+	f.whileSiteIsDown(func(p harness.Process) error {
+		return errors.Join(os.RemoveAll(p.Seal), os.RemoveAll(p.Dir), os.CopyFS(p.Dir, os.DirFS(filepath.Join(copies, p.ID))))
+	})
+
+	// As many live rows must not pass for the block's.
+	status, body := f.call(http.MethodPost, "/api/v1/import",
+		fmt.Sprintf(`{"metric":{"__name__":"m"},"values":[0,1],"timestamps":[%d,%d]}`, from.UnixMilli()+1, from.UnixMilli()+2))
+	require.Equal(t, http.StatusNoContent, status, body)
+	require.Equal(t, 1, f.importBlocks(block).Imported)
+	require.Equal(t, map[string]int{`{__name__="m"}`: 4}, f.countsOf("default"))
+	require.Equal(t, 1, f.importBlocks(block).Passed[blocks.Earlier])
+}
+
+func TestAnImportRepeatsNoRowThatCameLive(t *testing.T) {
+	f, at := start(t, harness.Config{}, oneTenant), time.Now().Add(-time.Hour).UnixMilli()
+	status, body := f.call(http.MethodPost, "/api/v1/import", fmt.Sprintf(`{"metric":{"__name__":"h"},"values":[null,null],"timestamps":[%d,%d],`+
+		`"start_timestamps":{"0":5},"histograms":{"0":{"schema":0,"zero_threshold":0,"sum":1,"positive_spans":[{"offset":0,"length":3}],`+
+		`"integer":{"count":3,"zero_count":0,"positive":[1,-1,2]}}}}`, at+1, at+2))
+	require.Equal(t, http.StatusNoContent, status, body)
+	block := writeBlock(t, t.TempDir(), func(a storage.Appender) {
+		gappy := &histogram.Histogram{Count: 3, Sum: 1, PositiveSpans: []histogram.Span{{Length: 3}}, PositiveBuckets: []int64{1, -1, 2}}
+		for i, h := range []*histogram.Histogram{gappy, gappy, {Sum: math.Float64frombits(value.StaleNaN)}, gappy} {
+			_, err := a.AppendHistogram(0, labels.FromStrings("__name__", "h"), at+int64(i), h.Copy(), nil)
+			f.must(err)
+		}
+	})
+	require.Equal(t, 1, f.importBlocks(block).Imported)
+	require.Equal(t, map[string]int{`{__name__="h"}`: 4}, f.countsOf("default"))
+}

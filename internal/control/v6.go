@@ -57,8 +57,13 @@ func (t *term) passRules(ctx context.Context, id Identity) (*state, error) {
 	})
 }
 
-// newestRulesV6 returns the latest table that a witness or the state has. One that early undos have hidden is later than theirs.
+// newestRulesV6 returns the table that a rebuild is to have.
 func (s *state) newestRulesV6(witnesses []*Testimony) tenant.Rules {
+	return s.settleForks(s.highestRules(witnesses), witnesses)
+}
+
+// highestRules returns the latest table that a witness or the state has. One that early undos have hidden is later than theirs.
+func (s *state) highestRules(witnesses []*Testimony) tenant.Rules {
 	newest := s.tenants
 	hidden := slices.DeleteFunc(slices.Clone(witnesses), func(w *Testimony) bool { return !s.hidesRules(w.Identity) })
 	early := s.UndoneAfter != nil && len(hidden) > 0

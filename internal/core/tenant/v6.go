@@ -14,3 +14,20 @@ func (rs Rules) besideV6(told Rules) Rules {
 	}
 	return rs.With(rs.Version, later)
 }
+
+// DisputedV6 returns a rule without a stamp that hides what both hide. What more either hides is unconfirmed.
+func (r *Rule) DisputedV6(o *Rule) *Rule {
+	l := r.lesser(o, max(r.Purged, o.Purged), max(r.AnnexPurged, o.AnnexPurged)).claiming(r, o)
+	l.By = Stamp{}
+	return l
+}
+
+// OverhearingV6 returns the rule to go by, given control's and a peer's. That may be of a command which failed
+// before control was put back, so it is not enough to reverse one of control's.
+func (r *Rule) OverhearingV6(peers *Rule) *Rule {
+	shortens := peers.Retention != 0 && (r.Retention == 0 || peers.Retention < r.Retention)
+	if r.Version != 0 && (shortens || peers.Deletion.exceeds(r.Deletion)) {
+		return r.Doubting(peers)
+	}
+	return peers
+}

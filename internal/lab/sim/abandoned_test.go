@@ -180,7 +180,9 @@ func TestAnAbandonedCommandForAllSettlesNoLaterDoubt(t *testing.T) {
 		accept := s.abandon(s.c, (*admin.Admin).AcceptBasis, func(ctx context.Context, a *admin.Admin) error {
 			return errorOf(a.Accept(ctx, admin.AcceptRequest{All: true, Reason: "simulated"}))
 		})
-		dismissal := func(ctx context.Context, a *admin.Admin) error { return errorOf(a.Dismiss(ctx, admin.DismissRequest{All: true})) }
+		dismissal := func(ctx context.Context, a *admin.Admin) error {
+			return errorOf(a.Dismiss(ctx, admin.DismissRequest{All: true}))
+		}
 		dismiss := s.abandon(s.c, (*admin.Admin).DismissBasis, dismissal)
 		s.cutPower()
 		s.loseControl()

@@ -25,7 +25,7 @@ func (a *Admin) ConfirmRules(ctx context.Context, names []string, dryRun bool) (
 	if err != nil {
 		return Tenants{}, err
 	}
-	if err := a.cfg.View.ClusterVersion().Require(compat.V7, "tenants confirm"); err != nil {
+	if err := a.cfg.View.ClusterVersion().Require(compat.V7, "tenants confirm"); err != nil && len(rules.Unconfirmed()) == 0 {
 		return Tenants{}, refuse(http.StatusConflict, "%v", err)
 	}
 	if i := slices.IndexFunc(names, func(name string) bool { return rules.Of(name).Version == 0 }); i >= 0 {

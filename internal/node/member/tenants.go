@@ -52,7 +52,9 @@ func (v *View) Tenants() tenant.Rules { return rulesIn(&v.tenancy.newest) }
 func (v *View) Tenant(name string) *tenant.Rule {
 	told, newest := v.ToldTenants(), v.Tenants()
 	rule := newest.Of(name)
-	if !newest.Stamped() || told.Has(rule.Commanded()) {
+	if !newest.Stamped() {
+		return told.Of(name).OverhearingV6(rule)
+	} else if told.Has(rule.Commanded()) {
 		return rule
 	}
 	v.mu.RLock()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
 type tenantsCmd struct {
@@ -19,6 +20,8 @@ type tenantsCmd struct {
 	Reopen    reopenTenantCmd    `cmd:"" help:"Let the name of a purged tenant take new rows."`
 	Retention tenantRetentionCmd `cmd:"" help:"Keep tenants' rows for less time than the cluster's --retention."`
 	Confirm   confirmRulesCmd    `cmd:"" help:"Let the deletions and retentions that a rebuild of control left unconfirmed take effect."`
+
+	RepeatPurge repeatPurgeCmd `cmd:"" help:"After a site is rolled back, purge and reopen a tenant as its backups record, which spares its later rows."`
 }
 
 // call makes one request about tenants, and prints the reply.
@@ -76,6 +79,22 @@ type reopenTenantCmd struct {
 
 func (c *reopenTenantCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
 	return tenants.call(func(client *admin.Client) (admin.Tenants, error) { return client.ReopenTenant(ctx, c.Name) })
+}
+
+type repeatPurgeCmd struct {
+	Name string `arg:"" help:"The tenant's full name."`
+	placeArg
+	DryRun bool `help:"Only show up to which time rows would be purged."`
+}
+
+func (c *repeatPurgeCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
+	as, err := withPlace(c.placeArg, false, func(p place.Place) (place.Reopening, error) { return p.Reopening(ctx, c.Name) })
+	if err != nil {
+		return err
+	}
+	return tenants.call(func(client *admin.Client) (admin.Tenants, error) {
+		return client.RepeatPurge(ctx, c.Name, as, c.DryRun)
+	})
 }
 
 type confirmRulesCmd struct {

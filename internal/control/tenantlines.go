@@ -2,10 +2,12 @@ package control
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
@@ -38,8 +40,26 @@ func (d *draft) endGrace(r *tenant.Rule, stage tenant.Stage) error {
 		return errNoTime
 	}
 	r.Deletion.Stage = stage
-	r.RaiseFloor(d.lastRowTime() + calendar.Tolerance.Milliseconds())
+	r.GiveUp(d.lastRowTime() + calendar.Tolerance.Milliseconds())
 	r.GiveUpAnnex()
+	return nil
+}
+
+// repeatPurge gives a rule the floors of a deletion that control has lost, and reopens it.
+func (d *draft) repeatPurge(r *tenant.Rule, floor, annexFloor int64) error {
+	switch {
+	case d.latest == undated:
+		return errNoTime
+	case floor <= 0 || floor > d.lastRowTime()+2*calendar.Tolerance.Milliseconds() || annexFloor > extent.LastingTime(floor+time.Hour.Milliseconds()):
+		return fmt.Errorf("%w: no deletion can have purged up to that time yet", ErrRefused)
+	case r.Unconfirmed != nil:
+		return fmt.Errorf("%w: the rule of tenant %q is unconfirmed; see `stemma tenants confirm --dry-run`", ErrRefused, r.Name)
+	case r.Floor > floor:
+		return fmt.Errorf("%w: the rows of tenant %q are already purged up to a later time", ErrRefused, r.Name)
+	}
+	r.GiveUp(floor)
+	r.AnnexFloor = max(r.AnnexFloor, annexFloor)
+	r.Reopen()
 	return nil
 }
 

@@ -48,6 +48,8 @@ const (
 	SetTenantRetention
 	// ConfirmRule has an unconfirmed rule hide all that it may.
 	ConfirmRule
+	// RepeatPurge is DeleteTenantNow and ReopenTenant, with the floors that those once had. A control of 0.7.0 refuses it.
+	RepeatPurge
 )
 
 // TenantChange is one action on some tenants.
@@ -56,6 +58,8 @@ type TenantChange struct {
 	Names     []string
 	Reason    string
 	Retention time.Duration
+	// Floor and AnnexFloor are those of a RepeatPurge.
+	Floor, AnnexFloor int64 `cbor:",omitempty"`
 	// DryRun only says what the rules would be.
 	DryRun bool
 	// Basis is the Version of a dry run, or the Epoch of an Overview. Without it, a request
@@ -147,6 +151,8 @@ func (c *TenantChange) holdsIn(r *tenant.Rule) bool {
 		holds = r.Retention == c.Retention
 	case ConfirmRule:
 		holds = true
+	case RepeatPurge:
+		holds = r.Deletion == nil && r.Floor == c.Floor
 	}
 	return holds && r.Unconfirmed == nil
 }
@@ -176,7 +182,11 @@ func (t *term) act(d *draft, c *TenantChange, r *tenant.Rule) error {
 		if r.Deletion != nil && !r.DeletedForGood() {
 			return fmt.Errorf("%w: tenant %q still has its rows; undo the deletion, or finish it with --now", ErrRefused, r.Name)
 		}
-		r.Deletion = nil
+		if r.Deletion != nil {
+			r.Reopen()
+		}
+	case RepeatPurge:
+		return d.repeatPurge(r, c.Floor, c.AnnexFloor)
 	case SetTenantRetention:
 		if c.Retention != 0 && (c.Retention < calendar.MinRetention || c.Retention > d.Retention) {
 			return fmt.Errorf("%w: a tenant's retention must be from a day to the cluster's --retention of %v, not %v",
@@ -204,7 +214,7 @@ func answerClaim(action TenantAction, r *tenant.Rule) (spares bool) {
 		left.Deletion = nil
 	case SetTenantRetention:
 		left.Retention, left.Horizon = 0, 0
-	case DeleteTenant, DeleteTenantNow, ReopenTenant, ConfirmRule: // the rule only hides more
+	case DeleteTenant, DeleteTenantNow, ReopenTenant, ConfirmRule, RepeatPurge: // the rule only hides more
 	}
 	if left.Deletion == nil && (claimed.Deletion != nil || action == SetTenantRetention) && left.Floor > r.Floor {
 		left.Floor, spares = 0, true

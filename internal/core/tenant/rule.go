@@ -33,6 +33,9 @@ type Rule struct {
 	// AnnexFloor and AnnexPurged are Floor and Purged for the tenant's annex. Only a deletion raises them.
 	AnnexFloor  int64 `cbor:"30,keyasint,omitempty" json:"annex_floor,omitempty"`
 	AnnexPurged int64 `cbor:"31,keyasint,omitempty" json:"annex_purged,omitempty"`
+	// Reopenings begins with some earlier Floor, and then has each one at which a deletion for good has ended since.
+	// A control of release 0.7.0 or earlier empties it when it changes the rule.
+	Reopenings []int64 `cbor:"32,keyasint,omitempty" json:"reopenings,omitempty"`
 }
 
 // Wait says that the rows before Line have been hidden since control's count of confirmed time stood at Since.
@@ -119,6 +122,23 @@ func (r *Rule) MoveHorizon(line int64, waited time.Duration) {
 func (r *Rule) RaiseFloor(line int64) {
 	r.Floor = max(r.Floor, line)
 	r.Waiting = slices.DeleteFunc(r.Waiting, func(w Wait) bool { return w.Line <= r.Floor })
+}
+
+// keptReopenings is how many a rule remembers.
+const keptReopenings = 16
+
+// GiveUp raises the floor for a deletion.
+func (r *Rule) GiveUp(line int64) {
+	if len(r.Reopenings) == 0 {
+		r.Reopenings = []int64{r.Floor}
+	}
+	r.RaiseFloor(line)
+}
+
+// Reopen lets the tenant take rows from its floor on.
+func (r *Rule) Reopen() {
+	all := slices.Compact(append(slices.Clone(r.Reopenings), r.Floor))
+	r.Deletion, r.Reopenings = nil, all[max(len(all)-keptReopenings, 0):]
 }
 
 // HiddenSince returns the line before which the retention has hidden rows ever since a count of confirmed time.

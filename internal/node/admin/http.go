@@ -112,7 +112,7 @@ func (a *Admin) postCompact(ctx context.Context, f *form) (any, error) {
 
 func (a *Admin) postThrottle(ctx context.Context, f *form) (any, error) {
 	f.require("bytes_per_second")
-	rate := optional(f, "bytes_per_second", func(s string) (int64, error) { return strconv.ParseInt(s, 10, 64) })
+	rate := optional(f, "bytes_per_second", parseInt)
 	if f.err != nil {
 		return nil, f.err
 	}
@@ -199,6 +199,8 @@ func optional[T any](f *form, name string, parse func(string) (T, error)) (value
 	}
 	return value
 }
+
+func parseInt(s string) (int64, error) { return strconv.ParseInt(s, 10, 64) }
 
 // ParseTime reads RFC 3339 or Unix seconds, as Prometheus's API does.
 func ParseTime(s string) (time.Time, error) {

@@ -173,6 +173,11 @@ func (a *Admin) endDeletion(ctx context.Context, change control.TenantChange) (T
 			return Tenants{}, err
 		}
 	}
+	return a.openTenant(ctx, change)
+}
+
+// openTenant is changeTenants, and then waits until no node refuses the tenant's writes.
+func (a *Admin) openTenant(ctx context.Context, change control.TenantChange) (Tenants, error) {
 	ended, err := a.changeTenants(ctx, change)
 	if err == nil && !change.DryRun && !sched.Sleep(ctx, a.cfg.Runtime, member.DeletionLease) {
 		err = ctx.Err()
@@ -240,7 +245,7 @@ func (a *Admin) changeTenants(ctx context.Context, change control.TenantChange) 
 		return reply, nil
 	}
 	a.cfg.Log.Warn("changed the rules of tenants", "result", reply.Message, "reason", change.Reason)
-	if err = a.awaitSpread(ctx, changed); err == nil && change.Action == control.DeleteTenantNow {
+	if err = a.awaitSpread(ctx, changed); err == nil && (change.Action == control.DeleteTenantNow || change.Action == control.RepeatPurge) {
 		err = a.awaitPurge(ctx, changed)
 	}
 	return reply, err
@@ -311,6 +316,8 @@ func outcomeOf(change control.TenantChange, changed *control.TenantsChanged) str
 	case r.Deletion != nil:
 		return fmt.Sprintf("%s is hidden, and its writes are refused. Its rows are purged %s after it was deleted; "+
 			"until then --undo brings them back.", who, grace)
+	case change.Action == control.RepeatPurge:
+		return fmt.Sprintf("The rows of %s before %s are purged, and it takes rows from then on.", who, timeAt(r.Floor).Format(time.RFC3339))
 	case change.Action == control.ReopenTenant && r.Floor != 0:
 		return fmt.Sprintf("%s takes rows with times from %s on.", who, timeAt(r.Floor).Format(time.RFC3339))
 	case r.Floor != 0:

@@ -30,6 +30,7 @@ func (a *Admin) routeTenants(mux *http.ServeMux) {
 	mux.Handle("POST "+Prefix+"tenants/limits", serveJSON(a.postLimits))
 	routeCommand(mux, "tenants/delete", a.prepareControl, a.postDeleteTenant)
 	routeCommand(mux, "tenants/reopen", a.prepareControl, a.postReopenTenant)
+	routeCommand(mux, "tenants/repeat-purge", a.prepareControl, a.postRepeatPurge)
 	routeCommand(mux, "tenants/confirm", a.prepareControl, a.postConfirmRules)
 	routeCommand(mux, "tenants/retention", a.prepareControl, a.postRetention)
 }

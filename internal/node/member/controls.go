@@ -165,3 +165,10 @@ func (s *Session) announce(ctx context.Context) {
 		sched.Sleep(ctx, s.rt, sched.Jitter(s.rt, announceEvery))
 	}
 }
+
+// Tenure returns that of control which the node follows.
+func (v *View) Tenure() control.Tenure {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.tenure
+}

@@ -56,6 +56,7 @@ func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, lines Lines,
 	id := newID(at, p.Runtime.Uint64(), max(l.current(), least, firstHistory))
 	d := &Draft{place: p, purges: tableOf(lines.Purges)}
 	d.manifest = Manifest{ID: id, Cluster: cluster, Began: began.UnixMilli(), Horizon: lines.Horizon, PurgeLine: &lines.PurgeLine}
+	d.manifest.Deletions = lines.Deletions
 	d.manifest.Follows = slices.DeleteFunc(slices.Clone(l.backups), func(id ID) bool { return !l.finished(id) })
 	if _, err := l.of(id.History()).newest(); err != nil && len(d.manifest.Follows) > 0 {
 		d.supersedes = "the cluster lacks a purge that earlier backups record, as after a site is put back"
@@ -107,7 +108,7 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 	if err := d.admit(base.Purges); err != nil {
 		return err
 	}
-	files, listed := base.Files, map[string]bool{}
+	files, listed := slices.Clone(base.Files), map[string]bool{}
 	for _, f := range files {
 		listed[f.Name] = true
 	}
@@ -129,7 +130,7 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 	}
 	d.listing = l
 	d.floor, d.manifest.Files = l.floor, slices.DeleteFunc(files, func(f File) bool { return f.Extent.IsEmpty() })
-	return err
+	return cmp.Or(err, d.checkOverrun(ctx, base))
 }
 
 // describeFile completes f from its footer. It leaves the extent empty if the file is of no use to the cluster.

@@ -91,7 +91,11 @@ func (p Place) expireSuperseded(ctx context.Context, l *listing, all []Summary, 
 			report.Superseded, report.SupersededUntil = report.Superseded+len(old.backups), max(report.SupersededUntil, last)
 			continue
 		}
-		if why, err := p.hasLastCopies(ctx, l, h); err != nil {
+		why, err := p.hasLastCopies(ctx, l, h)
+		if err == nil && why == "" {
+			why, err = p.hasOverrunRows(ctx, old, newest)
+		}
+		if err != nil {
 			return err
 		} else if why != "" {
 			report.Withheld = append(report.Withheld, why)

@@ -55,6 +55,9 @@ type Manifest struct {
 	// Purges are those that its files may have been erased by.
 	Purges []Cut `json:"purges,omitempty" cbor:"11,keyasint,omitempty"`
 	// Keys 12 and 13 are taken: release 0.6.0 wrote them.
+
+	// Deletions are the cluster's when the backup began.
+	Deletions Deletions `json:"deletions,omitempty" cbor:"14,keyasint,omitempty"`
 }
 
 // Cut says that the cluster had deleted a tenant's rows before a time. Files may still have them.

@@ -21,6 +21,7 @@ type Lines struct {
 	PurgeLine, Horizon extent.Day
 	// Cuts are the tenants' rows that are hidden, and Purges those that nodes erase or are about to.
 	Cuts, Purges []Cut
+	Deletions    Deletions
 }
 
 // From returns the earliest time that a row of the cut's tenant can have. An annex has only its one day.
@@ -68,6 +69,8 @@ func (m *Manifest) Undone(now Lines) []Undone {
 type PutBackError struct {
 	History History
 	Purges  []Cut
+	// Overrun says that the cluster has a later purge in the place of one (reopened.go).
+	Overrun bool
 }
 
 func (e *PutBackError) Error() string {
@@ -79,7 +82,7 @@ func (d *Draft) admit(purges []Cut) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if len(d.purges.lacks(purges, *d.manifest.PurgeLine)) > 0 {
-		return &PutBackError{d.manifest.ID.History(), purges}
+		return &PutBackError{History: d.manifest.ID.History(), Purges: purges}
 	}
 	return nil
 }

@@ -73,7 +73,10 @@ type Outline struct {
 	// AllPurges says that Purges and Coming have all that any node has begun, even if the rest is unconfirmed.
 	AllPurges bool
 	// Closed has the tenants that are deleted for good, each with the time from which a reopening would take rows.
-	Closed []place.Cut
+	Closed    []place.Cut
+	Deletions place.Deletions
+	// Tenure is that of control which the node follows. A site that is put back begins another.
+	Tenure uint64
 	// Shards tile all keys.
 	Shards []extent.Range
 	// URLs are those at which clients reach the nodes.

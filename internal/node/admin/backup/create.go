@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,9 @@ type creation struct {
 	copied   atomic.Int64
 	// purges has, for each tenant with purged rows, the time before which they lie.
 	purges map[string]int64
+	// tenures has those of control that the command has seen. newTenure says that this attempt has met another.
+	tenures   map[uint64]bool
+	newTenure bool
 	// unread counts the files that may still have some, since they could not be read.
 	unread int
 	// turns is held by each cell that is being copied.
@@ -55,8 +59,13 @@ type shard struct {
 // Create backs a cluster up. If the cluster cannot supply every saved row, the backup is partial and names its gaps.
 func Create(ctx context.Context, from Cluster, to place.Place, progress Progress) (place.Summary, error) {
 	var least place.History
+	tenures := map[uint64]bool{0: true} // a node of 0.7.0 or earlier names none
 	for attempt := 1; ; attempt++ {
-		summary, err := create(ctx, from, to, least, progress, attempt < purgeAttempts)
+		summary, err := create(ctx, from, to, least, tenures, progress, attempt < purgeAttempts)
+		if errors.Is(err, errNewTenure) && len(tenures) <= maxTenures {
+			attempt--
+			continue
+		}
 		back, isBack := errors.AsType[*place.PutBackError](err)
 		if !isBack {
 			if errors.Is(err, errPurged) {
@@ -69,27 +78,29 @@ func Create(ctx context.Context, from Cluster, to place.Place, progress Progress
 		if err != nil {
 			return place.Summary{}, err
 		}
-		if attempt >= purgeAttempts || len(outline.lines().Lacks(back.Purges)) > 0 {
+		if attempt >= purgeAttempts || back.Overrun || len(outline.lines().Lacks(back.Purges)) > 0 {
 			least = back.History + 1
 		}
 	}
 }
 
 // create is one attempt. If rows are purged meanwhile, it gives way to the next or, if none follows, names them as gaps.
-func create(ctx context.Context, from Cluster, to place.Place, least place.History, progress Progress, nextFollows bool) (place.Summary, error) {
+func create(
+	ctx context.Context, from Cluster, to place.Place, least place.History, tenures map[uint64]bool, progress Progress, nextFollows bool,
+) (place.Summary, error) {
 	outline, err := firstOutline(ctx, from)
 	if err != nil {
 		return place.Summary{}, err
 	}
+	// Even in doubt that time has passed, as an expiry needs. This machine's clock may be the cause of the doubt.
 	rt, began := to.Runtime, time.UnixMilli(outline.Now)
-	if outline.InDoubt && rt.Now().After(began) {
-		began = rt.Now()
-	}
+	tenures[outline.Tenure] = true
 	draft, err := to.Begin(ctx, outline.Cluster, outline.lines(), began, least)
 	if err != nil {
 		return place.Summary{}, err
 	}
 	c := &creation{rt: rt, from: from, to: to, outline: outline, draft: draft, progress: progress, turns: sched.NewSemaphore(rt, slicesAtOnce)}
+	c.tenures = tenures
 	for {
 		gaps, last, err := c.copyAndConfirm(ctx)
 		if err == nil {
@@ -126,7 +137,8 @@ func (c *creation) copyAndConfirm(ctx context.Context) (gaps []place.Gap, last *
 		if place.IsPartial(gaps) {
 			wait = 0
 		}
-		if last, err = confirmedOutline(ctx, c.rt, c.look, wait); err != nil {
+		last, err = confirmedOutline(ctx, c.rt, c.look, wait)
+		if err = cmp.Or(c.failure.Err(), err); err != nil {
 			return nil, nil, err
 		}
 		if last.PurgeLine <= c.outline.Horizon && c.outline.Horizon <= last.Horizon {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -14,13 +15,21 @@ const (
 	lookRest  = 20
 	// maxLookRest bounds the rest after a look that waited for silent members.
 	maxLookRest = time.Minute
+	// maxTenures is how often a backup begins again because all of control has restarted.
+	maxTenures = 100
 )
+
+// errNewTenure ends an attempt. The site may have been put back, and would then not name the purges that erased what was read before.
+var errNewTenure = errors.New("control keeps restarting")
 
 // look asks for a confirmed outline. If that has all purges, it checks the files whose blocks had been read before.
 func (c *creation) look(ctx context.Context, req *Inquiry) (*Outline, error) {
 	end := c.draft.BeginLook()
 	outline, err := c.from.Outline(ctx, req)
-	if err == nil && (outline.Unconfirmed == "" || outline.AllPurges) {
+	if err == nil && (c.newTenure || !c.tenures[outline.Tenure]) {
+		c.tenures[outline.Tenure], c.newTenure = true, true
+		c.failure.Set(errNewTenure)
+	} else if err == nil && (outline.Unconfirmed == "" || outline.AllPurges) {
 		end(ctx, outline.decidedPurges())
 	}
 	return outline, err

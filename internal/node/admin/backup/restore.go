@@ -124,7 +124,7 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 	if len(r.report.Backup.Damage) > 0 {
 		r.report.Backup.State = place.Damaged
 	}
-	return r.report, shortcoming
+	return r.report, errors.Join(shortcoming, r.overrun(ctx))
 }
 
 func (r *restoration) giveDays(ctx context.Context, days []dayPlan) error {

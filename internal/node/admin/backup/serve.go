@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
@@ -95,6 +96,7 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 			outline.Coming = append(outline.Coming, place.Cut{Tenant: rule.Name, Before: rule.Floor})
 		}
 	}
+	outline.Deletions, outline.Tenure = deletionsIn(visible.Rules), view.Tenure().ID
 	for _, p := range visible.Rules.Purges() {
 		outline.Purges = append(outline.Purges, place.Cut{Tenant: p.Tenant, Before: p.Before})
 	}
@@ -110,6 +112,19 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 	}
 	outline.Shards = append(outline.Shards, unplaced...)
 	return outline, nil
+}
+
+func deletionsIn(rules tenant.Rules) place.Deletions {
+	all := place.Deletions{}
+	for _, r := range rules.All() {
+		if len(r.Reopenings) == 0 {
+			continue
+		}
+		if all[r.Name] = r.Reopenings; r.DeletedForGood() {
+			all[r.Name] = append(slices.Clip(r.Reopenings), r.Floor)
+		}
+	}
+	return all
 }
 
 // Survey implements Cluster.

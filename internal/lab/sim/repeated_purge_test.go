@@ -1,0 +1,68 @@
+package sim_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
+)
+
+func (s *story) repeatPurge(as place.Reopening) error {
+	return s.Order(sim.Doomed, func(ctx context.Context, a *admin.Admin) (admin.Tenants, error) {
+		return a.RepeatPurge(ctx, sim.Doomed, as, false)
+	})
+}
+
+func (s *story) outline() *backup.Outline {
+	outline, err := s.a.Backups().Outline(context.Background(), &backup.Inquiry{Confirm: true})
+	s.NoError(err)
+	return outline
+}
+
+func TestARepeatedPurgeSparesTheRowsAfterItsFloor(t *testing.T) {
+	for version, at := range versions {
+		t.Run(version, func(t *testing.T) {
+			playTenants(t, func(s *story) {
+				as := place.Reopening{Cluster: "another", Floor: s.World.Now().Add(time.Hour).UnixMilli()}
+				s.ErrorContains(s.repeatPurge(as), "the identity")
+				as.Cluster = s.outline().Cluster.String()
+				s.ErrorContains(s.repeatPurge(as), "no deletion can have")
+				as.Floor = s.World.Now().Add(-10 * oneDay).UnixMilli()
+				for range 2 {
+					s.NoError(s.repeatPurge(as))
+				}
+				s.Sleep(10 * time.Minute)
+				s.Empty(s.Holders(sim.Doomed, as.Floor))
+				s.whole(s.Hosts...)
+				s.NoError(s.DeleteTenant(deleteNow))
+				s.ErrorContains(s.repeatPurge(as), "up to a later time")
+			}, at)
+		})
+	}
+}
+
+func TestABackupRecordsWhereATenantWasReopened(t *testing.T) {
+	playTenants(t, func(s *story) {
+		floors := []int64{0}
+		for range 2 {
+			s.NoError(s.DeleteTenant(deleteNow)) // no row was taken from this floor
+			s.NoError(s.DeleteTenant(deleteNow))
+			floors = append(floors, s.a.Node.View.Tenant(sim.Doomed).Floor)
+			s.Equal(floors, s.outline().Deletions[sim.Doomed])
+			s.NoError(s.reopen())
+			s.Equal(floors, s.outline().Deletions[sim.Doomed])
+		}
+		to := s.NewPlace()
+		s.backUp(s.a, to, place.Whole)
+		as, err := to.Reopening(context.Background(), sim.Doomed)
+		s.NoError(err)
+		rule := s.a.Node.View.Tenant(sim.Doomed)
+		s.Equal(place.Reopening{Cluster: s.outline().Cluster.String(), Floor: rule.Floor, AnnexFloor: rule.AnnexFloor}, as)
+		_, err = to.Reopening(context.Background(), sim.Namesake)
+		s.ErrorContains(err, "records no purge")
+	})
+}

@@ -1,0 +1,25 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// overrun fails if the backups have rows that the cluster cannot take, because a repeated deletion has purged their times.
+func (r *restoration) overrun(ctx context.Context) (err error) {
+	if !r.sameCluster() {
+		return nil
+	}
+	for _, m := range r.sources {
+		tenants := slices.DeleteFunc(r.from.Overrun(ctx, m, r.target.lines()), func(t string) bool { return r.req.Tenant != "" && t != r.req.Tenant })
+		if n := len(tenants); n > 0 {
+			err = errors.Join(err, fmt.Errorf("what some tenants saved after their reopening was not restored (%d: %s), because this cluster "+
+				"was rolled back and has purged them again, up to a later time. The place keeps it for one retention: "+
+				"restore it into another cluster with --backup %s --tenant NAME --include-deleted", n, strings.Join(tenants[:min(n, maxNamed)], ", "), m.ID))
+		}
+	}
+	return err
+}

@@ -27,7 +27,7 @@ var backupBugs = []bug{
 		{"node/admin/backup/create.go", "gaps, last.Cuts,", "gaps, outline.Cuts,"},
 	}},
 	{"backup: the command's clock dates it", "TestABackupIsDatedByTheClustersTime", []edit{
-		{"node/admin/backup/create.go", "outline.InDoubt && rt.Now().After(began)", "true"},
+		{"node/admin/backup/create.go", "time.UnixMilli(outline.Now)", "to.Runtime.Now()"},
 	}},
 	{"backup: a manifest's undone purge begins no history", "TestABackupOfASiteThatWasPutBackBeginsAHistory", []edit{
 		{"storage/place/draft.go", "d.admit(base.Purges)", "d.admit(nil)"},

@@ -30,15 +30,23 @@ type creation struct {
 	copied   atomic.Int64
 	// purges has, for each tenant with purged rows, the time before which they lie.
 	purges map[string]int64
-	// tenures has those of control that the command has seen. newTenure says that this attempt has met another.
-	tenures   map[uint64]bool
-	newTenure bool
+	learnt *lessons
 	// unread counts the files that may still have some, since they could not be read.
 	unread int
 	// turns is held by each cell that is being copied.
 	turns *sched.Semaphore
 	// failure ends the backup, and leaves it unfinished. Rows that the cluster cannot supply are only a gap.
 	failure sched.FirstError
+}
+
+// lessons is what one attempt at a backup passes to the next.
+type lessons struct {
+	// least is the lowest history that can take the backup.
+	least place.History
+	// tenures has those of control that have been seen.
+	tenures map[uint64]bool
+	// horizon is set once an attempt has met another tenure. The next one keeps it.
+	horizon *extent.Day
 }
 
 // shard is how far the backup has got with some keys.
@@ -58,11 +66,10 @@ type shard struct {
 
 // Create backs a cluster up. If the cluster cannot supply every saved row, the backup is partial and names its gaps.
 func Create(ctx context.Context, from Cluster, to place.Place, progress Progress) (place.Summary, error) {
-	var least place.History
-	tenures := map[uint64]bool{0: true} // a node of 0.7.0 or earlier names none
+	learnt := &lessons{tenures: map[uint64]bool{0: true}} // a node of 0.7.0 or earlier names none
 	for attempt := 1; ; attempt++ {
-		summary, err := create(ctx, from, to, least, tenures, progress, attempt < purgeAttempts)
-		if errors.Is(err, errNewTenure) && len(tenures) <= maxTenures {
+		summary, err := create(ctx, from, to, learnt, progress, attempt < purgeAttempts)
+		if errors.Is(err, errNewTenure) && len(learnt.tenures) <= maxTenures {
 			attempt--
 			continue
 		}
@@ -79,28 +86,29 @@ func Create(ctx context.Context, from Cluster, to place.Place, progress Progress
 			return place.Summary{}, err
 		}
 		if attempt >= purgeAttempts || back.Overrun || len(outline.lines().Lacks(back.Purges)) > 0 {
-			least = back.History + 1
+			learnt.least = back.History + 1
 		}
 	}
 }
 
 // create is one attempt. If rows are purged meanwhile, it gives way to the next or, if none follows, names them as gaps.
-func create(
-	ctx context.Context, from Cluster, to place.Place, least place.History, tenures map[uint64]bool, progress Progress, nextFollows bool,
-) (place.Summary, error) {
+func create(ctx context.Context, from Cluster, to place.Place, learnt *lessons, progress Progress, nextFollows bool) (place.Summary, error) {
 	outline, err := firstOutline(ctx, from)
 	if err != nil {
 		return place.Summary{}, err
 	}
 	// Even in doubt that time has passed, as an expiry needs. This machine's clock may be the cause of the doubt.
 	rt, began := to.Runtime, time.UnixMilli(outline.Now)
-	tenures[outline.Tenure] = true
-	draft, err := to.Begin(ctx, outline.Cluster, outline.lines(), began, least)
+	learnt.tenures[outline.Tenure] = true
+	if learnt.horizon != nil {
+		outline.Horizon, learnt.horizon = min(outline.Horizon, max(*learnt.horizon, outline.PurgeLine)), nil
+	}
+	draft, err := to.Begin(ctx, outline.Cluster, outline.lines(), began, learnt.least)
 	if err != nil {
 		return place.Summary{}, err
 	}
 	c := &creation{rt: rt, from: from, to: to, outline: outline, draft: draft, progress: progress, turns: sched.NewSemaphore(rt, slicesAtOnce)}
-	c.tenures = tenures
+	c.learnt = learnt
 	for {
 		gaps, last, err := c.copyAndConfirm(ctx)
 		if err == nil {

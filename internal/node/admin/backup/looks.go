@@ -26,8 +26,8 @@ var errNewTenure = errors.New("control keeps restarting")
 func (c *creation) look(ctx context.Context, req *Inquiry) (*Outline, error) {
 	end := c.draft.BeginLook()
 	outline, err := c.from.Outline(ctx, req)
-	if err == nil && (c.newTenure || !c.tenures[outline.Tenure]) {
-		c.tenures[outline.Tenure], c.newTenure = true, true
+	if err == nil && (c.learnt.horizon != nil || !c.learnt.tenures[outline.Tenure]) {
+		c.learnt.tenures[outline.Tenure], c.learnt.horizon = true, new(c.outline.Horizon)
 		c.failure.Set(errNewTenure)
 	} else if err == nil && (outline.Unconfirmed == "" || outline.AllPurges) {
 		end(ctx, outline.decidedPurges())

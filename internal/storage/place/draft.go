@@ -299,6 +299,9 @@ func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum
 	}
 	summary := l.summarize(m)
 	summary.Supersedes = d.supersedes
+	if err := p.put(ctx, string(m.ID)+doneSuffix, nil); err != nil {
+		return Summary{}, err
+	}
 	return summary, p.Bucket.Delete(ctx, string(m.ID)+begunSuffix)
 }
 

@@ -230,7 +230,7 @@ func (l *listing) unused(inUse []File, all bool) (names []string) {
 		rows := strings.TrimSuffix(name, damagedSuffix)
 		writer, _, isRows := parseRowsName(rows)
 		spare := isRows && all && !used[rows]
-		for _, suffix := range []string{manifestSuffix, begunSuffix, floorSuffix} {
+		for _, suffix := range []string{manifestSuffix, begunSuffix, doneSuffix, floorSuffix} {
 			if id, ok := idIn(name, suffix); ok {
 				writer, spare = id, true
 			}

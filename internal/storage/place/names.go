@@ -15,6 +15,7 @@ import (
 const (
 	clusterSuffix  = ".cluster"
 	begunSuffix    = ".begun"
+	doneSuffix     = ".done"
 	manifestSuffix = ".backup"
 	floorSuffix    = ".floor"
 	lookSuffix     = ".look"

@@ -91,8 +91,9 @@ func (l *listing) has(name string) bool {
 	return ok
 }
 
+// finished goes by a file that is added, since a copy of the place may miss a deletion. Release 0.7.0 and earlier added none.
 func (l *listing) finished(id ID) bool {
-	return l.has(string(id)+manifestSuffix) && !l.has(string(id)+begunSuffix)
+	return l.has(string(id)+manifestSuffix) && (l.has(string(id)+doneSuffix) || !l.has(string(id)+begunSuffix))
 }
 
 // fault says what a listing shows to be wrong with a file, if anything.

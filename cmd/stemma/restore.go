@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
@@ -42,10 +43,22 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 		return err
 	case len(restored.Backup.Damage) > 0:
 		return fmt.Errorf("backup %s is damaged, and only its intact rows were restored", restored.Backup.ID)
-	case len(restored.Days) == 0 && !restored.RuleGroups:
-		return fmt.Errorf("nothing was restored: backup %s has no such rows on the days that the cluster keeps", restored.Backup.ID)
 	}
-	return nil
+	return checkRestoredAny(req, restored)
+}
+
+// checkRestoredAny fails a restore of no day, unless rule groups and limits are all that it was asked for, or groups all that there is.
+func checkRestoredAny(req backup.Request, r backup.Restored) error {
+	what := "no day"
+	switch {
+	case len(r.Days) > 0:
+		return nil
+	case !r.RuleGroups && !r.Limits:
+		what = "nothing"
+	case req.MinTime >= extent.LastingDay.Start(), r.RuleGroups && req.MinTime == math.MinInt64 && len(r.Expired)+len(r.Hidden) == 0:
+		return nil
+	}
+	return fmt.Errorf("%s was restored: backup %s has no such rows on the days that the cluster keeps", what, r.Backup.ID)
 }
 
 func (c *restoreCmd) abandon(ctx context.Context, req backup.Request) error {

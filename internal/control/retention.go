@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
@@ -101,8 +102,8 @@ func (t *term) nextCalendar(s *state) calendar.Calendar {
 			note(extent.DayOf(doubt.Until))
 		}
 		for _, loss := range r.Losses {
-			if !loss.IsMark() { // purging a day for its mark would keep a restore from ever bringing it
-				note(lastDay(loss))
+			if !loss.IsMark() && !loss.IsLasting() { // purging a day for its mark would keep a restore from ever bringing it
+				note(loss.LastDay())
 			}
 		}
 	}
@@ -143,24 +144,18 @@ func (t *term) announceCalendar(before, after calendar.Calendar) {
 	}
 }
 
-// dropPurged drops the doubts and losses that lie wholly before the purge line.
+// dropPurged drops the doubts and losses that lie before the purge line, except for rule groups and limits, which never expire.
 func (d *draft) dropPurged() {
-	oldDoubt := func(doubt quorum.Doubt) bool { return extent.DayOf(doubt.Until) < d.PurgeLine }
-	oldLoss := func(loss quorum.Loss) bool { return lastDay(loss) < d.PurgeLine }
 	for _, r := range d.table { // an edit swaps one record in place
-		if (slices.ContainsFunc(r.Doubts, oldDoubt) || slices.ContainsFunc(r.Losses, oldLoss)) && d.confirmed(r) {
-			d.edit(r, func(r *quorum.Record) {
-				r.Doubts, r.Losses = slices.DeleteFunc(r.Doubts, oldDoubt), slices.DeleteFunc(r.Losses, oldLoss)
-			})
+		if !r.HasExpired(d.PurgeLine) || !d.confirmed(r) {
+			continue
 		}
+		d.edit(r, func(r *quorum.Record) {
+			if left := r.Expire(d.PurgeLine); d.version() >= compat.V7 { // version 6 has neither
+				r.Outlast(left)
+			}
+		})
 	}
-}
-
-func lastDay(loss quorum.Loss) extent.Day {
-	if loss.Extent.IsEmpty() {
-		return extent.DayOf(loss.MaxTime)
-	}
-	return loss.Day
 }
 
 // recoverCalendar gives a rebuilt control the calendar that the witnesses remember.

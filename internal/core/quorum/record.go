@@ -123,6 +123,8 @@ type Loss struct {
 	At      int64         `cbor:"6,keyasint"` // when it was accepted, Unix milliseconds
 	// Recovered is those of the writes that have since had three copies again.
 	Recovered extent.Extent `cbor:"7,keyasint,omitzero"`
+	// Settled says that an operator has checked the rule groups and limits since, so that those are not marked for it.
+	Settled bool `cbor:"8,keyasint,omitempty"`
 	// Unrestored is set in a restore's mark, whose Extent is empty.
 	Unrestored *Unrestored `cbor:"20,keyasint,omitempty"`
 }

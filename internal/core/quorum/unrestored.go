@@ -49,9 +49,11 @@ func (u *Unrestored) Touches(tenant string, keys extent.Ranges) bool {
 // IsMark reports whether a restore has recorded the loss.
 func (l Loss) IsMark() bool { return l.Unrestored != nil }
 
-// ShownLosses returns the losses, less the marks that no answer has unless the horizon moves back.
+// ShownLosses returns the losses, less the marks that no answer has unless the horizon moves back, and what is left of settled doubts.
 func (r *Record) ShownLosses(horizon extent.Day) []Loss {
-	return slices.DeleteFunc(slices.Clone(r.Losses), func(l Loss) bool { return l.IsMark() && extent.DayOf(l.MaxTime) < horizon })
+	return slices.DeleteFunc(slices.Clone(r.Losses), func(l Loss) bool {
+		return l.IsMark() && extent.DayOf(l.MaxTime) < horizon || l.Extent.IsEmpty() && len(l.Warns()) == 0
+	})
 }
 
 // Lift takes out of the marks what a restore has settled. A backup that is no older than a mark's has the mark's rows, or
@@ -113,6 +115,7 @@ func JoinMarks(marks []Loss) Loss {
 	writes := make([]extent.Extent, len(marks))
 	for i, mark := range marks {
 		all.MinTime, all.MaxTime = min(all.MinTime, mark.MinTime), max(all.MaxTime, mark.MaxTime)
+		all.At, all.Settled = max(all.At, mark.At), all.Settled && mark.Settled
 		u.Keys, writes[i] = u.Keys.Union(mark.Unrestored.Keys), mark.Unrestored.Writes
 		named = named && !writes[i].IsEmpty() && extent.DayOf(mark.MinTime) == extent.DayOf(marks[0].MinTime)
 	}
@@ -124,21 +127,26 @@ func JoinMarks(marks []Loss) Loss {
 }
 
 // Coarsen joins the marks of what each restore's backup lacks into one. No row loses its mark.
+// Those of the lasting day are joined apart, or the one would cover all the future.
 func (r *Record) Coarsen() {
+	type kind struct {
+		restore Restore
+		lasting bool
+	}
 	var left []Loss
-	var restores []Restore
-	lacking := map[Restore][]Loss{}
+	var kinds []kind
+	lacking := map[kind][]Loss{}
 	for _, l := range r.Losses {
 		if !l.IsMark() || l.Unrestored.Pending {
 			left = append(left, l)
 			continue
 		}
-		of := l.Unrestored.Restore
+		of := kind{l.Unrestored.Restore, l.IsLasting()}
 		if lacking[of] = append(lacking[of], l); len(lacking[of]) == 1 {
-			restores = append(restores, of)
+			kinds = append(kinds, of)
 		}
 	}
-	for _, of := range restores {
+	for _, of := range kinds {
 		left = append(left, JoinMarks(lacking[of]))
 	}
 	r.Losses = left

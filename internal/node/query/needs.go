@@ -24,6 +24,8 @@ type Needs struct {
 type Lack struct {
 	Gap
 	Writes extent.Extent
+	// Settled is that of the quorum.Loss.
+	Settled bool `cbor:",omitempty"`
 }
 
 // Need is some writes of one day, on the keys of one shard and, if the day is closed, one shelf.
@@ -103,6 +105,7 @@ func (s *shardRead) recordedLacks() (lacks []Lack) {
 			lack := Lack{Gap: gap}
 			for _, loss := range losses {
 				lack.Writes, lack.Accepted = loss.Extent.ClipTo(s.keys), !loss.IsMark() || !loss.Unrestored.Pending
+				lack.Settled = loss.Settled
 			}
 			lacks = append(lacks, lack)
 		}

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
@@ -284,33 +282,6 @@ func (s *shardRead) suits(ahead *fetch, best quorum.NodeID, req *readRequest) bo
 	default:
 		return ahead.first == best && len(req.Want.Subtract(ahead.req.Want)) == 0
 	}
-}
-
-// recordedGaps returns the record's doubts and accepted losses that touch the selection.
-func (s *shardRead) recordedGaps(heard answers) (gaps []Gap) {
-	annex := rows.IsAnnex(s.sel.Tenant) // its rows are not dated when they are written, so any may be in doubt
-	for _, doubt := range s.rec.Doubts {
-		if annex || s.sel.MinTime <= doubt.Until {
-			gap := s.gap(s.rec.Keys, fmt.Sprintf("the last writes on %s are in doubt (%s); see `stemma holes`", joinNodes(doubt.Nodes), doubt.Cause), nil)
-			gap.MaxTime = min(gap.MaxTime, doubt.Until)
-			gaps = append(gaps, gap)
-		}
-	}
-	for _, loss := range s.rec.Losses {
-		if loss.IsMark() {
-			gaps = append(gaps, s.markedGaps(loss)...)
-			continue
-		}
-		ours := loss.Extent.ClipTo(s.keys).Subtract(heard.unrelated().On(loss.Day))
-		if (annex && loss.Extent.IsEmpty()) || s.sel.Overlaps(loss.MinTime, loss.MaxTime) && (loss.Extent.IsEmpty() || !ours.IsEmpty()) {
-			gaps = append(gaps, Gap{
-				Shard: s.rec.Keys, MinTime: loss.MinTime, MaxTime: loss.MaxTime,
-				// The reason is left out: it may be about another tenant of the shard.
-				Cause: "an operator accepted their loss; see `stemma holes`", Accepted: true,
-			})
-		}
-	}
-	return gaps
 }
 
 func (s *shardRead) unaccepted(c extent.ByDay) extent.ByDay {

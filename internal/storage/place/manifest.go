@@ -94,6 +94,8 @@ type Gap struct {
 	Accepted bool `json:"accepted" cbor:"5,keyasint"`
 	// Writes are the missing ones, if they are known. They are of the day of MinTime.
 	Writes extent.Extent `json:"-" cbor:"6,keyasint,omitzero"`
+	// Settled says that an operator had checked the rule groups and limits since the loss.
+	Settled bool `json:"settled,omitempty" cbor:"7,keyasint,omitempty"`
 }
 
 func (m *Manifest) began() time.Time { return time.UnixMilli(m.Began).UTC() }
@@ -126,6 +128,7 @@ func decodeManifest(encoded []byte) (*Manifest, error) {
 			return nil, fmt.Errorf("%w: it lists %q", ErrDamaged, f.Name)
 		}
 	}
+	m.Gaps = withLasting(m.Gaps, m.ID)
 	return m, nil
 }
 

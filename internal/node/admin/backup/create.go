@@ -212,7 +212,9 @@ func (c *creation) copyShard(ctx context.Context, s *shard, held extent.ByDay) e
 	before := slices.Clone(cells)
 	s.gaps, s.done, s.advanced = nil, !needs.Unvouched, false
 	for _, g := range needs.Gaps {
-		s.gaps = append(s.gaps, place.Gap{Keys: g.Shard, MinTime: g.MinTime, MaxTime: g.MaxTime, Cause: g.Cause, Accepted: g.Accepted, Writes: g.Writes})
+		s.gaps = append(s.gaps, place.Gap{
+			Keys: g.Shard, MinTime: g.MinTime, MaxTime: g.MaxTime, Cause: g.Cause, Accepted: g.Accepted, Writes: g.Writes, Settled: g.Settled,
+		})
 	}
 	refusals := make([]error, len(cells))
 	err = c.failure.Each(c.rt, len(cells), slicesAtOnce, func(i int) error {

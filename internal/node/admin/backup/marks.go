@@ -51,8 +51,11 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 		}
 	}
 	for _, gap := range r.manifest.Gaps {
-		if err := r.markGap(ctx, m, r.widened(gap, newest)); err != nil {
-			return err
+		for _, p := range r.timesOf(gap, newest) {
+			gap.MinTime, gap.MaxTime = p.MinTime, p.MaxTime
+			if err := r.markGap(ctx, m, gap); err != nil {
+				return err
+			}
 		}
 	}
 	if err := r.markLeftOut(ctx, m); err != nil {
@@ -63,7 +66,7 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 	err := r.failure.Each(r.rt, len(days), slicesAtOnce, func(i int) error {
 		d := days[i]
 		last := min(d.day.End(), newest)
-		if d.day == extent.LastingDay && r.report.RuleGroups {
+		if d.day == extent.LastingDay && (r.report.RuleGroups || r.report.Limits) {
 			last = d.day.End()
 		} else if !slices.Contains(r.report.Days, d.day) {
 			return nil
@@ -80,16 +83,19 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 	return err
 }
 
-// widened returns a gap with the times at which its rows may lie, given that of the backup's newest row.
+// timesOf returns the times at which a gap's rows may lie, given that of the backup's newest row.
 // The releases that recorded no purge line could put writes at the wrong time of their day.
-func (r *restoration) widened(gap place.Gap, newest int64) place.Gap {
+func (r *restoration) timesOf(gap place.Gap, newest int64) extent.Periods {
 	latest, day := max(r.manifest.Began+maxLead.Milliseconds(), newest), extent.DayOf(gap.MinTime)
-	if gap.MaxTime == math.MaxInt64 {
+	switch endless := gap.MaxTime > quorum.Lasting.MaxTime; {
+	case endless && r.manifest.ID.MayHaveLasting():
+		return quorum.Doubted(gap.MinTime, latest)
+	case endless:
 		gap.MaxTime = latest
-	} else if r.manifest.PurgeLine == nil && day == extent.DayOf(gap.MaxTime) {
+	case r.manifest.PurgeLine == nil && day == extent.DayOf(gap.MaxTime):
 		gap.MinTime, gap.MaxTime = day.Start(), max(gap.MaxTime, min(day.End(), latest))
 	}
-	return gap
+	return extent.Periods{{MinTime: gap.MinTime, MaxTime: gap.MaxTime}}
 }
 
 // markLeftOut notes the days that the cluster hides, since a longer retention would show them without their rows.

@@ -146,17 +146,16 @@ func errDeleted(tenant string) error {
 func (r *restoration) plan(ctx context.Context) (days []dayPlan) {
 	for _, files := range slices.Backward(place.ByDay(r.manifest.Files)) {
 		d := dayPlan{day: files[0].Day, sel: r.selection(files[0].Day)}
+		if d.day == extent.LastingDay {
+			days = append(days, r.planLasting(ctx, d, files)...)
+			continue
+		}
 		// Of a day that was hidden the backup may have only some rows. They can still fill a hole, once their own cluster shows the day again.
 		wanted := d.day >= r.manifest.Horizon || (r.sameCluster() && d.day >= r.target.Horizon)
 		if d.files = d.sel.among(files); len(d.files) == 0 || !wanted {
 			continue
 		}
 		tenant := r.req.Tenant
-		if d.day == extent.LastingDay {
-			annex := rows.AnnexOf(tenant)
-			days, r.report.RuleGroups = append(days, d), r.hasRows(ctx, d, max(d.sel.from(annex), cutOf(r.target.Cuts, annex)), d.sel.maxTime)
-			continue
-		}
 		from, shown := d.sel.from(tenant), cutOf(r.target.Cuts, tenant)
 		if d.day < r.target.Horizon {
 			if r.hasRows(ctx, d, from, d.sel.maxTime) {
@@ -283,9 +282,19 @@ func (r *restoration) hasRows(ctx context.Context, d dayPlan, minTime, maxTime i
 	if d.day == extent.LastingDay {
 		tenant = rows.AnnexOf(tenant)
 	}
-	return minTime <= maxTime && slices.ContainsFunc(d.files, func(f place.File) (has bool) {
+	return minTime <= maxTime &&
+		r.anyHasRows(ctx, d.files, func(name string) bool { return name == tenant }, func(string) int64 { return minTime }, maxTime)
+}
+
+// anyHasRows reports whether some file may have rows of a wanted tenant, from that tenant's own time up to maxTime.
+func (r *restoration) anyHasRows(ctx context.Context, files []place.File, wanted func(string) bool, from func(string) int64, maxTime int64) bool {
+	return slices.ContainsFunc(files, func(f place.File) (has bool) {
 		err := r.from.Peek(ctx, f, func(reader *part.Reader) (err error) {
-			has, err = reader.HasRows(tenant, minTime, maxTime)
+			for _, tenant := range reader.Footer().Tenants {
+				if !has && err == nil && wanted(tenant) && from(tenant) <= maxTime {
+					has, err = reader.HasRows(tenant, from(tenant), maxTime)
+				}
+			}
 			return err
 		})
 		return has || err != nil

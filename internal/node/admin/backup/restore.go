@@ -45,8 +45,7 @@ type Restored struct {
 	// Days were restored, or the cluster had them. Expired are older than it keeps.
 	Days    []extent.Day `json:"days"`
 	Expired []extent.Day `json:"days_expired"`
-	// RuleGroups says that the selection has rule groups, or changes of them, and that the cluster has those now.
-	RuleGroups bool `json:"rule_groups,omitempty"`
+	Lasting
 	// Cuts are the deletions whose rows were left out.
 	Cuts []place.Cut `json:"left_out,omitempty"`
 	// Deleted has the tenants that were left out because this cluster has deleted them.
@@ -271,9 +270,7 @@ func (r Restored) Print(w io.Writer) {
 	case n > 0:
 		fmt.Fprintf(w, "Restored %s of backup %s, from %v to %v.\n", humanize.Bytes(uint64(r.Bytes)), r.Backup.ID, r.Days[n-1], r.Days[0])
 	}
-	if r.RuleGroups {
-		fmt.Fprintln(w, "The cluster has the rule groups of the backup, except where it has a later change of one.")
-	}
+	r.print(w)
 	for _, id := range r.Also {
 		fmt.Fprintf(w, "Rows that it lacks were taken from backup %s, of another history.\n", id)
 	}

@@ -20,8 +20,8 @@ func (s *Server) dropAnnexesAtV6(lists ...*[]place.Cut) {
 
 // refuseGroupsAtV6 keeps annexes out of a cluster that may go back to 0.6, which would not purge them with their tenants.
 func (r *restoration) refuseGroupsAtV6() error {
-	if !r.report.RuleGroups {
+	if !r.report.RuleGroups && !r.report.Limits {
 		return nil
 	}
-	return r.target.Version.Require(compat.V7, "a restore of rule groups, which --to leaves out,")
+	return r.target.Version.Require(compat.V7, "a restore of rule groups or limits, which --to leaves out,")
 }

@@ -42,10 +42,10 @@ func (v *Verifier) serveUnclaimed(_ context.Context, req *unclaimedRequest) (*[]
 	}
 	for _, r := range v.View.Shards(req.Keys) {
 		for _, loss := range r.Losses {
-			regions = append(regions, region{extent.Ranges{r.Keys}, extent.Periods{{MinTime: loss.MinTime, MaxTime: loss.MaxTime}}})
+			regions = append(regions, region{extent.Ranges{r.Keys}, loss.Covers()})
 		}
 		for _, doubt := range r.Doubts {
-			regions = append(regions, region{extent.Ranges{r.Keys}, extent.Periods{{MinTime: req.Day.Start(), MaxTime: doubt.Until}}})
+			regions = append(regions, region{extent.Ranges{r.Keys}, doubt.Covers()})
 		}
 	}
 	return &regions, nil

@@ -1,0 +1,59 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
+)
+
+// Lasting says what became of a backup's rule groups and limits, which are of no day. All is false for those that it lacks.
+type Lasting struct {
+	// RuleGroups says that the selection has rule groups, or changes of them, and that the cluster has those now. Limits says the same of limits.
+	RuleGroups bool `json:"rule_groups,omitempty"`
+	Limits     bool `json:"limits,omitempty"`
+	// These say that the backup has some, which the selection leaves out. Other tenants' groups do not count.
+	RuleGroupsLeftOut bool `json:"rule_groups_left_out,omitempty"`
+	LimitsLeftOut     bool `json:"limits_left_out,omitempty"`
+}
+
+// planLasting returns the plan of the lasting day, if any of its files is selected, and enters in the report what they have.
+func (r *restoration) planLasting(ctx context.Context, d dayPlan, files []place.File) []dayPlan {
+	has := func(keys extent.Range, wanted func(annex string) bool) bool {
+		onKeys := slices.DeleteFunc(slices.Clone(files), func(f place.File) bool { return !f.Extent.Keys().Overlaps(keys) })
+		undeleted := func(annex string) int64 { return max(d.day.Start(), cutOf(r.cuts, annex), cutOf(r.target.Cuts, annex)) }
+		return r.anyHasRows(ctx, onKeys, wanted, undeleted, d.day.End())
+	}
+	ofLimits := func(annex string) bool { return rows.OwnerOf(annex) == rows.ClusterTenant }
+	ofGroups := func(annex string) bool {
+		return !ofLimits(annex) && (r.req.Tenant == "" || r.req.Tenant == rows.OwnerOf(annex))
+	}
+	report, selected := &r.report.Lasting, d.sel.minTime <= d.sel.maxTime
+	if has(d.sel.keys(), ofGroups) {
+		report.RuleGroups, report.RuleGroupsLeftOut = selected, !selected
+	}
+	if selected = selected && r.req.Tenant == ""; has(rows.TenantRange(rows.ClusterTenant), ofLimits) {
+		report.Limits, report.LimitsLeftOut = selected, !selected
+	}
+	if d.files = d.sel.among(files); len(d.files) == 0 {
+		return nil
+	}
+	return []dayPlan{d}
+}
+
+func (l Lasting) print(w io.Writer) {
+	for _, item := range []struct {
+		name, how         string
+		restored, leftOut bool
+	}{{"rule groups", "no --to", l.RuleGroups, l.RuleGroupsLeftOut}, {"limits", "neither --to nor --tenant", l.Limits, l.LimitsLeftOut}} {
+		if item.restored {
+			fmt.Fprintf(w, "The cluster has the %s of the backup, except where it has a later change of one.\n", item.name)
+		} else if item.leftOut {
+			fmt.Fprintf(w, "Left out the %s. To have them, restore with --from %v, and %s.\n", item.name, extent.LastingDay, item.how)
+		}
+	}
+}

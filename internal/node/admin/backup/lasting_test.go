@@ -1,0 +1,93 @@
+package backup_test
+
+import (
+	"context"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/part/parttest"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
+)
+
+// annexed is a cluster whose lasting day has a row in one tenant's annex.
+type annexed struct {
+	*cluster
+	owner string
+}
+
+func (c annexed) Read(ctx context.Context, need *query.Need) (*backup.Slices, error) {
+	if need.Day != extent.LastingDay {
+		return c.cluster.Read(ctx, need)
+	}
+	one := parttest.Series{Series: *rows.NewSeries(rows.AnnexOf(c.owner), rows.EncodeLabels(labels.FromStrings("__name__", "setting")))}
+	one.Append(need.Day.Start(), 1, "")
+	file := parttest.Write(c.t, []parttest.Series{one}, 0)
+	footer := parttest.Open(c.t, file).Footer()
+	slice := place.Slice{Day: need.Day, Extent: writeOf(need.Day), Tenants: footer.Tenants, Blocks: footer.Blocks}
+	return &backup.Slices{Payload: rpc.Payload{Bytes: file[:part.Bytes(footer.Blocks)]}, Slices: []place.Slice{slice}}, nil
+}
+
+func TestARestoreReportsGroupsAndLimitsApart(t *testing.T) {
+	for _, c := range []struct {
+		owner, tenant string
+		to            int64
+		want          backup.Lasting
+	}{
+		{"acme", "", math.MaxInt64, backup.Lasting{RuleGroups: true}},
+		{"acme", "acme", math.MaxInt64, backup.Lasting{RuleGroups: true}},
+		{"acme", "other", math.MaxInt64, backup.Lasting{}},
+		{"acme", "", firstDay.End(), backup.Lasting{RuleGroupsLeftOut: true}},
+		{rows.ClusterTenant, "", math.MaxInt64, backup.Lasting{Limits: true}},
+		{rows.ClusterTenant, "acme", math.MaxInt64, backup.Lasting{LimitsLeftOut: true}},
+		{rows.ClusterTenant, "", firstDay.End(), backup.Lasting{LimitsLeftOut: true}},
+	} {
+		play(t, func(s *scene) {
+			ctx, target := context.Background(), s.newCluster()
+			_, err := backup.Create(ctx, annexed{s.newCluster(firstDay, extent.LastingDay), c.owner}, s.place, func(int64) {})
+			s.NoError(err)
+			target.outline.Version = compat.V7
+			restored, err := backup.Restore(ctx, s.place, target, backup.Request{Tenant: c.tenant, MinTime: math.MinInt64, MaxTime: c.to}, func(int64) {})
+			s.NoError(err)
+			s.Equal(c.want, restored.Lasting, "%+v", c)
+			s.Equal([]extent.Day{firstDay}, restored.Days)
+			s.Equal(c.want.RuleGroups || c.want.Limits, len(target.rows[rows.AnnexOf(c.owner)]) > 0)
+		})
+	}
+}
+
+// The gaps are as release 0.7.0 lists them.
+func TestARestoreMarksGroupsAndLimitsForEveryGapThatMayHideAChange(t *testing.T) {
+	for _, c := range []struct {
+		cause           string
+		end             int64
+		settled, marked bool
+	}{
+		{"the last writes on n1, n2 are in doubt (both lost their disks); see `stemma holes`", firstDay.End(), false, true},
+		{"an operator accepted their loss; see `stemma holes`", firstDay.End(), false, true},
+		{"an operator accepted their loss; see `stemma holes`", firstDay.End(), true, false},
+		{"two members did not answer", math.MaxInt64, false, true},
+		{"the backup that was restored lacks them; see `stemma holes`", firstDay.End(), false, false},
+	} {
+		play(t, func(s *scene) {
+			source, target := s.newCluster(firstDay), s.newCluster()
+			source.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MinTime: firstDay.Start(), MaxTime: c.end, Cause: c.cause}, Settled: c.settled}}
+			target.mustRestore(source.mustBackUp())
+			s.Contains(target.marked("acme"), firstDay)
+			s.Equal(c.marked, slices.ContainsFunc(target.record.Losses, quorum.Loss.Unsettled), "%+v", c)
+			for _, mark := range target.record.Losses {
+				s.Equal(mark.IsLasting(), mark.CoversLasting(), "the future is marked")
+			}
+		})
+	}
+}

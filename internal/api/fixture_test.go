@@ -72,6 +72,8 @@ func limitedFront(t *testing.T, file string) *front {
 type loneCounter struct{ client *quota.Client }
 
 func (loneCounter) Settings() map[quota.Setting]uint32        { return nil }
+func (loneCounter) Standing() quota.Standing                  { return quota.Confirmed }
+func (loneCounter) Confirm(context.Context) bool              { return true }
 func (loneCounter) LimitsChanged()                            {}
 func (loneCounter) Warnings(context.Context, string) []string { return nil }
 func (c loneCounter) Client() *quota.Client                   { return c.client }

@@ -90,6 +90,8 @@ func TestEditsTakeEffectAndBadOnesDoNot(t *testing.T) {
 
 type settings map[quota.Setting]uint32
 
+func (settings) Standing() quota.Standing                  { return quota.Confirmed }
+func (settings) Confirm(context.Context) bool              { return true }
 func (s settings) Settings() map[quota.Setting]uint32      { return s }
 func (settings) LimitsChanged()                            {}
 func (settings) Warnings(context.Context, string) []string { return nil }

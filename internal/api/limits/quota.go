@@ -1,8 +1,10 @@
 package limits
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/node/ingest"
@@ -15,7 +17,11 @@ const ActiveFor = quota.ActiveFor
 // Quota is one request's view of its tenant. The zero Quota allows everything.
 type Quota struct {
 	Limits
+	// Confined says that the client may not learn of all the tenant's metrics.
+	Confined bool
 	tenant   string
+	registry *Registry
+	standing quota.Standing
 	now      time.Time
 	counters *quota.Client
 	// own is set if the rate is that of the limits file, which each node counts for itself.
@@ -54,8 +60,30 @@ func (q Quota) Admit(ctx context.Context, rows int, series []byte) quota.Verdict
 		return quota.Verdict{}
 	}
 	defer ingest.Pause(ctx)() // the counter may need the tenant's only turn
-	return q.counters.Ask(ctx, req)
+	verdict := q.counters.Ask(ctx, req)
+	if len(verdict.Refused) > 0 {
+		verdict = q.review(ctx, req, verdict)
+	}
+	if q.Confined {
+		verdict.Top = nil
+	}
+	return verdict
 }
+
+// review lets a refusal stand only by a limit that is confirmed, since senders drop such rows.
+func (q Quota) review(ctx context.Context, req quota.Request, refusal quota.Verdict) quota.Verdict {
+	req.Repeated = true // its rows are counted
+	if !q.registry.Confirm(ctx) {
+		return q.counters.Overrule(ctx, req)
+	}
+	if req.ActiveSeries = cmp.Or(q.registry.Of(q.tenant).ActiveSeries, math.MaxUint32); req.ActiveSeries > q.ActiveSeries {
+		return q.counters.Ask(ctx, req)
+	}
+	return refusal
+}
+
+// MayBeOld reports whether the node's last look for changes of the limits has failed.
+func (q Quota) MayBeOld() bool { return q.standing != quota.Confirmed }
 
 // ReturnRows gives back rows that could not be saved, so that the tenant does not pay for retries that the cluster caused.
 func (q Quota) ReturnRows(ctx context.Context, rows int) {

@@ -43,6 +43,8 @@ type Registry struct {
 // Cluster has the limits that are set for all nodes, and the counts that they share. *quota.Service implements it.
 type Cluster interface {
 	Settings() map[quota.Setting]uint32
+	Standing() quota.Standing
+	Confirm(context.Context) bool
 	Warnings(ctx context.Context, tenant string) []string
 	Client() *quota.Client
 	LimitsChanged()
@@ -136,6 +138,11 @@ func (r *Registry) of(tenant string) (_ Limits, sharedRate bool) {
 	return r.config.Load().of(tenant, r.Cluster.Settings())
 }
 
+// Confirm reports whether the limits that are in force from now on are the cluster's latest.
+func (r *Registry) Confirm(ctx context.Context) bool {
+	return r == nil || r.Cluster == nil || r.Cluster.Confirm(ctx)
+}
+
 // Warnings says why the limits in force may not be what operators last set, or a tenant's count may be short.
 func (r *Registry) Warnings(ctx context.Context, tenant string) []string {
 	if r == nil || r.Cluster == nil {
@@ -146,10 +153,13 @@ func (r *Registry) Warnings(ctx context.Context, tenant string) []string {
 
 // Quota returns a tenant's limits and usage, for one request made at now.
 func (r *Registry) Quota(tenant string, now time.Time) Quota {
-	limits, sharedRate := r.of(tenant)
-	q := Quota{Limits: limits, tenant: tenant, now: now}
+	q := Quota{tenant: tenant, now: now, registry: r}
 	if r != nil && r.Cluster != nil {
-		q.counters = r.Cluster.Client()
+		q.counters, q.standing = r.Cluster.Client(), r.Cluster.Standing()
+	}
+	limits, sharedRate := r.of(tenant)
+	if q.Limits = limits; q.standing == quota.Unread { // a command may have raised the file's rate
+		q.RowsPerSecond = 0
 	}
 	if q.RowsPerSecond == 0 || sharedRate {
 		return q

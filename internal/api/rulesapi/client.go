@@ -48,8 +48,7 @@ func pathOf(names ...string) string {
 
 // Load creates or replaces the groups of a file.
 func (c Client) Load(ctx context.Context, namespace string, file []byte) error {
-	_, _, err := c.call(ctx, http.MethodPost, pathOf(namespace), file)
-	return err
+	return c.change(ctx, http.MethodPost, pathOf(namespace), file)
 }
 
 // Get returns the YAML of a group. With an empty name it is that of a namespace, and with two that of all.
@@ -60,8 +59,7 @@ func (c Client) Get(ctx context.Context, namespace, group string) (text []byte, 
 
 // Delete removes a group, or with an empty name all those of a namespace.
 func (c Client) Delete(ctx context.Context, namespace, group string) error {
-	_, _, err := c.call(ctx, http.MethodDelete, pathOf(namespace, group), nil)
-	return err
+	return c.change(ctx, http.MethodDelete, pathOf(namespace, group), nil)
 }
 
 // State is every group of a tenant, with the outcome of its last evaluation.

@@ -212,20 +212,25 @@ func (s *server) post(w http.ResponseWriter, r *http.Request) error {
 	case file.Namespace != "" && string(file.Namespace) != id.Namespace:
 		return badRequest(fmt.Errorf("the file is for the namespace %.256q, and the URL names %q", file.Namespace, id.Namespace))
 	}
-	return accepted(w, s.ruler.Put(r.Context(), id.Tenant, id.Namespace, file.Groups, int(cmp.Or(l.RuleGroups, DefaultGroups))))
+	ctx, most := r.Context(), int(cmp.Or(l.RuleGroups, DefaultGroups))
+	return steps{
+		whole: func() error { return s.ruler.Put(ctx, id.Tenant, id.Namespace, file.Groups, most) },
+		prepare: func() (ruler.Ticket, error) {
+			return s.ruler.PreparePut(ctx, id.Tenant, id.Namespace, file.Groups, most)
+		},
+		finish: func(t ruler.Ticket) error { return s.ruler.FinishPut(ctx, id.Tenant, id.Namespace, file.Groups, t) },
+	}.serve(w, r)
 }
 
 func (s *server) delete(w http.ResponseWriter, r *http.Request) error {
-	err := s.ruler.Delete(r.Context(), idOf(r))
+	ctx, id := r.Context(), idOf(r)
+	err := steps{
+		whole:   func() error { return s.ruler.Delete(ctx, id) },
+		prepare: func() (ruler.Ticket, error) { return s.ruler.PrepareDelete(ctx, id) },
+		finish:  func(t ruler.Ticket) error { return s.ruler.FinishDelete(ctx, id, t) },
+	}.serve(w, r)
 	if errors.Is(err, ruler.ErrNotFound) {
-		return notFound(idOf(r))
-	}
-	return accepted(w, err)
-}
-
-func accepted(w http.ResponseWriter, err error) error {
-	if err == nil {
-		respondJSON(w, http.StatusAccepted, map[string]string{"status": "success"})
+		return notFound(id)
 	}
 	return err
 }

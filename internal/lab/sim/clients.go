@@ -72,7 +72,7 @@ func (c *Cluster) randomRows() []*Row {
 		case kind == 1:
 			x.extra = rows.EncodeExtra(rows.Extra{Start: x.time - 1})
 		case kind == 2 && len(c.ledger.rows) > 0:
-			if old := pick(c.rand, c.ledger.rows...); rows.OwnerOf(old.series.Tenant) != Ruled {
+			if old := pick(c.rand, c.ledger.rows...); old.series.Tenant != Ruled && !rows.IsAnnex(old.series.Tenant) {
 				s, x.time, x.value = old.series, old.time, pick(c.rand, old.value, x.value)
 			}
 		}

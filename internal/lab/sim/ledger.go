@@ -164,6 +164,9 @@ func (l *ledger) observe(w rows.Write) error {
 	seen := write{id: w.ID, keys: w.Keys, day: w.Day}
 	batch := w.Batch.Unpack()
 	for i, s := range batch.Series {
+		if rows.OwnerOf(s.Tenant()) == rows.ClusterTenant { // a node makes the rows of limits itself, and Limits checks them
+			l.enter(s.Series(), sampleAt(&batch.Samples, i))
+		}
 		r, err := l.find(s.Series(), sampleAt(&batch.Samples, i))
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -62,18 +63,24 @@ func (a *Admin) Limits(ctx context.Context, names ...string) (Limits, error) {
 	return list, nil
 }
 
-// SetLimits saves a change as rows are saved, and has every node that can be reached apply it.
-func (a *Admin) SetLimits(ctx context.Context, change LimitsChange) (Limits, error) {
-	switch err := a.checkLimitsCall(change.Tenants); {
-	case err != nil:
-		return Limits{}, err
-	case change.Defaults == (len(change.Tenants) > 0):
-		return Limits{}, refuse(http.StatusBadRequest, "name either some tenants or the defaults")
-	case len(change.Values) == 0:
-		return Limits{}, refuse(http.StatusBadRequest, "give at least one of the limits %v", quota.Limits)
+// PrepareLimits is the first call of SetLimits. Its basis is the version of the change.
+func (a *Admin) PrepareLimits(ctx context.Context, change LimitsChange) (Basis, error) {
+	if err := a.checkLimitsChange(change); err != nil {
+		return 0, err
 	}
-	late, err := a.cfg.Quota.Set(ctx, choose(change.Defaults, []string{quota.Defaults}, change.Tenants), change.Values)
-	if err != nil {
+	version, err := a.cfg.Quota.Prepare(ctx)
+	return Basis(version), err
+}
+
+// SetLimits saves a change as rows are saved, and has every node that can be reached apply it.
+func (a *Admin) SetLimits(ctx context.Context, version Basis, change LimitsChange) (Limits, error) {
+	if err := a.checkLimitsChange(change); err != nil {
+		return Limits{}, err
+	}
+	late, err := a.cfg.Quota.Set(ctx, uint64(version), choose(change.Defaults, []string{quota.Defaults}, change.Tenants), change.Values)
+	if errors.Is(err, quota.ErrUnprepared) {
+		return Limits{}, errOvertaken
+	} else if err != nil {
 		return Limits{}, err
 	}
 	a.cfg.Log.Info("changed limits", "tenants", shortened(change.Tenants), "defaults", change.Defaults, "limits", change.values().Encode())
@@ -82,6 +89,18 @@ func (a *Admin) SetLimits(ctx context.Context, change LimitsChange) (Limits, err
 		clear(list.Tenants)
 	}
 	return list, err
+}
+
+func (a *Admin) checkLimitsChange(change LimitsChange) error {
+	switch err := a.checkLimitsCall(change.Tenants); {
+	case err != nil:
+		return err
+	case change.Defaults == (len(change.Tenants) > 0):
+		return refuse(http.StatusBadRequest, "name either some tenants or the defaults")
+	case len(change.Values) == 0:
+		return refuse(http.StatusBadRequest, "give at least one of the limits %v", quota.Limits)
+	}
+	return nil
 }
 
 func (a *Admin) checkLimitsCall(names []string) error {
@@ -94,17 +113,30 @@ func (a *Admin) checkLimitsCall(names []string) error {
 	return nil
 }
 
-func (a *Admin) postLimits(ctx context.Context, f *form) (any, error) {
+func (f *form) limitsChange() LimitsChange {
 	change := LimitsChange{Tenants: f.tenants(), Defaults: optional(f, "defaults", strconv.ParseBool), Values: map[quota.Limit]*uint32{}}
 	for _, limit := range quota.Limits {
 		if f.Form.Has(string(limit)) {
 			change.Values[limit] = optional(f, string(limit), parseLimit)
 		}
 	}
+	return change
+}
+
+func (a *Admin) prepareLimits(ctx context.Context, f *form) (Basis, error) {
+	change := f.limitsChange()
+	if f.err != nil {
+		return 0, f.err
+	}
+	return a.PrepareLimits(ctx, change)
+}
+
+func (a *Admin) postLimits(ctx context.Context, f *form) (any, error) {
+	change := f.limitsChange()
 	if f.err != nil {
 		return nil, f.err
 	}
-	return a.SetLimits(ctx, change)
+	return a.SetLimits(ctx, *basisOf(ctx), change)
 }
 
 func parseLimit(text string) (*uint32, error) {
@@ -139,7 +171,7 @@ func (c *Client) SetLimits(ctx context.Context, change LimitsChange) (Limits, er
 	if form.Set("defaults", strconv.FormatBool(change.Defaults)); len(change.Tenants) > 0 {
 		form.Set("tenant", strings.Join(change.Tenants, ","))
 	}
-	return call[Limits](ctx, c, http.MethodPost, "tenants/limits", form)
+	return command[Limits](ctx, c, "tenants/limits", form)
 }
 
 // Print writes a table, with the defaults first.

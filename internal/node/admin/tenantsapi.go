@@ -27,7 +27,7 @@ func (a *Admin) routeTenants(mux *http.ServeMux) {
 	mux.Handle("GET "+Prefix+"tenants/limits", serveJSON(func(ctx context.Context, f *form) (any, error) {
 		return a.Limits(ctx, f.tenants()...)
 	}))
-	mux.Handle("POST "+Prefix+"tenants/limits", serveJSON(a.postLimits))
+	routeCommand(mux, "tenants/limits", a.prepareLimits, a.postLimits)
 	routeCommand(mux, "tenants/delete", a.prepareControl, a.postDeleteTenant)
 	routeCommand(mux, "tenants/reopen", a.prepareControl, a.postReopenTenant)
 	routeCommand(mux, "tenants/repeat-purge", a.prepareControl, a.postRepeatPurge)

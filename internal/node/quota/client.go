@@ -3,6 +3,7 @@ package quota
 import (
 	"context"
 	"maps"
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -121,4 +122,13 @@ func (c *Client) sweep() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.tenants, func(_ string, last contact) bool { return now-last.at > ActiveFor })
+}
+
+// Overrule admits the series that a counter has refused by a limit which cannot be confirmed. The counter learns of them.
+func (c *Client) Overrule(ctx context.Context, req Request) Verdict {
+	req.ActiveSeries = math.MaxUint32
+	if !c.Ask(ctx, req).Uncounted {
+		c.uncounted.Add(1)
+	}
+	return Verdict{Uncounted: true}
 }

@@ -2,7 +2,8 @@
 //
 // One member of a tenant's first shard is its counter, and the node that receives a write asks it once (client.go).
 // A counter stores nothing: it reads the tenant's active series back from the saved rows (counter.go). The limits
-// that an operator has set are rows too (settings.go). Whenever a count cannot be had, the write is admitted.
+// that an operator has set are rows too (settings.go), which every node follows (watch.go).
+// Whenever a count cannot be had, or a limit cannot be confirmed, the write is admitted.
 package quota
 
 import (
@@ -20,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/zeebo/xxh3"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
@@ -61,8 +63,10 @@ type Service struct {
 	client   *Client
 	counter  *Counter
 	settings atomic.Pointer[Settings]
-	// unread is why the settings may not be the latest, if the last look for changes failed.
-	unread atomic.Pointer[error]
+	// look is the last for changes of the settings. looked tells of each, and hurry asks for one.
+	look   atomic.Pointer[look]
+	looked sched.Broadcast
+	hurry  sched.Signal
 	// loading lets one reading of the settings run at a time, so that an older one never replaces a newer.
 	loading *sched.Semaphore
 	// timedOut has the nodes to which the last call failed, and not at once.
@@ -75,9 +79,9 @@ type Service struct {
 
 // New returns a Service that works until life ends, and registers the calls that it serves for other nodes.
 func New(life context.Context, cfg Config) *Service {
-	s := &Service{cfg: cfg, loading: sched.NewSemaphore(cfg.Runtime, 1), started: make(chan struct{})}
+	s := &Service{cfg: cfg, loading: sched.NewSemaphore(cfg.Runtime, 1), started: make(chan struct{}), hurry: sched.NewSignal()}
 	s.settings.Store(&Settings{})
-	s.unread.Store(new(errors.New("the node has just started")))
+	s.look.Store(&look{err: errors.New("the node has just started"), failingSince: cfg.Runtime.Uptime(), standing: Unread})
 	s.counter = NewCounter(life, cfg.Runtime, s.readSeries, cmp.Or(cfg.MemoryBytes, defaultMemoryBytes))
 	s.client = &Client{Runtime: cfg.Runtime, Counters: s.counters, Call: s.call}
 	cfg.Memory.Count("limits", s.counter.maxBytes, s.counter.bytes.Load)
@@ -89,7 +93,7 @@ func New(life context.Context, cfg Config) *Service {
 	})
 	factory := promauto.With(cfg.Metrics)
 	factory.NewCounterFunc(prometheus.CounterOpts{
-		Name: "stemma_limits_uncounted_writes_total", Help: "Writes that were admitted because their tenant's count could not be had.",
+		Name: "stemma_limits_uncounted_writes_total", Help: "Writes that were admitted because their tenant's count or limit could not be had.",
 	}, func() float64 { return float64(s.client.uncounted.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "stemma_limits_memory_bytes", Help: "Memory of the active series that this node counts for tenants' limits.",
@@ -150,6 +154,10 @@ func (s *Service) Members(tenant string) []quorum.NodeID {
 	if rec == nil {
 		return nil
 	}
+	return s.ranked(rec, key)
+}
+
+func (s *Service) ranked(rec *quorum.Record, key extent.Key) []quorum.NodeID {
 	rank := func(n quorum.NodeID) uint64 {
 		rank := xxh3.HashStringSeed(string(n), key.Hi) >> 1
 		if s.hangs(n) {

@@ -2,12 +2,12 @@ package quota
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -23,9 +23,9 @@ import (
 
 const (
 	settingMetric = "limit1"
-	// A node asks whether the settings have changed every watchEvery, and sooner while it is starting or they are changing.
-	watchEvery, watchAgain = 10 * time.Second, time.Second
-	loadTimeout            = 5 * time.Second
+	// intent stands in place of a limit, in a row that only announces a version.
+	intent      Limit = "intent"
+	loadTimeout       = 5 * time.Second
 )
 
 // Limit names one that can be set for the whole cluster.
@@ -56,7 +56,7 @@ type Settings struct {
 	Values map[Setting]uint32
 	// Warnings name the accepted losses that may have undone changes.
 	Warnings []string
-	// version is the highest of any change.
+	// version is the highest of any change or intent.
 	version uint64
 }
 
@@ -65,17 +65,6 @@ func (s *Service) Settings() map[Setting]uint32 { return s.settings.Load().Value
 
 // LimitsChanged tells this node's counter that some limit has changed.
 func (s *Service) LimitsChanged() { s.counter.LimitsChanged() }
-
-// AwaitStart holds a write for a moment if the node has just started, and has yet to read the settings.
-func (s *Service) AwaitStart(ctx context.Context) {
-	select {
-	case <-s.started:
-	default:
-		if len(s.Members(rows.ClusterTenant)) > 0 { // or the write is about to be refused
-			s.cfg.Runtime.Wait(ctx, s.started, patience)
-		}
-	}
-}
 
 func settingsRequest() query.Request {
 	return query.Request{
@@ -115,20 +104,50 @@ func (s *Service) Load(ctx context.Context) (*Settings, error) {
 			settings.Values[setting] = uint32(value)
 		}
 	}
-	if s.settings.Swap(settings).version != settings.version {
+	if !maps.Equal(s.settings.Swap(settings).Values, settings.Values) {
 		s.LimitsChanged()
 	}
 	return settings, nil
 }
 
-// Set changes limits of some tenants. A nil value unsets one. It returns the nodes that did not confirm the change, and learn of it later.
-func (s *Service) Set(ctx context.Context, tenants []string, values map[Limit]*uint32) (late []quorum.NodeID, _ error) {
+// Prepare chooses the version of a change, and saves it as an intent. That changes no limit, and every later change goes above it.
+func (s *Service) Prepare(ctx context.Context) (version uint64, _ error) {
 	before, err := s.Load(ctx)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	now, _ := s.cfg.View.Clock.Now() // one that is in doubt will do
-	version, batch := max(before.version+1, uint64(max(0, now.UnixMilli()))), rows.NewBatch(0)
+	version = max(before.version+1, uint64(max(0, now.UnixMilli())))
+	if err := s.save(ctx, version, []string{Defaults}, map[Limit]*uint32{intent: nil}); err != nil {
+		return 0, fmt.Errorf("no limit was changed: %w", err)
+	}
+	return version, nil
+}
+
+// ErrUnprepared refuses a version that is above all that Prepare has returned.
+var ErrUnprepared = errors.New("no limit was changed, since the change was not prepared; give it again")
+
+// Set changes limits of some tenants, at a version from Prepare. A nil value unsets one.
+// It returns the nodes that did not confirm the change, and learn of it later.
+func (s *Service) Set(ctx context.Context, version uint64, tenants []string, values map[Limit]*uint32) (late []quorum.NodeID, _ error) {
+	switch before, err := s.Load(ctx); {
+	case err != nil:
+		return nil, err
+	case version == 0 || version > before.version:
+		return nil, ErrUnprepared
+	}
+	if err := s.save(ctx, version, tenants, values); err != nil {
+		return nil, fmt.Errorf("the change may not be saved, and is safe to repeat: %w", err)
+	}
+	if late = s.announce(ctx); len(late) > 0 {
+		sched.Sleep(ctx, s.cfg.Runtime, confirmedFor) // after which those refuse no series by the old limits
+	}
+	return late, nil
+}
+
+func (s *Service) save(ctx context.Context, version uint64, tenants []string, values map[Limit]*uint32) error {
+	now, _ := s.cfg.View.Clock.Now() // one that is in doubt will do
+	batch := rows.NewBatch(0)
 	for _, limit := range slices.Sorted(maps.Keys(values)) {
 		set := labels.NewBuilder(labels.FromStrings(rows.MetricName, settingMetric, "limit", string(limit)))
 		if value := values[limit]; value != nil {
@@ -139,12 +158,9 @@ func (s *Service) Set(ctx context.Context, tenants []string, values map[Limit]*u
 			batch.Add(series, extent.LastingTime(now.UnixMilli()), version, "")
 		}
 	}
-	saving, cancel := s.cfg.Runtime.WithTimeout(ctx, 2*loadTimeout)
+	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, 2*loadTimeout)
 	defer cancel()
-	if err := s.cfg.Write(saving, batch); err != nil {
-		return nil, fmt.Errorf("the change may not be saved, and is safe to repeat: %w", err)
-	}
-	return s.announce(ctx), nil
+	return s.cfg.Write(ctx, batch)
 }
 
 // announce has every node read the settings, and returns those that did not.
@@ -162,63 +178,4 @@ func (s *Service) announce(ctx context.Context) []quorum.NodeID {
 		return nil
 	})
 	return slices.DeleteFunc(late, func(n quorum.NodeID) bool { return n == "" })
-}
-
-// serveChanges returns the writes that may have changed the settings, as far as this node knows of them.
-func (s *Service) serveChanges(context.Context, *struct{}) (*extent.Extent, error) {
-	keys, day := rows.MetricRange(rows.ClusterTenant, settingMetric), extent.LastingDay
-	return new(s.cfg.Store.Known(keys, day, day).On(day)), nil
-}
-
-// watch reads the settings at the start, and whenever a member of their shard knows of other writes than before.
-func (s *Service) watch(ctx context.Context) {
-	rt := s.cfg.Runtime
-	for len(s.Members(rows.ClusterTenant)) == 0 {
-		if rt.Wait(ctx, s.cfg.View.Changed(), watchAgain/10); ctx.Err() != nil {
-			return
-		}
-	}
-	// A write may be known before it is saved, so each change is read twice.
-	var readOnce, readTwice extent.Extent
-	start, began := sync.OnceFunc(func() { close(s.started) }), rt.Uptime()
-	for ctx.Err() == nil {
-		known, err := s.changes(ctx)
-		wait := watchEvery
-		if err == nil && !known.Equal(readTwice) {
-			if _, err = s.Load(ctx); err == nil {
-				readOnce, readTwice = known, readOnce
-			}
-		}
-		if s.unread.Store(&err); err != nil || !known.Equal(readTwice) {
-			wait = watchAgain
-		}
-		if err != nil && rt.Uptime()-began < patience { // the members may be starting too
-			wait = watchAgain / 10
-		} else {
-			start()
-		}
-		sched.Sleep(ctx, rt, sched.Jitter(rt, wait))
-	}
-}
-
-// changes returns what the members that answer know between them.
-func (s *Service) changes(ctx context.Context) (known extent.Extent, err error) {
-	if s.Enabled() != nil {
-		return known, nil
-	}
-	answers := 0
-	for _, n := range s.Members(rows.ClusterTenant) {
-		asking, cancel := s.cfg.Runtime.WithTimeout(ctx, callTimeout)
-		reply, failure := changesMethod.Call(asking, s.cfg.Endpoint, s.cfg.View.Addr(n), &struct{}{})
-		cancel()
-		if failure != nil {
-			err = failure
-			continue
-		}
-		known = known.Union(*reply)
-		if answers++; answers > quorum.Replicas/2 {
-			return known, nil
-		}
-	}
-	return known, err
 }

@@ -13,7 +13,7 @@ const lostChanges, lostSeries = "changes of limits may have been lost", "the cou
 
 // Warnings says why Settings may not be what operators last set, or a count of a tenant's series may be short.
 func (s *Service) Warnings(ctx context.Context, tenant string) (warnings []string) {
-	if err := *s.unread.Load(); err != nil {
+	if err := s.look.Load().err; err != nil {
 		warnings = []string{fmt.Sprintf("these limits are in force on this node, but may not be the cluster's latest: %v", err)}
 	} else if s.Enabled() == nil {
 		warnings = s.probe(ctx, lostChanges, settingsRequest())

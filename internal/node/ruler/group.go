@@ -40,7 +40,7 @@ type group struct {
 	// deleted says why it was stopped.
 	deleted atomic.Bool
 
-	// confirmed is the listed version as of the last whole reading of the group.
+	// confirmed is the version that the last whole reading of the group found. That may miss a listed one that is not yet saved.
 	confirmed version
 	// recalled says that its state is from a whole reading, and has been kept up since.
 	recalled bool
@@ -152,7 +152,7 @@ func (g *group) step(ctx context.Context) time.Duration {
 		return min(time.UnixMilli(g.done+g.interval()).Add(wakeEvery).Truncate(wakeEvery).Sub(now), rereadEvery)
 	}
 	g.makeUp(ctx, untilNext())
-	if err != nil {
+	if err != nil || g.confirmed != version(g.listed.Load()) {
 		return max(min(untilNext(), retryEvery), 0)
 	}
 	return max(untilNext(), 0)
@@ -185,7 +185,7 @@ func (g *group) prepare(ctx context.Context) error {
 	defer cancel()
 	if g.confirmed != listed {
 		if err = g.load(ctx); err == nil {
-			g.confirmed = listed
+			g.confirmed = g.stored.version
 		}
 	}
 	if g.stored.Group == nil || g.recalled {

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
@@ -30,10 +29,6 @@ const (
 	hashBits = 19
 	// intent is the bit above those. It marks a row that only announces a version, and is saved before that version is sent.
 	intent version = 1 << hashBits
-	// pieceBytes is the most text in one series.
-	pieceBytes = 32 << 10
-	// changesPerGroup, times the limit on groups, bounds a tenant's changes in a day, since their texts are kept for good.
-	changesPerGroup = 10
 
 	headPrefix, textPrefix = "group1:", "text1:"
 )
@@ -63,8 +58,11 @@ func (id ID) metric() string { return fmt.Sprintf("%s%x", headPrefix, id.hash().
 
 func (id ID) series() *rows.Series {
 	set := labels.FromStrings(rows.MetricName, id.metric(), "tenant", id.Tenant, "namespace", id.Namespace, "group", id.Name)
-	return rows.NewSeries(rows.AnnexOf(id.Tenant), rows.EncodeLabels(set))
+	return rows.NewSeries(rows.AnnexOf(id.Tenant), rows.EncodeLabels(set.WithoutEmpty()))
 }
+
+// namespace names the head of the group's namespace. That has only deletions, which apply to all its groups, even to lost ones that turn up.
+func (id ID) namespace() ID { return ID{Tenant: id.Tenant, Namespace: id.Namespace} }
 
 // version is the Unix milliseconds of a change, or more if an earlier change has those, above its intent bit and its hashBits.
 type version uint64
@@ -73,8 +71,14 @@ func (v version) time() int64   { return int64(v >> (hashBits + 1)) }
 func (v version) hash() uint64  { return uint64(v) % (1 << hashBits) }
 func (v version) deleted() bool { return v.hash() == 0 }
 
+func (v version) isRecent(now time.Time) bool {
+	return now.Sub(time.UnixMilli(v.time())).Abs() < 24*time.Hour
+}
+
+func versionAt(ms int64, hash uint64) version { return version(uint64(ms)<<(hashBits+1) | hash) }
+
 func (v version) next(now time.Time, hash uint64) version {
-	return version(uint64(max(v.time()+1, now.UnixMilli()))<<(hashBits+1) | hash)
+	return versionAt(max(v.time()+1, now.UnixMilli()), hash)
 }
 
 func hashOf(text string) uint64 { return xxh3.HashString(text)%(1<<hashBits-1) + 1 }
@@ -88,7 +92,7 @@ type head struct {
 	dated int64
 	// top is the highest version that has been announced. If that is not its version, a change that failed may yet turn up.
 	top version
-	// recent counts the group's changes in the last day.
+	// recent counts the texts that the group was given in the last day, with those of changes that did not end.
 	recent int
 	former formerVersions
 }
@@ -96,26 +100,32 @@ type head struct {
 // formerVersions are the last ones that a group had before its present one, the latest first.
 type formerVersions [4]version
 
+func idOf(s query.Series) ID {
+	label := func(name string) string { return strings.Clone(rows.LabelValue(s.Labels, name)) }
+	return ID{label("tenant"), label("namespace"), label("group")}
+}
+
 // headOf reads a head's series, less its rows from before a time. With only intents it has version 0, which is a deletion.
 func headOf(s query.Series, from int64, now time.Time) head {
-	label := func(name string) string { return strings.Clone(rows.LabelValue(s.Labels, name)) }
-	h := head{ID: ID{label("tenant"), label("namespace"), label("group")}, key: s.Key}
-	var versions []version
+	h := head{ID: idOf(s), key: s.Key}
+	var versions, recent []version
 	for i, dated := range s.Times {
 		if dated < from {
 			continue
 		}
 		v := version(s.Values[i])
+		if !v.deleted() && v.isRecent(now) {
+			recent = append(recent, v&^intent)
+		}
 		if h.top = max(h.top, v&^intent); v&intent != 0 {
 			continue
 		}
 		if versions = append(versions, v); v > h.version {
 			h.version, h.dated = v, dated
 		}
-		if now.Sub(time.UnixMilli(v.time())).Abs() < 24*time.Hour {
-			h.recent++
-		}
 	}
+	slices.Sort(recent)
+	h.recent = len(slices.Compact(recent))
 	slices.Sort(versions)
 	slices.Reverse(versions)
 	copy(h.former[:], slices.Compact(versions)[min(1, len(versions)):])
@@ -144,7 +154,7 @@ func (d *Doubts) add(what string, gaps query.Gaps) {
 	}
 }
 
-var anyHead = labels.MustNewMatcher(labels.MatchNotEqual, "group", "")
+var anyHead = labels.MustNewMatcher(labels.MatchNotEqual, "namespace", "")
 
 func named(metrics ...string) *labels.Matcher { return oneOf(rows.MetricName, metrics) }
 
@@ -168,7 +178,23 @@ func (r *Ruler) readHeads(ctx context.Context, req query.Request, doubts *Doubts
 			heads = append(heads, h)
 		}
 	}
-	return latestOf(heads, nil), nil
+	return underNamespaces(latestOf(heads, nil)), nil
+}
+
+// underNamespaces applies the deletions of namespaces to the heads of their groups, which follow them in order.
+func underNamespaces(heads []head) []head {
+	var all head
+	for i := range heads {
+		switch h := &heads[i]; {
+		case h.Name == "":
+			all = *h
+		case h.namespace() == all.ID:
+			if h.top = max(h.top, all.top); h.version < all.version {
+				h.version, h.dated = all.version, all.dated
+			}
+		}
+	}
+	return heads
 }
 
 // readTexts returns the texts of one tenant's heads. Those that are not whole are empty.
@@ -229,16 +255,21 @@ func (r *Ruler) readGroups(ctx context.Context, heads []head, doubts *Doubts) (g
 	return groups, err
 }
 
+// headsRequest selects the heads of a tenant, or those that decide on one group if the ID names it.
+func headsRequest(id ID) query.Request {
+	matcher := anyHead
+	if id.Name != "" {
+		matcher = named(id.metric(), id.namespace().metric())
+	}
+	return annexRequest(rows.AnnexOf(id.Tenant), matcher)
+}
+
 // headsOf returns the heads of a tenant, or just those of a namespace or a group if the ID names one.
 func (r *Ruler) headsOf(ctx context.Context, id ID, doubts *Doubts) ([]head, error) {
 	if err := r.Enabled(); err != nil {
 		return nil, err
 	}
-	matcher := anyHead
-	if id.Name != "" {
-		matcher = named(id.metric())
-	}
-	heads, err := r.readHeads(ctx, annexRequest(rows.AnnexOf(id.Tenant), matcher), doubts)
+	heads, err := r.readHeads(ctx, headsRequest(id), doubts)
 	return slices.DeleteFunc(heads, func(h head) bool { return id.Namespace != "" && h.Namespace != id.Namespace }), err
 }
 
@@ -251,144 +282,4 @@ func (r *Ruler) Groups(ctx context.Context, id ID) (_ []Stored, warnings []strin
 	}
 	groups, err := r.readGroups(ctx, heads, &doubts)
 	return groups, doubts.Warnings, cmp.Or(err, doubts.Refusal)
-}
-
-// change is rows that are about to be added to one annex.
-type change struct {
-	annex string
-	now   time.Time
-	dated int64
-	// heads are those that it follows.
-	heads []head
-	// first has the texts and intents, which are saved before the updates of the heads are sent.
-	first, updates *rows.Batch
-}
-
-func (r *Ruler) beginChange(ctx context.Context, id ID) (*change, error) {
-	var doubts Doubts
-	heads, err := r.headsOf(ctx, id, &doubts)
-	if err = cmp.Or(err, doubts.Refusal); err != nil {
-		return nil, err
-	}
-	rule := r.View.Tenant(rows.AnnexOf(id.Tenant)) // the members have just told of any deletion
-	if rule.Deletion != nil {
-		return nil, ErrTenantDeleted
-	}
-	now, _ := r.View.Clock.Now() // one that is in doubt has passed, and so will do
-	dated := max(extent.LastingTime(now.UnixMilli()), rule.Floor)
-	return &change{annex: rule.Name, now: now, dated: dated, heads: heads, first: rows.NewBatch(0), updates: rows.NewBatch(0)}, nil
-}
-
-func (c *change) add(h head, text string) {
-	for piece := 0; text != ""; piece++ {
-		n := min(len(text), pieceBytes)
-		for n < len(text) && !utf8.RuneStart(text[n]) {
-			n--
-		}
-		set := labels.FromStrings(rows.MetricName, h.textMetric(), "piece", fmt.Sprintf("%04d", piece), "text", text[:n])
-		c.first.Add(rows.NewSeries(rows.AnnexOf(h.Tenant), rows.EncodeLabels(set)), h.dated, 0, "")
-		text = text[n:]
-	}
-	c.updates.Add(h.series(), h.dated, uint64(h.version), "")
-}
-
-// replace makes a text the group's, or with none deletes the group. The new version is above all that have been announced.
-func (c *change) replace(h head, text string) {
-	var hash uint64
-	if text != "" {
-		hash = hashOf(text)
-	}
-	h.version, h.dated = h.top.next(c.now, hash), c.dated
-	c.first.Add(h.series(), h.dated, uint64(h.version|intent), "")
-	c.add(h, text)
-}
-
-// repeat confirms a group as it was read. Its rows are saved again, since they may be from a change that failed.
-// It takes a new version only to outrank a later change that was announced, and that the reading has not met.
-func (c *change) repeat(h head, text string) {
-	if h.top > h.version {
-		c.replace(h, text)
-	} else {
-		c.add(h, text)
-	}
-}
-
-func (r *Ruler) commit(ctx context.Context, c *change) error {
-	for _, batch := range []*rows.Batch{c.first, c.updates} {
-		if err := r.Writer.Write(ctx, batch); err != nil {
-			return fmt.Errorf("the change may not be saved, and can safely be sent again: %w", err)
-		}
-	}
-	switch rule := r.View.Tenant(c.annex); { // the members that saved it may have brought a later one
-	case rule.Deletion != nil:
-		return ErrTenantDeleted
-	case c.dated < rule.SureFrom():
-		return errors.New("the tenant was deleted during the change, or its deletion is unconfirmed; send the change again")
-	}
-	return nil
-}
-
-// Put creates or replaces groups of a namespace. A nil error means that all are saved, as rows are. With an
-// error that may pass, some may be. With any other, nothing has changed.
-func (r *Ruler) Put(ctx context.Context, tenant, namespace string, groups []rulefile.Group, maxGroups int) error {
-	c, err := r.beginChange(ctx, ID{Tenant: tenant})
-	if err != nil {
-		return err
-	}
-	var live, recent, added, changed int
-	latest := map[ID]head{}
-	for _, h := range c.heads {
-		if latest[h.ID], recent = h, recent+h.recent; !h.version.deleted() {
-			live++
-		}
-	}
-	texts, olds := make([]string, len(groups)), make([]head, len(groups))
-	for i, g := range groups {
-		encoded, err := json.Marshal(g)
-		if err != nil {
-			return err
-		}
-		id := ID{tenant, namespace, string(g.Name)}
-		texts[i], olds[i] = string(encoded), cmp.Or(latest[id], head{ID: id})
-	}
-	oldTexts, err := r.readTexts(ctx, olds, new(Doubts))
-	if err != nil {
-		return err
-	}
-	for i, h := range olds {
-		if h.version.deleted() {
-			added++
-		}
-		if texts[i] == oldTexts[i] {
-			c.repeat(h, texts[i])
-		} else {
-			c.replace(h, texts[i])
-			changed++
-		}
-	}
-	switch {
-	case added > 0 && live+added > maxGroups:
-		return fmt.Errorf("%w: the tenant would have %d, over the limit rule_groups=%d", ErrTooManyGroups, live+added, maxGroups)
-	case changed > 0 && recent+changed > changesPerGroup*maxGroups:
-		return fmt.Errorf("%w: the limit is %d in a day, which is %d times rule_groups", ErrTooManyChanges, changesPerGroup*maxGroups, changesPerGroup)
-	}
-	return r.commit(ctx, c)
-}
-
-// Delete removes a group, or all those of a namespace if the ID names none.
-func (r *Ruler) Delete(ctx context.Context, id ID) error {
-	c, err := r.beginChange(ctx, id)
-	if err != nil {
-		return err
-	}
-	outcome := ErrNotFound
-	for _, h := range c.heads {
-		if h.version.deleted() {
-			c.repeat(h, "")
-		} else {
-			c.replace(h, "")
-			outcome = nil
-		}
-	}
-	return cmp.Or(r.commit(ctx, c), outcome)
 }

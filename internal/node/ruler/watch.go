@@ -32,6 +32,8 @@ type shard struct {
 	// read is what the last reading went by, and due the uptime of the next in any case.
 	read basis
 	due  time.Duration
+	// wroteAt is the uptime at which the node last learnt of a write.
+	wroteAt time.Duration
 	// listed says that there has been a reading.
 	listed bool
 	// from is the cluster's time from which the node offers to evaluate, or 0.
@@ -101,7 +103,11 @@ func (r *Ruler) refresh(ctx context.Context, s *shard, keys extent.Range, now ba
 	defer cancel()
 	var doubts Doubts
 	heads, err := r.readHeads(ctx, annexRequest(rows.EveryAnnex, anyHead).Within(keys), &doubts)
-	refusal, wait := cmp.Or(err, doubts.Refusal), rereadEvery
+	if !s.read.known.Equal(now.known) {
+		r.locked(func() { s.wroteAt = r.rt.Uptime() })
+	}
+	// A write is known here before it is saved, and until then a reading may miss it. So more follow, ever less often.
+	refusal, wait := cmp.Or(err, doubts.Refusal), min(max(r.rt.Uptime()-s.wroteAt, retryEvery), rereadEvery)
 	if refusal != nil {
 		// A group may be missing only because the reading is short. Each group's own reading decides what it runs.
 		heads, wait = latestOf(s.heads, heads), retryEvery

@@ -54,7 +54,7 @@ var rulerBugs = []bug{
 		{"node/ruler/group.go", "continued.add(own)", "_ = own"},
 	}},
 	{"ruler: loading the same group again leaves it below a failed change", "TestAConfirmedChangeOutranksOneThatFailedBeforeIt", []edit{
-		{"node/ruler/library.go", "if h.top > h.version {", "if false {"},
+		{"node/ruler/change.go", "return h.top > h.version || ", "return "},
 	}},
 	{"ruler: an unfinished restore counts as an accepted loss", "TestRuleGroupsAreRefusedWhileARestoreMayYetChangeThem", []edit{
 		{"node/ruler/library.go", "if !gap.Final() {", "if !gap.Accepted {"},
@@ -63,7 +63,7 @@ var rulerBugs = []bug{
 		{"node/ruler/makeup.go", "(!hasRow && running[i])", "false"},
 	}},
 	{"ruler: a change is not announced", "TestAConfirmedChangeOutranksOneThatFailedBeforeIt", []edit{
-		{"node/ruler/library.go", "c.first.Add(h.series(), h.dated, uint64(h.version|intent)", "c.updates.Add(h.series(), h.dated, uint64(h.version|intent)"},
+		{"node/ruler/change.go", "c.first.Add(h.series(), h.dated, uint64(h.version|intent)", "c.updates.Add(h.series(), h.dated, uint64(h.version|intent)"},
 	}},
 	{"ruler: a shared poll ignores what only the witness knows", "TestRulesThatShareAPollMissNoSavedRow", []edit{
 		{"node/query/witness.go", " || len(other.reply.Known.ClipTo(s.keys).Subtract(own.reply.whole)) > 0", ""},
@@ -72,7 +72,23 @@ var rulerBugs = []bug{
 		{"node/ruler/library.go", "max(v.time()+1, now.UnixMilli())", "now.UnixMilli()"},
 	}},
 	{"ruler: a doubt does not cover rule groups", "TestRuleGroupsAreRefusedInADoubt", []edit{
-		{"node/query/shard.go", "if annex || s.sel.MinTime <= doubt.Until {", "if s.sel.MinTime <= doubt.Until {"},
+		{"node/query/marks.go", "range doubt.Covers() {", "range doubt.Covers()[:1] {"},
+	}},
+	{"ruler: a load after a loss stays below the lost change", "TestALostChangeThatIsRestoredUndoesNoLaterOne", []edit{
+		{"node/ruler/change.go", "return h.version.time() <= c.lostUntil", "return false"},
+	}},
+	{"ruler: a group counts as current at the version that was listed", "TestAChangeThatIsListedBeforeItIsSavedTakesEffect", []edit{
+		{"node/ruler/group.go", "g.confirmed = g.stored.version", "g.confirmed = listed"},
+	}},
+	{"ruler: a second call takes a new version", "TestAnAbandonedChangeOfGroupsOrLimitsUndoesNoLaterOne", []edit{
+		{"node/ruler/ticket.go", "h.dated, uint64(h.version)", "h.dated, uint64(headOf(s, 0, r.rt.Now()).top.next(r.rt.Now(), h.version.hash()))"},
+	}},
+	{"limits: a change is not announced", "TestAnAbandonedChangeOfGroupsOrLimitsUndoesNoLaterOne", []edit{
+		{"node/quota/settings.go", "s.save(ctx, version, []string{Defaults}", "s.save(ctx, 1, []string{Defaults}"},
+		{"node/quota/settings.go", " || version > before.version", " && before != nil"},
+	}},
+	{"limits: members in doubt confirm them", "TestTwoEmptyMembersConfirmNoLimits", []edit{
+		{"node/quota/watch.go", "if len(rec.Doubts) > 0 {", "if false {"},
 	}},
 	{"ruler: a second deletion within the minute spares the groups", "TestRuleGroupsOutlastRetentionAndGoWithTheirTenant", []edit{
 		{"core/tenant/annex.go", "max(r.AnnexFloor, extent.LastingTime(r.Floor)) + 1", "extent.LastingTime(r.Floor) + 1"},

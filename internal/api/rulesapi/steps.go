@@ -1,0 +1,69 @@
+package rulesapi
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/corvane-telemetry/stemma/internal/node/ruler"
+)
+
+// A client may send a change twice: with ticket=new, and then with the ticket of the reply, if that has one.
+// A node of release 0.7.0 ignores the parameter, and makes the whole change in either call.
+const ticketParam, newTicket = "ticket", "new"
+
+// changed is the reply to a change.
+type changed struct {
+	Status string `json:"status"`
+	// Ticket is set if the change is not made yet.
+	Ticket string `json:"ticket,omitempty"`
+}
+
+// steps are the ways to make one change.
+type steps struct {
+	whole   func() error
+	prepare func() (ruler.Ticket, error)
+	finish  func(ruler.Ticket) error
+}
+
+// serve takes the step that a request asks for.
+func (s steps) serve(w http.ResponseWriter, r *http.Request) (err error) {
+	var ticket ruler.Ticket
+	switch params := r.URL.Query(); {
+	case !params.Has(ticketParam):
+		err = s.whole()
+	case params.Get(ticketParam) == newTicket:
+		if ticket, err = s.prepare(); err == nil && ticket.Groups > 0 {
+			respondJSON(w, http.StatusOK, changed{"success", ticket.String()})
+			return nil
+		}
+	default:
+		if ticket, err = ruler.ParseTicket(params.Get(ticketParam)); err != nil {
+			return badRequest(err)
+		}
+		err = s.finish(ticket)
+	}
+	if err == nil {
+		respondJSON(w, http.StatusAccepted, changed{Status: "success"})
+	}
+	return err
+}
+
+// change makes one in two calls, so that it cannot undo a later one if it is given up.
+func (c Client) change(ctx context.Context, method, path string, body []byte) error {
+	path += "?" + ticketParam + "="
+	text, _, err := c.call(ctx, method, path+newTicket, body)
+	if err != nil {
+		return err
+	}
+	var reply changed
+	if err := json.Unmarshal(text, &reply); err != nil || reply.Ticket == "" {
+		return err
+	}
+	if _, _, err = c.call(ctx, method, path+url.QueryEscape(reply.Ticket), body); err != nil {
+		return fmt.Errorf("the change may have been made, and is safe to repeat: %w", err)
+	}
+	return nil
+}

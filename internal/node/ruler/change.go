@@ -1,0 +1,242 @@
+package ruler
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
+)
+
+const (
+	// pieceBytes is the most text in one series.
+	pieceBytes = 32 << 10
+	// changesPerGroup, times the limit on groups, bounds a tenant's changes in a day, since their texts are kept for good.
+	changesPerGroup = 10
+	// maxBlindDeletions bounds the names that a tenant deletes in a day only because a loss may hide them. Each is kept for good too.
+	maxBlindDeletions = 10_000
+)
+
+// change is rows that are about to be added to one annex.
+type change struct {
+	annex string
+	now   time.Time
+	dated int64
+	// lostUntil is the latest time that the version of a lost change can have.
+	lostUntil int64
+	// heads are those that it follows.
+	heads []head
+	// first has the texts, the intents and what is only saved again. updates has the new versions, which are sent once that is saved.
+	first, updates *rows.Batch
+}
+
+func (r *Ruler) beginChange(ctx context.Context, id ID) (*change, error) {
+	var doubts Doubts
+	heads, err := r.headsOf(ctx, id, &doubts)
+	if err = cmp.Or(err, doubts.Refusal); err != nil {
+		return nil, err
+	}
+	rule := r.View.Tenant(rows.AnnexOf(id.Tenant)) // the members have just told of any deletion, and of any loss
+	if rule.Deletion != nil {
+		return nil, ErrTenantDeleted
+	}
+	c := &change{annex: rule.Name, lostUntil: r.lostUntil(id.Tenant), heads: heads, first: rows.NewBatch(0), updates: rows.NewBatch(0)}
+	c.now, _ = r.View.Clock.Now() // one that is in doubt has passed, and so will do
+	c.dated = max(extent.LastingTime(c.now.UnixMilli()), rule.Floor)
+	if c.lostUntil >= extent.LastingDay.Start() {
+		return nil, errors.New("changes of rule groups may have been lost, and control has yet to learn the time of that")
+	}
+	c.now = time.UnixMilli(max(c.now.UnixMilli(), c.lostUntil+1))
+	return c, nil
+}
+
+// lostUntil returns when the last loss that may have taken changes of a tenant's groups was recorded.
+func (r *Ruler) lostUntil(tenant string) int64 {
+	until, keys := int64(math.MinInt64), rows.TenantRange(tenant)
+	for _, rec := range r.View.Shards(keys) {
+		for _, loss := range rec.Losses {
+			if loss.CoversLasting() && (!loss.IsMark() || loss.Unrestored.Touches(tenant, extent.Ranges{keys})) {
+				until = max(until, loss.At)
+			}
+		}
+	}
+	return until
+}
+
+// mayHaveLost reports whether a later change of a head may have been lost with its intent. A restore or a salvage can bring it back.
+func (c *change) mayHaveLost(h head) bool { return h.version.time() <= c.lostUntil }
+
+// mayBeOutranked reports whether a later change than the head's may yet turn up.
+func (c *change) mayBeOutranked(h head) bool { return h.top > h.version || c.mayHaveLost(h) }
+
+func (c *change) addText(h head, text string) {
+	for piece := 0; text != ""; piece++ {
+		n := min(len(text), pieceBytes)
+		for n < len(text) && !utf8.RuneStart(text[n]) {
+			n--
+		}
+		set := labels.FromStrings(rows.MetricName, h.textMetric(), "piece", fmt.Sprintf("%04d", piece), "text", text[:n])
+		c.first.Add(rows.NewSeries(rows.AnnexOf(h.Tenant), rows.EncodeLabels(set)), h.dated, 0, "")
+		text = text[n:]
+	}
+}
+
+// replace makes a text the group's, or with none deletes the group. No announced or lost version is above the new one.
+func (c *change) replace(h head, text string) {
+	switch {
+	case text != "":
+		h.version = h.top.next(c.now, hashOf(text))
+	case h.top.deleted() && h.top.time() > c.lostUntil: // so deletions that never end do not grow the head
+		h.version = h.top
+	default:
+		h.version = h.top.next(c.now, 0)
+	}
+	h.dated = c.dated
+	c.first.Add(h.series(), h.dated, uint64(h.version|intent), "")
+	c.addText(h, text)
+	c.updates.Add(h.series(), h.dated, uint64(h.version), "")
+}
+
+// repeat confirms a group as it was read. Its rows are saved again, since they may be from a change that failed.
+// It takes a new version only to outrank a later change that the reading has not met.
+func (c *change) repeat(h head, text string) {
+	if c.mayBeOutranked(h) {
+		c.replace(h, text)
+		return
+	}
+	c.addText(h, text)
+	c.first.Add(h.series(), h.dated, uint64(h.version), "")
+}
+
+// save saves some of a change's batches, in order.
+func (r *Ruler) save(ctx context.Context, c *change, batches ...*rows.Batch) error {
+	for _, batch := range batches {
+		if batch.Len() == 0 {
+			continue
+		}
+		if err := r.Writer.Write(ctx, batch); err != nil {
+			return fmt.Errorf("the change may not be saved, and can safely be sent again: %w", err)
+		}
+	}
+	switch rule := r.View.Tenant(c.annex); { // the members that saved it may have brought a later one
+	case rule.Deletion != nil:
+		return ErrTenantDeleted
+	case c.dated < rule.SureFrom():
+		return errors.New("the tenant was deleted during the change, or its deletion is unconfirmed; send the change again")
+	}
+	return nil
+}
+
+// Put creates or replaces groups of a namespace. A nil error means that all are saved, as rows are. With an
+// error that may pass, some may be. With any other, nothing has changed.
+func (r *Ruler) Put(ctx context.Context, tenant, namespace string, groups []rulefile.Group, maxGroups int) error {
+	c, err := r.planPut(ctx, tenant, namespace, groups, maxGroups)
+	if err != nil {
+		return err
+	}
+	return r.save(ctx, c, c.first, c.updates)
+}
+
+func textOf(g rulefile.Group) (string, error) {
+	encoded, err := json.Marshal(g)
+	return string(encoded), err
+}
+
+func (r *Ruler) planPut(ctx context.Context, tenant, namespace string, groups []rulefile.Group, maxGroups int) (*change, error) {
+	c, err := r.beginChange(ctx, ID{Tenant: tenant})
+	if err != nil {
+		return nil, err
+	}
+	var live, recent, added, changed int
+	latest := map[ID]head{}
+	for _, h := range c.heads {
+		if latest[h.ID], recent = h, recent+h.recent; !h.version.deleted() {
+			live++
+		}
+	}
+	texts, olds := make([]string, len(groups)), make([]head, len(groups))
+	for i, g := range groups {
+		if texts[i], err = textOf(g); err != nil {
+			return nil, err
+		}
+		id := ID{tenant, namespace, string(g.Name)}
+		olds[i] = cmp.Or(latest[id], head{ID: id, top: latest[id.namespace()].top})
+	}
+	oldTexts, err := r.readTexts(ctx, olds, new(Doubts))
+	if err != nil {
+		return nil, err
+	}
+	for i, h := range olds {
+		if h.version.deleted() {
+			added++
+		}
+		if texts[i] == oldTexts[i] {
+			c.repeat(h, texts[i])
+		} else {
+			c.replace(h, texts[i])
+			changed++
+		}
+	}
+	switch most, stored := changesPerGroup*maxGroups, c.updates.Len(); {
+	case added > 0 && live+added > maxGroups:
+		return nil, fmt.Errorf("%w: the tenant would have %d, over the limit rule_groups=%d", ErrTooManyGroups, live+added, maxGroups)
+	case changed > 0 && recent+changed > most, stored > 0 && recent+stored > 2*most: // a text that is stored again has room beyond the limit
+		return nil, fmt.Errorf("%w: the limit is %d in a day, which is %d times rule_groups", ErrTooManyChanges, most, changesPerGroup)
+	}
+	return c, nil
+}
+
+// Delete removes a group, or all those of a namespace if the ID names none.
+func (r *Ruler) Delete(ctx context.Context, id ID) error {
+	c, found, err := r.planDelete(ctx, id)
+	if err == nil {
+		err = r.save(ctx, c, c.first, c.updates)
+	}
+	if err == nil && !found {
+		return ErrNotFound
+	}
+	return err
+}
+
+// planDelete also reports whether there is, or a loss may hide, anything to delete.
+func (r *Ruler) planDelete(ctx context.Context, id ID) (_ *change, found bool, _ error) {
+	c, err := r.beginChange(ctx, id)
+	if err != nil {
+		return nil, false, err
+	}
+	heads := slices.DeleteFunc(c.heads, func(h head) bool { return id.Name != "" && h.ID != id })
+	if unseen := (head{ID: id}); c.mayHaveLost(unseen) && !slices.ContainsFunc(heads, func(h head) bool { return h.ID == id }) {
+		if err := r.checkBlindDeletions(ctx, id.Tenant, c.now); err != nil {
+			return nil, false, err
+		}
+		heads = append(heads, unseen)
+	}
+	for _, h := range heads {
+		if h.version.deleted() && !c.mayHaveLost(h) {
+			c.repeat(h, "")
+		} else {
+			c.replace(h, "")
+			found = true
+		}
+	}
+	return c, found, nil
+}
+
+func (r *Ruler) checkBlindDeletions(ctx context.Context, tenant string, now time.Time) error {
+	heads, err := r.headsOf(ctx, ID{Tenant: tenant}, new(Doubts))
+	blind := slices.DeleteFunc(heads, func(h head) bool { return !h.top.deleted() || h.former[0] != 0 || !h.top.isRecent(now) })
+	if len(blind) >= maxBlindDeletions {
+		return fmt.Errorf("%w: the limit is %d deletions in a day of groups that are not found", ErrTooManyChanges, maxBlindDeletions)
+	}
+	return err
+}

@@ -1,0 +1,128 @@
+package ruler
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
+)
+
+// A change takes its versions when a node handles it, so one that was held up outranks those that were made meanwhile. A client avoids
+// that with two calls. The first saves the texts and the intents, which changes no group. The second, which the client sends
+// only if it is still waiting, makes those very versions. Any change that began after the first has gone above them.
+
+// Ticket names the versions that a first call has announced. With no Groups the change is complete.
+type Ticket struct {
+	// Groups is how many have one.
+	Groups int
+	// times has the versions' distinct times. There is one, unless a clock has been wrong.
+	times []int64
+}
+
+func (t Ticket) String() string {
+	text := strconv.AppendInt(nil, int64(t.Groups), 36)
+	for _, ms := range t.times {
+		text = strconv.AppendInt(append(text, '.'), ms, 36)
+	}
+	return string(text)
+}
+
+// ParseTicket reads what Ticket.String returns.
+func ParseTicket(text string) (Ticket, error) {
+	var numbers []int64
+	for field := range strings.SplitSeq(text, ".") {
+		n, err := strconv.ParseUint(field, 36, 63-hashBits)
+		if err != nil || n == 0 {
+			return Ticket{}, fmt.Errorf("%.40q is not a ticket", text)
+		}
+		numbers = append(numbers, int64(n))
+	}
+	slices.Sort(numbers[1:])
+	return Ticket{int(numbers[0]), numbers[1:]}, nil
+}
+
+func (r *Ruler) announce(ctx context.Context, c *change) (Ticket, error) {
+	times := make([]int64, c.updates.Len())
+	for i, v := range c.updates.Values {
+		times[i] = version(v).time()
+	}
+	slices.Sort(times)
+	return Ticket{len(times), slices.Compact(times)}, r.save(ctx, c, c.first)
+}
+
+// PreparePut is the first of two calls that do what Put does.
+func (r *Ruler) PreparePut(ctx context.Context, tenant, namespace string, groups []rulefile.Group, maxGroups int) (Ticket, error) {
+	c, err := r.planPut(ctx, tenant, namespace, groups, maxGroups)
+	if err != nil {
+		return Ticket{}, err
+	}
+	return r.announce(ctx, c)
+}
+
+// FinishPut is the second.
+func (r *Ruler) FinishPut(ctx context.Context, tenant, namespace string, groups []rulefile.Group, t Ticket) error {
+	hashes := map[string]uint64{}
+	for _, g := range groups {
+		text, err := textOf(g)
+		if err != nil {
+			return err
+		}
+		hashes[string(g.Name)] = hashOf(text)
+	}
+	return r.finish(ctx, ID{Tenant: tenant, Namespace: namespace}, t, func(name string, v version) bool { return !v.deleted() && v.hash() == hashes[name] })
+}
+
+// PrepareDelete is the first of two calls that do what Delete does.
+func (r *Ruler) PrepareDelete(ctx context.Context, id ID) (Ticket, error) {
+	c, _, err := r.planDelete(ctx, id)
+	if err != nil {
+		return Ticket{}, err
+	}
+	t, err := r.announce(ctx, c)
+	if err == nil && t.Groups == 0 {
+		err = ErrNotFound
+	}
+	return t, err
+}
+
+// FinishDelete is the second.
+func (r *Ruler) FinishDelete(ctx context.Context, id ID, t Ticket) error {
+	return r.finish(ctx, id, t, func(name string, v version) bool { return v.deleted() && (id.Name == "" || id.Name == name) })
+}
+
+// finish makes versions of the intents in a namespace that have one of the ticket's times, and are of the change.
+func (r *Ruler) finish(ctx context.Context, id ID, t Ticket, ofChange func(group string, v version) bool) error {
+	found, err := r.Reader.Select(ctx, headsRequest(id))
+	if err = cmp.Or(r.Enabled(), err); err != nil {
+		return err
+	}
+	rule := r.View.Tenant(rows.AnnexOf(id.Tenant))
+	if rule.Deletion != nil {
+		return ErrTenantDeleted
+	}
+	c := &change{annex: rule.Name, dated: extent.LastingDay.End(), updates: rows.NewBatch(0)}
+	for _, s := range found.Series {
+		h := head{ID: idOf(s)}
+		for i, dated := range s.Times {
+			v := version(s.Values[i]) &^ intent
+			if _, ours := slices.BinarySearch(t.times, v.time()); ours && v > h.version && dated >= rule.From() && ofChange(h.Name, v) {
+				h.version, h.dated = v, dated
+			}
+		}
+		if h.version != 0 && h.Namespace == id.Namespace {
+			c.updates.Add(h.series(), h.dated, uint64(h.version), "")
+			c.dated = min(c.dated, h.dated)
+		}
+	}
+	if c.updates.Len() < t.Groups {
+		return errors.New("what the ticket names cannot be read, so nothing was changed; begin the change again")
+	}
+	return r.save(ctx, c, c.updates)
+}

@@ -111,7 +111,7 @@ func New(cfg Config) http.Handler {
 	sameOrigin := origins.Handler
 	mux := newRouter()
 	route := mux.route
-	write := func(p protocol) http.Handler { return sameOrigin(s.allow(creds.Write, s.writeHandler(p))) }
+	write := func(p protocol) http.Handler { return sameOrigin(s.allow(creds.Write, confining{s.writeHandler(p)})) }
 
 	// After each path come the ones that Mimir's and Prometheus's clients use.
 	mux.routeWrites(write(protocol{"remote_write", s.remoteWrite, replyText}), "/api/v1/write", "/api/v1/push", "/prometheus/api/v1/write")
@@ -120,11 +120,11 @@ func New(cfg Config) http.Handler {
 	mux.routeWrites(write(protocol{"import", s.importLines, replyText}), "/api/v1/import", "/prometheus/api/v1/import")
 	mux.routeWrites(write(protocol{"import", s.importNative, replyText}), "/api/v1/import/native", "/prometheus/api/v1/import/native")
 	route(s.allow(creds.Read, http.HandlerFunc(s.limitsStatus)), "GET /api/v1/status/limits")
-	route(s.allow(creds.Read, http.HandlerFunc(s.retentionStatus)), "GET /api/v1/status/retention")
-	route(s.allow(creds.Read, cfg.Reads), "/api/v1/")
-	route(s.allow(creds.Read, http.StripPrefix("/prometheus", cfg.Reads)), "/prometheus/api/v1/")
+	route(s.allow(creds.Read, confining{http.HandlerFunc(s.retentionStatus)}), "GET /api/v1/status/retention")
+	route(s.allow(creds.Read, confining{cfg.Reads}), "/api/v1/")
+	route(s.allow(creds.Read, confining{http.StripPrefix("/prometheus", cfg.Reads)}), "/prometheus/api/v1/")
 	for _, path := range []string{"/api/v1/rules", "/api/v1/alerts", "/prometheus/api/v1/rules", "/prometheus/api/v1/alerts"} {
-		route(s.allow(creds.Read, cfg.Rules), path)
+		route(s.allow(creds.Read, confining{cfg.Rules}), path)
 	}
 	route(s.allow(creds.Read, cfg.Rules), "GET /prometheus/config/v1/")
 	route(sameOrigin(s.allow(creds.Rules, cfg.Rules)), "/prometheus/config/v1/")
@@ -204,6 +204,7 @@ func Probe(state string, check func() error) http.Handler {
 
 // limitsStatus shows a tenant its limits, and the metrics that fill them.
 func (s *server) limitsStatus(w http.ResponseWriter, r *http.Request) {
+	s.Limits.Confirm(r.Context()) // a failure is among the warnings
 	q := s.Limits.Quota(tenant.From(r.Context()), time.Now())
 	active, top := q.Active(r.Context())
 	reply := map[string]any{

@@ -28,8 +28,8 @@ func (s *server) allow(need creds.Access, next http.Handler, others ...creds.Acc
 		name, denied := s.authorize(r, need, others)
 		if denied != nil {
 			s.metrics.denied.WithLabelValues(statusLabel(denied.status), string(need)).Inc()
-		} else {
-			denied = acceptHead(r)
+		} else if denied = acceptHead(r); denied == nil {
+			denied = checkFilter(r, next)
 		}
 		if denied != nil {
 			deny(w, r, denied)

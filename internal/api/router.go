@@ -16,6 +16,8 @@ const maxRedirectBytes = 512
 // router is an http.ServeMux none of whose replies can make a proxy give up the node.
 type router struct {
 	mux *http.ServeMux
+	// patterns has those of all routes.
+	patterns []string
 	// trees has the paths that the mux redirects to themselves with a slash.
 	trees map[string]bool
 	// writes has the paths whose handlers see to the whole body.
@@ -27,6 +29,7 @@ func newRouter() *router {
 }
 
 func (m *router) route(handler http.Handler, patterns ...string) {
+	m.patterns = append(m.patterns, patterns...)
 	for _, pattern := range patterns {
 		m.mux.Handle(pattern, handler)
 		if tree, ok := strings.CutSuffix(strings.TrimPrefix(pattern, "GET "), "/"); ok {

@@ -40,6 +40,7 @@ type request struct {
 	turn        *turn // nil unless it has been admitted
 	quota       limits.Quota
 	extraLabels []labels.Label
+	filtered    bool
 	// collector is nil until parsing begins. It is large, and thousands of requests may be waiting for their turn.
 	collector *parse.Collector
 	// outwait, if set, waits for a while after a shortage of memory, or says why not.
@@ -160,6 +161,7 @@ func (s *server) beginParsing(q *request) {
 // rules renews the request's quota and returns what its rows are held to now.
 func (s *server) rules(q *request) parse.Rules {
 	q.quota = s.Limits.Quota(q.lease.tenant, time.Now())
+	q.quota.Confined = q.filtered
 	now, doubt := s.Now()
 	if doubt != nil {
 		doubt = unavailable("%v", doubt)
@@ -215,7 +217,9 @@ func (q *request) overRate(wait time.Duration) error {
 		return nil
 	}
 	f := fail(http.StatusTooManyRequests, "tenant %q is over the limit %s", q.lease.tenant, q.quota.DescribeRate())
-	f.retryAfter = wait
+	if f.retryAfter = wait; q.quota.MayBeOld() { // not every sender repeats after a 429
+		f.status, f.text = http.StatusServiceUnavailable, f.text+", which this node cannot confirm"
+	}
 	return f
 }
 

@@ -1,0 +1,33 @@
+package api_test
+
+import (
+	"fmt"
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/api"
+)
+
+func TestOnlyRoutesThatApplyAFilterTakeOne(t *testing.T) {
+	confines := regexp.MustCompile(`^(/prometheus)?/api/v1/(|write|push|import.*|rules|alerts|status/retention)$|/otlp/|^/(-/.*|health|ready)$`)
+	tells := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "secret") })
+	f := newFront(api.Config{Reads: tells, Rules: tells, Admin: tells})
+	for _, pattern := range api.Patterns(f.handler) {
+		method := http.MethodPost
+		path, onlyGet := strings.CutPrefix(strings.TrimSuffix(pattern, "{$}"), "GET ")
+		if onlyGet {
+			method = http.MethodGet
+		}
+		for _, filter := range []string{"extra_label=team=blue", "extra_filters[]=up", "extra_filters=up", "extra_filters%5B%5D=up"} {
+			reply := f.do(method, path+"?seconds=1&"+filter, nil)
+			require.Equal(t, !confines.MatchString(path), reply.Code == http.StatusForbidden, "%s %s?%s: %d", method, path, filter, reply.Code)
+		}
+		if !confines.MatchString(path) {
+			requireReply(t, f.do(method, path+"?a;extra_label=team=blue", nil), http.StatusBadRequest)
+		}
+	}
+}

@@ -139,9 +139,10 @@ func (s *Service) Set(ctx context.Context, version uint64, tenants []string, val
 	if err := s.save(ctx, version, tenants, values); err != nil {
 		return nil, fmt.Errorf("the change may not be saved, and is safe to repeat: %w", err)
 	}
-	if late = s.announce(ctx); len(late) > 0 {
-		sched.Sleep(ctx, s.cfg.Runtime, confirmedFor) // after which those refuse no series by the old limits
-	}
+	rt := s.cfg.Runtime
+	saved := rt.Uptime()
+	late = s.announce(ctx)
+	sched.Sleep(ctx, rt, max(0, saved+confirmedFor-rt.Uptime())) // after which no node, even one that is unknown here, refuses a series by the old limits
 	return late, nil
 }
 

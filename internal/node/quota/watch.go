@@ -17,7 +17,7 @@ const (
 	// A node asks whether the settings have changed every watchEvery, and sooner while it is starting or they are changing.
 	watchEvery, watchAgain = 10 * time.Second, time.Second
 	// confirmedFor is how long after such a look began it justifies the refusal of a series.
-	confirmedFor = time.Second
+	confirmedFor = 500 * time.Millisecond
 )
 
 // Standing is how far a node can rely on its Settings.

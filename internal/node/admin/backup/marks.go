@@ -68,7 +68,7 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 		last := min(d.day.End(), newest)
 		if d.day == extent.LastingDay && (r.report.RuleGroups || r.report.Limits) {
 			last = d.day.End()
-		} else if !slices.Contains(r.report.Days, d.day) {
+		} else if !slices.Contains(r.report.Days, d.day) && !slices.Contains(r.report.Hidden, d.day) {
 			return nil
 		}
 		keys, err := r.lackingKeys(ctx, d.day, place.ExtentOf(d.files))

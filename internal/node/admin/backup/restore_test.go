@@ -313,3 +313,13 @@ func TestAClusterIsGivenItsOwnHiddenRowsButNoPurgedOnes(t *testing.T) {
 		s.Equal(writeOf(firstDay), source.held.On(firstDay), "a hole is filled")
 	})
 }
+
+func TestDaysThatATenantsRetentionHidesAreMarkedUntilTheyCome(t *testing.T) {
+	play(t, func(s *scene) {
+		id, target := s.newCluster(threeDays...).mustBackUp(), s.newCluster()
+		target.outline.Cuts, target.onGive = []place.Cut{{Tenant: "acme", Before: (firstDay + 2).Start()}}, refusing(firstDay+2)
+		_, err := target.restore(id, "acme")
+		s.ErrorContains(err, "resumes if it is run again")
+		s.Equal(threeDays, target.marked("acme"))
+	})
+}

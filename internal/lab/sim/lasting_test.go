@@ -202,7 +202,7 @@ func TestAChangeThatIsListedBeforeItIsSavedTakesEffect(t *testing.T) {
 			if l.rulers.AnnexWrites <= announced {
 				return false
 			}
-			listed = listed || p.Reply && p.From == first.Addr && p.To == watcher.Addr && strings.HasPrefix(p.Method, "query.")
+			listed = listed || p.Reply && p.From == first.Addr && p.To == watcher.Addr && p.Method == "query.read"
 			unheard := map[bool]*sim.Host{false: third, true: first}[listed]
 			return calls(first, "ingest.")(p) || strings.HasPrefix(p.Method, "repair.") || calls(watcher, "query.")(p) && p.To == unheard.Addr
 		})

@@ -199,11 +199,16 @@ func TestDifferentOTLPSourcesAreDifferentSeries(t *testing.T) {
 func TestOneOTLPSourceIsOneSeries(t *testing.T) {
 	all := pmetric.NewMetrics()
 	addGauge(newScope(all, "host.name", "a", "os.type", "linux"), "n")
-	addGauge(newScope(all, "os.type", "linux", "unset", "", "host.name", "a"), "n", "host.name", "a")
+	addGauge(newScope(all, "os.type", "linux", "unset", "", "host.name", "a"), "n")
 	addGauge(newScope(all, "service.namespace", "eu", "service.name", "shop", "service.instance.id", "1"), "n")
 	saved, _ := newFront(api.Config{}).translate(t, all)
 	require.Equal(t, `{__name__="n", instance="1", job="eu/shop"} 1`, saved[0])
 	require.Equal(t, saved[1:3], saved[3:])
+
+	repeating := pmetric.NewMetrics()
+	addGauge(newScope(repeating, "host.name", "a", "os.type", "linux"), "n", "host.name", "a")
+	alone, _ := newFront(api.Config{}).translate(t, repeating)
+	require.Equal(t, saved[1:3], alone)
 }
 
 func TestOTLPNamesKeepTheirLetters(t *testing.T) {

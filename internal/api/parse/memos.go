@@ -70,8 +70,8 @@ func (c *Collector) addMetadata(m memo.Metadata) {
 	c.charge(2 * m.Bytes())
 }
 
-// metadata reads that of either version of remote write. Version 2 has it in the current series.
-func (c *Collector) metadata(encoded []byte, inSeries bool) {
+// metadata reads that of either version of remote write. Version 2 has it in the current series, which is then given too.
+func (c *Collector) metadata(encoded, series []byte) {
 	found, m := memo.Metadata{Type: string(model.MetricTypeUnknown)}, message{rest: encoded}
 	symbol := func() string {
 		if m.number >= uint64(len(c.symbols)) {
@@ -100,10 +100,23 @@ func (c *Collector) metadata(encoded []byte, inSeries bool) {
 	if m.broken || found == (memo.Metadata{Type: string(model.MetricTypeUnknown)}) {
 		return
 	}
-	if inSeries {
-		found.Metric = familyOf(rows.LabelValue(c.currentLabels(), rows.MetricName), model.MetricType(found.Type))
+	if series != nil {
+		found.Metric = rows.LabelValue(c.currentLabels(), rows.MetricName)
+		if family := familyOf(found.Metric, model.MetricType(found.Type)); family != found.Metric && !isNative(series) {
+			found.Metric = family
+		}
 	}
 	c.addMetadata(found)
+}
+
+// isNative reports whether a series of version 2 has native histograms, whose name is their family's.
+func isNative(series []byte) bool {
+	for m := (message{rest: series}); m.next(); {
+		if m.tag == v2Histogram {
+			return true
+		}
+	}
+	return false
 }
 
 // familyOf returns the name under which a series' metadata is listed.
@@ -123,15 +136,13 @@ func (c *Collector) currentLabels() string { return fields.View(c.pending.labels
 // addExemplar adds one to the current series, whose labels must be canonical by now.
 func (c *Collector) addExemplar(own []labels.Label, t int64, value float64) {
 	series := c.currentLabels()
-	if _, why := checkLabels(series); why != nil || t < c.rules.MinTime || t > c.rules.MaxTime {
+	if _, why := checkLabels(series); why != nil || t < c.rules.MinTime || t > c.rules.MaxTime || runesOf(own) > exemplar.ExemplarMaxLabelSetLength {
 		return
 	}
 	slices.SortFunc(own, func(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) })
 	var encoded []byte
-	runes := 0
 	for i, l := range own {
-		runes += utf8.RuneCountInString(l.Name) + utf8.RuneCountInString(l.Value)
-		if l.Name == "" || i > 0 && l.Name == own[i-1].Name || !utf8.ValidString(l.Name) || !utf8.ValidString(l.Value) || runes > exemplar.ExemplarMaxLabelSetLength {
+		if l.Name == "" || i > 0 && l.Name == own[i-1].Name || !utf8.ValidString(l.Name) || !utf8.ValidString(l.Value) {
 			return
 		}
 		if l.Value != "" {
@@ -199,21 +210,31 @@ func (t *translator) addPointExemplars(all pmetric.ExemplarSlice, above, upTo fl
 		if !(above < value && value <= upTo) {
 			continue
 		}
-		own := t.toLabels(sortedAttributes(nil, e.FilteredAttributes()), "")
-		own = slices.DeleteFunc(own, func(l labels.Label) bool { return l.Name == "trace_id" || l.Name == "span_id" })
-		length := 0
-		for _, l := range own {
-			length += len(l.Name) + len(l.Value)
-		}
-		if length > exemplar.ExemplarMaxLabelSetLength/2 { // the ids take the other half, and matter more
-			own = nil
-		}
-		if id := e.TraceID(); !id.IsEmpty() {
-			own = append(own, labels.Label{Name: "trace_id", Value: hex.EncodeToString(id[:])})
-		}
-		if id := e.SpanID(); !id.IsEmpty() {
-			own = append(own, labels.Label{Name: "span_id", Value: hex.EncodeToString(id[:])})
-		}
-		t.addExemplar(own, int64(e.Timestamp()/1e6), value)
+		t.addExemplar(t.exemplarLabels(e), int64(e.Timestamp()/1e6), value)
 	}
+}
+
+// exemplarLabels returns an exemplar's ids, and its attributes if they all fit too. An attribute may stand in for an id.
+func (t *translator) exemplarLabels(e pmetric.Exemplar) []labels.Label {
+	own := t.toLabels(sortedAttributes(nil, e.FilteredAttributes()), "")
+	set := func(name string, id []byte) {
+		own = append(slices.DeleteFunc(own, func(l labels.Label) bool { return l.Name == name }), labels.Label{Name: name, Value: hex.EncodeToString(id)})
+	}
+	if id := e.TraceID(); !id.IsEmpty() {
+		set("trace_id", id[:])
+	}
+	if id := e.SpanID(); !id.IsEmpty() {
+		set("span_id", id[:])
+	}
+	if runesOf(own) > exemplar.ExemplarMaxLabelSetLength {
+		return slices.DeleteFunc(own, func(l labels.Label) bool { return l.Name != "trace_id" && l.Name != "span_id" })
+	}
+	return own
+}
+
+func runesOf(set []labels.Label) (runes int) {
+	for _, l := range set {
+		runes += utf8.RuneCountInString(l.Name) + utf8.RuneCountInString(l.Value)
+	}
+	return runes
 }

@@ -7,8 +7,9 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric"
 )
 
-// A point that names its own job or instance has the same labels as one whose resource names them. Stored series of both
-// kinds must go on, so neither can be given other labels. Where one request has both, the former is refused.
+// Two streams can have the same labels, as when a point names its own job, or has an attribute that repeats a label of its
+// source. Stored series of both kinds must go on, so neither can be given other labels. Where one request has both, the plainer
+// one is added first, and the other is refused.
 
 // naming is how much of its points' job and instance a resource names, most first.
 type naming uint8
@@ -19,9 +20,26 @@ const (
 	namesNothing
 	namingCount
 
-	// namedSeriesBytes is the memory of an entry in translator.namedBy.
-	namedSeriesBytes = 64
+	// ownedSeriesBytes is the memory of an entry in translator.owners.
+	ownedSeriesBytes = 64
 )
+
+// stream is a hash of what a sender has said of some points, as it was before it became labels.
+type stream uint64
+
+func (s stream) and(texts ...string) stream {
+	for _, text := range texts {
+		s = stream(xxh3.HashStringSeed(text, uint64(s)))
+	}
+	return s
+}
+
+func (s stream) andAttributes(sorted []labels.Label) stream {
+	for _, l := range sorted {
+		s = s.and(l.Name, l.Value)
+	}
+	return s
+}
 
 func namingOf(resource pcommon.Resource) naming {
 	has := func(key string) bool {
@@ -45,29 +63,41 @@ func (t *translator) addResources(resources pmetric.ResourceMetricsSlice) {
 		byNaming[of] = append(byNaming[of], i)
 	}
 	for t.naming = range namingCount {
-		if count := len(byNaming[t.naming]); t.namedBy == nil && 0 < count && count < resources.Len() {
-			t.namedBy = map[xxh3.Uint128]naming{}
-		}
 		for _, i := range byNaming[t.naming] {
 			t.addResource(resources.At(i))
 		}
 	}
 }
 
-// startOwnSeries is startPointSeries. If the series is another source's, it rejects the row and returns false.
-func (t *translator) startOwnSeries(name string, part labels.Label) bool {
-	if t.startPointSeries(name, part); t.namedBy == nil {
-		return true
+// plainScopesFirst puts last the scopes that have an attribute which is named like one of their fields.
+func plainScopesFirst(scopes pmetric.ScopeMetricsSlice) (plain []pmetric.ScopeMetrics) {
+	var others []pmetric.ScopeMetrics
+	for _, scope := range scopes.All() {
+		has := func(key string) bool {
+			_, ok := scope.Scope().Attributes().Get(key)
+			return ok
+		}
+		if has("name") || has("version") || has("schema_url") {
+			others = append(others, scope)
+		} else {
+			plain = append(plain, scope)
+		}
 	}
+	return append(plain, others...)
+}
+
+// startOwnSeries is startPointSeries. If the series is another stream's, it rejects the row and returns false.
+func (t *translator) startOwnSeries(name string, part labels.Label) bool {
+	t.startPointSeries(name, part)
 	current := t.pending.count - 1
 	key := xxh3.Hash128Seed(t.pending.labels[current], uint64(t.pending.origins[current])) // checkOrigin sees to what extra labels join
-	switch owner, taken := t.namedBy[key]; {
-	case !taken && t.naming != namesNothing:
-		t.namedBy[key] = t.naming
-		t.charge(namedSeriesBytes)
-	case taken && owner != t.naming:
+	switch owner, taken := t.owners[key]; {
+	case !taken:
+		t.owners[key] = t.ofPoint
+		t.charge(ownedSeriesBytes)
+	case owner != t.ofPoint:
 		t.rejectRow(BadLabels, func() string {
-			return "a point's own job or instance attribute gives it the series of another resource in this request: set service.name on its resource"
+			return "another stream of this request has the same labels: set service.name on the point's resource, or rename its attribute or metric"
 		})
 		t.countRejected()
 		return false

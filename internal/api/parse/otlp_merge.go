@@ -13,6 +13,8 @@ const (
 	exportedPrefix = "exported_"
 	// ownLabel lists the attributes of a point that would otherwise pass for a label of its source, or for a renamed attribute.
 	ownLabel = "otel_own_labels"
+	// maxExports bounds the prefixes that one attribute gets. Past that, its point is rejected for having a label twice.
+	maxExports = 16
 )
 
 // mergeLabels sets t.merged from the source and the attributes. An attribute that would be overwritten
@@ -27,11 +29,23 @@ func (t *translator) mergeLabels() {
 		switch taken := len(source) > 0 && source[0].Name == l.Name; {
 		case !taken && !t.isReserved(l.Name):
 			t.merged = append(t.merged, l)
-		case !taken || source[0].Value != l.Value:
+		case !taken:
 			t.merged = append(t.merged, labels.Label{Name: exportedPrefix + l.Name, Value: l.Value})
+		case source[0].Value != l.Value:
+			t.merged = append(t.merged, labels.Label{Name: t.exportedName(l.Name), Value: l.Value})
 		}
 	}
 	t.merged = append(t.merged, source...)
+}
+
+// exportedName returns a name for an attribute that no other attribute has.
+func (t *translator) exportedName(name string) string {
+	for range maxExports {
+		if name = exportedPrefix + name; !has(t.attributes, name) {
+			break
+		}
+	}
+	return name
 }
 
 // isReserved reports whether an attribute is renamed although the source has no such label: it would pass for one that says
@@ -65,7 +79,9 @@ func namesSource(label string) bool {
 	return label == "job" || label == "instance" || label == resourceLabel || strings.HasPrefix(label, scopePrefix)
 }
 
-func (t *translator) sourceHas(label string) bool {
-	_, present := slices.BinarySearchFunc(t.source, labels.Label{Name: label}, byName)
+func (t *translator) sourceHas(label string) bool { return has(t.source, label) }
+
+func has(sorted []labels.Label, name string) bool {
+	_, present := slices.BinarySearchFunc(sorted, labels.Label{Name: name}, byName)
 	return present
 }

@@ -66,17 +66,33 @@ func addPoints[P point](
 	if err == nil {
 		t.addMetricMetadata(name, m)
 	}
-	for _, p := range points {
+	ofMetric := t.ofScope.and(m.Name(), m.Unit())
+	var add func(p P, mayWait bool)
+	add = func(p P, mayWait bool) {
 		if t.err = cmp.Or(t.err, t.ctx.Err()); t.err != nil {
 			return
 		}
 		t.point++
 		if err != nil {
 			t.rejectPoint(m.Name(), err.Error())
+		} else if repeats := t.readAttributes(ofMetric, p); repeats && mayWait {
+			t.later = append(t.later, func() { add(p, false) })
 		} else if t.beginPoint(name, p) {
 			addRows(name, p)
 		}
 	}
+	for _, p := range points {
+		add(p, true)
+	}
+}
+
+// readAttributes makes p the current point, and reports whether one of its attributes only repeats a label of its source.
+func (t *translator) readAttributes(ofMetric stream, p point) (repeats bool) {
+	sent := sortedAttributes(t.attributes[:0], p.Attributes())
+	t.ofPoint = ofMetric.andAttributes(sent)
+	t.attributes = t.toLabels(sent, "")
+	t.mergeLabels()
+	return len(t.merged) < len(t.source)+len(t.attributes)
 }
 
 // countRejected counts the current point, which has lost its row before that was settled.
@@ -86,14 +102,12 @@ func (t *translator) countRejected() {
 	t.rejects.addPoint(t.point)
 }
 
-// beginPoint makes p the current point, or rejects it and returns false.
+// beginPoint admits the current point, or rejects it and returns false.
 func (t *translator) beginPoint(name string, p point) bool {
-	t.attributes = t.toLabels(sortedAttributes(t.attributes[:0], p.Attributes()), "")
 	if len(t.attributes) > 0 && t.attributes[0].Name == "" {
 		t.rejectPoint(name, "a point with an attribute whose name has no letter or digit")
 		return false
 	}
-	t.mergeLabels()
 	t.markOwnLabels()
 	at := millis(p)
 	if at < t.rules.MinTime || at > t.rules.MaxTime {

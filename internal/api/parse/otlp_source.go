@@ -31,9 +31,13 @@ type translator struct {
 	source []labels.Label
 	// isService says that the resource names a service. If not, its points may name their own job and instance.
 	isService bool
-	// naming is the current resource's. If the request's resources differ in that, namedBy has it for each series, by a hash of its labels.
-	naming  naming
-	namedBy map[xxh3.Uint128]naming
+	// naming is the current resource's.
+	naming naming
+	// These are the streams so far of the current scope and point. owners has that of each series, by a hash of its labels.
+	ofScope, ofPoint stream
+	owners           map[xxh3.Uint128]stream
+	// later adds the points of the current scope that give way to plainer ones.
+	later []func()
 	// attributes is the labels of the current point.
 	attributes []labels.Label
 	// merged is both of those, and point numbers the current point, from 1.
@@ -48,11 +52,15 @@ func (t *translator) addResource(resource pmetric.ResourceMetrics) {
 	identity, description := describeResource(resource.Resource().Attributes())
 	t.isService = identity[0].Value != "" // its job
 	t.spans, t.spanOf = t.spans[:0], map[target]int{}
-	for _, scope := range resource.ScopeMetrics().All() {
+	for _, scope := range plainScopesFirst(resource.ScopeMetrics()) {
 		t.setSource(append(t.scopeLabels(scope), identity...))
 		for _, metric := range scope.Metrics().All() {
 			t.addMetric(metric)
 		}
+		for _, add := range t.later {
+			add()
+		}
+		t.later = nil
 	}
 	if len(description) > 0 {
 		t.addTargetInfo(identity, description)
@@ -109,7 +117,7 @@ func fingerprint(attributes []labels.Label) string {
 	return fmt.Sprintf("%016x", xxh3.Hash(encoded))
 }
 
-// scopeLabels returns the labels that name the library which made some metrics.
+// scopeLabels returns the labels that name the library which made some metrics, and notes its stream.
 func (t *translator) scopeLabels(metrics pmetric.ScopeMetrics) []labels.Label {
 	scope := metrics.Scope()
 	var all []labels.Label
@@ -122,7 +130,9 @@ func (t *translator) scopeLabels(metrics pmetric.ScopeMetrics) []labels.Label {
 			all = append(all, field)
 		}
 	}
-	return t.toLabels(append(all, sortedAttributes(nil, scope.Attributes())...), scopePrefix)
+	attributes := sortedAttributes(nil, scope.Attributes())
+	t.ofScope = stream(t.naming).and(scope.Name(), scope.Version(), metrics.SchemaUrl()).andAttributes(attributes)
+	return t.toLabels(append(all, attributes...), scopePrefix)
 }
 
 // startPointSeries starts a series of the current point. The part is the le or quantile label, if there is one.
@@ -138,7 +148,7 @@ func (t *translator) startPointSeries(name string, part labels.Label) {
 			unplaced = labels.Label{}
 		}
 		if l.Name == rows.MetricName || l.Name == part.Name {
-			l.Name = exportedPrefix + l.Name
+			l.Name = t.exportedName(l.Name)
 		}
 		t.addLabel(l.Name, l.Value)
 	}

@@ -59,7 +59,7 @@ func (c *Collector) RemoteWrite1(body []byte) error {
 				return malformedSeries(count, "1.0")
 			}
 		case v1Metadata:
-			c.metadata(request.bytes, false)
+			c.metadata(request.bytes, nil)
 		case v2Series:
 			// Skipping it as an unknown field would drop its rows and report success.
 			return fmt.Errorf("%w: this is a remote write 2.0 request, but its Content-Type says 1.0", ErrMalformed)
@@ -226,6 +226,7 @@ func (c *Collector) series2(series []byte) bool {
 // points adds the samples and histograms among the fields of a series. Those
 // of 2.0 extend those of 1.0, so one reader serves both.
 func (c *Collector) points(series []byte, histogramTag uint64) bool {
+	var metadata []byte
 	m := message{rest: series}
 	for c.err == nil && m.next() {
 		switch {
@@ -242,10 +243,13 @@ func (c *Collector) points(series []byte, histogramTag uint64) bool {
 		case m.tag == v2Exemplar:
 			c.exemplar2(m.bytes)
 		case m.tag == v2Metadata && histogramTag == v2Histogram:
-			c.metadata(m.bytes, true)
+			metadata = m.bytes
 		case m.tag&7 != wireBytes && (m.tag != v2LabelRef || histogramTag != v2Histogram):
 			m.skip(histogramTag >> 3)
 		}
+	}
+	if metadata != nil && c.err == nil {
+		c.metadata(metadata, series)
 	}
 	return !m.broken
 }

@@ -1,41 +1,37 @@
-// Package notify sends alerts to the Alertmanagers that an operator has named, through Prometheus's notifier.
+// Package notify sends alerts to the Alertmanagers that an operator has named.
 package notify
 
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
 	"net/url"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/config"
-	"github.com/prometheus/prometheus/discovery/targetgroup"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/notifier"
 	"github.com/prometheus/prometheus/rules"
 	"golang.org/x/time/rate"
 
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
-	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
-	// queueAlerts is how many of a tenant's alerts wait for one Alertmanager, at least. Past that, the oldest are dropped.
-	queueAlerts = 4096
-	// idleFor is how long a tenant's queues outlast its last alert.
-	idleFor = 5 * time.Minute
+	// batchAlerts is the most in one request.
+	batchAlerts = 256
+	// An alert that fires is due about every minute. One that has waited for staleAfter with no repeat is dropped.
+	staleAfter = 5 * time.Minute
 	// maxConnections is the most to one Alertmanager.
 	maxConnections = 32
-	// attempts is how often a request is made, with retryPause between two. The notifier's timeout bounds them all.
-	attempts, retryPause = 3, time.Second
+	// attempts is how often a request is made, with retryPause between two. Each may take sendTimeout.
+	attempts, retryPause, sendTimeout = 3, time.Second, 10 * time.Second
 	// drainTimeout is how long a node that stops goes on sending.
 	drainTimeout = 2 * time.Second
 )
@@ -55,20 +51,22 @@ type Config struct {
 // Notifier has queues for each tenant with alerts, so that one tenant's flood drops none of another's.
 type Notifier struct {
 	Config
-	client           *http.Client
-	requests, failed *prometheus.CounterVec
-	queued, unsent   prometheus.Counter
-	logLines         *rate.Limiter
+	client                    *http.Client
+	requests, failed, dropped *prometheus.CounterVec
+	queued, unsent            prometheus.Counter
+	logLines                  *rate.Limiter
 
-	mu     sync.Mutex
-	queues map[string]*queue
+	// turns has a place for each connection to each Alertmanager, so that no request's time runs while it waits for one.
+	turns map[*url.URL]chan struct{}
+
+	mu sync.Mutex
+	// queues are those that have a task that sends them.
+	queues map[route]*queue
 }
 
-type queue struct {
-	*notifier.Manager
-	capacity int
-	used     time.Time
-	stopped  chan struct{}
+type route struct {
+	tenant string
+	to     *url.URL
 }
 
 // New returns a Notifier.
@@ -78,21 +76,25 @@ func New(cfg Config) *Notifier {
 	}
 	factory := promauto.With(cfg.Metrics)
 	n := &Notifier{
-		Config: cfg, queues: map[string]*queue{}, logLines: rate.NewLimiter(rate.Every(10*time.Second), 1),
+		Config: cfg, queues: map[route]*queue{}, turns: map[*url.URL]chan struct{}{}, logLines: rate.NewLimiter(rate.Every(10*time.Second), 1),
 		client: &http.Client{Transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: 2 * time.Minute,
+			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: 2 * time.Minute,
 		}},
 		requests: factory.NewCounterVec(counter("notifications", "Requests with alerts, by Alertmanager."), []string{"alertmanager"}),
 		failed:   factory.NewCounterVec(counter("notifications_failed", "Those that it has not taken."), []string{"alertmanager"}),
+		dropped:  factory.NewCounterVec(counter("alerts_dropped", "Alerts that did not reach an Alertmanager. Those that fire are sent again."), []string{"alertmanager"}),
 		queued:   factory.NewCounter(counter("alerts_queued", "Alerts that were queued for the Alertmanagers, each time that they were due.")),
 		unsent:   factory.NewCounter(counter("alerts_unsent", "Alerts that were due on a node with no --alertmanager-url.")),
 	}
 	for _, u := range cfg.Alertmanagers {
 		n.failed.WithLabelValues(u.Host) // so that an alert sees the first one
+		n.dropped.WithLabelValues(u.Host)
+		n.turns[u] = make(chan struct{}, maxConnections)
 	}
 	if len(cfg.Alertmanagers) == 0 { // every node exports every metric
 		n.requests.WithLabelValues("")
 		n.failed.WithLabelValues("")
+		n.dropped.WithLabelValues("")
 	}
 	return n
 }
@@ -108,17 +110,15 @@ func (n *Notifier) Notify(name, expr string, alerts []*rules.Alert) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	q := n.queues[name]
-	if q == nil || q.capacity < 2*len(alerts) {
-		if q != nil {
-			q.Stop()
-		}
-		q = n.newQueue(name, max(queueAlerts, 4*len(alerts)))
-		n.queues[name] = q
-	}
-	q.used = time.Now()
 	n.queued.Add(float64(len(alerts)))
-	rules.SendAlerts(q, n.ExternalURL)(context.Background(), expr, alerts...)
+	for _, u := range n.Alertmanagers {
+		r := route{name, u}
+		if n.queues[r] == nil {
+			n.queues[r] = &queue{byName: map[string]*waiting{}}
+			go n.drain(r)
+		}
+		rules.SendAlerts(n.queues[r], n.ExternalURL)(context.Background(), expr, alerts...)
+	}
 }
 
 // withTenant keeps two tenants' alerts apart in an Alertmanager that ignores the header. An alert cannot pass for another's.
@@ -137,89 +137,87 @@ func (n *Notifier) withTenant(set labels.Labels, name string) labels.Labels {
 	return built.Labels()
 }
 
-func (n *Notifier) newQueue(name string, capacity int) *queue {
-	q := &queue{capacity: capacity, stopped: make(chan struct{})}
-	q.Manager = notifier.NewManager(&notifier.Options{
-		QueueCapacity: capacity, DrainOnShutdown: true,
-		Do: func(ctx context.Context, _ *http.Client, req *http.Request) (*http.Response, error) {
-			return n.send(ctx, name, req)
-		},
-	}, model.UTF8Validation, nil)
-	var conf config.Config
-	targets := map[string][]*targetgroup.Group{}
-	for i, u := range n.Alertmanagers {
-		am := config.DefaultAlertmanagerConfig
-		am.Scheme, am.PathPrefix = u.Scheme, u.Path
-		conf.AlertingConfig.AlertmanagerConfigs = append(conf.AlertingConfig.AlertmanagerConfigs, &am)
-		targets[fmt.Sprintf("config-%d", i)] = []*targetgroup.Group{{Targets: []model.LabelSet{{model.AddressLabel: model.LabelValue(u.Host)}}}}
-	}
-	_ = q.ApplyConfig(&conf) // fails only for settings that are not used here
-	updates := make(chan map[string][]*targetgroup.Group)
-	go func() {
-		defer close(q.stopped)
-		q.Run(updates)
-	}()
-	updates <- targets
-	updates <- nil // taken once the first has been applied
-	return q
-}
-
-// send makes one of the notifier's requests, on connections that all tenants share.
-func (n *Notifier) send(ctx context.Context, name string, req *http.Request) (resp *http.Response, err error) {
-	req = req.WithContext(ctx)
-	req.Header.Set(tenant.Header, name)
-	for _, u := range n.Alertmanagers {
-		if u.Host == req.URL.Host && strings.HasPrefix(req.URL.Path, u.Path) {
-			req.URL.User = u.User
+// drain sends a queue until it is empty.
+func (n *Notifier) drain(r route) {
+	for swept := time.Now(); ; {
+		var stale int
+		n.mu.Lock()
+		if time.Since(swept) > retryPause {
+			stale, swept = n.queues[r].expire(staleAfter), time.Now()
+		}
+		batch := n.queues[r].take(batchAlerts)
+		if len(batch) == 0 {
+			delete(n.queues, r)
+		}
+		n.mu.Unlock()
+		if stale > 0 {
+			n.drop(r, stale, fmt.Errorf("they have waited for %v", staleAfter))
+		}
+		if len(batch) == 0 {
+			return
+		}
+		n.requests.WithLabelValues(r.to.Host).Inc()
+		if err := n.send(r, batch); err != nil {
+			n.failed.WithLabelValues(r.to.Host).Inc()
+			n.drop(r, len(batch), err)
 		}
 	}
-	n.requests.WithLabelValues(req.URL.Host).Inc()
+}
+
+func (n *Notifier) drop(r route, alerts int, why error) {
+	if n.dropped.WithLabelValues(r.to.Host).Add(float64(alerts)); n.logLines.Allow() {
+		n.Log.Warn("could not send alerts; those that fire are sent again within about a minute",
+			"alertmanager", r.to.Host, "tenant", r.tenant, "alerts", alerts, "error", why)
+	}
+}
+
+func (n *Notifier) send(r route, batch []*notifier.Alert) error {
+	body, err := json.Marshal(batch)
+	if err != nil {
+		return err
+	}
 	for left := attempts - 1; ; left-- {
-		req.Body, _ = req.GetBody() // it is in memory
-		if resp, err = n.client.Do(req); err == nil && resp.StatusCode/100 == 2 {
-			return resp, nil
+		if again, err := n.post(r, body); !again || left == 0 {
+			return err
 		}
-		again := err != nil || resp.StatusCode/100 == 5
-		if err == nil {
-			err = refusal(resp)
-		}
-		if !again || left == 0 || !sched.Sleep(ctx, sched.Real, retryPause) {
-			break
-		}
+		time.Sleep(retryPause)
 	}
-	if n.failed.WithLabelValues(req.URL.Host).Inc(); n.logLines.Allow() {
-		n.Log.Warn("could not send alerts; they are sent again within about a minute", "alertmanager", req.URL.Host, "tenant", name, "error", err)
-	}
-	return nil, err
 }
 
-func refusal(resp *http.Response) error {
+// post makes one request, on connections that all tenants share. It reports whether a failure may pass.
+func (n *Notifier) post(r route, body []byte) (again bool, _ error) {
+	n.turns[r.to] <- struct{}{}
+	defer func() { <-n.turns[r.to] }()
+	ctx, cancel := context.WithTimeout(context.Background(), sendTimeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, r.to.JoinPath("/api/v2/alerts").String(), bytes.NewReader(body))
+	if err != nil {
+		return false, err
+	}
+	req.Header.Set("Content-Type", "application/json")
+	req.Header.Set(tenant.Header, r.tenant)
+	resp, err := n.client.Do(req)
+	if err != nil {
+		return true, err
+	}
 	defer resp.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 500)) // what arrived is still worth showing
-	return fmt.Errorf("%s: %s", resp.Status, bytes.TrimSpace(text))
+	if resp.StatusCode/100 == 2 {
+		return false, nil
+	}
+	return resp.StatusCode/100 == 5 || resp.StatusCode == http.StatusTooManyRequests, fmt.Errorf("%s: %s", resp.Status, bytes.TrimSpace(text))
 }
 
-// Run closes idle queues until ctx ends. It then gives the others a moment to empty.
+// Run waits until ctx ends, and then gives the queues a moment to empty.
 func (n *Notifier) Run(ctx context.Context) {
-	for sched.Sleep(ctx, sched.Real, idleFor) {
-		n.stopQueues(idleFor)
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
-	defer cancel()
-	for _, q := range n.stopQueues(0) {
-		sched.Real.Wait(ctx, q.stopped, sched.Forever)
+	<-ctx.Done()
+	for end := time.Now().Add(drainTimeout); n.busy() && time.Now().Before(end); {
+		time.Sleep(drainTimeout / 100)
 	}
 }
 
-func (n *Notifier) stopQueues(idle time.Duration) (stopped []*queue) {
+func (n *Notifier) busy() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for name, q := range n.queues {
-		if time.Since(q.used) >= idle {
-			q.Stop()
-			delete(n.queues, name)
-			stopped = append(stopped, q)
-		}
-	}
-	return stopped
+	return len(n.queues) > 0
 }

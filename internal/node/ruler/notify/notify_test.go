@@ -1,0 +1,64 @@
+package notify_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/rules"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/notify"
+)
+
+// notifierFor sends to an Alertmanager at each path of one server, with the path as its user.
+func notifierFor(t *testing.T, handle http.HandlerFunc, paths ...string) *notify.Notifier {
+	server := httptest.NewServer(handle)
+	t.Cleanup(server.Close)
+	cfg := notify.Config{Log: slog.New(slog.DiscardHandler)}
+	for _, path := range paths {
+		cfg.Alertmanagers = append(cfg.Alertmanagers, &url.URL{Scheme: "http", Host: server.Listener.Addr().String(), Path: path, User: url.User(path)})
+	}
+	return notify.New(cfg)
+}
+
+func firing(rule, count int) (alerts []*rules.Alert) {
+	for i := range count {
+		alerts = append(alerts, &rules.Alert{Labels: labels.FromStrings("rule", fmt.Sprint(rule), "host", fmt.Sprint(i)), FiredAt: time.Now()})
+	}
+	return alerts
+}
+
+func TestEveryAlertOfABurstArrives(t *testing.T) {
+	const count, each = 40, 800
+	var arrived atomic.Int64
+	allQueued := make(chan struct{})
+	n := notifierFor(t, func(_ http.ResponseWriter, r *http.Request) {
+		<-allQueued
+		var batch []any
+		assert.NoError(t, json.NewDecoder(r.Body).Decode(&batch))
+		arrived.Add(int64(len(batch)))
+	}, "")
+	for rule := range count {
+		n.Notify("shop", "up", firing(rule, each))
+	}
+	close(allQueued)
+	require.Eventually(t, func() bool { return arrived.Load() == count*each }, time.Minute, 10*time.Millisecond)
+}
+
+func TestEachAlertmanagerGetsItsOwnLogin(t *testing.T) {
+	got := make(chan string, 2)
+	notifierFor(t, func(_ http.ResponseWriter, r *http.Request) {
+		user, _, _ := r.BasicAuth()
+		got <- user + " at " + r.URL.Path
+	}, "/am-dr", "/am").Notify("shop", "up", firing(0, 1))
+	require.ElementsMatch(t, []string{"/am at /am/api/v2/alerts", "/am-dr at /am-dr/api/v2/alerts"}, []string{<-got, <-got})
+}

@@ -154,7 +154,7 @@ func decodeFields(n *yaml.Node, what string, into map[string]any) (fields map[st
 		if into[name] == nil {
 			return nil, at(keyOf(n, name), fmt.Errorf("%s has no field %.60q; its fields are: %s", what, name, known()))
 		}
-		err := field.Decode(into[name])
+		err := decode(&field, into[name])
 		if _, wrongType := errors.AsType[*yaml.TypeError](err); wrongType {
 			err = errors.New(expected(into[name]))
 		}
@@ -163,6 +163,23 @@ func decodeFields(n *yaml.Node, what string, into map[string]any) (fields map[st
 		}
 	}
 	return fields, nil
+}
+
+// decode reads a set of labels as plain strings. With any other type of key, the library lets those that `<<` merges win.
+func decode(n *yaml.Node, into any) error {
+	set, isSet := into.(*map[Text]Text)
+	if !isSet {
+		return n.Decode(into)
+	}
+	var plain map[string]string
+	if err := n.Decode(&plain); err != nil || plain == nil {
+		return err
+	}
+	*set = map[Text]Text{}
+	for name, value := range plain {
+		(*set)[Text(name)] = Text(value)
+	}
+	return nil
 }
 
 // keyOf returns a mapping's first key of some name, or else the mapping.

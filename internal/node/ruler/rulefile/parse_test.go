@@ -131,3 +131,16 @@ func FuzzParse(f *testing.F) {
 		require.JSONEq(t, string(stored), string(storedAgain))
 	})
 }
+
+func TestARulesOwnLabelBeatsAMergedOne(t *testing.T) {
+	file, err := rulefile.Parse([]byte(`
+name: g
+rules:
+  - {alert: A, expr: up, labels: &common {severity: ticket, team: db}}
+  - {alert: B, expr: up, labels: {<<: *common, severity: page}, annotations: {team: web, <<: *common}}
+`), rulefile.Limits{})
+	require.NoError(t, err)
+	rule := file.Groups[0].Rules[1]
+	require.Equal(t, map[string]string{"severity": "page", "team": "db"}, rulefile.Strings(rule.Labels))
+	require.Equal(t, map[string]string{"severity": "ticket", "team": "web"}, rulefile.Strings(rule.Annotations))
+}

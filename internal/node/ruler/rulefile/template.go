@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
-	"reflect"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -32,8 +30,10 @@ const (
 	MaxTemplateQueries = 16
 
 	stepBytes = 16
-	// maxPatternBytes bounds a regular expression, and maxMatchSteps its length times that of the text.
+	// maxPatternBytes bounds a regular expression, and maxMatchSteps the work of all matches.
 	maxPatternBytes, maxMatchSteps = 1 << 10, 16 << 20
+	// maxDepth bounds the nodes that an expansion is within, each of which takes stack. A call of a template counts for callDepth more.
+	maxDepth, callDepth = 1024, 4
 
 	variables = "{{$labels := .Labels}}{{$externalLabels := .ExternalLabels}}{{$externalURL := .ExternalURL}}{{$value := .Value}}"
 )
@@ -48,6 +48,8 @@ type Template struct {
 	plain bool
 	// Queries says that it may ask for rows.
 	Queries bool
+	// depth is that of the node which is being rewritten, and deepest the most that it has been.
+	depth, deepest int
 }
 
 // NewTemplate checks a template.
@@ -83,8 +85,16 @@ func call(name string, args ...parse.Node) *parse.CommandNode {
 	return &parse.CommandNode{Args: append([]parse.Node{parse.NewIdentifier(name)}, args...)}
 }
 
+// action calls one of the meter's functions with a number.
+func action(name string, number int) parse.Node {
+	return &parse.ActionNode{Pipe: &parse.PipeNode{Cmds: []*parse.CommandNode{call(name, &parse.NumberNode{Text: strconv.Itoa(number)})}}}
+}
+
 // meter rewrites a node and all below it.
 func (t *Template) meter(node parse.Node) {
+	t.depth++
+	defer func() { t.depth-- }()
+	t.deepest = max(t.deepest, t.depth)
 	switch n := node.(type) {
 	case *parse.ListNode:
 		if n == nil {
@@ -94,15 +104,16 @@ func (t *Template) meter(node parse.Node) {
 		for i, child := range n.Nodes {
 			text, isText := child.(*parse.TextNode)
 			if cost += stepBytes; !isText {
-				t.meter(child)
+				if t.meter(child); child.Type() == parse.NodeTemplate {
+					n.Nodes[i] = &parse.ListNode{Nodes: []parse.Node{action("_descend", t.depth+callDepth), child, action("_descend", -t.depth-callDepth)}}
+				}
 				continue
 			}
 			// As a constant, since text that ends in a brace would run into the action after it.
 			constant := &parse.CommandNode{Args: []parse.Node{&parse.StringNode{Quoted: strconv.Quote(string(text.Text))}}}
 			cost, n.Nodes[i] = cost+len(text.Text), &parse.ActionNode{Pipe: &parse.PipeNode{Cmds: []*parse.CommandNode{constant}}}
 		}
-		enter := call("_enter", &parse.NumberNode{Text: strconv.Itoa(cost)})
-		n.Nodes = slices.Insert(n.Nodes, 0, parse.Node(&parse.ActionNode{Pipe: &parse.PipeNode{Cmds: []*parse.CommandNode{enter}}}))
+		n.Nodes = slices.Insert(n.Nodes, 0, action("_enter", cost))
 	case *parse.PipeNode:
 		if n == nil {
 			return
@@ -153,7 +164,10 @@ func (t *Template) Expand(ctx context.Context, s Scope) (text string, cost int, 
 	if t.plain {
 		return t.text, len(t.text), nil
 	}
-	m := new(meter)
+	if t.deepest > maxDepth {
+		return "", 0, ErrTooCostly
+	}
+	m := &meter{ended: ctx.Err, depth: t.deepest}
 	query := func(ctx context.Context, text string, at time.Time) (promql.Vector, error) {
 		if m.queries++; m.queries > MaxTemplateQueries {
 			return nil, ErrTooCostly
@@ -163,7 +177,7 @@ func (t *Template) Expand(ctx context.Context, s Scope) (text string, cost int, 
 	data := template.AlertTemplateData(s.Sample.Metric.Map(), nil, s.ExternalURL.String(), s.Sample)
 	expander := template.NewTemplateExpander(ctx, t.text, "text", data, model.TimeFromUnixNano(s.At.UnixNano()), query, s.ExternalURL, nil)
 	expander.Funcs(gotemplate.FuncMap{
-		"_enter": m.enter, "_pay": m.pay, "_show": m.show, "printf": m.printf, "match": m.match, "reReplaceAll": m.replace,
+		"_enter": m.enter, "_descend": m.descend, "_pay": m.pay, "_show": m.show, "printf": m.printf, "match": m.match, "reReplaceAll": m.replace,
 		"print": m.printing(fmt.Sprint), "println": m.printing(fmt.Sprintln),
 		"html": m.printing(gotemplate.HTMLEscaper), "js": m.printing(gotemplate.JSEscaper), "urlquery": m.printing(gotemplate.URLQueryEscaper),
 	})
@@ -172,108 +186,4 @@ func (t *Template) Expand(ctx context.Context, s Scope) (text string, cost int, 
 		err = ErrTooCostly // without the place in a text that the user has not written
 	}
 	return strings.ToValidUTF8(text, "\uFFFD"), m.spent, err
-}
-
-// meter is the account of one expansion. It replaces the functions that can make much more than they are given.
-type meter struct{ spent, queries int }
-
-func (m *meter) spend(bytes int) error {
-	if m.spent += bytes; m.spent > MaxExpansionBytes {
-		return ErrTooCostly
-	}
-	return nil
-}
-
-func (m *meter) enter(bytes int) (string, error) { return "", m.spend(bytes) }
-
-// pay passes a value on.
-func (m *meter) pay(bytes int, v reflect.Value) (reflect.Value, error) {
-	held := v
-	if held.Kind() == reflect.Interface {
-		held = held.Elem()
-	}
-	if kind := held.Kind(); kind == reflect.String || kind == reflect.Slice {
-		bytes += held.Len()
-	}
-	return v, m.spend(bytes)
-}
-
-// show passes on a value that is about to be written.
-func (m *meter) show(v reflect.Value) (reflect.Value, error) { return v, m.weigh(v, 1) }
-
-// weigh pays for printing a value some times. A map that holds another twice, which does the same, prints far more than it takes.
-func (m *meter) weigh(v reflect.Value, times int) (err error) {
-	switch err = m.spend(times * stepBytes); v.Kind() {
-	case reflect.String:
-		return m.spend(times * v.Len())
-	case reflect.Interface, reflect.Pointer:
-		return m.weigh(v.Elem(), times)
-	case reflect.Slice:
-		for i := 0; i < v.Len() && err == nil; i++ {
-			err = m.weigh(v.Index(i), times)
-		}
-	case reflect.Map:
-		for entries := v.MapRange(); err == nil && entries.Next(); {
-			err = errors.Join(m.weigh(entries.Key(), times), m.weigh(entries.Value(), times))
-		}
-	case reflect.Struct:
-		for i := 0; i < v.NumField() && err == nil && v.Type() != reflect.TypeFor[time.Time](); i++ {
-			err = m.weigh(v.Field(i), times)
-		}
-	}
-	return err
-}
-
-func (m *meter) printing(render func(...any) string) func(...any) (string, error) {
-	return func(args ...any) (string, error) {
-		if err := m.weigh(reflect.ValueOf(args), 1); err != nil {
-			return "", err
-		}
-		return render(args...), nil
-	}
-}
-
-// wideVerb finds a width or a precision of 1,000 or more, or one that is an argument.
-var wideVerb = regexp.MustCompile(`%[-+# 0-9.\[\]]*(\*|[1-9][0-9]{3})`)
-
-func (m *meter) printf(format string, args ...any) (string, error) {
-	if wideVerb.MatchString(strings.ReplaceAll(format, "%%", "")) {
-		return "", ErrTooCostly
-	}
-	// An index such as %[1]s prints one argument again.
-	if err := errors.Join(m.spend(len(format)), m.weigh(reflect.ValueOf(args), 1+strings.Count(format, "]"))); err != nil {
-		return "", err
-	}
-	return fmt.Sprintf(format, args...), nil
-}
-
-func (m *meter) compile(pattern, text string) (*regexp.Regexp, error) {
-	if len(pattern) > maxPatternBytes {
-		return nil, ErrTooCostly
-	}
-	size := len(pattern)
-	if strings.Contains(pattern, "{") { // a counted repetition compiles to up to a thousand copies
-		size *= 100
-	}
-	if err := m.spend(size + size*len(text)/(maxMatchSteps/MaxExpansionBytes)); err != nil {
-		return nil, err
-	}
-	return regexp.Compile(pattern)
-}
-
-func (m *meter) match(pattern, text string) (bool, error) {
-	re, err := m.compile(pattern, text)
-	return err == nil && re.MatchString(text), err
-}
-
-func (m *meter) replace(pattern, replacement, text string) (string, error) {
-	re, err := m.compile(pattern, text)
-	if err != nil {
-		return "", err
-	}
-	matches := len(re.FindAllStringIndex(text, -1))
-	if err := m.spend(matches*len(replacement) + strings.Count(replacement, "$")*len(text)); err != nil {
-		return "", err
-	}
-	return re.ReplaceAllString(text, replacement), nil
 }

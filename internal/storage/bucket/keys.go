@@ -46,8 +46,8 @@ func (f *fileKeys) Retrieve() (credentials.Value, error) { return f.RetrieveWith
 // also read ~/.aws/config, run a profile's program, or call a sign-on service.
 func (f *fileKeys) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
 	home, _ := os.UserHomeDir() // without one, the file has to be named
-	// As AWS's own tools read it: a secret may contain # and ;, and end in a backslash.
-	dialect := ini.LoadOptions{InsensitiveKeys: true, SpaceBeforeInlineComment: true, IgnoreContinuation: true}
+	// As AWS's own tools read it: a secret may contain # and ;, and end in a backslash. A profile a.b takes nothing from a.
+	dialect := ini.LoadOptions{InsensitiveKeys: true, SpaceBeforeInlineComment: true, IgnoreContinuation: true, ChildSectionDelimiter: "\n"}
 	file, err := ini.LoadSources(dialect, cmp.Or(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), filepath.Join(home, ".aws", "credentials")))
 	if err == nil {
 		profile := file.Section(cmp.Or(os.Getenv("AWS_PROFILE"), "default"))

@@ -53,6 +53,13 @@ func TestAKeyFileIsReadAsPeopleSaveIt(t *testing.T) {
 	}
 }
 
+func TestAProfileWithADotTakesNoKeysOfAnother(t *testing.T) {
+	t.Setenv("AWS_PROFILE", "prod.metrics")
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", keyFile(t, "[prod]\naws_access_key_id=id\naws_secret_access_key=s\n"))
+	_, err := new(fileKeys).Retrieve()
+	require.ErrorContains(t, err, "cannot read keys")
+}
+
 // keyService mocks all of the cloud's services for keys, points every setting that could name another at it, and returns its URL.
 // It has no keys to give while broken is set.
 func keyService(t *testing.T, broken *atomic.Bool) string {

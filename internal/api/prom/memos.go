@@ -15,7 +15,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/memo"
 	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
-	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 )
 
 // findMemos asks for one tenant's metadata or exemplars, and charges the call for them.
@@ -98,12 +97,15 @@ func (a *API) exemplars(c *call) error {
 		if err != nil {
 			return err
 		}
+		isSelected := c.MatcherOfAny(ctx, selectors)
 		for rest := found.Exemplars; len(rest) > 0; {
 			series, n := rest[0].Series, 1
 			for n < len(rest) && rest[n].Series == series {
 				n++
 			}
-			if slices.ContainsFunc(selectors, func(selector []*labels.Matcher) bool { return scan.Match(selector, series) }) {
+			if selected, err := isSelected(series); err != nil {
+				return c.Failure(ctx, err)
+			} else if selected {
 				rest[0].Series = view.Label(series)
 				bySeries = append(bySeries, rest[:n])
 			}

@@ -43,7 +43,7 @@ func isList(expr string) bool {
 
 func shapeOf(expr string) shape {
 	terms, depth := len(expr)+RepeatedTerms(expr), 1
-	if strings.Contains(expr, "(") {
+	if first, last := strings.Index(expr, "("), strings.LastIndex(expr, ")"); 0 <= first && first < last && strings.ContainsAny(expr[first:last], "*+?") {
 		if tree, err := syntax.Parse(expr, syntax.Perl); err == nil {
 			depth = max(depth, searchDepth(tree))
 		}
@@ -67,9 +67,12 @@ func searchDepth(re *syntax.Regexp) (depth int) {
 	return depth + own
 }
 
+// IsQuick reports whether the plain matcher judges any value of some length within QuickSteps.
+func (m Matcher) IsQuick(length int) bool { return m.shape == nil || length <= m.shape().quickBytes }
+
 // Matches judges a label's value. It calls pay only in a match that may be slow.
 func (m Matcher) Matches(value string, pay Pay) (bool, error) {
-	if m.shape == nil || len(value) <= m.shape().quickBytes {
+	if m.IsQuick(len(value)) {
 		return m.plain.Matches(value), nil
 	}
 	re, err := m.compiled()

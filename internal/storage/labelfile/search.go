@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/pattern"
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
 
@@ -23,7 +24,7 @@ type Selector struct {
 	Tenant   string
 	Matchers []*labels.Matcher
 	Within   extent.Ranges
-	// Err, if set, is asked before each value is matched, which can take seconds. Its error ends the search.
+	// Err, if set, is asked after each value is matched, and during a slow match. Its error ends the search.
 	Err func() error
 }
 
@@ -107,12 +108,19 @@ func (s *section) match(set *bitset.BitSet, sel Selector, steps []step, few uint
 }
 
 func (s *section) addDiffering(set *bitset.BitSet, sel Selector, step step) {
+	matcher, pay := pattern.Guard(step.Matcher), func(int) error {
+		if sel.Err == nil {
+			return nil
+		}
+		return sel.Err()
+	}
 	for value, at := range s.wordsAfter(appendValuePrefix(nil, sel.Tenant, step.Name)) {
-		if sel.Err != nil && sel.Err() != nil {
-			s.fail(sel.Err())
+		matches, err := matcher.Matches(fields.View(value), pay)
+		if err = cmp.Or(err, pay(0)); err != nil {
+			s.fail(err)
 			return
 		}
-		if step.Matches(fields.View(value)) != step.absent {
+		if matches != step.absent {
 			s.add(set, at)
 		}
 	}

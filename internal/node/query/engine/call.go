@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/corvane-telemetry/stemma/internal/core/pattern"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
@@ -65,6 +66,12 @@ type findings struct {
 	windows map[*labels.Matcher]*scan.Windows
 	// uses says how each selector is looked at, by its first matcher.
 	uses map[*labels.Matcher]use
+	// lookback is the statement's, in milliseconds.
+	lookback int64
+	// patterns has the expressions of its label_replace.
+	patterns   map[string]*pattern.Regexp
+	relabelled relabelled
+	infoReads  infoReads
 	// lastJoined is the latest twins that a function has looked at. No others keep decoded rows.
 	lastJoined *pairs.Joined
 	// apart has the first matchers of the selectors whose twins are not joined.

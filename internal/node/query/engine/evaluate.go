@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/corvane-telemetry/stemma/internal/core/pattern"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
@@ -82,6 +83,9 @@ func (c *Call) Evaluate(asked Query, use func(parser.Value) error) error {
 		return context.Cause(ctx)
 	}
 	q, err := c.prepare(ctx, asked)
+	if err == nil {
+		err = c.admitFunctions(q.Statement().(*parser.EvalStmt))
+	}
 	if c.turn.End(); err != nil {
 		return badQuery(err)
 	}
@@ -107,6 +111,20 @@ func (c *Call) prepare(ctx context.Context, q Query) (promql.Query, error) {
 		return engine.NewInstantQuery(ctx, c, opts, q.Text, q.Start)
 	}
 	return engine.NewRangeQuery(ctx, c, opts, q.Text, q.Start, q.End, q.Step)
+}
+
+// admitFunctions checks the regular expressions that the engine would run itself.
+func (c *Call) admitFunctions(stmt *parser.EvalStmt) (err error) {
+	c.patterns = map[string]*pattern.Regexp{}
+	parser.Inspect(stmt.Expr, func(node parser.Node, _ []parser.Node) error {
+		if call, ok := node.(*parser.Call); ok && call.Func.Name == "label_replace" {
+			err = c.admitReplace(call)
+		} else if isInfo(node) {
+			err = admitInfo(call)
+		}
+		return err
+	})
+	return err
 }
 
 // upstream returns an upstream engine that holds at most maxSamples in one query.

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -20,6 +19,8 @@ const (
 	pointBytes = 16
 	// heldSeriesBytes is what an operator holds for each series, beside its labels and points.
 	heldSeriesBytes = 256
+	// noteBytes is the memory of a warning.
+	noteBytes = 512
 	// roomSteps is the most steps that the engine makes room for in advance.
 	roomSteps = 5000
 )
@@ -43,6 +44,8 @@ type footprint struct {
 	// sources has the series whose labels the result's come from, and made the longest values of those that are new.
 	sources []*selected
 	made    map[string]float64
+	// informants has the series from which info may have taken labels. Their memory is in labels, and made only names them.
+	informants []*selected
 	// loses, if set, tells the stored labels that may be gone. multiplied says that one stored series may have become several.
 	loses      func(name string) bool
 	multiplied bool
@@ -77,12 +80,14 @@ type estimator struct {
 	splits map[*parser.BinaryExpr]float64
 	// matches has the stored series that each join may bring together.
 	matches map[*parser.BinaryExpr]map[uint64]match
+	// relabellings has the work of each label_replace and label_join.
+	relabellings map[*parser.Call]float64
 }
 
 func newEstimator(c *Call, lookback time.Duration) *estimator {
 	return &estimator{
 		Call: c, lookback: lookback, groups: map[*parser.AggregateExpr]float64{},
-		splits: map[*parser.BinaryExpr]float64{}, matches: map[*parser.BinaryExpr]map[uint64]match{},
+		splits: map[*parser.BinaryExpr]float64{}, matches: map[*parser.BinaryExpr]map[uint64]match{}, relabellings: map[*parser.Call]float64{},
 	}
 }
 
@@ -128,11 +133,7 @@ func (f footprint) packed(at steps, inputs ...footprint) footprint {
 
 // holding completes a footprint that has room for so many points. Its inputs are computed in order, and all held meanwhile.
 func (f footprint) holding(room float64, inputs []footprint) footprint {
-	labelBytes := f.labels
-	for _, bytes := range f.made {
-		labelBytes += 2 * bytes // once more while it is built
-	}
-	f.held, f.peak = room*pointBytes+f.points*f.histogram+f.series*(heldSeriesBytes+labelBytes), 0
+	f.held, f.peak = room*pointBytes+f.points*f.histogram+f.series*(heldSeriesBytes+f.labelBytes()), 0
 	var earlier float64
 	for _, in := range inputs {
 		f.peak, earlier = max(f.peak, earlier+in.peak), earlier+in.held
@@ -202,7 +203,11 @@ func (e *estimator) ofCall(call *parser.Call, at steps) footprint {
 	f := footprint{series: 1, points: at.count}
 	var inputs []footprint
 	ranged := false
-	for _, arg := range call.Args {
+	args := call.Args
+	if isInfo(call) {
+		args = args[:1]
+	}
+	for _, arg := range args {
 		if invariant, ok := arg.(*parser.StepInvariantExpr); ok && arg.Type() == parser.ValueTypeMatrix {
 			arg = invariant.Expr
 		}
@@ -222,17 +227,23 @@ func (e *estimator) ofCall(call *parser.Call, at steps) footprint {
 			f.points, f.overlapping = in.series*at.count, in.multiplied
 		case parser.ValueTypeVector:
 			f = in
+		case parser.ValueTypeScalar:
+			if _, fixed := constant(arg); !fixed && strings.Contains(call.Func.Name, "quantile") { // each bad one gets a warning of its own
+				inputs = append(inputs, footprint{held: at.count * noteBytes})
+			}
 		}
 	}
-	switch name := call.Func.Name; {
-	case call.Type() == parser.ValueTypeScalar || strings.HasPrefix(name, "absent"):
+	switch name := nameOf(call); {
+	case call.Type() == parser.ValueTypeScalar:
 		f = footprint{series: 1, points: at.count}
+	case strings.HasPrefix(name, "absent"):
+		f = absentOf(call, at)
 	case name == "label_join" || name == "label_replace":
-		// The points stay where they are.
-		f = f.relabelled(call)
-		added := footprint{series: f.series, labels: f.labels, made: f.made}.holding(0, nil).held
-		f.held, f.peak = f.held+added, max(f.peak, f.held+added)
-		return f
+		return e.ofRelabelling(f, call, at)
+	case name == "info":
+		f, inputs = e.ofInfo(f, call), append(inputs, ofInfoSelector(f))
+	case name == "histogram_quantiles":
+		f = f.withQuantiles(call)
 	case strings.HasPrefix(name, "histogram_") || slices.Contains([]string{"count_over_time", "present_over_time", "resets", "changes", "timestamp"}, name):
 		f = f.floats()
 	case f.histogram > 0 && slices.Contains(addingFunctions, name):
@@ -244,63 +255,7 @@ func (e *estimator) ofCall(call *parser.Call, at steps) footprint {
 	return f.roomy(at, inputs...)
 }
 
-// longest returns the length of a label's longest value.
-func (f footprint) longest(name string) float64 {
-	length := f.made[name]
-	for _, source := range f.sources {
-		length = max(length, float64(source.longest(name)))
-	}
-	return length
-}
-
-func (s *selected) longest(name string) int {
-	length, known := s.longestValues[name]
-	if known {
-		return length
-	}
-	for i := range s.series {
-		length = max(length, len(s.series[i].labels.Get(name)))
-	}
-	if s.longestValues == nil {
-		s.longestValues = map[string]int{}
-	}
-	s.longestValues[name] = length
-	return length
-}
-
-// making returns f with a label that may be new.
-func (f footprint) making(name string, length float64) footprint {
-	made := map[string]float64{}
-	maps.Copy(made, f.made)
-	made[name], f.made = max(made[name], length), made
-	return f
-}
-
-func (f footprint) relabelled(call *parser.Call) footprint {
-	text := func(i int) string { return literal(call.Args[i]) }
-	if call.Func.Name == "label_replace" {
-		return f.making(text(1), float64(len(text(2)))+float64(strings.Count(text(2), "$"))*f.longest(text(3)))
-	}
-	var length float64
-	for i := 3; i < len(call.Args); i++ {
-		length += f.longest(text(i)) + float64(len(text(2)))
-	}
-	return f.making(text(1), length)
-}
-
-// literal returns the text of an expression that is a string.
-func literal(expr parser.Expr) (text string) {
-	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
-		if s, ok := node.(*parser.StringLiteral); ok {
-			text = s.Val
-		}
-		return nil
-	})
-	return text
-}
-
 func (e *estimator) ofAggregation(expr *parser.AggregateExpr, at steps) footprint {
-	const valueBytes = 32
 	in := e.of(expr.Expr, at)
 	f, inputs := in, []footprint{in}
 	if expr.Param != nil {
@@ -312,7 +267,7 @@ func (e *estimator) ofAggregation(expr *parser.AggregateExpr, at steps) footprin
 		if _, known := e.groups[expr]; !known {
 			e.groups[expr] = min(in.series, in.countGroups(expr)) * e.countValues(expr.Expr, at)
 		}
-		f = f.losing(expr.Grouping, !expr.Without).making(literal(expr.Param), valueBytes)
+		f = f.losing(expr.Grouping, !expr.Without).making(literal(expr.Param), in.valueTextBytes())
 		f = f.floats()
 		f.series, f.multiplied = min(in.points, e.groups[expr]), true
 	default:
@@ -382,6 +337,10 @@ func (e *estimator) ofOperator(expr *parser.BinaryExpr, at steps) footprint {
 	f = e.combine(f, other, expr, at)
 	switch {
 	case expr.Op == parser.LOR:
+		f.labels = (f.series*f.labels + other.series*other.labels) / max(f.series+other.series, 1)
+		if f.informants == nil {
+			f.informants = other.informants
+		}
 		f.series, f.points, f.sources = f.series+other.series, f.points+other.points, slices.Concat(f.sources, other.sources)
 		for name, length := range other.made {
 			f = f.making(name, length)

@@ -26,6 +26,8 @@ type use struct {
 	ahead int64
 	// ranged says that it takes all rows there, and byFunction that a function does.
 	ranged, byFunction bool
+	// byInfo says that it is info's own, which looks only at the time of the latest row.
+	byInfo bool
 	// withoutBuckets says that only histograms' counts and sums are asked for.
 	withoutBuckets bool
 	// smoothed is the selector, if it is a smoothed one with no range.
@@ -105,6 +107,8 @@ func (u *use) move(at *int64, offset time.Duration) {
 // present makes a series of joined twins.
 func (u use) present(s *series, joined *pairs.Joined) {
 	switch {
+	case u.byInfo:
+		s.samples = u.sightings(joined)
 	case !u.ranged:
 		s.joined = joined
 		s.samples, s.hints = u.latest(joined)
@@ -143,6 +147,22 @@ func (u use) latest(joined *pairs.Joined) (samples *rows.Samples, hints []histog
 	return samples, hints
 }
 
+// sightings returns a row for each of any twin's, and a stale marker at each step at which the series has ended.
+// Of two versions of a target info takes the one with the later row, so none may be moved.
+func (u use) sightings(joined *pairs.Joined) *rows.Samples {
+	samples, times, showing := new(rows.Samples), joined.Times(), false
+	for t := u.first; t <= u.last; t += u.step {
+		for ; len(times) > 0 && times[0] <= t; times, showing = times[1:], true {
+			samples.Append(times[0], 0, "")
+		}
+		if _, found := joined.Latest(t-u.width, t); showing && !found {
+			samples.Append(t, value.StaleNaN, "")
+			showing = false
+		}
+	}
+	return samples
+}
+
 // The engine has no other way to give a function its own input than this table, which is read by all queries.
 func init() {
 	for name, call := range promql.FunctionCalls {
@@ -151,6 +171,11 @@ func init() {
 		}
 	}
 	promql.FunctionCalls["timestamp"] = withStoredTimes(promql.FunctionCalls["timestamp"])
+	for _, name := range []string{"sort_by_label", "sort_by_label_desc"} {
+		promql.FunctionCalls[name] = yieldingSort(promql.FunctionCalls[name])
+	}
+	promql.FunctionCalls[pacedPrefix+"label_replace"] = relabelling(replacedValue)
+	promql.FunctionCalls[pacedPrefix+"label_join"] = relabelling(joinedValue)
 }
 
 // withJoinedWindows wraps a function, one of whose arguments is a range.

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -55,7 +56,11 @@ func (c *Call) joinTwins(ctx context.Context, read []pairs.Series, matchers []*l
 	defer turn.End()
 	groups := pairs.Group(read, label)
 	clear(read)
-	all, u := make([]series, len(groups)), c.uses[matchers[0]]
+	u, known := c.uses[matchers[0]]
+	if !known {
+		return nil, errors.New("twins cannot be joined for a selector whose steps are unknown")
+	}
+	all := make([]series, len(groups))
 	smoothing := u.smoothed != nil && len(groups) < len(read)
 	if smoothing {
 		u.smoothed.Smoothed = false

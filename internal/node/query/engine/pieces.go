@@ -269,7 +269,9 @@ type separable struct {
 func findSeparable(place *parser.Expr, g grid, within bool) (found []separable) {
 	var search func(place *parser.Expr, invariant, within bool)
 	search = func(place *parser.Expr, invariant, within bool) {
-		if expr := *place; !within && isSeriesWise(expr) {
+		if expr := *place; isShiftedInfo(expr) {
+			return
+		} else if !within && isSeriesWise(expr) {
 			if invariant {
 				expr = &parser.StepInvariantExpr{Expr: expr}
 			}
@@ -311,7 +313,7 @@ func isSeriesWise(expr parser.Expr) bool {
 		case *parser.BinaryExpr:
 			wise = wise && (node.LHS.Type() == parser.ValueTypeScalar || node.RHS.Type() == parser.ValueTypeScalar)
 		case *parser.Call:
-			wise = wise && !slices.Contains(acrossSeries, node.Func.Name)
+			wise = wise && !slices.Contains(acrossSeries, nameOf(node))
 		}
 		return nil
 	})

@@ -34,6 +34,9 @@ func findPushdowns(stmt *parser.EvalStmt) []*pushedQuery {
 }
 
 func (p *planner) search(place *parser.Expr, parent parser.Expr, at scope) {
+	if isShiftedInfo(*place) {
+		return
+	}
 	if pushed := p.plan(place, parent, at); pushed != nil {
 		p.found = append(p.found, pushed)
 		return

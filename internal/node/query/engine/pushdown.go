@@ -105,6 +105,8 @@ func (p *pushedQuery) replace(name *labels.Matcher) {
 func (c *Call) study(stmt *parser.EvalStmt) {
 	c.selected = map[*labels.Matcher]*selected{}
 	maps.Copy(c.selected, c.computed)
+	c.passOverFilters(stmt)
+	c.lookback = stmt.LookbackDelta.Milliseconds()
 	c.windows, c.uses, c.apart = findWindows(stmt), findUses(stmt), append(findApart(stmt, c.replicaLabel), c.keptApart...)
 }
 

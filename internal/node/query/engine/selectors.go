@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/corvane-telemetry/stemma/internal/core/pattern"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
@@ -66,9 +67,10 @@ func (c *Call) Stream(ctx context.Context, read Streamer, req query.Request, sel
 func (c *Call) streamTenant(ctx context.Context, read Streamer, req query.Request, selectors [][]*labels.Matcher, each func(query.Series) error) error {
 	for i := range selectors {
 		req.Matchers = selectors[i]
+		isEarlier := c.MatcherOfAny(ctx, selectors[:i])
 		gaps, err := read(ctx, req, func(s query.Series) error {
-			if slices.ContainsFunc(selectors[:i], func(earlier []*labels.Matcher) bool { return scan.Match(earlier, s.Labels) }) {
-				return nil
+			if seen, err := isEarlier(s.Labels); seen || err != nil {
+				return err
 			}
 			return each(s)
 		})
@@ -77,4 +79,22 @@ func (c *Call) streamTenant(ctx context.Context, read Streamer, req query.Reques
 		}
 	}
 	return nil
+}
+
+// MatcherOfAny returns a function for one task, which reports whether any selector matches some encoded labels. It fails if ctx ends during a slow match.
+func (c *Call) MatcherOfAny(ctx context.Context, selectors [][]*labels.Matcher) func(encoded string) (bool, error) {
+	guarded, yield := make([]pattern.Selector, len(selectors)), c.Yielder()
+	pay := func(int) error {
+		yield()
+		return ctx.Err()
+	}
+	return func(encoded string) (found bool, err error) {
+		for i := 0; i < len(guarded) && !found && err == nil; i++ {
+			if guarded[i] == nil {
+				guarded[i] = pattern.GuardAll(selectors[i])
+			}
+			found, err = scan.MatchGuarded(guarded[i], encoded, pay)
+		}
+		return found, err
+	}
 }

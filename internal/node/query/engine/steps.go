@@ -24,6 +24,11 @@ func (g grid) after(count int) grid {
 	return grid{g.start + int64(count)*g.step, g.step, g.count - count}
 }
 
+// steps returns so many of them, for an estimate.
+func (g grid) steps(count int) steps {
+	return steps{count: float64(count), millis: float64(max(g.step, 1))}
+}
+
 // ofSubquery returns the steps of a subquery that these steps look at.
 func (g grid) ofSubquery(subquery *parser.SubqueryExpr) grid {
 	u := use{first: g.start, last: g.last()}

@@ -56,6 +56,9 @@ type selected struct {
 
 // Select implements storage.Querier.
 func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	if q.unselected == 0 && q.infoReads.need != nil { // only info selects once the engine runs
+		return q.selectInfo(ctx, hints, matchers)
+	}
 	found := q.selected[matchers[0]]
 	if found == nil {
 		found = new(selected)

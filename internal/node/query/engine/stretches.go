@@ -33,26 +33,33 @@ func (c *Call) runEngine(ctx context.Context, q promql.Query) *promql.Result {
 	stmt := q.Statement().(*parser.EvalStmt)
 	e, all := &evaluation{Call: c, query: q, stmt: stmt}, gridOf(stmt)
 	defer c.enrol(stmt)()
+	ctx = context.WithValue(ctx, callKey{}, c)
 	whole, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	// Only the engine knows what its selectors are to read, so the first run begins before its size is known.
 	fit := func(err error) {
 		if err == nil {
 			err = errTooManySteps
+			e.paceRelabelling(all)
 			if count, cost := e.planStretch(stmt.Expr, all); count == all.count && !e.computesFirst(stmt.Expr, all) {
-				err = c.charge(cost)
+				c.infoReads.paid, err = cost.Bytes, c.charge(cost)
 			}
 		}
 		if err != nil {
 			stop(err)
 		}
 	}
+	if hasInfo(stmt.Expr) { // the labels that it adds are not known in time
+		paceAll(e.findRelabellings())
+	}
+	end := e.beginRun(stmt.Expr, all, 0)
 	if c.unselected, c.allRead = len(parser.ExtractSelectors(stmt.Expr)), fit; c.unselected == 0 {
 		fit(nil)
 	}
 	_ = c.turn.Begin(ctx) // if ctx has ended, the engine says so
 	defer c.turn.End()
 	result := q.Exec(whole)
+	end(result.Err == nil)
 	switch err := context.Cause(whole); {
 	case errors.Is(err, errTooManySteps):
 		answer := &gathered{share: c.newShare()}
@@ -67,6 +74,22 @@ func (c *Call) runEngine(ctx context.Context, q promql.Query) *promql.Result {
 	return result
 }
 
+// beginRun readies the call for one run of the engine, for whose footprint so much is paid. Unless
+// the result is the answer itself, and so is kept, end gives back what info has added to that.
+func (e *evaluation) beginRun(expr parser.Expr, g grid, paid int64) (end func(kept bool)) {
+	asked := expr
+	if hasInfo(expr) {
+		asked = clone(expr) // the engine puts results in the place of subqueries
+	}
+	e.infoReads = infoReads{share: e.newShare(), paid: paid, need: func() float64 { return e.needs(asked, g)(g.count) }}
+	return func(kept bool) {
+		if !kept {
+			e.infoReads.share.refund()
+		}
+		e.infoReads, e.relabelled = infoReads{}, relabelled{}
+	}
+}
+
 // left returns the memory that the query may still take.
 func (e *evaluation) left() float64 { return float64(e.usage.maxBytes - e.held()) }
 
@@ -74,7 +97,7 @@ func (e *evaluation) left() float64 { return float64(e.usage.maxBytes - e.held()
 func (e *evaluation) needs(expr parser.Expr, g grid) func(count int) float64 {
 	estimate := newEstimator(e.Call, e.stmt.LookbackDelta)
 	return func(count int) float64 {
-		return estimate.of(expr, steps{count: float64(count), millis: float64(max(g.step, 1))}).peak
+		return estimate.of(expr, g.steps(count)).peak
 	}
 }
 
@@ -90,10 +113,15 @@ func (e *evaluation) planStretch(expr parser.Expr, g grid) (count int, _ query.C
 			count = (count + 1) / 2
 		}
 	}
-	if !(bytes <= limit) {
-		bytes = limit + 1
+	return count, query.Cost{Bytes: e.atMostAll(bytes)}
+}
+
+// atMostAll returns an estimate as a charge. One that cannot fit is just over the limit.
+func (c *Call) atMostAll(bytes float64) int64 {
+	if !(bytes <= float64(c.usage.maxBytes)) {
+		return c.usage.maxBytes + 1
 	}
-	return count, query.Cost{Bytes: int64(bytes)}
+	return int64(bytes)
 }
 
 // runStretches evaluates an expression as it is, a stretch at a time.
@@ -112,7 +140,10 @@ func (e *evaluation) runStretches(ctx context.Context, expr parser.Expr, g grid,
 	}
 	return g.cut(count, func(some, rest grid) (v verdict, err error) {
 		some.put(e.stmt, expr)
+		e.unselected, e.allRead = len(parser.ExtractSelectors(expr)), func(error) {}
+		end := e.beginRun(expr, some, room.taken.Bytes)
 		part := e.query.Exec(ctx)
+		end(g.step == 0)
 		if restore(); part.Err != nil {
 			return v, part.Err
 		}

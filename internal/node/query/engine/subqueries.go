@@ -61,6 +61,9 @@ func (e early) replace(result promql.Matrix) *labels.Matcher {
 
 // findFirst returns the subqueries and repeated sums that are within no other. invariant says that place is in a step-invariant expression.
 func (e *evaluation) findFirst(place *parser.Expr, invariant bool) (found []early) {
+	if isShiftedInfo(*place) {
+		return nil
+	}
 	var sums *parser.Expr
 	switch expr := (*place).(type) {
 	case *parser.SubqueryExpr:

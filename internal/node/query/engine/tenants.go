@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/corvane-telemetry/stemma/internal/core/pattern"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
@@ -78,13 +79,25 @@ func (v View) Context(ctx context.Context) context.Context {
 	return v.read.In(ctx)
 }
 
+// isExcludedBy reports whether a matcher rules out the tenant. Its name is short, so a guarded match needs no pause.
+func (v View) isExcludedBy(m *labels.Matcher) bool {
+	if m.Name != TenantLabel {
+		return false
+	}
+	matches, err := pattern.Guard(m).Matches(v.Tenant, func(int) error { return nil })
+	if err != nil {
+		panic(err) // the expression has compiled before
+	}
+	return !matches
+}
+
 // Selectors returns those of the call's selectors that admit the tenant, as they apply to its stored labels.
 func (v View) Selectors(selectors [][]*labels.Matcher) (stored [][]*labels.Matcher) {
 	if v.read == nil {
 		return selectors
 	}
 	for _, selector := range selectors {
-		if slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Name == TenantLabel && !m.Matches(v.Tenant) }) {
+		if slices.ContainsFunc(selector, v.isExcludedBy) {
 			continue
 		}
 		var matchers []*labels.Matcher

@@ -38,7 +38,7 @@ func (e *estimator) countValues(expr parser.Expr, at steps) float64 {
 			return source.countValues()
 		}
 	case *parser.Call:
-		if slices.Contains(valueWise, expr.Func.Name) {
+		if slices.Contains(valueWise, nameOf(expr)) {
 			count := 1.0
 			for _, arg := range expr.Args {
 				count = min(count*e.countValues(arg, at), anyValues)

@@ -12,14 +12,14 @@ import (
 const (
 	// FreeTerms of a request are not charged for, so that ordinary ones never wait. Each byte of its text is a term.
 	FreeTerms = 4096
-	// termBytes is the memory of a compiled term.
-	termBytes = 64
+	// TermBytes is the memory of a compiled term.
+	TermBytes = 64
 	// patternShare is the size of each budget for them, as a denominator of Limits.ScanBytes.
 	patternShare = 2
 )
 
 // CompiledBytes returns the memory that is charged for so many terms.
-func CompiledBytes(terms int) int64 { return termBytes * int64(max(terms-FreeTerms, 0)) }
+func CompiledBytes(terms int) int64 { return TermBytes * int64(max(terms-FreeTerms, 0)) }
 
 // compiledBytes bounds the memory that is charged for compiling the matchers.
 func (ms matchers) compiledBytes() int64 {

@@ -135,12 +135,24 @@ func (g *gather) takeKey(ctx context.Context) {
 		if len(series.Labels) >= longLabelBytes {
 			g.turn.Yield(ctx)
 		}
-		if g.sel.matches(series) {
+		if g.matches(ctx, series) && g.sel.covers(series) {
 			g.take(ctx, series, rest[:same])
 		}
 		rest = rest[same:]
 	}
 	slices.SortFunc(g.series[before:], func(a, b Series) int { return rows.Compare(a.Series, b.Series) })
+}
+
+// matches applies the selection's matchers, and abandons the scan if it cannot.
+func (g *gather) matches(ctx context.Context, series *rows.Series) bool {
+	ok, err := MatchGuarded(g.guarded, series.Labels, func(int) error {
+		g.turn.Yield(ctx)
+		return ctx.Err()
+	})
+	if err != nil {
+		g.abandon(err)
+	}
+	return ok
 }
 
 // identifyFirst returns the series of the first of the hits of one key, or nil if that does not matter. Expanding

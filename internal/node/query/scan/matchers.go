@@ -4,13 +4,19 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/corvane-telemetry/stemma/internal/core/pattern"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
 // matchers is a conjunction that can cross the network.
 type matchers []*labels.Matcher
 
-// Match reports whether a series' encoded labels satisfy every matcher.
+// MatchGuarded reports whether a series' encoded labels satisfy a selector.
+func MatchGuarded(selector pattern.Selector, encoded string, pay pattern.Pay) (bool, error) {
+	return selector.Matches(func(name string) string { return rows.LabelValue(encoded, name) }, pay)
+}
+
+// Match is MatchGuarded for matchers that are known to be quick.
 func Match(ms []*labels.Matcher, encoded string) bool {
 	for _, m := range ms {
 		if !m.Matches(rows.LabelValue(encoded, m.Name)) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/pattern"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -42,6 +43,8 @@ type scan struct {
 	// searches are those of the label files that cover the sources, which span so many days.
 	searches []*search
 	days     int
+	// guarded has the selection's matchers.
+	guarded pattern.Selector
 	// quick is what quickMatchers returns.
 	quick     []*labels.Matcher
 	quickOnce sync.Once
@@ -102,6 +105,7 @@ func (r *Scanner) scanPage(ctx context.Context, req *Request) (*Page, error) {
 	snapshot := r.store.Snapshot(keys, from, to)
 	defer snapshot.Close()
 	sc := &scan{Scanner: r, place: place, sel: &req.Selection, optional: req.Optional, long: req.Long, small: req.Small}
+	sc.guarded = pattern.GuardAll(sc.sel.Matchers)
 	if sc.pageRows = r.cfg.PageRows; sc.sel.PageRows > 0 {
 		sc.pageRows = min(sc.pageRows, sc.sel.PageRows)
 	}

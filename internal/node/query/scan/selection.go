@@ -88,10 +88,9 @@ func (s *Selection) needs(key extent.Key) bool {
 	return listed || len(s.Only) == 0
 }
 
-// matches checks a series by its identity, since keys are only hashes.
-func (s *Selection) matches(series *rows.Series) bool {
-	return (series.Tenant == s.Tenant || s.Tenant == rows.EveryAnnex && rows.IsAnnex(series.Tenant)) &&
-		Match(s.Matchers, series.Labels) && s.Subset.has(series.Labels)
+// covers checks a series by its identity, since keys are only hashes. It leaves out the matchers.
+func (s *Selection) covers(series *rows.Series) bool {
+	return (series.Tenant == s.Tenant || s.Tenant == rows.EveryAnnex && rows.IsAnnex(series.Tenant)) && s.Subset.has(series.Labels)
 }
 
 // Overlaps reports whether the selection has any of the given times.

@@ -60,3 +60,24 @@ func TestAWholeDiskThatHangsKeepsFewThreads(t *testing.T) {
 		require.Less(t, calls, 300)
 	}))
 }
+
+func TestManyReadersOfOneHungFileLeaveTheOthersReadable(t *testing.T) {
+	require.NoError(t, simsched.New(1).Run(func(p *simsched.Process) {
+		d := simdisk.New(1)
+		d.Put("dir", "healthy", nil)
+		d.SetHook(func(op simdisk.Op) error {
+			if op.Name == "hung" {
+				p.Wait(context.Background(), nil, sched.Forever)
+			}
+			return nil
+		})
+		dir := disk.Impatient(d.Dir(p, "dir"), p)
+		_ = sched.Each(p, 300, 300, func(int) error {
+			_, err := dir.Open("hung")
+			require.True(t, disk.Hung(err))
+			return nil
+		})
+		_, err := dir.Open("healthy")
+		require.NoError(t, err)
+	}))
+}

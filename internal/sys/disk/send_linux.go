@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"slices"
-	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -33,13 +32,16 @@ func (f osFile) sender() Sender { return osSender{f} }
 
 type osSender struct{ file osFile }
 
-var devNull = sync.OnceValues(func() (*os.File, error) { return os.OpenFile(os.DevNull, os.O_WRONLY, 0) })
+// sendfile is replaced by tests.
+var sendfile = unix.Sendfile
 
 // Load sends the bytes to nowhere, which waits for their pages and copies none.
+// A descriptor takes one write at a time, so each load opens its own, and one that hangs holds up no other.
 func (s osSender) Load(offset, size int64) error {
 	s.file.willNeed(offset, size)
 	nowhere := io.Discard
-	if null, err := devNull(); err == nil {
+	if null, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0); err == nil {
+		defer null.Close()
 		nowhere = null
 	}
 	_, err := s.Send(nowhere, offset, size)
@@ -72,7 +74,7 @@ func (s osSender) sendFile(to syscall.Conn, offset, size int64) (int64, error) {
 	err = out.Write(func(socket uintptr) (done bool) {
 		for failure = nil; at < end && failure == nil; {
 			failure = s.file.call(func(fd int) error {
-				n, err := unix.Sendfile(int(socket), fd, &at, int(end-at))
+				n, err := sendfile(int(socket), fd, &at, int(end-at))
 				if n == 0 && err == nil {
 					return io.EOF
 				}

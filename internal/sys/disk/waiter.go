@@ -17,6 +17,8 @@ const (
 	Patience = 30 * time.Second
 	// maxHung bounds the calls that a waiter has left behind. Each keeps a thread.
 	maxHung = 256
+	// fewFiles is how many files may hang without that bound, however many readers each has. It is meant for a whole disk.
+	fewFiles = 4
 )
 
 var (
@@ -72,7 +74,7 @@ func (w *waiter) await(op, name string, call, late func()) (err error) {
 	w.mu.Lock()
 	if w.hung[name] > 0 {
 		err = errHung
-	} else if w.allHung >= maxHung {
+	} else if w.allHung >= maxHung && len(w.hung) > fewFiles {
 		err = errAllHung
 	}
 	w.mu.Unlock()

@@ -24,7 +24,7 @@ func MoreTelling(earlier, later error) error {
 			return 0
 		case remote.Unwrap() != nil: // callers act on those
 			return 3
-		case strings.Contains(err.Error(), ErrNoLeader.Error()), strings.Contains(err.Error(), ErrReplaced.Error()):
+		case isInactive(err):
 			return 1
 		}
 		return 2
@@ -33,6 +33,11 @@ func MoreTelling(earlier, later error) error {
 		return earlier
 	}
 	return later
+}
+
+// isInactive reports whether a call has failed because the process that it reached is not the active controller.
+func isInactive(err error) bool {
+	return err != nil && (strings.Contains(err.Error(), ErrNoLeader.Error()) || strings.Contains(err.Error(), ErrReplaced.Error()))
 }
 
 // Client reaches control from a program that is not a node.

@@ -12,13 +12,12 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
-	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // Name is what every control process calls its rpc.Endpoint.
-const Name quorum.NodeID = "(control)"
+const Name = rpc.Control
 
 const (
 	// DefaultRetention is how long rows are kept unless Config says otherwise.
@@ -116,7 +115,11 @@ func serve[Req, Reply any](c *Controller, m rpc.Method[Req, Reply], f func(*term
 		if leader == "" || leader == c.cfg.Addr || rpc.Caller(ctx) == Name {
 			return nil, ErrNoLeader
 		}
-		return m.Call(ctx, c.cfg.Endpoint, leader, req)
+		reply, err := m.Call(ctx, c.cfg.Endpoint, leader, req)
+		if isInactive(err) {
+			c.cfg.Endpoint.Redial(leader) // the name may have led to another process
+		}
+		return reply, err
 	})
 }
 

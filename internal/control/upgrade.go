@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -47,6 +48,8 @@ func Canvass(ctx context.Context, rt sched.Runtime, e *rpc.Endpoint, addrs []str
 	all := make([]Process, len(addrs))
 	_ = sched.Each(rt, len(addrs), len(addrs), func(i int) error {
 		switch reply, err := describe.Call(ctx, e, addrs[i], &Empty{}); {
+		case err == nil && reply.Addr != addrs[i] && slices.Contains(addrs, reply.Addr): // it would count for two
+			all[i].Down = e.Misled(addrs[i], reply.Addr).Error()
 		case err == nil:
 			all[i] = *reply
 		case cannotDescribeItself(err):
@@ -63,7 +66,7 @@ func Canvass(ctx context.Context, rt sched.Runtime, e *rpc.Endpoint, addrs []str
 }
 
 func (c *Controller) describe(context.Context, *Empty) (*Process, error) {
-	p := &Process{Build: c.cfg.Endpoint.Build}
+	p := &Process{Addr: c.cfg.Addr, Build: c.cfg.Endpoint.Build}
 	if c.cfg.Voting != nil {
 		if err := c.cfg.Voting(); err != nil {
 			p.Unready = err.Error()

@@ -43,7 +43,7 @@ func (n *Node) Unready() error {
 	case disk.Check == member.Unsampled:
 		return errUnchecked
 	}
-	return n.Vitals.Unready()
+	return cmp.Or(n.Vitals.Unready(), n.Vitals.Alone())
 }
 
 func (n *Node) refilling() bool { return n.Session.Disk().Loss != member.NoLoss }

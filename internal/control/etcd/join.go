@@ -39,6 +39,8 @@ const (
 )
 
 type standing struct {
+	// Addr is the address of the process that gives it. Release 0.7.0 and earlier give none.
+	Addr  string `cbor:",omitempty"`
 	Phase phase
 	// Serial is how advanced a waiting process's disk is.
 	Serial uint64
@@ -96,6 +98,7 @@ func shouldYield(all []standing, cluster uint64, enough int, stalledLong bool) b
 
 func (s *Store) standing() standing {
 	own := s.progress()
+	own.Addr = s.cfg.Addr
 	m := s.member.Load()
 	own.Lapsed = s.stopping.Load() || m != nil && m.confirmed.Load() != nil && !m.confirmedWithin(confirmedFor)
 	own.Identity = cmp.Or(s.cfg.Endpoint.Cluster(), quorum.ClusterID(s.identity.Load()))
@@ -129,7 +132,9 @@ func (s *Store) canvass(ctx context.Context) []standing {
 			return nil
 		}
 		reply, err := askStanding.Call(ctx, s.cfg.Endpoint, s.cfg.Peers[i], &control.Empty{})
-		if err == nil {
+		if err == nil && reply.Addr != "" && reply.Addr != s.cfg.Peers[i] {
+			return s.cfg.Endpoint.Misled(s.cfg.Peers[i], reply.Addr)
+		} else if err == nil {
 			all[i] = *reply
 		}
 		return err

@@ -165,7 +165,11 @@ func TestAFaultThatAllNodesShareEvictsNone(t *testing.T) {
 				}
 				s.keepsSeats()
 				for _, h := range s.Hosts {
-					s.NoError(h.Node.Unready())
+					if s.NoError(h.Node.NotServing()); ailment.name == "wrong address" {
+						s.ErrorContains(h.Node.Unready(), "reaches none")
+					} else {
+						s.NoError(h.Node.Unready())
+					}
 				}
 			}, nodes(6), settled)
 		})

@@ -11,6 +11,7 @@ const aloneAfter = 10 * time.Second
 
 var (
 	errCutOff     = errors.New("the node is unreachable: it reaches neither control nor any node that it watches")
+	errAlone      = errors.New("the node reaches none of the nodes that it watches")
 	errZoneCutOff = errors.New("the node's zone is unreachable: it reaches neither control nor any node in another zone")
 )
 
@@ -23,7 +24,21 @@ func (m *Monitor) CutOff() bool {
 
 // cutOff is CutOff for a caller that holds m.mu.
 func (m *Monitor) cutOff() bool {
-	return m.rt.Uptime()-m.toldAt > aloneAfter && len(m.peers) > 0 && !slices.ContainsFunc(m.peers, func(p *peer) bool {
+	return m.rt.Uptime()-m.toldAt > aloneAfter && m.alone()
+}
+
+// Alone returns an error if the node reaches none of its peers, whether or not it reaches control.
+func (m *Monitor) Alone() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.alone() {
+		return errAlone
+	}
+	return nil
+}
+
+func (m *Monitor) alone() bool {
+	return len(m.peers) > 0 && !slices.ContainsFunc(m.peers, func(p *peer) bool {
 		return !p.isSilent() && (p.watched || p.answered > 0 && p.missed == 0)
 	})
 }

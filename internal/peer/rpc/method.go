@@ -141,10 +141,15 @@ func (m Method[Req, Reply]) Call(ctx context.Context, e *Endpoint, addr string, 
 		}
 		return nil, err
 	}
-	e.health.answered(to, m.lane == Small && e.health.rt.Uptime()-began > lateAfter)
 	env, rest, err := e.open(msg.Head, cluster)
 	if err == nil && env.refused {
 		err = failure(rest, m.sentinels)
+	}
+	stranger, err := e.checkSender(addr, env, err)
+	if stranger {
+		e.health.failed(to)
+	} else {
+		e.health.answered(to, m.lane == Small && e.health.rt.Uptime()-began > lateAfter)
 	}
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,6 +31,14 @@ var (
 type wire struct {
 	ends map[string]*rpc.Endpoint
 	last rpc.Message
+	// redialled has the addresses that were to be dialled again at once.
+	redialled []string
+}
+
+func (w *wire) Redial(addr string, within time.Duration) {
+	if within <= rpc.RedialGap {
+		w.redialled = append(w.redialled, addr)
+	}
 }
 
 func (w *wire) Call(ctx context.Context, addr, method string, req rpc.Message) (rpc.Message, error) {
@@ -89,6 +98,29 @@ func TestOnlyTheIntendedProcessAnswers(t *testing.T) {
 	b.Open = func() bool { return false }
 	_, err = echo.Call(t.Context(), a, "b@b:1", &note{})
 	require.ErrorContains(t, err, "starting or stopping")
+}
+
+func TestAStrangersAnswerIsNoSignOfLifeAndHasTheNameLookedUpAgain(t *testing.T) {
+	w, a, b := pair()
+	_, err := echo.Call(t.Context(), a, "b@b:1", &note{Text: "fail"})
+	require.ErrorIs(t, err, errListed)
+	require.Empty(t, w.redialled)
+
+	_, err = echo.Call(t.Context(), a, "c@b:1", &note{})
+	require.Error(t, err)
+	require.True(t, a.Suspect("c"))
+	require.Equal(t, []string{"b:1"}, w.redialled)
+
+	_, err = rpc.NewMethod[note, note]("control.beat").Call(t.Context(), a, "b:1", &note{})
+	require.ErrorContains(t, err, "leads to node b")
+	require.Len(t, w.redialled, 2)
+
+	a.SetCluster(0xa)
+	b.SetCluster(0xb)
+	_, err = echo.Call(t.Context(), a, "b@b:1", &note{})
+	require.ErrorIs(t, err, rpc.ErrOtherCluster)
+	require.True(t, a.Suspect("b"))
+	require.Len(t, w.redialled, 3)
 }
 
 func TestClustersOfOneNameRefuseEachOther(t *testing.T) {

@@ -69,6 +69,8 @@ const (
 // The reply's Body belongs to the caller, who may pass it to FreeBuffer.
 type Transport interface {
 	Call(ctx context.Context, addr, method string, req Message) (Message, error)
+	// Redial has addr looked up and connected to again, unless that was done within the given time. It does not wait.
+	Redial(addr string, within time.Duration)
 }
 
 // Handler serves the requests that a transport receives. The request's Body is

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -61,6 +62,9 @@ func (c *Client) Call(ctx context.Context, addr, method string, req rpc.Message)
 	case err != nil:
 		return rpc.Message{}, cmp.Or(ctx.Err(), fmt.Errorf("call to %s: %w", addr, err))
 	case reply.label != "":
+		if strings.HasPrefix(reply.label, otherCluster) {
+			c.Redial(addr, rpc.RedialGap)
+		}
 		return rpc.Message{}, fmt.Errorf("call to %s: refused: %s", addr, reply.label)
 	}
 	return reply.Message, nil
@@ -69,7 +73,7 @@ func (c *Client) Call(ctx context.Context, addr, method string, req rpc.Message)
 // exchange makes one attempt, and reports whether its connection had ever brought a reply.
 func (c *Client) exchange(ctx context.Context, addr string, request frame) (reply frame, proven bool, err error) {
 	conn := c.take(addr, request.Lane)
-	defer conn.users.Add(-1)
+	defer conn.release()
 	reply, err = conn.roundTrip(ctx, request)
 	return reply, conn.heard.Load(), err
 }

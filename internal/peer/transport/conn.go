@@ -31,6 +31,11 @@ type conn struct {
 	// users counts the calls that have it, and used, which Client.mu guards, is when the last began.
 	users atomic.Int64
 	used  time.Time
+	// dialled is when its address was last dialled, and replacing says that it is being again. Client.mu guards both.
+	dialled   time.Time
+	replacing bool
+	// retired says that it takes no more calls, and ends with its last.
+	retired atomic.Bool
 	// heard says that a reply has come.
 	heard atomic.Bool
 	// dial makes another like it. With hearing, it serves its checks.
@@ -47,11 +52,14 @@ type conn struct {
 	waiting map[uint32]chan frame
 }
 
-func newConn(dial func() (net.Conn, error)) *conn {
-	c := &conn{dial: dial, turn: make(chan net.Conn, 1), waiting: map[uint32]chan frame{}, used: time.Now()}
+func newConn(dial func() (net.Conn, error)) *conn { return connOver(dial, dial) }
+
+// connOver returns the connection over the socket that open returns.
+func connOver(open, dial func() (net.Conn, error)) *conn {
+	c := &conn{dial: dial, turn: make(chan net.Conn, 1), waiting: map[uint32]chan frame{}, used: time.Now(), dialled: time.Now()}
 	c.broken, c.fail = context.WithCancelCause(context.Background())
 	go func() {
-		socket, err := dial()
+		socket, err := open()
 		if err != nil {
 			c.fail(err)
 			return

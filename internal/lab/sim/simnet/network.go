@@ -60,6 +60,8 @@ type Network struct {
 	world     *simsched.World
 	listeners map[string]listener
 	cuts      map[[2]string]bool
+	// stale has the names that resolve to another's address.
+	stale map[string]string
 }
 
 type listener struct {
@@ -69,7 +71,7 @@ type listener struct {
 
 // New returns a network with no faults.
 func New(w *simsched.World) *Network {
-	return &Network{world: w, listeners: map[string]listener{}, cuts: map[[2]string]bool{}}
+	return &Network{world: w, listeners: map[string]listener{}, cuts: map[[2]string]bool{}, stale: map[string]string{}}
 }
 
 // Listen has p serve requests to addr, each in a task of its own, until p dies
@@ -80,7 +82,7 @@ func (n *Network) Listen(p *simsched.Process, addr string, h rpc.Handler) {
 
 // Transport returns the transport of p, whose packets come from addr.
 func (n *Network) Transport(p *simsched.Process, addr string) rpc.Transport {
-	return &transport{n, p, addr}
+	return &transport{n, p, addr, map[string]detour{}}
 }
 
 // Cut drops what from sends to to, but not the reverse.
@@ -119,6 +121,8 @@ type transport struct {
 	network *Network
 	process *simsched.Process
 	addr    string
+	// detours has its connections that were made while their names were stale.
+	detours map[string]detour
 }
 
 // A call ends with its first outcome; a doubled request may have two.
@@ -142,6 +146,7 @@ func (t *transport) Call(ctx context.Context, addr, method string, req rpc.Messa
 		return rpc.Message{}, err
 	}
 	n := t.network
+	addr = t.resolve(addr)
 	c := &call{transport: t, to: addr, method: method, req: n.copy(req), ended: sched.NewSignal()}
 	packet := Packet{From: t.addr, To: addr, Method: method, Bytes: len(req.Head) + len(req.Body)}
 	n.send(packet, c.serve, c.fallSilent)

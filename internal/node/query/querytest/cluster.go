@@ -389,3 +389,6 @@ func (n *Node) Index() {
 
 // Follow indexes the node's heads.
 func (n *Node) Follow() { n.builder.Follow(context.Background()) }
+
+// Redial implements rpc.Transport.
+func (*Cluster) Redial(string, time.Duration) {}

@@ -148,7 +148,7 @@ func (r *Registration) identity() Identity {
 type Registered struct {
 	// Seal has this start's generation and count, and the proofs that it keeps.
 	Seal quorum.Seal
-	// UseMirror says that the mirror is no older than the start before, and must be merged into known.
+	// UseMirror says that the mirror is no older than the start before, so that the writes which it has not promised were never saved.
 	UseMirror bool
 	// Commits is the highest commit count that control has seen from the node.
 	Commits uint64

@@ -2,7 +2,6 @@ package control
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
@@ -105,14 +104,13 @@ func (s *state) newestRules(ts testimonies, v verdict) tenant.Rules {
 }
 
 // recallEveryCommand reports whether some witness has each command that succeeded. Two voters of most shards
-// stored it, so it is enough to hear, of half the shards, all the voters or two that cannot be old copies.
+// stored it, so it is enough to hear, of half the shards, all the voters or two that are running.
 func (ts testimonies) recallEveryCommand(v verdict) bool {
-	current := maps.Clone(ts)
-	maps.DeleteFunc(current, func(_ quorum.NodeID, t *Testimony) bool { return !t.current() })
+	running := ts.running()
 	var recalled int
 	for _, r := range v.table {
 		forgets := func(id quorum.NodeID) bool { return !ts.remembers(v, id, r) }
-		if current.attests(v, r) || !slices.ContainsFunc(involved(r), forgets) {
+		if running.attests(v, r) || !slices.ContainsFunc(involved(r), forgets) {
 			recalled++
 		}
 	}

@@ -10,4 +10,4 @@
 
 **Limit.** Those nodes [wait for their own rows](old-disk-ready-with-the-site.md) alone. A node that starts after the rebuild still waits.
 
-**Test.** `TestASiteThatRestartsWithAnEmptyControlAndADeadNodeIsReady`.
+**Test.** `TestASiteThatRestartsWithAnEmptyControlAndADeadNodeIsReadyOnceThatIsForgotten`.

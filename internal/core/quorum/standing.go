@@ -26,6 +26,8 @@ type Seal struct {
 	// Mount and Anchor identify the data disk's mounting and its files. Only the node compares them.
 	Mount  uint64 `cbor:"6,keyasint,omitempty"`
 	Anchor uint64 `cbor:"7,keyasint,omitempty"`
+	// Reuses is that of the start's Node. What a node knew before its id was forgotten has been written off.
+	Reuses uint32 `cbor:"8,keyasint,omitempty"`
 }
 
 // Proves reports whether the proofs make n a proven member of r. The children

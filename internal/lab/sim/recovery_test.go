@@ -89,9 +89,11 @@ func TestMembersThatRanThroughARebuildAreEvidence(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(s.a)
 		s.a.Kill()
-		s.c.Isolate() // it is not heard until the rebuild is over
+		s.c.Isolate()
 		s.loseControl()
-		s.a.AwaitServing()
+		s.a.Start()
+		s.Sleep(time.Minute)
+		s.False(s.a.Serving(), "the rebuild has ended on the word of one running member")
 		s.unaided()
 
 		// Control has their counts again, so even a power cut of the whole site is no doubt.

@@ -20,6 +20,14 @@ func (s *story) startAll(hosts ...*sim.Host) {
 	}
 }
 
+// forgetAwaited requires a rebuild of control to wait for a dead node, and forgets that.
+func (s *story) forgetAwaited(dead, via *sim.Host) {
+	s.Sleep(time.Minute)
+	s.Contains(s.Status(via).Control.Absent, dead.ID)
+	dead.Destroy()
+	s.Forget(dead.ID)
+}
+
 func (s *story) startReady(limit time.Duration, hosts ...*sim.Host) {
 	s.startAll(hosts...)
 	s.soon(limit, "they are ready", func() bool { return !slices.ContainsFunc(hosts, func(h *sim.Host) bool { return !ready(h) }) })
@@ -170,7 +178,8 @@ func TestAnOldDiskBesideADeadNodeKeepsOnlyItselfUnreadyAfterASiteRestart(t *test
 		}
 		s.loseControl()
 		lift := s.starve(s.a)
-		s.a.Start()
+		s.startAll(s.allBut(s.x)...)
+		s.forgetAwaited(s.x, s.a)
 		s.startReady(time.Minute, s.allBut(s.a, s.x)...)
 		s.staysUnready(s.a)
 		lift()

@@ -147,7 +147,7 @@ func TestANodeOnAnOldDiskIsNotReadyThoughControlHasNoCountForIt(t *testing.T) {
 	}
 }
 
-func TestASiteThatRestartsWithAnEmptyControlAndADeadNodeIsReady(t *testing.T) {
+func TestASiteThatRestartsWithAnEmptyControlAndADeadNodeIsReadyOnceThatIsForgotten(t *testing.T) {
 	play(t, func(s *story) {
 		s.saveParts(1, s.a, s.b, s.c)
 		for _, h := range s.Hosts {
@@ -158,6 +158,7 @@ func TestASiteThatRestartsWithAnEmptyControlAndADeadNodeIsReady(t *testing.T) {
 		for _, h := range others {
 			h.Start()
 		}
+		s.forgetAwaited(s.a, others[0])
 		for _, h := range others {
 			s.soon(time.Minute, h.Addr+" is ready", func() bool { return ready(h) })
 		}

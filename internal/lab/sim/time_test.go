@@ -325,7 +325,8 @@ func playDoubtUnderASlowClock(t *testing.T, late time.Duration) {
 			Tenant: s.Series[0].Tenant, MinTime: now.Add(-5 * time.Minute).UnixMilli(), MaxTime: now.UnixMilli(),
 		}))
 		s.NoError(s.Accept(s.c, admin.AcceptRequest{All: true}))
-		s.WithinDuration(now.Add(10*time.Minute), time.UnixMilli(s.Table().At(s.Series[0].Key).Losses[0].MaxTime), time.Minute)
+		losses := s.Table().At(s.Series[0].Key).Losses // the doubt's, after that of any hole which the seals have shown
+		s.WithinDuration(now.Add(10*time.Minute), time.UnixMilli(losses[len(losses)-1].MaxTime), time.Minute)
 	}, nodes(4), oneControl)
 }
 

@@ -165,6 +165,12 @@ func (s *Session) Join(ctx context.Context) error {
 		return err
 	}
 	start := store.Start{Disk: req.NewDisk, Commits: registered.Commits, UseMirror: registered.UseMirror, Seal: registered.Seal}
+	start.Formed = len(registered.Update.Records) > 0
+	for _, n := range registered.Update.Nodes {
+		if n.ID == s.Self.ID {
+			start.Seal.Reuses = n.Reuses
+		}
+	}
 	if s.noteLoss(boot, registered) {
 		// After Begin the disk no longer looks empty or old, so the same step has to store this.
 		if start.Meta, err = cbor.Marshal(s.memo(s.remembered)); err != nil {

@@ -120,7 +120,7 @@ func decode(record []byte) (any, error) {
 	return nil, errRecord
 }
 
-// Contents is an intact mirror.
+// Contents is what a mirror has.
 type Contents struct {
 	Seal quorum.Seal
 	// Days is sorted and lists each day once. The mirror's start has ended, so
@@ -130,14 +130,16 @@ type Contents struct {
 
 // Read returns the mirror in dir. It fails unless every byte is intact: unlike
 // a log, a mirror has no way to tell a torn tail from a lost acknowledgement.
+// With wal.ErrCorrupt it still returns the intact records, of which only the known writes can be believed.
 func Read(dir disk.Dir, rt sched.Runtime) (*Contents, error) {
 	file, err := wal.Scanner{Magic: Magic, Runtime: rt, Workers: workers}.Open(dir, FileName, 0)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
+	var damage error
 	if len(file.Damage) > 0 || file.End != file.Size {
-		return nil, fmt.Errorf("mirror: %w", wal.ErrCorrupt)
+		damage = fmt.Errorf("mirror: %w", errors.Join(wal.ErrCorrupt, file.Unreadable))
 	}
 	var c Contents
 	var trusted bool
@@ -169,7 +171,7 @@ func Read(dir disk.Dir, rt sched.Runtime) (*Contents, error) {
 	}
 	sorted := slices.Sorted(maps.Keys(days))
 	c.Days = slices.Grow(c.Days, len(sorted))[:len(sorted)]
-	return &c, sched.Each(rt, len(sorted), workers, func(i int) error {
+	_ = sched.Each(rt, len(sorted), workers, func(i int) error {
 		d := unionAll(days[sorted[i]])
 		if !trusted {
 			d.Known = extent.AllDay(d.Known.Extent)
@@ -177,6 +179,7 @@ func Read(dir disk.Dir, rt sched.Runtime) (*Contents, error) {
 		c.Days[i] = d
 		return nil
 	})
+	return &c, damage
 }
 
 // unionAll merges the records of one day.

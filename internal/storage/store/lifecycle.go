@@ -20,8 +20,10 @@ type Start struct {
 	Disk uint64
 	// Commits is the highest count that any witness saw.
 	Commits uint64
-	// UseMirror merges the mirror that Open found into known.
+	// UseMirror says that the mirror which Open found is of the node's latest start. Only then are its unpromised writes abandoned.
 	UseMirror bool
+	// Formed says that the cluster has formed. Any mirror of the node's own is then merged into known, however old or damaged.
+	Formed bool
 	// Seal starts the new mirror.
 	Seal quorum.Seal
 	// Meta, if set, is stored as by SetMeta.
@@ -121,8 +123,12 @@ func (s *Store) startEdit(start Start) *index.Edit {
 	if start.Commits >= s.lastCommit {
 		edit.Count = start.Commits - s.lastCommit + 1
 	}
+	own := start.UseMirror || start.Formed && s.found.mirrorSeal.Reuses >= start.Seal.Reuses
 	for _, m := range s.found.mirror {
-		if d := s.dayIfAny(m.Day); start.UseMirror && (!d.known.Extent.Contains(m.Known.Extent) || !d.abandoned.Contains(m.Abandoned)) {
+		if !start.UseMirror {
+			m.Abandoned = extent.Extent{}
+		}
+		if d := s.dayIfAny(m.Day); own && (!d.known.Extent.Contains(m.Known.Extent) || !d.abandoned.Contains(m.Abandoned)) {
 			edit.Days = append(edit.Days, index.Day{Day: m.Day, Known: &m.Known, Abandoned: m.Abandoned})
 		}
 	}

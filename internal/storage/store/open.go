@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
@@ -46,15 +47,16 @@ type Boot struct {
 
 // found is what Open has read and Begin will act on.
 type found struct {
-	objects   []disk.Entry // the bucket's listing
-	unlisted  error        // why there is none
-	mirror    []mirror.Day
-	scanned   []*segment.Scanned
-	replay    []replayJob      // parallel to scanned
-	retired   []index.Segment  // the segments that the index no longer lists, oldest first
-	removed   map[fileKey]bool // parts that the index once listed
-	timeless  timeless
-	leftovers []string // files of Config.Dir that nothing needs
+	objects    []disk.Entry // the bucket's listing
+	unlisted   error        // why there is none
+	mirror     []mirror.Day
+	mirrorSeal quorum.Seal // unlike Boot.Mirror, also that of a damaged one
+	scanned    []*segment.Scanned
+	replay     []replayJob      // parallel to scanned
+	retired    []index.Segment  // the segments that the index no longer lists, oldest first
+	removed    map[fileKey]bool // parts that the index once listed
+	timeless   timeless
+	leftovers  []string // files of Config.Dir that nothing needs
 }
 
 // Open reads the index, verifies the unflushed log and lists the bucket. It
@@ -78,7 +80,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	s.pipeline = commit.NewPipeline(rt, storeLog{s})
 	steps := []func() error{
 		func() error { return s.readDir(ctx) },
-		s.readMirror,
+		func() error { return s.readMirror(ctx) },
 		func() error { return s.listBucket(ctx) },
 	}
 	if err := sched.Each(rt, len(steps), len(steps), func(i int) error { return steps[i]() }); err != nil {
@@ -109,15 +111,27 @@ func (s *Store) SecureBoot() error {
 	return sched.Each(s.rt, len(steps), s.cfg.Workers, func(i int) error { return steps[i]() })
 }
 
-func (s *Store) readMirror() error {
+// readMirror is as patient as the reading of the index, since Begin overwrites the mirror.
+func (s *Store) readMirror(ctx context.Context) error {
 	if s.cfg.Seal == nil {
 		return nil
 	}
-	contents, err := mirror.Read(s.cfg.Seal, s.rt)
+	var contents *mirror.Contents
+	err := s.whileUnreadable(ctx, func() (unreadable, err error) {
+		contents, err = mirror.Read(s.cfg.Seal, s.rt)
+		if _, ofKernel := errors.AsType[syscall.Errno](err); ofKernel && !errors.Is(err, fs.ErrNotExist) {
+			unreadable = err
+		}
+		return unreadable, err
+	})
+	if contents != nil {
+		s.found.mirror, s.found.mirrorSeal = contents.Days, contents.Seal
+	}
 	if err == nil {
-		s.boot.Mirror, s.found.mirror = &contents.Seal, contents.Days
+		s.boot.Mirror = &contents.Seal
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		s.cfg.Log.Warn("the mirror cannot be used", "err", err)
+		s.cfg.Log.Warn("the mirror is damaged, and proves nothing", "err", err)
+		return ctx.Err()
 	}
 	return nil
 }

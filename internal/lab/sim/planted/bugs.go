@@ -11,7 +11,7 @@ type bug struct {
 
 type edit struct{ file, from, to string }
 
-var bugs = slices.Concat(promiseBugs, joinBugs, diskBugs, timeBugs, repairBugs, regressionBugs, identityBugs, recoveryBugs, oldDiskBugs, operationBugs, keeperBugs, queryBugs, labelBugs, healthBugs, shelvingBugs, statusBugs, signalBugs, fetchBugs, pieceBugs, remoteBugs, floodBugs, yieldBugs, replayBugs, tenantBugs, upgradeBugs, backupBugs, rulerBugs, limitBugs)
+var bugs = slices.Concat(promiseBugs, joinBugs, diskBugs, timeBugs, repairBugs, regressionBugs, identityBugs, startBugs, recoveryBugs, oldDiskBugs, operationBugs, keeperBugs, queryBugs, labelBugs, healthBugs, shelvingBugs, statusBugs, signalBugs, fetchBugs, pieceBugs, remoteBugs, floodBugs, yieldBugs, replayBugs, tenantBugs, upgradeBugs, backupBugs, rulerBugs, limitBugs)
 
 // promiseBugs break the rules of docs/guarantees.md, and the durability beneath them.
 var promiseBugs = []bug{
@@ -51,7 +51,7 @@ var promiseBugs = []bug{
 		{"core/quorum/record.go", " && (r.Move == nil || r.Move.Leaving != n)", ""},
 	}},
 	{"rule 7: the mirror is not merged into known", "TestRule7ASealRemembersWhatTheDiskForgot", []edit{
-		{"node/member/session.go", "UseMirror: registered.UseMirror", "UseMirror: false"},
+		{"storage/store/lifecycle.go", "; own && (", "; false && own && ("},
 	}},
 	{"rule 7: a seal from any earlier start counts", "TestRule7ASealFromAnEarlierStartIsVoid", []edit{
 		{"control/register.go", "m.Start == n.Start {", "m.Start <= n.Start {"},

@@ -58,7 +58,7 @@ var oldDiskBugs = []bug{
 		{"control/doubts.go", "reg.Formed && !remembered", "false && !remembered"},
 	}},
 	{"rule 15: an unsealed disk ends a rebuild", "TestRule15AnOldDiskDoesNotEndARebuild", []edit{
-		{"control/rebuild.go", "return !t.current() })", "return false })"},
+		{"control/rebuild.go", "return t.Start == 0 })", "return false })"},
 	}},
 	{"rule 16: a peer's record counts in any era", "TestRule16ANodeHelpsNoMoveOfAControlThatItHasLeft", []edit{
 		{"node/member/view.go", "!told && r.Era", "false && r.Era"},

@@ -1,0 +1,17 @@
+package main
+
+// startBugs each lose what a seal knows, believe a seal too far, or keep a connection to the wrong process.
+var startBugs = []bug{
+	{"rule 7: a failed start voids what the seal knows", "TestRule7AStartThatFailsAtAnyStepKeepsWhatTheSealKnows", []edit{
+		{"storage/store/lifecycle.go", "start.Formed && ", "false && "},
+	}},
+	{"rule 7: a seal is read only once", "TestRule7ASealThatCannotBeReadAtFirstIsNotOverwritten", []edit{
+		{"storage/store/open.go", "; ofKernel && ", "; false && ofKernel && "},
+	}},
+	{"rule 15: a sealed disk ends a rebuild", "TestRule15ASealedNodeThatHasRunElsewhereDoesNotEndARebuild", []edit{
+		{"control/rebuild.go", "return t.Start == 0 })", "return !t.current() })"},
+	}},
+	{"names: a connection to the wrong process is kept", "TestNodesAtEachOthersAddressesAreUnreadyAndHealOnceTheNamesAreRight", []edit{
+		{"peer/rpc/strangers.go", "e.transport.Redial(hostPort, RedialGap)", "_ = hostPort"},
+	}},
+}

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -36,12 +37,14 @@ func (e *Endpoint) Misled(addr, answerer string) error {
 func (e *Endpoint) checkSender(addr string, reply envelope, failure error) (stranger bool, err error) {
 	to, hostPort := splitAddress(addr)
 	switch {
-	case errors.Is(failure, ErrOtherCluster), to != "" && reply.from != to && failure != nil:
+	case errors.Is(failure, ErrOtherCluster):
 		e.Redial(addr)
 		return true, failure
-	case to == "" && reply.from != Control && failure != nil:
-		e.Redial(addr)
-		return true, fmt.Errorf("the address %s leads to node %s, and not to a control process", addr, reply.from)
+	case failure != nil && reply.from != cmp.Or(to, Control):
+		if e.Redial(addr); to == "" && reply.from != e.self { // a node that has not registered calls itself by its bare address
+			failure = fmt.Errorf("the address %s leads to node %s, and not to a control process", addr, reply.from)
+		}
+		return true, failure
 	case to == "":
 		e.transport.Redial(hostPort, uncheckedLife)
 	}

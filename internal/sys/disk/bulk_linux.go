@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 
 // Bulk returns f for being written from start to end, by one task, and then synced. Left to that fsync,
 // megabytes would reach the disk in a burst and the log's commits would queue behind them. So the file is
-// written back as it grows, at the pace of the background work of ctx.
+// written back as it grows, at the pace of the background work of ctx. Such work gives the file up if a call hangs.
 func Bulk(ctx context.Context, f File) File {
 	if f, ok := f.(osFile); ok {
 		return &bulkFile{osFile: f, ctx: ctx}
@@ -58,6 +59,25 @@ type bulkFile struct {
 	indirect atomic.Bool
 }
 
+// bulkCalls is apart from osCalls, so that a disk whose writes hang stops no look-up on another.
+var bulkCalls = newWaiter(sched.Real)
+
+// limited makes one call to the kernel. Waiting for the budget is no part of that.
+func (f *bulkFile) limited(call func() error) error {
+	if !pace.IsBackground(f.ctx) {
+		return call()
+	}
+	return bulkCalls.call("write", f.Name(), call)
+}
+
+// put writes p through one of the file's descriptors.
+func (f *bulkFile) put(to *os.File, p []byte, offset int64) error {
+	return f.limited(func() error {
+		_, err := to.WriteAt(p, offset)
+		return err
+	})
+}
+
 // WriteAt writes a piece at a time, because the kernel writes back together what was written together.
 func (f *bulkFile) WriteAt(p []byte, offset int64) (written int, err error) {
 	for written < len(p) && err == nil {
@@ -68,14 +88,13 @@ func (f *bulkFile) WriteAt(p []byte, offset int64) (written int, err error) {
 		}
 		end := max(f.handed+piece, at+pageBytes) / pageBytes * pageBytes
 		some := p[written:min(len(p), int(end-offset))]
-		n := len(some)
 		if f.stage != nil {
 			f.stage = append(f.stage, some...)
-		} else {
-			n, err = f.osFile.WriteAt(some, at)
+		} else if err := f.put(f.File, some, at); err != nil {
+			return written, err
 		}
-		written, f.length = written+n, at+int64(n)
-		if f.length == end && err == nil {
+		written, f.length = written+len(some), at+int64(len(some))
+		if f.length == end {
 			if f.stage != nil {
 				err = f.writeDirectly()
 			} else {
@@ -105,10 +124,10 @@ func (f *bulkFile) writeDirectly() error {
 		defer stages.give(stage)
 		defer done()
 		defer countWritten(f.ctx, int64(len(stage)))
-		_, err := direct.WriteAt(stage, offset)
+		err := f.put(direct, stage, offset)
 		if errors.Is(err, unix.EINVAL) || errors.Is(err, fs.ErrInvalid) {
 			f.indirect.Store(true)
-			_, err = f.osFile.WriteAt(stage, offset)
+			err = f.put(f.File, stage, offset)
 		}
 		return err
 	})
@@ -130,8 +149,7 @@ func (f *bulkFile) unstage() error {
 	}
 	f.stage = nil
 	defer stages.give(stage)
-	_, err := f.osFile.WriteAt(stage, f.length-int64(len(stage)))
-	return err
+	return f.put(f.File, stage, f.length-int64(len(stage)))
 }
 
 func (f *bulkFile) Close() error {
@@ -148,8 +166,8 @@ func (f *bulkFile) writeBack(offset, bytes int64) error {
 		return err
 	}
 	f.pieces.Go(func() error {
-		err := f.call(func(fd int) error {
-			return unix.SyncFileRange(fd, offset, bytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		err := f.limited(func() error {
+			return f.call(func(fd int) error { return syncFileRange(fd, offset, bytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) })
 		})
 		countWritten(f.ctx, bytes)
 		if done(); f.skipCache {
@@ -193,5 +211,5 @@ func (f *bulkFile) Sync() error {
 		return err
 	}
 	defer done()
-	return f.osFile.Sync()
+	return f.limited(f.osFile.Sync)
 }

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // withFiles runs a test on virtual time, in a directory with the empty files a, b and c. Calls that wait for wake hang until that is closed.
@@ -71,4 +75,40 @@ func TestARemovalThatHangsIsLeftBehindAndTakesNoLaterFile(t *testing.T) {
 		synctest.Wait()
 		require.NoError(t, dir.Rename("c", "b"))
 	})
+}
+
+func TestBackgroundWorkGivesUpAFileWhoseWriteHangs(t *testing.T) {
+	for name, hang := range map[string]func(wait func() error){
+		"a sync":       func(wait func() error) { fdatasync = func(int) error { return wait() } },
+		"a write-back": func(wait func() error) { syncFileRange = func(int, int64, int64, int) error { return wait() } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			defer func() { fdatasync, syncFileRange = unix.Fdatasync, unix.SyncFileRange }()
+			withFiles(t, func(t *testing.T, dir Dir, wake chan struct{}) {
+				defer close(wake)
+				var hangs atomic.Bool
+				hang(func() error {
+					if hangs.Load() {
+						<-wake
+					}
+					return nil
+				})
+				ctx := pace.New(pace.Config{Runtime: sched.Real}).For(t.Context(), pace.Flush)
+				write := func(name string) error {
+					hangs.Store(name == "hung")
+					file, err := dir.Create(name)
+					require.NoError(t, err)
+					file = Bulk(ctx, file)
+					if _, err = file.WriteAt(make([]byte, 1<<20), 0); err == nil {
+						err = file.Sync()
+					}
+					return errors.Join(err, file.Close())
+				}
+				began := time.Now()
+				require.True(t, Hung(write("hung")))
+				require.NoError(t, write("healthy"))
+				require.Less(t, time.Since(began), 2*Patience)
+			})
+		})
+	}
 }

@@ -35,8 +35,11 @@ var osCalls = newWaiter(sched.Real)
 
 // Tests replace these calls, since only a failing disk makes them hang.
 var (
-	statAt = unix.Fstatat
-	unlink = os.Remove
+	statAt        = unix.Fstatat
+	unlink        = os.Remove
+	fdatasync     = unix.Fdatasync
+	syncFileRange = unix.SyncFileRange
+	sendfile      = unix.Sendfile
 )
 
 func (d osDir) path(name string) string { return filepath.Join(string(d), name) }

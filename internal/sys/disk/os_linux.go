@@ -11,7 +11,7 @@ import (
 // Sync is fdatasync, which makes the bytes and the size durable and leaves out
 // only the timestamps. Overwriting a file in place then needs no journal commit.
 func (f osFile) Sync() error {
-	if err := f.call(unix.Fdatasync); err != nil {
+	if err := f.call(fdatasync); err != nil {
 		return &fs.PathError{Op: "sync", Path: f.Name(), Err: err}
 	}
 	return nil

@@ -32,9 +32,6 @@ func (f osFile) sender() Sender { return osSender{f} }
 
 type osSender struct{ file osFile }
 
-// sendfile is replaced by tests.
-var sendfile = unix.Sendfile
-
 // Load sends the bytes to nowhere, which waits for their pages and copies none.
 // A descriptor takes one write at a time, so each load opens its own, and one that hangs holds up no other.
 func (s osSender) Load(offset, size int64) error {

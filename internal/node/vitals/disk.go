@@ -20,6 +20,8 @@ const (
 	// hardTrialSyncs is how many syncs a trial makes on an evicted node. With no other
 	// work, a disk that allows only a few operations a second would pass a single one.
 	hardTrialSyncs = 8
+	// doubtedTrialSyncs is the most that a trial makes after slow commits. Only some of a disk's syncs may be slow.
+	doubtedTrialSyncs = 4
 	// hungAfter is how long one write may take before the disk counts as hung.
 	hungAfter = 3 * time.Second
 	// failureLife is how long one of the store's failures counts, unless it is repeated.
@@ -75,7 +77,8 @@ func (m *Monitor) checkDisk() {
 	case onlyFull && now-d.steppedAt < idleTrialEvery:
 	case unconfirmed || doubted || now-d.steppedAt >= idleTrialEvery:
 		d.trying, d.steppedAt = true, now
-		m.rt.Go(func() { m.tryDisk(evicted) })
+		limping := d.sync.last >= detourAbove
+		m.rt.Go(func() { m.tryDisk(doubted || limping, evicted) })
 	}
 
 	d.found = health.Disk{Sync: d.sync.least()}
@@ -106,17 +109,20 @@ func (m *Monitor) Faltered() bool {
 	return failing || m.rt.Uptime() < m.disk.judgedBy
 }
 
-// tryDisk makes one trial, and notes its outcome.
-func (m *Monitor) tryDisk(hard bool) {
+// tryDisk makes one trial, and notes its outcome. Unless it is hard, it ends once it has found the disk slow.
+func (m *Monitor) tryDisk(doubted, hard bool) {
 	syncs := 1
 	if hard {
 		syncs = hardTrialSyncs
+	} else if doubted {
+		syncs = doubtedTrialSyncs
 	}
 	var took time.Duration
+	var made int
 	err := withTrialFile(m.cfg.Dir, trialName, func(f disk.File) error {
-		for i := range syncs {
+		for ; made < syncs && (hard || took < detourAbove); made++ {
 			began := m.rt.Uptime()
-			if err := writeTrial(f, i); err != nil {
+			if err := writeTrial(f, made); err != nil {
 				return err
 			}
 			m.mu.Lock()
@@ -130,7 +136,7 @@ func (m *Monitor) tryDisk(hard bool) {
 	defer m.mu.Unlock()
 	m.disk.trying, m.disk.trialErr = false, err
 	if err == nil {
-		m.disk.sync.add(took / time.Duration(syncs))
+		m.disk.sync.add(took / time.Duration(made))
 		m.disk.found.Sync = m.disk.sync.least()
 	}
 }

@@ -236,3 +236,25 @@ func TestTimeBoundsThatCameDuringARollbackAreWidened(t *testing.T) {
 		n.checkHonest()
 	})
 }
+
+func TestALastingRowDoesNotHaveEveryLaterDayWidened(t *testing.T) {
+	for name, stored := range map[string]*extent.Day{"a lost index": nil, "as release 0.7.0 left it": new(extent.LastingDay)} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(w *world) {
+				n := w.started(store.Config{})
+				require.NoError(t, n.append(w.newWrite(today, extent.All, 1), w.newWrite(extent.LastingDay, extent.All, 1)))
+				n.kill()
+				file, loaded, err := index.Load(n.disk.Dir(n.main, "data"), nil, n.main, 1)
+				require.NoError(t, err)
+				require.NoError(t, file.Commit([]*index.Edit{{Disk: 1, Distrusted: stored}}, func() []*index.Edit { return loaded.Edits }))
+				file.Close()
+				n.start()
+				later := w.newWrite(today+1, extent.All, 1)
+				require.NoError(t, n.append(later))
+				n.start()
+				noon := later.Day.Start() + (12 * time.Hour).Milliseconds()
+				require.False(t, n.cell(later.Day).Known.During(noon, noon).HasWrite(extent.All, later.ID))
+			})
+		})
+	}
+}

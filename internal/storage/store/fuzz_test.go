@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
@@ -87,12 +86,10 @@ func startAfterForgery(t *testing.T, name string, magic wal.Magic, dump func(io.
 	})
 }
 
-func TestKnownAnIndexWhosePartHasUnknownWritesIsRebuilt(t *testing.T) {
-	known.Fails(t, "contradictory-index-panics", "holds writes that it does not know", func(t *testing.T) {
-		startAfterForgery(t, index.FileName, index.Magic, index.Dump, 19, func(flush []byte) {
-			stream := []byte{7: 7}
-			flush[bytes.LastIndex(flush, stream)+len(stream)] = 48 // the part's one write
-		})
+func TestAnIndexWhosePartHasUnknownWritesIsRebuilt(t *testing.T) {
+	startAfterForgery(t, index.FileName, index.Magic, index.Dump, 19, func(flush []byte) {
+		stream := []byte{7: 7}
+		flush[bytes.LastIndex(flush, stream)+len(stream)] = 48 // the part's one write
 	})
 }
 

@@ -154,6 +154,7 @@ func (s *Store) Close(ctx context.Context) (extent.Digest, error) {
 		s.drained.Notify()
 		s.tasks.Wait()
 		err = errors.Join(s.saveAbandoned(), s.endLog())
+		s.trimMirror()
 		s.deleteGarbage(ctx)
 	}
 	defer hold(s.editing)()

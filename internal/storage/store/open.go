@@ -63,7 +63,17 @@ type found struct {
 // changes neither the disk nor the mirror, so that the evidence in Boot outlives
 // a crash before control has recorded it (rule 9). Bad bytes are never an error.
 func Open(ctx context.Context, cfg Config) (*Store, error) {
-	cfg = cfg.withDefaults()
+	s, err := open(ctx, cfg.withDefaults(), false)
+	if errors.Is(err, errContradictory) {
+		return open(ctx, cfg.withDefaults(), true)
+	}
+	return s, err
+}
+
+var errContradictory = errors.New("the index gives a part writes that it does not know")
+
+// open is one attempt of Open. With contradictory, the index counts as damaged whatever its checksums say.
+func open(ctx context.Context, cfg Config, contradictory bool) (*Store, error) {
 	rt := cfg.Runtime
 	lock := func() *sched.Semaphore { return sched.NewSemaphore(rt, 1) }
 	s := &Store{
@@ -79,7 +89,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	s.openReserves()
 	s.pipeline = commit.NewPipeline(rt, storeLog{s})
 	steps := []func() error{
-		func() error { return s.readDir(ctx) },
+		func() error { return s.readDir(ctx, contradictory) },
 		func() error { return s.readMirror(ctx) },
 		func() error { return s.listBucket(ctx) },
 	}
@@ -136,7 +146,7 @@ func (s *Store) readMirror(ctx context.Context) error {
 	return nil
 }
 
-func (s *Store) readDir(ctx context.Context) error {
+func (s *Store) readDir(ctx context.Context, contradictory bool) error {
 	entries, err := s.cfg.Dir.List()
 	if err != nil {
 		return err
@@ -150,7 +160,10 @@ func (s *Store) readDir(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.boot.ClusterVersion = loaded.Version
+	if s.boot.ClusterVersion = loaded.Version; contradictory {
+		loaded.Damaged = true
+		s.index.Close()
+	}
 	for _, e := range loaded.Edits {
 		if loaded.Damaged {
 			keepOnlyKnown(e)
@@ -167,7 +180,9 @@ func (s *Store) readDir(ctx context.Context) error {
 	}
 	s.boundTimeless()
 	return sched.Each(s.rt, len(s.days), s.cfg.Workers, func(i int) error {
-		s.days[i].settle(extent.All)
+		if d := s.days[i].settle(extent.All); !d.known.Extent.Contains(d.inParts) {
+			return errContradictory
+		}
 		return nil
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // mirrorTrimGap is the least time between two releases that write the mirror afresh. That holds up every commit
@@ -33,11 +34,31 @@ func (s *Store) Release(ctx context.Context, keys extent.Range, upTo []Cell) err
 	if len(edit.Days) == 0 {
 		return nil
 	}
-	if now := s.rt.Uptime(); now >= s.trimMirrorAfter {
-		s.trimMirrorAfter = now + mirrorTrimGap
-		return s.shrinkKnown(&pendingEdit{Edit: edit})
+	if err := s.edit(&pendingEdit{Edit: edit, then: func() { s.mirrorIsStale = true }}); err != nil {
+		return err
 	}
-	return s.edit(&pendingEdit{Edit: edit})
+	s.trimMirror()
+	s.wakeJanitor.Notify()
+	return nil
+}
+
+// trimMirror takes released writes out of the mirror if that is due, and otherwise returns how soon it will be.
+func (s *Store) trimMirror() (next time.Duration) {
+	var due bool
+	s.locked(func() {
+		now := s.rt.Uptime()
+		if due = s.mirrorIsStale && (now >= s.trimMirrorAfter || s.state >= closing); due {
+			s.mirrorIsStale, s.trimMirrorAfter = false, now+mirrorTrimGap
+		}
+		if next = sched.Forever; s.mirrorIsStale {
+			next = s.trimMirrorAfter - now
+		}
+	})
+	if due {
+		defer hold(s.mirroring)()
+		_ = s.mirror.Rewrite() // the next commit tries again, and fails if this did
+	}
+	return next
 }
 
 // Drop deletes rows that other nodes now keep. Each part loses the keys at which writes covers it. Known

@@ -13,7 +13,12 @@ import (
 func (s *Store) BehindMirror(keys extent.Ranges) (behind bool) {
 	s.locked(func() {
 		behind = slices.ContainsFunc(s.found.mirror, func(m mirror.Day) bool {
-			return m.Day >= s.horizon && !s.dayIfAny(m.Day).settle(extent.All).known.Extent.Contains(m.Known.Extent.ClipTo(keys))
+			d := s.dayIfAny(m.Day).settle(extent.All)
+			unknown := m.Known.Extent.ClipTo(keys).Subtract(d.known.Extent)
+			for _, t := range d.tombstones { // the mirror is trimmed only some time after a release
+				unknown = unknown.Subtract(t.Extent)
+			}
+			return m.Day >= s.horizon && !unknown.IsEmpty()
 		})
 	})
 	return behind

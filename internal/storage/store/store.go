@@ -74,7 +74,8 @@ type Store struct {
 	index       *index.File
 	unsaved     []*index.Edit // applied, though their commit failed
 	mirror      *mirror.Writer
-	// trimMirrorAfter is the uptime from which a release writes the mirror afresh. shrinking guards it.
+	// mirrorIsStale says that the mirror has released writes, which may go from the uptime trimMirrorAfter. mu guards both.
+	mirrorIsStale   bool
 	trimMirrorAfter time.Duration
 
 	tasks *sched.Group

@@ -38,10 +38,10 @@ func stillTimeless(before, known extent.Extent, more *extent.Known) extent.Exten
 // Earlier releases could store bounds that were too narrow, and those look like true ones. So all writes get the whole day,
 // up to the last day that such a release left. Bounds from elsewhere count only if their store has done the same: see Cell.Trusted.
 func (s *Store) boundTimeless() {
-	if s.distrusted == nil {
+	if s.distrusted == nil || *s.distrusted >= extent.LastingDay { // no such release wrote to that day, and all others precede it
 		s.distrusted = new(extent.MinDay)
-		if len(s.days) > 0 {
-			*s.distrusted = s.days[len(s.days)-1].number
+		if dated, _ := findDay(s.days, extent.LastingDay); dated > 0 {
+			*s.distrusted = s.days[dated-1].number
 		}
 	}
 	for _, d := range s.days {

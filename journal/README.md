@@ -39,6 +39,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Keepers on 405 nodes](keepers-at-400.md) |
 | | [A backfill that is copied once](backfill.md) |
 | | [Importing blocks as an ordinary client](importing-blocks.md) |
+| | [Checking an import against its source](checking-an-import.md) |
 | | [Timing a lost disk](lost-disk.md) |
 | | [Dealing a rebuild again](dealing-a-rebuild-again.md) |
 | | [Why dealing again had made a rebuild slower](rebuild-on-slow-disks.md) |

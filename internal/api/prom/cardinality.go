@@ -14,6 +14,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 )
 
 const (
@@ -49,10 +50,17 @@ func (a *API) takeCensus(c *call, usualLimit int, names []string) (*census, erro
 	if !ok {
 		return nil, badParam("count_method", errors.New("it must be active or inmemory"))
 	}
-	if selector := c.r.Form.Get("selector"); selector != "" && selector != "{}" {
-		c.r.Form.Set("match", selector)
-	}
 	l, err := a.parseLookup(ctx, c, false)
+	if text := c.r.Form.Get("selector"); text != "" && err == nil {
+		err = c.InTurn(ctx, func() error { // unlike match[], it may select every series
+			selector, err := engine.Parser.ParseMetricSelector(text)
+			if err != nil {
+				return badParam("selector", err)
+			}
+			l.selectors = c.Filters().Narrow(selector)
+			return nil
+		})
+	}
 	if err != nil {
 		return nil, err
 	}

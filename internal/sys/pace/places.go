@@ -19,7 +19,9 @@ type Places struct {
 	rule   rule
 	// counted is the number of places held, less those that the rule did not count.
 	counted int
-	lines   map[*account]*line
+	// surplus is those of them that tenants hold beyond share each, if that is set. They took them while alone.
+	surplus, share int
+	lines          map[*account]*line
 	// waiting has the lines in which someone waits, in the order in which that began.
 	waiting []*line
 }
@@ -70,9 +72,12 @@ func (s *Shares) NewPlaces(all int, each Most) *Places {
 	})
 }
 
-// NewHalves returns so many places, of which a tenant may hold half unless it is alone.
+// NewHalves returns so many places, of which a tenant may hold half unless it is alone. Those who come then
+// do not wait for its other half, so until it has left that, half as many places again may be held.
 func (s *Shares) NewHalves(all int) *Places {
-	return s.NewPlaces(all, Most{Alone: all, Light: all / 2, Heavy: all / 2})
+	p := s.NewPlaces(all, Most{Alone: all, Light: all / 2, Heavy: all / 2})
+	p.share = all / 2
+	return p
 }
 
 // NewSingle returns one place.
@@ -155,15 +160,20 @@ func (p *Places) serve(now time.Duration) {
 }
 
 func (l *line) verdict(now time.Duration) verdict {
-	return l.places.rule(l.places.shares.standing(l.account, now), l.held, l.places.counted)
+	return l.places.rule(l.places.shares.standing(l.account, now), l.held, l.places.counted-l.places.surplus)
 }
 
 func (l *line) grant(v verdict, now time.Duration) Place {
 	if l.held++; v == granted {
 		l.places.counted++
 	}
+	if l.hasSurplus() {
+		l.places.surplus++
+	}
 	return Place{l, v, l.places.shares.standing(l.account, now)}
 }
+
+func (l *line) hasSurplus() bool { return l.places.share > 0 && l.held > l.places.share }
 
 func (l *line) remove(at *list.Element) *waiter {
 	w := l.waiters.Remove(at).(*waiter)
@@ -196,6 +206,9 @@ func (p *Place) Leave() {
 
 func (p *Place) leave(now time.Duration) {
 	l := p.line
+	if l.hasSurplus() {
+		l.places.surplus--
+	}
 	if l.held--; p.verdict == granted {
 		l.places.counted--
 	}

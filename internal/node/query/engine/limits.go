@@ -84,6 +84,8 @@ type budget struct {
 	state    attemptState
 	// needs is the memory that it held when it last gave way.
 	needs int64
+	// impatient says that it has waited long enough for answers that are on their way.
+	impatient bool
 	// cut breaks off its answer. It is set once that is on its way, when the query can no longer start again.
 	cut func()
 	// life lasts as long as the query may, and attempt until it gives way.

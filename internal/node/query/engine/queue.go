@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -19,6 +20,9 @@ var ErrGaveWay = errors.New("the query gave its memory to another")
 // smallShare is the fraction of the memory limit below which a query runs however
 // much the others hold, so that large queries cannot starve alerts.
 const smallShare = 4096
+
+// cutPatience is how long a query waits for the memory of answers that are on their way.
+const cutPatience = 5 * time.Second
 
 // attemptState says how a query stands toward the node's memory.
 type attemptState uint8
@@ -38,8 +42,8 @@ func (b *budget) enlist() {
 	}
 }
 
-// chooseLosers marks heavy queries to give way to one of the asker's, until the rest fit. The caller holds mu.
-func (u *usage) chooseLosers(asker string) (losers []*budget) {
+// chooseLosers marks heavy queries to give way to the asker, until the rest fit. The caller holds mu.
+func (u *usage) chooseLosers(asker *budget) (losers []*budget) {
 	excess := -u.rows.Spare()
 	if excess <= 0 {
 		return nil
@@ -52,8 +56,9 @@ func (u *usage) chooseLosers(asker string) (losers []*budget) {
 			held[b.owner] += b.spent.Bytes
 		}
 	}
+	mayCut := asker.impatient || u.sendingBytes() > u.maxBytes/2
 	for excess > 0 {
-		b := u.nextLoser(asker, held)
+		b := u.nextLoser(asker.owner, held, mayCut)
 		if b == nil {
 			break
 		}
@@ -64,14 +69,24 @@ func (u *usage) chooseLosers(asker string) (losers []*budget) {
 	return losers
 }
 
+// sendingBytes returns what the answers that are on their way hold. The caller holds mu.
+func (u *usage) sendingBytes() (bytes int64) {
+	for _, b := range u.heavy {
+		if b.cut != nil {
+			bytes += b.spent.Bytes
+		}
+	}
+	return bytes
+}
+
 // nextLoser returns the youngest query of the tenant that holds the most, or nil. An answer that is on its way goes
-// last, and only for a tenant that holds less. The oldest query never starts again, so that one always gets through.
-func (u *usage) nextLoser(asker string, held map[string]int64) (loser *budget) {
+// last, only with mayCut, and only for a tenant that holds less. The oldest query never starts again, so that one always gets through.
+func (u *usage) nextLoser(asker string, held map[string]int64, mayCut bool) (loser *budget) {
 	for i, b := range slices.Backward(u.heavy) {
 		switch {
 		case b.state != attemptRunning || held[b.owner] < held[asker]:
 		case b.cut == nil && i == 0:
-		case b.cut != nil && held[b.owner] == held[asker]:
+		case b.cut != nil && (!mayCut || held[b.owner] == held[asker]):
 		case loser == nil || held[b.owner] > held[loser.owner] || (b.owner == loser.owner && b.cut == nil && loser.cut != nil):
 			loser = b
 		}
@@ -86,7 +101,7 @@ func (b *budget) makeRoom() error {
 	b.enlist()
 	var ends []context.CancelCauseFunc
 	var cuts []func()
-	for _, loser := range u.chooseLosers(b.owner) {
+	for _, loser := range u.chooseLosers(b) {
 		if ends = append(ends, loser.end); loser.cut != nil {
 			cuts = append(cuts, loser.cut)
 		}
@@ -100,13 +115,13 @@ func (b *budget) makeRoom() error {
 		cut()
 	}
 	givingWay := func(o *budget) bool { return o.state == attemptGivingWay }
-	b.await(b.attempt, func() bool { return u.rows.Spare() >= 0 || !slices.ContainsFunc(u.heavy, givingWay) })
+	_ = b.await(b.attempt, func() bool { return u.rows.Spare() >= 0 || !slices.ContainsFunc(u.heavy, givingWay) })
 	return context.Cause(b.attempt)
 }
 
 // await waits for a condition, which is tested under usage.mu, or for the end of ctx.
-func (b *budget) await(ctx context.Context, done func() bool) {
-	_ = b.usage.freed.Until(ctx, sched.Real, func() bool {
+func (b *budget) await(ctx context.Context, done func() bool) error {
+	return b.usage.freed.Until(ctx, sched.Real, func() bool {
 		b.usage.mu.Lock()
 		defer b.usage.mu.Unlock()
 		return done()
@@ -148,13 +163,30 @@ func (b *budget) requeue() {
 	u.mu.Unlock()
 	u.freed.Notify()
 	u.queued.Inc()
-	b.await(b.life, b.mayStartAgain)
+	for waiting := true; waiting; {
+		ctx, cancel := context.WithTimeout(b.life, cutPatience)
+		waiting = b.await(ctx, b.mayStartAgain) != nil && b.life.Err() == nil && !b.losePatience()
+		cancel()
+	}
+}
+
+// losePatience lets a queued query start again and cut answers off, if it is they that keep it waiting.
+func (b *budget) losePatience() bool {
+	u := b.usage
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	b.impatient = u.heavy[b.tenantsNext()] == b && u.sendingBytes() > u.rows.Limit()/2
+	return b.impatient
+}
+
+// tenantsNext returns the place among the heavy queries of its tenant's oldest that is not sending. The caller holds usage.mu.
+func (b *budget) tenantsNext() int {
+	return slices.IndexFunc(b.usage.heavy, func(o *budget) bool { return o.owner == b.owner && o.cut == nil })
 }
 
 // mayStartAgain reports whether a queued query is its tenant's next, and has room. The caller holds usage.mu.
 func (b *budget) mayStartAgain() bool {
-	u := b.usage
-	first := slices.IndexFunc(u.heavy, func(o *budget) bool { return o.owner == b.owner && o.cut == nil })
+	u, first := b.usage, b.tenantsNext()
 	return u.heavy[first] == b && (first == 0 || b.needs <= u.rows.Spare())
 }
 

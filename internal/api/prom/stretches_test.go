@@ -21,7 +21,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
@@ -331,24 +330,27 @@ func TestASubqueryOverHistogramsThatComeAndGoIsAnswered(t *testing.T) {
 	}
 }
 
-// Both sides raise the warning in the first minute, and then only the left one does.
-func TestKnownAWarningCitesTheSamePlaceInStretches(t *testing.T) {
-	known.Fails(t, "stretches-move-a-warning", "the warning cites another place", func(t *testing.T) {
-		whole := newFixture(t, querytest.Options{}, engine.Config{})
-		whole.grid(100, 2)
-		whole.Write(minutely(labels.FromStrings("__name__", "early"), 1))
-		small := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 8 << 20})
+// Both places raise the warning in the first minute, and then only one does.
+func TestAWarningCitesTheSamePlaceInStretches(t *testing.T) {
+	whole := newFixture(t, querytest.Options{}, engine.Config{})
+	whole.grid(100, 2)
+	whole.Write(minutely(labels.FromStrings("__name__", "early"), 1))
+	for _, cfg := range []engine.Config{{MemoryBytes: 8 << 20}, limited(engine.Limits{MaxSamples: 50_000})} {
+		small := newFixture(t, querytest.Options{}, cfg)
 		small.readFrom(whole)
-		ask := func(f *fixture) (values, place string) {
-			status, body := f.ask("query_range?start=0&end=3000&step=1&query=count(quantile_over_time(2, m[1d]) or quantile_over_time(2, early[1m]))")
-			require.Equal(t, http.StatusOK, status, body)
-			values, place, warned := strings.Cut(body, "should be between 0 and 1, got 2")
-			require.True(t, warned, body)
-			return values, place
+		for _, text := range []string{
+			"count(quantile_over_time(2, m[1d]) or quantile_over_time(2, early[1m]))",
+			"count(quantile_over_time(2, early[1m]) or quantile_over_time(2, m[1d]))",
+			"quantile_over_time(2, (count(quantile_over_time(2, m[1d])) and on () early)[2s:1s])",
+		} {
+			status, want := whole.ask("query_range?start=0&end=3000&step=1&query=" + text)
+			require.Equal(t, http.StatusOK, status, want)
+			wantValues, wantPlace, warned := strings.Cut(want, "should be between 0 and 1, got 2")
+			require.True(t, warned, want)
+			_, got := small.ask("query_range?start=0&end=3000&step=1&query=" + text)
+			values, place, _ := strings.Cut(got, "should be between 0 and 1, got 2")
+			require.Equal(t, wantValues, values)
+			assert.Equal(t, wantPlace, place, text)
 		}
-		wantValues, wantPlace := ask(whole)
-		values, place := ask(small)
-		require.Equal(t, wantValues, values)
-		require.Equal(t, wantPlace, place, "the warning cites another place")
-	})
+	}
 }

@@ -82,6 +82,8 @@ type findings struct {
 	unselected int
 	allRead    func(error)
 
+	// noteOrder is nil until two parts of the query have had the same note.
+	noteOrder noteOrder
 	// notes has the warnings and infos of work that was done in the engine's place.
 	notes           annotations.Annotations
 	gaps            query.Gaps

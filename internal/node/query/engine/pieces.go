@@ -18,7 +18,7 @@ import (
 
 // A query whose rows or points do not fit is evaluated in pieces, each of which reads its own rows and frees them.
 // It is cut by time if its windows are shorter than its range. Otherwise its operands are computed one by one,
-// and those that treat each series by itself are cut by series.
+// and those that treat each series by itself are cut by series. What does not fit even so is cut by time after all.
 
 // pieceRows is the most rows that a piece holds, unless it cannot be cut.
 const pieceRows = 16 << 20
@@ -129,7 +129,7 @@ func (k *cutter) try(ctx context.Context, expr parser.Expr, g grid, into *gather
 	case k.subset != nil:
 		before.Series = k.add(query.Cost{}).Series
 	}
-	if k.notes.Merge(result.Warnings); g.step == 0 {
+	if k.mergeNotes(k.query, &k.notes, result.Warnings); g.step == 0 {
 		into.instant = result.Value
 		return nil, nil
 	}
@@ -147,11 +147,19 @@ func (k *cutter) fit(ctx context.Context, expr parser.Expr, g grid, into *gather
 	return err
 }
 
-// tryWhole is try for a piece that cannot be cut.
-func (k *cutter) tryWhole(ctx context.Context, expr parser.Expr, g grid, into *gathered) error {
+// withAllRows evaluates a piece whose rows cannot be cut. Fewer steps can only make its points fit.
+func (k *cutter) withAllRows(ctx context.Context, expr parser.Expr, g grid, into *gathered) error {
 	defer func(most int64) { k.pieceRows = most }(k.pieceRows)
 	k.pieceRows = 0
-	return cmp.Or(k.try(ctx, expr, g, into))
+	forgetSeries := k.seriesOnce()
+	return g.cut(g.count, func(some, _ grid) (verdict, error) {
+		forgetSeries()
+		unfit, err := k.try(ctx, expr, some, into)
+		if unfit != nil && hasStepsToCut(expr, some) {
+			return verdict{unfit: true}, nil
+		}
+		return verdict{}, cmp.Or(unfit, err)
+	})
 }
 
 // cut evaluates an expression that does not fit in one piece.
@@ -163,15 +171,29 @@ func (k *cutter) cut(ctx context.Context, expr parser.Expr, g grid, into *gather
 	case k.cutsBySeries(expr, g):
 		return k.bySeries(ctx, expr, g, into)
 	default:
-		expr = clone(expr)
-		if found := findSeparable(&expr, g, g.step > 0); len(found) > 0 {
-			return k.byOperand(ctx, &expr, found, g, into)
+		replaced := clone(expr)
+		if found := findSeparable(&replaced, g, g.step > 0); len(found) > 0 {
+			var err error
+			if unfit, err = k.byOperand(ctx, &replaced, found, g, into); unfit == nil {
+				return err
+			}
 		}
 	}
-	if errors.Is(unfit, errLargePiece) {
-		return k.tryWhole(ctx, expr, g, into)
+	switch {
+	case errors.Is(unfit, errLargePiece):
+		return k.withAllRows(ctx, expr, g, into)
+	case hasStepsToCut(expr, g):
+		return k.byTime(ctx, expr, g, into)
 	}
 	return unfit
+}
+
+func hasStepsToCut(expr parser.Expr, g grid) bool { return g.count > 1 && !dependsOnStart(expr) }
+
+// seriesOnce returns a function to call before each run of steps. All runs read much the same series, which count once.
+func (k *cutter) seriesOnce() func() {
+	before := k.add(query.Cost{}).Series
+	return func() { k.add(query.Cost{Series: before - k.add(query.Cost{}).Series}) }
 }
 
 func (k *cutter) cutsBySeries(expr parser.Expr, g grid) bool {
@@ -202,7 +224,9 @@ func (k *cutter) cutsByTime(expr parser.Expr, g grid, unfit error) bool {
 }
 
 func (k *cutter) byTime(ctx context.Context, expr parser.Expr, g grid, into *gathered) error {
+	forgetSeries := k.seriesOnce()
 	return g.cut(shorter(g.count), func(some, _ grid) (v verdict, _ error) {
+		forgetSeries()
 		unfit, err := k.try(ctx, expr, some, into)
 		if v.unfit = unfit != nil && k.cutsByTime(expr, some, unfit); unfit != nil && !v.unfit {
 			err = k.cut(ctx, expr, some, into, unfit)
@@ -225,7 +249,7 @@ func (k *cutter) bySeries(ctx context.Context, expr parser.Expr, g grid, into *g
 			continue
 		}
 		if unfit != nil {
-			err = k.tryWhole(ctx, expr, g, into)
+			err = k.withAllRows(ctx, expr, g, into)
 		}
 		if err != nil {
 			return err
@@ -238,9 +262,14 @@ func (k *cutter) bySeries(ctx context.Context, expr parser.Expr, g grid, into *g
 }
 
 // byOperand computes some operands of an expression, and then the expression with selectors in their places.
-func (k *cutter) byOperand(ctx context.Context, root *parser.Expr, found []separable, g grid, into *gathered) error {
-	points := k.newShare()
-	defer points.refund()
+// If they do not fit, it says why, and has added nothing to into.
+func (k *cutter) byOperand(ctx context.Context, root *parser.Expr, found []separable, g grid, into *gathered) (unfit, _ error) {
+	before, points := k.add(query.Cost{}), k.newShare()
+	defer func() {
+		if points.refund(); unfit != nil {
+			k.dropSince(before)
+		}
+	}()
 	apart := findApart(&parser.EvalStmt{Expr: *root}, k.replicaLabel)
 	k.keptApart = append(k.keptApart, apart...)
 	if k.computed == nil {
@@ -249,14 +278,17 @@ func (k *cutter) byOperand(ctx context.Context, root *parser.Expr, found []separ
 	for _, operand := range found {
 		result := &gathered{share: points}
 		if err := k.fit(ctx, operand.expr, operand.at, result); err != nil {
-			return err
+			if k.hopeless = false; k.isUnfit(err) { // that result is not the query's
+				return err, nil
+			}
+			return nil, err
 		}
 		name := operand.replace(result.sorted())
 		k.computed[name] = asComputed(result.series)
 		defer delete(k.computed, name)
 	}
 	points.refundPoints()
-	return k.tryWhole(ctx, *root, g, into)
+	return nil, k.withAllRows(ctx, *root, g, into)
 }
 
 // separable is an operand that can be computed by itself, and its steps.

@@ -69,7 +69,7 @@ func (c *Call) exec(ctx context.Context, q promql.Query) *promql.Result {
 		if p.result == nil {
 			continue
 		}
-		if p.annotate(&c.notes); p.place == &stmt.Expr && !p.absent {
+		if c.mergeNotes(q, &c.notes, p.notes()); p.place == &stmt.Expr && !p.absent {
 			result = &promql.Result{Value: asValue(p.result, stmt)}
 			break
 		}
@@ -86,7 +86,7 @@ func (c *Call) exec(ctx context.Context, q promql.Query) *promql.Result {
 	if result == nil {
 		result = c.runEngine(ctx, q)
 	}
-	result.Warnings.Merge(c.notes)
+	c.mergeNotes(q, &result.Warnings, c.notes)
 	return result
 }
 
@@ -207,8 +207,8 @@ func asMatrix(plan *pushdown.Plan, start int64, groups []*pushdown.Group, yield 
 
 func byLabels(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) }
 
-// annotate adds the notes that the engine would have made.
-func (p *pushedQuery) annotate(notes *annotations.Annotations) {
+// notes returns those that the engine would have made.
+func (p *pushedQuery) notes() (notes annotations.Annotations) {
 	if p.unseen {
 		notes.Add(pairs.ErrUnseen)
 	}
@@ -218,6 +218,7 @@ func (p *pushedQuery) annotate(notes *annotations.Annotations) {
 			notes.Add(annotations.NewPossibleNonCounterInfo(metric, p.window.PositionRange()))
 		}
 	}
+	return notes
 }
 
 // asValue returns the answer to a statement that was pushed down whole.

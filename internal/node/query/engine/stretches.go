@@ -147,7 +147,7 @@ func (e *evaluation) runStretches(ctx context.Context, expr parser.Expr, g grid,
 		if restore(); part.Err != nil {
 			return v, part.Err
 		}
-		if e.notes.Merge(part.Warnings); g.step == 0 {
+		if e.mergeNotes(e.query, &e.notes, part.Warnings); g.step == 0 {
 			into.instant = part.Value
 			return v, nil
 		}

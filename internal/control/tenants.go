@@ -174,6 +174,9 @@ func (t *term) act(d *draft, c *TenantChange, r *tenant.Rule) error {
 		if r.DeletedForGood() {
 			return fmt.Errorf("%w: the rows of tenant %q are purged; `stemma tenants reopen` lets the name take new ones", ErrRefused, r.Name)
 		}
+		if r.Deletion != nil && d.stampsRules() { // version 6 keeps no metadata or exemplars
+			r.Undone = r.Version
+		}
 		r.Deletion = nil
 	case ReopenTenant:
 		if r.Unconfirmed != nil && r.Unconfirmed.Deletion != nil {

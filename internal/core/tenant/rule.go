@@ -33,6 +33,8 @@ type Rule struct {
 	// AnnexFloor and AnnexPurged are Floor and Purged for the tenant's annex. Only a deletion raises them.
 	AnnexFloor  int64 `cbor:"30,keyasint,omitempty" json:"annex_floor,omitempty"`
 	AnnexPurged int64 `cbor:"31,keyasint,omitempty" json:"annex_purged,omitempty"`
+	// Undone is the Version that the rule had before its deletion was last undone. It tells a node that has missed both commands.
+	Undone quorum.Epoch `cbor:"40,keyasint,omitempty" json:"undone,omitempty"`
 	// Reopenings begins with some earlier Floor, and then has each one at which a deletion for good has ended since.
 	// A control of release 0.7.0 or earlier empties it when it changes the rule.
 	Reopenings []int64 `cbor:"32,keyasint,omitempty" json:"reopenings,omitempty"`

@@ -70,7 +70,12 @@ func (e Exemplar) compare(o Exemplar) int {
 type Batch struct {
 	Metadata  []Metadata `cbor:"1,keyasint,omitempty"`
 	Exemplars []Exemplar `cbor:"2,keyasint,omitempty"`
+	// Undone is that of the tenant's rule when they were received. Release 0.7.0 does not say.
+	Undone *quorum.Epoch `cbor:"3,keyasint,omitempty"`
 }
+
+// precedes reports whether the batch is known to be from before a deletion that was undone.
+func (b Batch) precedes(undone quorum.Epoch) bool { return b.Undone != nil && *b.Undone < undone }
 
 // Bytes returns about the memory that it takes.
 func (b Batch) Bytes() (bytes int64) {
@@ -98,6 +103,8 @@ type found struct {
 	Batch Batch `cbor:"1,keyasint"`
 	// Cut says that more matched than fits in a reply.
 	Cut bool `cbor:"2,keyasint,omitempty"`
+	// Deleted says that the tenant is, which another holder may not have heard.
+	Deleted bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Config is the parts of a node that a Service uses.
@@ -130,14 +137,21 @@ func New(cfg Config) *Service {
 	cfg.Memory.Count("memos", s.store.maxBytes, s.store.bytes.Load)
 	keepMethod.Handle(cfg.Endpoint, func(_ context.Context, batches *map[string]*Batch) (*struct{}, error) {
 		for tenant, b := range *batches {
-			if cfg.View.Tenant(tenant).Deletion == nil {
+			if rule := cfg.View.Tenant(tenant); rule.Deletion == nil && !b.precedes(rule.Undone) {
+				b.Undone = cmp.Or(b.Undone, &rule.Undone)
 				s.store.add(tenant, b, s.now())
 			}
 		}
 		return &struct{}{}, nil
 	})
 	findMethod.Handle(cfg.Endpoint, func(_ context.Context, q *Query) (*found, error) {
-		return s.store.find(q, max(q.MinTime, cfg.View.Tenant(q.Tenant).SureFrom())), nil
+		rule := cfg.View.Tenant(q.Tenant)
+		f := s.store.find(q, max(q.MinTime, rule.SureFrom()))
+		if f.Batch.Undone == nil || f.Batch.precedes(rule.Undone) {
+			f = &found{Batch: Batch{Undone: &rule.Undone}}
+		}
+		f.Deleted = rule.Deletion != nil
+		return f, nil
 	})
 	return s
 }
@@ -154,7 +168,9 @@ func (s *Service) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		s.cfg.Runtime.Wait(ctx, s.cfg.View.TenantsChanged(), time.Minute)
 		for _, tenant := range s.store.names() {
-			s.store.expire(tenant, s.cfg.View.Tenant(tenant).From(), s.now())
+			rule := s.cfg.View.Tenant(tenant)
+			s.store.add(tenant, &Batch{Undone: &rule.Undone}, 0)
+			s.store.expire(tenant, rule.From(), s.now())
 		}
 	}
 	tasks.Wait()
@@ -169,10 +185,22 @@ func (s *Service) Find(ctx context.Context, q Query) (all Batch, warnings []stri
 	holders := s.cfg.Holders(q.Tenant)
 	replies, errs := ask.All(ctx, s.cfg.Peers, findMethod, holders, &q, callTimeout)
 	var silent []quorum.NodeID
-	cut := false
+	cut, undone := false, s.cfg.View.Tenant(q.Tenant).Undone
+	for i, reply := range replies {
+		switch {
+		case errs[i] != nil:
+		case reply.Deleted:
+			return all, nil, nil
+		case reply.Batch.Undone != nil:
+			undone = max(undone, *reply.Batch.Undone)
+		}
+	}
 	for i, reply := range replies {
 		if errs[i] != nil {
 			silent = append(silent, holders[i])
+			continue
+		}
+		if reply.Batch.precedes(undone) {
 			continue
 		}
 		all.Metadata, all.Exemplars = append(all.Metadata, reply.Batch.Metadata...), append(all.Exemplars, reply.Batch.Exemplars...)
@@ -189,5 +217,5 @@ func (s *Service) Find(ctx context.Context, q Query) (all Batch, warnings []stri
 	}
 	slices.SortFunc(all.Metadata, Metadata.compare)
 	slices.SortFunc(all.Exemplars, Exemplar.compare)
-	return Batch{slices.Compact(all.Metadata), slices.Compact(all.Exemplars)}, warnings, nil
+	return Batch{Metadata: slices.Compact(all.Metadata), Exemplars: slices.Compact(all.Exemplars)}, warnings, nil
 }

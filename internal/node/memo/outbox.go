@@ -58,7 +58,7 @@ func (s *Service) Add(tenant string, b Batch) (exemplars int) {
 		slot, hash := s.recentSlot(tenant, m)
 		slot.Store(hash)
 	}
-	o := &s.outbox
+	o, undone := &s.outbox, s.cfg.View.Tenant(tenant).Undone
 	defer o.filled.Notify()
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -66,8 +66,8 @@ func (s *Service) Add(tenant string, b Batch) (exemplars int) {
 		o.batches, o.byTenant, o.bytes = map[string]*Batch{}, map[string]int{}, 0
 	}
 	queued := o.batches[tenant]
-	if queued == nil {
-		queued = new(Batch)
+	if queued == nil || queued.precedes(undone) {
+		queued = &Batch{Undone: &undone}
 		o.batches[tenant] = queued
 	}
 	own := o.byTenant[tenant]

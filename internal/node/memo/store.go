@@ -2,12 +2,14 @@ package memo
 
 import (
 	"cmp"
+	"hash/maphash"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
@@ -35,24 +37,42 @@ type kept struct {
 	metadata map[Metadata]int64
 	// exemplars are in order of arrival. An element never changes, so that a search needs no lock.
 	exemplars []Exemplar
+	// hashes has theirs. Clients repeat a series' last exemplar with every scrape.
+	hashes map[uint64]struct{}
+	// undone is that of the last batch. Nothing from before it is kept.
+	undone quorum.Epoch
 	// dropped counts the exemplars before those, which their array still holds.
 	dropped int
 	bytes   int64
 }
+
+func newKept() *kept {
+	return &kept{metadata: map[Metadata]int64{}, hashes: map[uint64]struct{}{}}
+}
+
+var hashSeed = maphash.MakeSeed()
 
 func (s *store) charge(k *kept, bytes int) {
 	k.bytes += int64(bytes)
 	s.bytes.Add(int64(bytes))
 }
 
+// add keeps a batch. One from after a deletion that was undone ends all that is from before.
 func (s *store) add(tenant string, b *Batch, now int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	k := s.tenants[tenant]
 	if k == nil {
-		k = &kept{metadata: map[Metadata]int64{}}
-		s.tenants[tenant] = k
+		k = newKept()
 	}
+	if b.Undone != nil {
+		if *b.Undone > k.undone {
+			s.bytes.Add(-k.bytes)
+			k = newKept()
+		}
+		k.undone = *b.Undone
+	}
+	s.tenants[tenant] = k
 	for _, m := range b.Metadata {
 		if _, known := k.metadata[m]; !known {
 			if len(k.metadata) >= maxMetadata {
@@ -63,6 +83,11 @@ func (s *store) add(tenant string, b *Batch, now int64) {
 		k.metadata[m] = now
 	}
 	for _, e := range b.Exemplars {
+		hash := maphash.Comparable(hashSeed, e)
+		if _, repeated := k.hashes[hash]; repeated {
+			continue
+		}
+		k.hashes[hash] = struct{}{}
 		if k.exemplars = append(k.exemplars, e); len(k.exemplars) > maxExemplars {
 			s.dropOldest(k)
 		}
@@ -73,10 +98,17 @@ func (s *store) add(tenant string, b *Batch, now int64) {
 	}
 }
 
+// release accounts for an exemplar that is being dropped.
+func (s *store) release(k *kept, e Exemplar) {
+	s.charge(k, -e.Bytes())
+	delete(k.hashes, maphash.Comparable(hashSeed, e))
+}
+
 func (s *store) dropOldest(k *kept) {
-	s.charge(k, -k.exemplars[0].Bytes())
+	s.release(k, k.exemplars[0])
 	if k.exemplars, k.dropped = k.exemplars[1:], k.dropped+1; k.dropped > len(k.exemplars)/8 {
 		k.exemplars, k.dropped = append([]Exemplar(nil), k.exemplars...), 0
+		k.hashes = maps.Collect(maps.All(k.hashes)) // a map never shrinks
 	}
 }
 
@@ -119,7 +151,7 @@ func (s *store) expire(tenant string, from, now int64) {
 	if slices.ContainsFunc(k.exemplars, func(e Exemplar) bool { return e.Time < from }) {
 		k.exemplars = slices.DeleteFunc(slices.Clone(k.exemplars), func(e Exemplar) bool {
 			if e.Time < from {
-				s.charge(k, -e.Bytes())
+				s.release(k, e)
 			}
 			return e.Time < from
 		})
@@ -139,7 +171,11 @@ func (s *store) find(q *Query, from int64) *found {
 	}
 	var exemplars []Exemplar
 	s.mu.Lock()
-	if k := s.tenants[q.Tenant]; k != nil && len(q.Series) > 0 {
+	k := s.tenants[q.Tenant]
+	if k != nil {
+		f.Batch.Undone = new(k.undone)
+	}
+	if k != nil && len(q.Series) > 0 {
 		exemplars = k.exemplars
 	} else if k != nil {
 		for m, sent := range k.metadata {

@@ -13,7 +13,9 @@ func exemplarsOf(s *store, tenant string) []Exemplar {
 
 func TestAFloodCostsOnlyItsOwnTenantsOldestExemplars(t *testing.T) {
 	s := &store{maxBytes: 100 * entryBytes, tenants: map[string]*kept{}}
-	s.add("quiet", &Batch{Exemplars: make([]Exemplar, 10)}, 0)
+	for i := range int64(10) {
+		s.add("quiet", &Batch{Exemplars: []Exemplar{{Time: i}}}, 0)
+	}
 	s.add("loud", &Batch{Metadata: []Metadata{{Metric: "up"}}}, 0)
 	for i := range int64(1000) {
 		s.add("loud", &Batch{Exemplars: []Exemplar{{Time: i}}}, 0)
@@ -26,7 +28,7 @@ func TestAFloodCostsOnlyItsOwnTenantsOldestExemplars(t *testing.T) {
 
 func TestWhatIsNoLongerSentOrIsDeletedIsForgotten(t *testing.T) {
 	s := &store{maxBytes: 1 << 20, tenants: map[string]*kept{}}
-	s.add("acme", &Batch{[]Metadata{{Metric: "gone"}, {Metric: "up"}}, make([]Exemplar, 1)}, 0)
+	s.add("acme", &Batch{Metadata: []Metadata{{Metric: "gone"}, {Metric: "up"}}, Exemplars: make([]Exemplar, 1)}, 0)
 	s.add("acme", &Batch{Metadata: []Metadata{{Metric: "up"}}}, 1000)
 	s.expire("acme", 0, metadataLifetime.Milliseconds()+1)
 	require.Equal(t, []Metadata{{Metric: "up"}}, s.find(&Query{Tenant: "acme"}, 0).Batch.Metadata)
@@ -35,4 +37,12 @@ func TestWhatIsNoLongerSentOrIsDeletedIsForgotten(t *testing.T) {
 	s.expire("acme", math.MaxInt64, 0)
 	require.Empty(t, s.tenants)
 	require.Zero(t, s.bytes.Load())
+}
+
+func TestRepeatsOfAnExemplarTakeNoRoom(t *testing.T) {
+	s := &store{maxBytes: 1 << 30, tenants: map[string]*kept{}}
+	s.add("acme", &Batch{Exemplars: []Exemplar{{Time: 1}}}, 0)
+	s.add("acme", &Batch{Exemplars: make([]Exemplar, 2*maxExemplars)}, 0)
+	require.EqualValues(t, 2*entryBytes, s.bytes.Load())
+	require.Equal(t, []Exemplar{{}, {Time: 1}}, exemplarsOf(s, "acme"))
 }

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/http/pprof"
 	"time"
@@ -204,9 +205,14 @@ func Probe(state string, check func() error) http.Handler {
 
 // limitsStatus shows a tenant its limits, and the metrics that fill them.
 func (s *server) limitsStatus(w http.ResponseWriter, r *http.Request) {
-	s.Limits.Confirm(r.Context()) // a failure is among the warnings
-	q := s.Limits.Quota(tenant.From(r.Context()), time.Now())
-	active, top := q.Active(r.Context())
+	ctx, name := r.Context(), tenant.From(r.Context())
+	s.Limits.Confirm(ctx)                    // a failure is among the warnings
+	warnings := s.Limits.Warnings(ctx, name) // which also brings news of a deletion
+	q := s.Limits.Quota(name, time.Now())
+	active, top := q.Active(ctx)
+	if s.Tenant(name).SureFrom() == math.MaxInt64 {
+		active, top = nil, nil
+	}
 	reply := map[string]any{
 		"status": "success",
 		"data": map[string]any{
@@ -215,7 +221,7 @@ func (s *server) limitsStatus(w http.ResponseWriter, r *http.Request) {
 			"top_metrics":   append([]quota.MetricCount{}, top...),
 		},
 	}
-	if warnings := s.Limits.Warnings(r.Context(), tenant.From(r.Context())); len(warnings) > 0 {
+	if len(warnings) > 0 {
 		reply["isPartial"], reply["warnings"] = true, warnings
 	}
 	writeJSON(w, http.StatusOK, reply)

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"net"
-	"net/http"
 	"time"
 )
 
@@ -18,6 +17,3 @@ func HoldsVeryLongHead(listener net.Listener) bool {
 	tier.Release()
 	return false
 }
-
-// Patterns returns those of all the routes of a handler from New.
-func Patterns(handler http.Handler) []string { return handler.(*router).patterns }

@@ -24,6 +24,9 @@ type router struct {
 	writes map[string]bool
 }
 
+// Patterns returns those of all the routes.
+func Patterns() []string { return New(Config{}).(*router).patterns }
+
 func newRouter() *router {
 	return &router{mux: http.NewServeMux(), trees: map[string]bool{}, writes: map[string]bool{}}
 }

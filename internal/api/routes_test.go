@@ -16,7 +16,7 @@ func TestOnlyRoutesThatApplyAFilterTakeOne(t *testing.T) {
 	confines := regexp.MustCompile(`^(/prometheus)?/api/v1/(|write|push|import.*|rules|alerts|status/retention)$|/otlp/|^/(-/.*|health|ready)$`)
 	tells := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "secret") })
 	f := newFront(api.Config{Reads: tells, Rules: tells, Admin: tells})
-	for _, pattern := range api.Patterns(f.handler) {
+	for _, pattern := range api.Patterns() {
 		method := http.MethodPost
 		path, onlyGet := strings.CutPrefix(strings.TrimSuffix(pattern, "{$}"), "GET ")
 		if onlyGet {

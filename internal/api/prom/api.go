@@ -5,6 +5,7 @@ package prom
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -37,7 +38,20 @@ type API struct {
 // New returns an API. The version is Stemma's own, and metrics may be nil.
 func New(queries *engine.Engine, version string, metrics prometheus.Registerer) *API {
 	a := &API{engine: queries, version: version, mux: http.NewServeMux(), observer: newObserver(queries, metrics)}
-	for path, serve := range map[string]func(*call) error{
+	for path, serve := range a.calls() {
+		a.handle(path, serve)
+	}
+	for path, data := range emptyAnswers {
+		a.handle(path, func(c *call) error { return c.respond(data) })
+	}
+	a.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		respondError(w, &engine.Error{Status: http.StatusNotFound, Kind: "not_found", Err: fmt.Errorf("%s %s is not served", r.Method, r.URL.Path)})
+	})
+	return a
+}
+
+func (a *API) calls() map[string]func(*call) error {
+	return map[string]func(*call) error{
 		"query":               a.instantQuery,
 		"query_range":         a.rangeQuery,
 		"series":              a.series,
@@ -53,17 +67,11 @@ func New(queries *engine.Engine, version string, metrics prometheus.Registerer) 
 
 		"cardinality/label_names":  a.labelNamesCardinality,
 		"cardinality/label_values": a.labelValuesCardinality,
-	} {
-		a.handle(path, serve)
 	}
-	for path, data := range emptyAnswers {
-		a.handle(path, func(c *call) error { return c.respond(data) })
-	}
-	a.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		respondError(w, &engine.Error{Status: http.StatusNotFound, Kind: "not_found", Err: fmt.Errorf("%s %s is not served", r.Method, r.URL.Path)})
-	})
-	return a
 }
+
+// Paths returns those under /api/v1/ whose answers are not always empty.
+func Paths() []string { return slices.Sorted(maps.Keys(new(API).calls())) }
 
 // ServeHTTP implements http.Handler.
 func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) { a.mux.ServeHTTP(w, r) }

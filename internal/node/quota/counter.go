@@ -54,6 +54,8 @@ type account struct {
 
 	mu sync.Mutex
 	seriesSet
+	// life is the highest Request.Life so far, which the set is of.
+	life int64
 	// charged is its part of Counter.bytes.
 	charged int64
 	// asked is when the counter was last asked about series, and full when it last had no room for one.
@@ -116,6 +118,10 @@ func (c *Counter) judgeSeries(a *account, req *Request, v *Verdict) (read bool) 
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := c.rt.Uptime()
+	if req.Life > a.life {
+		a.life, a.seriesSet, a.top = req.Life, seriesSet{}, nil
+		a.missed(now)
+	}
 	if now-a.asked > idleAfter {
 		a.missed(now)
 	} else if req.Bypassed > 0 {

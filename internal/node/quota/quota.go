@@ -116,6 +116,7 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 func (s *Service) call(ctx context.Context, n quorum.NodeID, req *Request) (*Verdict, error) {
+	s.date(req)
 	began := s.cfg.Runtime.Uptime()
 	v, err := judgeMethod.Call(ctx, s.cfg.Endpoint, s.cfg.View.Addr(n), req)
 	if err != nil && s.cfg.Runtime.Uptime()-began > callTimeout/10 {
@@ -124,6 +125,11 @@ func (s *Service) call(ctx context.Context, n quorum.NodeID, req *Request) (*Ver
 		s.timedOut.Delete(n)
 	}
 	return v, err
+}
+
+// date adds to a request what this node knows of its tenant's deletions.
+func (s *Service) date(req *Request) {
+	req.Life = max(req.Life, s.cfg.View.Tenant(req.Tenant).AnnexFloor)
 }
 
 // hangs reports whether a call to a node would probably have to wait. One that fails at once is always
@@ -136,6 +142,7 @@ func (s *Service) hangs(n quorum.NodeID) bool {
 
 // serveJudge passes a request on to a member that ranks higher, if this one can reach it. Two counters would each admit up to the limit.
 func (s *Service) serveJudge(ctx context.Context, req *Request) (*Verdict, error) {
+	s.date(req)
 	if counters := s.counters(req.Tenant); !req.Forwarded && len(counters) > 0 && counters[0] != s.cfg.View.Self() {
 		ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, callTimeout*3/4)
 		defer cancel()

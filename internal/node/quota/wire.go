@@ -36,6 +36,8 @@ type Request struct {
 	Forwarded bool `cbor:"9,keyasint,omitempty"`
 	// Insists says that the write can wait no longer.
 	Insists bool `cbor:"10,keyasint,omitempty"`
+	// Life is the tenant's AnnexFloor, which rises whenever it is deleted for good.
+	Life int64 `cbor:"11,keyasint,omitempty"`
 	// Payload has the series.
 	rpc.Payload `cbor:"-"`
 }

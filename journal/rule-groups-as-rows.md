@@ -31,8 +31,7 @@ so retention and shelving needed no new case. Replication, repair, moves, holes,
 ## Cost
 
 - Old versions are never collected. A tenant may make ten times `rule_groups` changes in a day, and loading the same text again is no change.
-- An accepted loss on that day never expires, so its warning stays.
-- A doubt that nobody settles still ends with the retention, as it does for rows. Groups are then read as they are left.
+- A loss or a doubt never expires on that day, so its warning stays [until an operator ends it](bugs/accepted-loss-marks-groups-for-ever.md).
 - Every node that may evaluate must hear of a change, and finds out by looking at its own catalog. A shard with no write on that day costs no read and no message.
 
 ## Collecting old versions

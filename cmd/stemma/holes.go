@@ -11,6 +11,7 @@ type holesCmd struct {
 	List    listHolesCmd `cmd:"" default:"1" help:"List holes, doubts and accepted losses (the default)."`
 	Accept  acceptCmd    `cmd:"" help:"Give up on holes and doubts, so that queries over them are answered and marked partial."`
 	Dismiss dismissCmd   `cmd:"" help:"Say that no disk was put back to an old copy, which ends the doubts that have no other ground."`
+	Settle  settleCmd    `cmd:"" help:"Say that rule groups and limits are right after the accepted losses, which ends their marks."`
 }
 
 type listHolesCmd struct{}
@@ -43,5 +44,12 @@ type dismissCmd struct {
 func (c *dismissCmd) Run(ctx context.Context, holes *holesCmd) error {
 	req := admin.DismissRequest{IDs: c.IDs, All: c.All}
 	_, err := operate(holes.operator, func(client *admin.Client) (admin.Dismissed, error) { return client.Dismiss(ctx, req) })
+	return err
+}
+
+type settleCmd struct{}
+
+func (*settleCmd) Run(ctx context.Context, holes *holesCmd) error {
+	_, err := operate(holes.operator, func(client *admin.Client) (admin.Settled, error) { return client.Settle(ctx) })
 	return err
 }

@@ -22,7 +22,9 @@ type MarkRequest struct {
 	// Abandon lifts the marks of all rows that are still to come, or with Tenant those of restores of just that tenant.
 	Abandon bool
 	Tenant  string
-	// Basis, for Abandon, is the Epoch of an Overview.
+	// Settle ends the marks that losses leave on rule groups and limits.
+	Settle bool `cbor:",omitempty"`
+	// Basis, for Abandon and Settle, is the Epoch of an Overview.
 	Basis *quorum.Epoch `cbor:",omitempty"`
 }
 
@@ -80,6 +82,9 @@ func (req *MarkRequest) ApplyTo(old *quorum.Record, now int64) *quorum.Record {
 	r.Losses = slices.DeleteFunc(r.Losses, func(l quorum.Loss) bool {
 		return req.Abandon && l.IsMark() && l.Unrestored.Pending && (req.Tenant == "" || req.Tenant == l.Unrestored.Restore.Tenant)
 	})
+	for i, l := range r.Losses {
+		r.Losses[i].Settled = l.Settled || req.Settle && l.Unsettled()
+	}
 	for _, done := range req.Lift {
 		r.Lift(done)
 	}

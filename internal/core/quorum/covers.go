@@ -47,7 +47,8 @@ func (l Loss) CoversLasting() bool { return l.Covers().Overlaps(extent.Periods{L
 
 // Unsettled reports whether rule groups and limits are marked for the loss until an operator settles it.
 func (l Loss) Unsettled() bool {
-	return l.CoversLasting() && !l.Settled && (!l.IsMark() || !l.Unrestored.Pending)
+	coming, back := l.IsMark() && l.Unrestored.Pending, !l.Extent.IsEmpty() && l.Standing().IsEmpty()
+	return l.CoversLasting() && !l.Settled && !coming && !back
 }
 
 // LastDay returns the day with whose purge the loss expires.

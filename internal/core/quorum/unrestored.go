@@ -165,5 +165,5 @@ func (r *Record) SameMarks(o *Record) bool {
 			})
 		})
 	}
-	return within(r, o) && within(o, r)
+	return within(r, o) && within(o, r) && slices.ContainsFunc(r.Losses, Loss.Unsettled) == slices.ContainsFunc(o.Losses, Loss.Unsettled)
 }

@@ -42,7 +42,7 @@ func groupOf(name, expr string) []rulefile.Group {
 	return []rulefile.Group{{Name: rulefile.Text(name), Rules: []rulefile.Rule{{Record: "copy", Expr: rulefile.Text(expr)}}}}
 }
 
-// library changes and reads groups of several namespaces, through c.
+// library changes and reads groups of several namespaces.
 type library struct {
 	*story
 	rulers *sim.Rulers
@@ -262,3 +262,58 @@ func TestTwoEmptyMembersConfirmNoLimits(t *testing.T) {
 }
 
 func TestLimitsSurviveStorms(t *testing.T) { runSeeds(t, *seedCount/10, sim.ExploreLimits) }
+
+func TestTheMarkOfADoubtOnGroupsAndLimitsLastsUntilItIsSettled(t *testing.T) { settleALoss(t, noSeals) }
+
+func TestTheMarkOfAHoleOnGroupsAndLimitsLastsUntilItIsSettled(t *testing.T) { settleALoss(t) }
+
+func settleALoss(t *testing.T, changes ...setting) {
+	t.Helper()
+	playLibrary(t, func(l library) {
+		limits, at := l.StartLimits(), l.NewPlace()
+		l.put("one", "g", "old")
+		l.Converge()
+		l.loseOnTwoDisks(func() {
+			l.save(l.a)
+			l.remove("one", "g")
+			l.NoError(limits.Set(l.a))
+			l.backUp(l.a, at, place.Whole)
+		})
+		l.acceptEverything()
+		_, marked := l.read()
+		l.True(marked)
+		l.ErrorContains(limits.Check(l.c), "may have been lost")
+		l.NoError(limits.Set(l.c))
+
+		l.NoError(l.c.Do(func(ctx context.Context, n *node.Node) error {
+			_, err := n.Admin.Settle(ctx)
+			return err
+		}))
+		l.Sleep(5 * time.Second)
+		_, marked = l.read()
+		l.False(marked)
+		l.NoError(limits.Check(l.a))
+		l.Error(l.QueryAll(l.a, false), "the rows stay marked")
+		l.put("one", "g", "old")
+		l.restore(l.c, at)
+		l.has("one/g old")
+		l.NoError(limits.Check(l.a))
+	}, changes...)
+}
+
+func TestTheMarkOfAHoleOnGroupsEndsWhenItIsRestored(t *testing.T) {
+	playLibrary(t, func(l library) {
+		at := l.NewPlace()
+		l.loseOnTwoDisks(func() {
+			l.put("one", "g", "lost")
+			l.backUp(l.a, at, place.Whole)
+		})
+		l.acceptEverything()
+		l.restore(l.c, at)
+		l.has("one/g lost")
+		l.Await("the mark has ended", func() bool {
+			_, marked := l.read()
+			return !marked
+		})
+	})
+}

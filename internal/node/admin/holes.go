@@ -166,7 +166,7 @@ func describeDoubt(d quorum.Doubt) Doubt {
 
 func describeLoss(r *quorum.Record, l quorum.Loss) Loss {
 	// A doubt that was not narrowed may start before any date that JSON can carry.
-	loss := Loss{Shard: r.Keys, From: timeAt(max(l.MinTime, 0)), Writes: l.Extent.IDs().Count(), Reason: l.Reason}
+	loss := Loss{Shard: r.Keys, From: timeAt(max(l.MinTime, 0)), Writes: l.Extent.IDs().Count(), Reason: l.Reason, Unsettled: l.Unsettled()}
 	if l.MaxTime != quorum.Endless { // control ends it at the time of acceptance
 		loss.To = timeAt(l.MaxTime)
 	}

@@ -37,6 +37,7 @@ func (a *Admin) Handler() http.Handler {
 	route("GET", "lineage/{part}", a.getLineage)
 	route("GET", "ok-to-stop", a.getOkToStop)
 	routeCommand(mux, "holes/accept", a.prepareAccept, a.postAccept)
+	routeCommand(mux, "holes/settle", a.prepareControl, func(ctx context.Context, _ *form) (any, error) { return a.Settle(ctx) })
 	routeCommand(mux, "holes/dismiss", func(ctx context.Context, _ *form) (Basis, error) { return a.DismissBasis(ctx) }, a.postDismiss)
 	routeCommand(mux, "drain", a.prepareControl, a.postDrain)
 	routeCommand(mux, "forget", func(ctx context.Context, f *form) (Basis, error) { return a.ForgetBasis(ctx, f.node()) }, a.postForget)

@@ -307,6 +307,9 @@ func printLosses(w io.Writer, losses []Loss) {
 		t.row("  "+name, shortKeys(l.Shard), between(l.From, l.To), choose(l.Writes > 0, humanize.Comma(l.Writes), "unknown"), l.Reason)
 	}
 	t.flush()
+	if slices.ContainsFunc(losses, func(l Loss) bool { return l.Unsettled }) {
+		fmt.Fprintln(w, "Changes of rule groups and limits may be among them. Load or set those again, and then end their marks with `stemma holes settle`.")
+	}
 }
 
 // Print writes the verdict and the reasons for it.

@@ -268,6 +268,8 @@ type Loss struct {
 	Writes int64        `json:"writes"` // zero for a doubt, where nobody knows
 	Reason string       `json:"reason"`
 	At     time.Time    `json:"at,omitzero"`
+	// Unsettled says that rule groups and limits are marked for it.
+	Unsettled bool `json:"unsettled,omitempty"`
 }
 
 // AcceptRequest names the holes and doubts to give up on.

@@ -91,3 +91,24 @@ func TestARestoreMarksGroupsAndLimitsForEveryGapThatMayHideAChange(t *testing.T)
 		})
 	}
 }
+
+func TestTheLastCopyOfGroupsOutlivesAnExpiryInADoubt(t *testing.T) {
+	play(t, func(s *scene) {
+		source, target := annexed{s.newCluster(firstDay, extent.LastingDay), "acme"}, s.newCluster()
+		_, err := backup.Create(context.Background(), source, s.place, func(int64) {})
+		s.NoError(err)
+		away := map[string]bool{}
+		for _, f := range s.disk.Files(placeDir) {
+			away[f.Name] = true
+		}
+		s.place.Bucket = tiered{s.place.Bucket, away, nil}
+		source.saved = source.saved[:1]
+		source.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "an operator accepted their loss", Accepted: true}}}
+		source.mustBackUp()
+		clear(away)
+		_, _ = s.expireToOne(), s.expireToOne()
+		target.outline.Version = compat.V7
+		target.mustRestore(source.mustBackUp())
+		s.NotEmpty(target.rows[rows.AnnexOf("acme")], "the last copy is gone")
+	})
+}

@@ -50,7 +50,7 @@ func (f *fixture) tellers(n *harness.Node, filter string) (paths []string) {
 	return paths
 }
 
-var secret = regexp.MustCompile(`wait_seconds|SecretAlert`)
+var secret = regexp.MustCompile(`"wait_seconds|SecretAlert`)
 
 // keepSecrets gives the default tenant rows, metadata and an exemplar.
 func (f *fixture) keepSecrets() {

@@ -138,8 +138,7 @@ func New(cfg Config) *Service {
 	keepMethod.Handle(cfg.Endpoint, func(_ context.Context, batches *map[string]*Batch) (*struct{}, error) {
 		for tenant, b := range *batches {
 			if rule := cfg.View.Tenant(tenant); rule.Deletion == nil && !b.precedes(rule.Undone) {
-				b.Undone = cmp.Or(b.Undone, &rule.Undone)
-				s.store.add(tenant, b, s.now())
+				s.store.add(tenant, &Batch{b.Metadata, b.Exemplars, cmp.Or(b.Undone, &rule.Undone)}, s.now())
 			}
 		}
 		return &struct{}{}, nil

@@ -245,7 +245,7 @@ func TestANodeThatCannotReadTheLimitsConfirmsNone(t *testing.T) {
 		s.False(s.confirms(other))
 		s.Equal(quota.Unread, other.Node.Quota.Standing())
 		s.Converge()
-		s.Await("it has read them", func() bool { return other.Node.Quota.Standing() == quota.Confirmed })
+		s.True(s.confirms(other), "the limits hold as soon as they can be read")
 		s.NoError(limits.Check(other))
 	}, nodes(6))
 }
@@ -256,8 +256,11 @@ func TestTwoEmptyMembersConfirmNoLimits(t *testing.T) {
 		for _, h := range s.Hosts {
 			s.False(s.confirms(h))
 		}
-		s.acceptEverything()
-		s.True(s.confirms(s.a))
+		s.NoError(s.Accept(s.c, admin.AcceptRequest{All: true}))
+		s.Sleep(50 * time.Millisecond) // for the members to hear of it
+		for _, h := range s.Hosts {
+			s.True(s.confirms(h))
+		}
 	}, noSeals)
 }
 

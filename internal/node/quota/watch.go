@@ -34,7 +34,7 @@ const (
 
 // look is the outcome of one for changes. Its times are uptimes.
 type look struct {
-	began time.Duration
+	began, took time.Duration
 	// err is why the settings may not be the latest. Looks have failed from failingSince on.
 	err          error
 	failingSince time.Duration
@@ -52,13 +52,13 @@ func (s *Service) Confirm(ctx context.Context) bool {
 	defer cancel()
 	_ = s.looked.Until(ctx, rt, func() bool { // running out of time confirms nothing
 		last := s.look.Load()
-		if confirmed = last.err == nil && asked-last.began < confirmedFor; confirmed || last.err != nil && asked-last.failingSince > patience {
-			return true
-		}
-		if last.err == nil { // one that failed is repeated soon anyway
+		confirmed = last.err == nil && asked-last.began < confirmedFor
+		// The members may be back since the last look. Another is worth the wait, unless it would hang.
+		hopeless := last.err != nil && asked-last.failingSince > patience && (last.began >= asked || last.took > callTimeout/2)
+		if !confirmed && !hopeless {
 			s.hurry.Notify()
 		}
-		return false
+		return confirmed || hopeless
 	})
 	return confirmed
 }
@@ -131,7 +131,7 @@ func (s *Service) watch(ctx context.Context) {
 			}
 		}
 		wait := watchEvery
-		if last.err = err; err == nil {
+		if last.err, last.took = err, rt.Uptime()-last.began; err == nil {
 			last.standing = Confirmed
 		} else {
 			last.standing, wait = max(last.standing, Old), watchAgain
@@ -139,9 +139,12 @@ func (s *Service) watch(ctx context.Context) {
 		s.look.Store(new(last))
 		s.looked.Notify()
 		if err != nil && rt.Uptime()-last.failingSince < patience { // the members may be starting
-			wait = watchAgain / 10
+			wait = time.Millisecond
 		} else {
 			start()
+		}
+		if err != nil {
+			sched.Sleep(ctx, rt, watchAgain/10) // however many writes ask
 		}
 		rt.Wait(ctx, s.hurry, sched.Jitter(rt, wait))
 	}

@@ -1,6 +1,7 @@
 package rulesapi
 
 import (
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -11,10 +12,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"github.com/corvane-telemetry/stemma/internal/api/extralabel"
 	"github.com/corvane-telemetry/stemma/internal/api/prom"
+	"github.com/corvane-telemetry/stemma/internal/core/pattern"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
@@ -99,7 +99,7 @@ func timeAt(ms int64) time.Time {
 type filter struct {
 	form url.Values
 	// selectors are alternatives for a rule's own labels.
-	selectors       [][]*labels.Matcher
+	selectors       []pattern.Selector
 	partial, hidden bool
 	limit           int
 }
@@ -128,7 +128,10 @@ func parseFilter(w http.ResponseWriter, r *http.Request) (f filter, err error) {
 	if err := engine.CheckQuery(strings.Join(f.values("match"), " ")); err != nil {
 		return f, err
 	}
-	f.selectors, err = rulefile.Parser.ParseMetricSelectors(f.values("match"))
+	selectors, err := rulefile.Parser.ParseMetricSelectors(f.values("match"))
+	for _, matchers := range selectors {
+		f.selectors = append(f.selectors, pattern.GuardAll(matchers))
+	}
 	return f, err
 }
 
@@ -144,10 +147,12 @@ func (f filter) allows(name, value string) bool {
 	return len(f.values(name)) == 0 || slices.Contains(f.values(name), value)
 }
 
-func (f filter) shows(r ruler.RuleState) bool {
+// shows reports whether a rule passes the filter. After a payment has failed, its answer means nothing.
+func (f filter) shows(r ruler.RuleState, pay pattern.Pay) bool {
 	kind := strings.ToLower(f.form.Get("type"))
-	matches := func(selector []*labels.Matcher) bool {
-		return !slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return !m.Matches(r.Labels[m.Name]) })
+	matches := func(selector pattern.Selector) bool {
+		matches, err := selector.Matches(func(name string) string { return r.Labels[name] }, pay)
+		return matches || cmp.Or(err, pay(0)) != nil
 	}
 	return f.allows("rule_name", r.Name) && (kind == "" || r.Alerting == (kind == "alert")) && (len(f.selectors) == 0 || slices.ContainsFunc(f.selectors, matches))
 }
@@ -190,6 +195,15 @@ func (s *server) rules(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return badRequest(errors.New(`invalid parameter "group_next_token": it is not from an earlier answer`))
 	}
+	turn := s.shares.Turn(tenant.From(r.Context()))
+	if err := turn.Begin(r.Context()); err != nil {
+		return err
+	}
+	defer turn.End()
+	pay := func(int) error {
+		turn.Yield(r.Context())
+		return r.Context().Err()
+	}
 	data := Groups{Groups: []Group{}}
 	for _, g := range groups {
 		position := g.Namespace + "\x00" + g.Name
@@ -201,7 +215,10 @@ func (s *server) rules(w http.ResponseWriter, r *http.Request) error {
 			EvaluationTime: g.Took.Seconds(), LastEvaluation: timeAt(g.Evaluated), Evaluator: string(g.Node),
 		}
 		for _, rule := range g.Rules {
-			if f.shows(rule) {
+			if err := pay(0); err != nil {
+				return err
+			}
+			if f.shows(rule, pay) {
 				shown.Rules = append(shown.Rules, showRule(rule, g.Known, f.hidden))
 			}
 		}
@@ -213,6 +230,9 @@ func (s *server) rules(w http.ResponseWriter, r *http.Request) error {
 			break
 		}
 		data.Groups = append(data.Groups, shown)
+	}
+	if turn.End(); r.Context().Err() != nil {
+		return r.Context().Err()
 	}
 	respond(w, data, doubts)
 	return nil

@@ -71,10 +71,13 @@ func (c *rulerFlags) newRuler(f front, reads *engine.Engine, writes api.Config) 
 		Runtime: sched.Reusing, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Reader: n.Reader, Writer: n.Router, Shares: n.Budget.Shares,
 		Query: func(ctx context.Context, tenant, text string, at time.Time) (promql.Vector, []string, error) {
 			samples, warnings, err := reads.Instant(ctx, tenant, text, at)
-			return samples, warnings, refusedIf(err, engine.MayPass)
+			return samples, warnings, refusedIf(err, engine.MayPass, engine.OverLimit)
 		},
 		Record: func(ctx context.Context, tenant string, samples promql.Vector) error {
-			return refusedIf(recorder.Record(ctx, tenant, samples), api.MayPass)
+			return refusedIf(recorder.Record(ctx, tenant, samples), api.MayPass, api.OverLimit)
+		},
+		RecordState: func(ctx context.Context, tenant string, samples promql.Vector) error {
+			return refusedIf(recorder.RecordState(ctx, tenant, samples), api.MayPass, api.OverLimit)
 		},
 		Notify: notifier.Notify, ExternalURL: &c.ExternalURL.url, Memory: n.Memory, MemoryBytes: c.rulerBytes, Log: f.log, Metrics: f.metrics,
 	})
@@ -86,9 +89,9 @@ func (c *rulerFlags) newRuler(f front, reads *engine.Engine, writes api.Config) 
 	}
 }
 
-func refusedIf(err error, mayPass func(error) bool) error {
+func refusedIf(err error, mayPass, overLimit func(error) bool) error {
 	if err != nil && mayPass(err) {
-		return &ruler.RefusedError{Err: err}
+		return &ruler.RefusedError{Err: err, Limit: overLimit(err)}
 	}
 	return err
 }

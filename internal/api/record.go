@@ -6,6 +6,9 @@ import (
 	"net/http"
 
 	"github.com/prometheus/prometheus/promql"
+
+	"github.com/corvane-telemetry/stemma/internal/api/limits"
+	"github.com/corvane-telemetry/stemma/internal/api/parse"
 )
 
 // Recorder saves what rules record. Their rows meet the same checks and limits as a client's.
@@ -20,10 +23,23 @@ func NewRecorder(cfg Config) *Recorder {
 
 // Record saves a tenant's samples. Unless its error MayPass, sending them again would not help.
 func (r *Recorder) Record(ctx context.Context, tenant string, samples promql.Vector) error {
+	return r.record(ctx, tenant, samples, true)
+}
+
+// RecordState is Record with none of the tenant's limits. It is for the rows from which another node takes an alert over.
+func (r *Recorder) RecordState(ctx context.Context, tenant string, samples promql.Vector) error {
+	return r.record(ctx, tenant, samples, false)
+}
+
+func (r *Recorder) record(ctx context.Context, tenant string, samples promql.Vector, limited bool) error {
 	s := r.server
 	q := &request{Request: new(http.Request).WithContext(ctx), lease: lease{budget: s.memory, tenant: tenant}}
 	defer q.lease.release()
-	s.beginParsing(q)
+	rules := s.rules(q)
+	if !limited {
+		q.quota, rules.Quota = limits.Quota{}, limits.Quota{}
+	}
+	q.collector = parse.NewCollector(s.Table, rules)
 	defer q.collector.Close()
 	err := q.collector.Samples(samples)
 	if err == nil {
@@ -37,6 +53,9 @@ func (r *Recorder) Record(ctx context.Context, tenant string, samples promql.Vec
 	}
 	return err
 }
+
+// OverLimit reports whether a write failed because its tenant is over its rate.
+func OverLimit(err error) bool { return asFailure(err).status == http.StatusTooManyRequests }
 
 // MayPass reports whether a write failed for want of replicas, room or time, and so may work later.
 func MayPass(err error) bool {

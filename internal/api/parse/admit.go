@@ -86,7 +86,7 @@ func (c *Collector) listActive() {
 		if s == last {
 			continue
 		}
-		if last = nil; c.batch.Times[row] >= since && (!c.fromRules || !c.isAlertState(s.Labels())) {
+		if last = nil; c.batch.Times[row] >= since {
 			a.keys, a.firstRows, last = quota.AppendSeries(a.keys, s.Key), append(a.firstRows, row), s
 		}
 	}
@@ -161,6 +161,10 @@ func (c *Collector) dropRefused() {
 
 func (c *Collector) explainActiveSeries(top []quota.MetricCount) string {
 	const shown = 3
+	over := fmt.Sprintf("a new series is over the limit active_series=%d", c.rules.Quota.ActiveSeries)
+	if len(top) == 0 {
+		return over
+	}
 	var largest []string
 	for _, m := range top[:min(len(top), shown)] {
 		if m.Metric == "" { // its first rows may be these
@@ -170,6 +174,5 @@ func (c *Collector) explainActiveSeries(top []quota.MetricCount) string {
 		}
 		largest = append(largest, fmt.Sprintf("%.60s (%d)", cmp.Or(m.Metric, "a new one"), m.Series))
 	}
-	return fmt.Sprintf("a new series is over the limit active_series=%d; the metrics with the most are %s; GET /api/v1/status/limits lists more",
-		c.rules.Quota.ActiveSeries, strings.Join(largest, ", "))
+	return fmt.Sprintf("%s; the metrics with the most are %s; GET /api/v1/status/limits lists more", over, strings.Join(largest, ", "))
 }

@@ -74,8 +74,6 @@ type Collector struct {
 	// extraLabels are set on every series.
 	extraLabels []labels.Label
 	relabelled  relabelled
-	// fromRules says that the rows are what rules have recorded.
-	fromRules bool
 
 	// batch has the rows of settled series, then the samples of pending ones:
 	// batch.Series is shorter than batch.Times until they are settled.

@@ -11,7 +11,6 @@ import (
 
 // Samples collects the result of a rule.
 func (c *Collector) Samples(samples promql.Vector) error {
-	c.fromRules = true
 	for i := 0; i < len(samples) && c.err == nil; i++ {
 		s := &samples[i]
 		c.beginLabels()
@@ -23,10 +22,4 @@ func (c *Collector) Samples(samples promql.Vector) error {
 		}
 	}
 	return c.finish()
-}
-
-// isAlertState reports whether a series has the state of a rule's alert. The limit on series refuses none, or a takeover would lose the alert.
-func (c *Collector) isAlertState(encoded string) bool {
-	name := rows.LabelValue(encoded, rows.MetricName)
-	return c.fromRules && (name == "ALERTS" || name == "ALERTS_FOR_STATE")
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,8 @@ const (
 	RuleFor = time.Minute
 
 	ruleNamespace = "sim"
+	// resolveTimeout is how long Alertmanager keeps an alert that names no end.
+	resolveTimeout = 5 * time.Minute
 )
 
 // Rulers runs the real ruler on every node, and stands for its tenant and its Alertmanager.
@@ -44,6 +47,8 @@ const (
 type Rulers struct {
 	c      *Cluster
 	onNode map[*node.Node]*ruler.Ruler
+	// adapt changes each ruler's configuration, for a story that brings its own queries or Alertmanager.
+	adapt []func(*Host, *ruler.Config)
 	// flips has the times at which the signal has gone on and off.
 	flips []time.Time
 	// changes has each group's, in order.
@@ -95,8 +100,8 @@ type Alert struct {
 }
 
 // StartRulers gives each start of a node its ruler, from now on.
-func (c *Cluster) StartRulers() *Rulers {
-	r := &Rulers{c: c, onNode: map[*node.Node]*ruler.Ruler{}, changes: map[string][]*groupChange{}, Alerts: map[string]*Alert{}, Interval: RuleInterval}
+func (c *Cluster) StartRulers(adapt ...func(*Host, *ruler.Config)) *Rulers {
+	r := &Rulers{c: c, adapt: adapt, onNode: map[*node.Node]*ruler.Ruler{}, changes: map[string][]*groupChange{}, Alerts: map[string]*Alert{}, Interval: RuleInterval}
 	attach := func() {
 		for _, h := range c.Hosts {
 			if h.Serving() && r.onNode[h.Node] == nil {
@@ -115,13 +120,17 @@ func (c *Cluster) StartRulers() *Rulers {
 
 func (r *Rulers) attach(h *Host, n *node.Node) {
 	p, w := h.Process, ledgerWriter{r, n}
-	r.onNode[n] = ruler.New(ruler.Config{
+	cfg := ruler.Config{
 		Runtime: p, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Reader: n.Reader, Writer: w, Shares: n.Budget.Shares,
-		Record: w.record, Notify: r.receive, Log: r.c.logger(h.Addr),
+		Record: w.record, RecordState: w.record, Notify: r.receive, Log: r.c.logger(h.Addr),
 		Query: func(ctx context.Context, _, text string, at time.Time) (promql.Vector, []string, error) {
 			return r.query(ctx, p, n, text, at)
 		},
-	})
+	}
+	for _, adapt := range r.adapt {
+		adapt(h, &cfg)
+	}
+	r.onNode[n] = ruler.New(cfg)
 	p.Go(func() { r.onNode[n].Run(context.Background()) })
 }
 
@@ -231,7 +240,7 @@ func (r *Rulers) receive(_, _ string, alerts []*rules.Alert) {
 		if known.Until.Before(now) {
 			known.Heard, known.Starts = now, known.Starts+1
 		}
-		known.ActiveAt, known.Until = a.ActiveAt, a.ValidUntil
+		known.ActiveAt, known.Until = a.ActiveAt, cmp.Or(a.ValidUntil, now.Add(resolveTimeout))
 	}
 }
 

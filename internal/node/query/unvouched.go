@@ -24,8 +24,19 @@ func (s *sharedSight) note(news ruleNews) ruleNews {
 	return s.news
 }
 
+type knownRulesKey struct{}
+
+// ByKnownRules returns a context whose partial answers go by the rules that the node has last heard of.
+// It is for keeping alerts firing, which must not wait for control, and not for answers to clients.
+func ByKnownRules(ctx context.Context) context.Context {
+	return context.WithValue(ctx, knownRulesKey{}, true)
+}
+
 // hasPresentRules asks control for the rules, unless the read has heard them or has asked in vain.
 func (q *run) hasPresentRules(ctx context.Context) bool {
+	if ctx.Value(knownRulesKey{}) != nil {
+		return true
+	}
 	if news := q.shared.note(newsUnasked); news != newsUnasked {
 		return news == newsHeard
 	}

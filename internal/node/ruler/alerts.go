@@ -3,7 +3,6 @@ package ruler
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/url"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/rules"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -19,11 +19,6 @@ import (
 )
 
 const (
-	// resendDelay is how often an alert is sent again. Alertmanager is told to keep it for validFor times that, or times the interval.
-	resendDelay, validFor = time.Minute, 4
-	// After longGap without an answer, the series that a rule selects may have ended only because their senders and recording
-	// rules were held up too. They get resumeAfter to catch up.
-	longGap, resumeAfter = 4 * time.Minute, time.Minute
 	// maxRuleCost bounds what the templates of one evaluation of a rule write and compute, in bytes.
 	maxRuleCost = 64 << 20
 	// maxRuleQueries bounds their different queries.
@@ -31,8 +26,6 @@ const (
 	// alertBytes is the memory of an alert and its two series, beside their labels and its annotations.
 	alertBytes = 512
 )
-
-var errResuming = &RefusedError{errors.New("after a long gap, alerts stay as they are for a minute, while senders and recording rules catch up")}
 
 // alerting is an alerting rule. Its templates are expanded here, within bounds, and Prometheus's rule gets the
 // finished labels. That also lets it be given the alerts that another node has left.
@@ -42,6 +35,8 @@ type alerting struct {
 	// queries says that a template may ask for rows.
 	queries bool
 	state   *rules.AlertingRule
+	// doubted has the recalled alerts that may be another rule's, until the next answer.
+	doubted []*rules.Alert
 }
 
 type field struct {
@@ -98,18 +93,30 @@ type expansion struct {
 	at      time.Time
 	answers map[string]promql.Vector
 	cost    int
+	// unable, if set, is the error of every query.
+	unable error
+	// awaits, if set, returns why a query would be short of what the group's earlier rules record.
+	awaits func(ctx context.Context, text string) error
 	// err fails the rule. Any other mistake shows in the text, as in Prometheus.
 	err error
 }
 
+func (g *group) expansionAt(slot int64) *expansion {
+	return &expansion{group: g, at: time.UnixMilli(slot)}
+}
+
 func (e *expansion) query(ctx context.Context, text string, at time.Time) (promql.Vector, error) {
-	if samples, asked := e.answers[text]; asked {
-		return samples, nil
+	if samples, asked := e.answers[text]; asked || e.unable != nil {
+		return samples, e.unable
 	}
 	if len(e.answers) == maxRuleQueries {
-		return nil, rulefile.ErrTooCostly
+		e.err = fmt.Errorf("the rule's templates are over the limit of %d queries for all its alerts", maxRuleQueries)
+		return nil, e.err
 	}
-	samples, _, err := e.r.Query(ctx, e.Tenant, text, at)
+	samples, _, err := e.group.query(ctx, text, at)
+	if err == nil && e.awaits != nil {
+		err = e.awaits(ctx, text)
+	}
 	if isRefusal(err) {
 		e.err = err // in a label, the error would resolve the alert and fire another
 	}
@@ -135,7 +142,7 @@ func (e *expansion) expand(ctx context.Context, fields []field, s promql.Sample,
 		}
 		text, cost, err := f.Expand(ctx, rulefile.Scope{Sample: s, At: e.at, Query: e.query, ExternalURL: e.r.ExternalURL})
 		if err != nil {
-			text = fmt.Sprintf("<error expanding template: %.500s>", err)
+			text, e.err = fmt.Sprintf("<error expanding template: %.500s>", err), cmp.Or(e.err, ctx.Err())
 		}
 		if e.cost += cost; e.cost > maxRuleCost {
 			e.err = fmt.Errorf("the rule's templates are over the limit of %d MiB for all its alerts", maxRuleCost>>20)
@@ -152,18 +159,18 @@ func (e *expansion) annotations(ctx context.Context, a *alerting, s promql.Sampl
 
 // evaluateAlerts moves a rule's alerts on by its query's answer, and returns their rows. After an error they are as they were,
 // unless they are over the group's limit: Prometheus then drops them.
-func (p *pass) evaluateAlerts(ctx context.Context, r *rule, samples promql.Vector) (promql.Vector, error) {
-	if r.answered != 0 && p.slot-r.answered > max(longGap.Milliseconds(), 3*p.interval()) {
-		r.resumes = p.slot + resumeAfter.Milliseconds()
-	}
-	if r.answered = p.slot; p.slot < r.resumes && r.resumes-p.slot <= resumeAfter.Milliseconds() {
-		return nil, errResuming
-	}
+func (p *pass) evaluateAlerts(ctx context.Context, i int, samples promql.Vector) (promql.Vector, error) {
+	r, e := p.rules[i], p.expansionAt(p.slot)
 	a, annotations := r.alerting, make(map[uint64]labels.Labels, len(samples))
-	held, err := p.label(ctx, a, samples, annotations)
-	if err != nil {
+	if a.queries && len(samples) > 0 {
+		p.save()
+		e.awaits = func(ctx context.Context, text string) error { return p.templateAwaits(ctx, i, text) }
+	}
+	held, err := e.label(ctx, a, samples, annotations)
+	if err = cmp.Or(p.interrupted(ctx), err); err != nil {
 		return nil, err
 	}
+	p.locked(func() { a.settleDoubts(annotations) })
 	a.state.ForEachActiveAlert(func(alert *rules.Alert) {
 		if _, stays := annotations[alert.Labels.Hash()]; !stays {
 			held += bytesOf(alert.Labels, alert.Annotations)
@@ -185,17 +192,37 @@ func (p *pass) evaluateAlerts(ctx context.Context, r *rule, samples promql.Vecto
 	return samples, err
 }
 
+// templateAwaits is awaits for the earlier rules that a query of a rule's template reads. The engine has taken its text.
+func (p *pass) templateAwaits(ctx context.Context, i int, text string) error {
+	if len(p.debts) == 0 && !slices.ContainsFunc(p.results[:i], func(r result) bool { return isRefusal(r.err) }) {
+		return nil
+	}
+	var err error
+	p.match(ctx, func(m matching) {
+		var expr parser.Expr
+		if expr, err = rulefile.Parser.ParseExpr(text); err != nil {
+			return
+		}
+		selectors := selectorsOf(expr)
+		for j, earlier := range p.rules[:i] {
+			if reach, reads := m.reach(selectors, earlier.output); reads {
+				err = cmp.Or(err, p.awaits(j, reach))
+			}
+		}
+	})
+	return err
+}
+
 func (a *alerting) forgetResolved() {
 	a.restore(slices.DeleteFunc(a.all(), func(alert *rules.Alert) bool { return alert.State == rules.StateInactive }))
 }
 
 // label gives each sample its alert's labels, fills in the annotations by their hash, and returns the memory of it all.
-func (p *pass) label(ctx context.Context, a *alerting, samples promql.Vector, annotations map[uint64]labels.Labels) (bytes int64, _ error) {
+func (e *expansion) label(ctx context.Context, a *alerting, samples promql.Vector, annotations map[uint64]labels.Labels) (bytes int64, _ error) {
 	if len(samples) == 0 {
 		return 0, nil
 	}
-	e := &expansion{group: p.group, at: time.UnixMilli(p.slot)}
-	turn := p.r.Shares.Turn(p.Tenant)
+	turn := e.r.Shares.Turn(e.Tenant)
 	if !a.queries { // nothing holds a turn while it waits for rows
 		if err := turn.Begin(ctx); err != nil {
 			return 0, err
@@ -213,7 +240,7 @@ func (p *pass) label(ctx context.Context, a *alerting, samples promql.Vector, an
 		}
 		notes := e.annotations(ctx, a, s)
 		annotations[set.Hash()], samples[i].Metric = notes, set
-		if bytes += bytesOf(set, notes); e.err != nil || bytes > p.r.memory.most {
+		if bytes += bytesOf(set, notes); e.err != nil || bytes > e.r.memory.most {
 			return 0, cmp.Or(e.err, errNoMemory)
 		}
 	}
@@ -222,42 +249,4 @@ func (p *pass) label(ctx context.Context, a *alerting, samples promql.Vector, an
 
 func bytesOf(set, annotations labels.Labels) int64 {
 	return alertBytes + int64(5*set.ByteSize()+annotations.ByteSize())
-}
-
-// notify sends the alerts that have begun to fire or have resolved, and any others that are due again.
-// It does not depend on evaluations, so an alert goes on firing while its query is refused or slow.
-func (g *group) notify(now time.Time) {
-	due, firing := map[string][]*rules.Alert{}, map[uint64]bool{}
-	var exprs []string
-	g.locked(func() {
-		for _, r := range g.rules {
-			if r.alerting == nil {
-				continue
-			}
-			r.alerting.state.ForEachActiveAlert(func(a *rules.Alert) {
-				if a.State == rules.StateFiring {
-					firing[a.Labels.Hash()] = true
-				}
-				// Once an alert has been sent as resolved, it is no longer valid.
-				news := a.State == rules.StateInactive && !a.ValidUntil.IsZero()
-				if a.FiredAt.IsZero() || (!news && now.Sub(a.LastSentAt).Abs() < resendDelay) {
-					return
-				}
-				if a.LastSentAt, a.ValidUntil = now, (time.Time{}); a.State == rules.StateFiring {
-					a.ValidUntil = now.Add(validFor * max(resendDelay, g.stored.Every()))
-				}
-				if due[r.expr] == nil {
-					exprs = append(exprs, r.expr)
-				}
-				due[r.expr] = append(due[r.expr], new(*a))
-			})
-		}
-	})
-	for _, expr := range exprs {
-		// Two rules with the same name and labels each recall the alerts of both.
-		alerts := slices.DeleteFunc(due[expr], func(a *rules.Alert) bool { return a.State != rules.StateFiring && firing[a.Labels.Hash()] })
-		if slices.SortFunc(alerts, byLabels); len(alerts) > 0 {
-			g.r.Notify(g.Tenant, expr, alerts)
-		}
-	}
 }

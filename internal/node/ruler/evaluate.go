@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,29 +14,35 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
-// pass is the evaluation of a group's rules for one slot, in order. Their rows are saved together, and sooner only for a rule that reads them.
+// saveEvery is how often a slow evaluation saves its rows and sends its alerts, between two rules.
+const saveEvery = time.Second
+
+var errInterrupted = &RefusedError{Err: errors.New("the group has changed, or has passed to another node"), waits: true}
+
+// pass is the evaluation of a group's rules for one slot, in order. Their rows are saved together, and sooner for a rule that reads them.
 type pass struct {
 	*group
 	slot int64
 	// reading is the context of its queries. It is nil until the first, and again once it has saved rows.
 	reading context.Context //nolint:containedctx // it lasts no longer than the pass
 	results []result
-	// unsaved has the rows of the rules in waiting.
-	unsaved promql.Vector
+	// waiting has the rules whose rows have yet to be saved, and whose alerts to be sent.
 	waiting []int
 }
 
 // result is what a pass has made of one rule.
 type result struct {
 	outcome
-	// series are those of its rows, once saved says that they are stored.
+	answered bool
+	// rows are its values and markers. series are those that are current, once saved says that the rows are stored.
+	rows   promql.Vector
 	series seriesSet
 	saved  bool
-}
-
-func isRefusal(err error) bool {
-	_, refused := errors.AsType[*RefusedError](err)
-	return refused
+	// pledge is a recording's, if it needs one, and pledged says that it is made.
+	pledge  *pledge
+	pledged bool
+	// unconfirmed says that a recording's write has failed, and may be stored all the same.
+	unconfirmed bool
 }
 
 func answer(samples promql.Vector) rules.QueryFunc {
@@ -49,68 +56,75 @@ func (g *group) newPass(slot int64) *pass {
 // evaluate evaluates every rule for the slot that is due.
 func (g *group) evaluate(ctx context.Context, slot int64) {
 	p, began, uptime := g.newPass(slot), g.r.wallTime(), g.r.rt.Uptime()
-	for _, set := range g.ended {
-		p.unsaved = set.mark(p.unsaved, nil, g.rowTime(slot))
-	}
-	g.ended = nil
+	g.evaluated, g.hasState = slot, true
+	g.ran.Store(true)
+	saved := uptime
 	for i, r := range g.rules {
-		p.evaluate(ctx, i, r.series)
-	}
-	if ctx.Err() != nil {
-		return // the next evaluator goes on from the rows
-	}
-	g.notify(g.r.wallTime())
-	p.save(ctx)
-	g.owe(slot, func(i int) bool { return isRefusal(p.results[i].err) })
-	g.locked(func() {
-		g.began, g.took = began, g.r.rt.Uptime()-uptime
-		for i, r := range g.rules {
-			if r.outcome = p.results[i].outcome; p.results[i].saved {
-				r.series = p.results[i].series
-			}
+		if r.done == slot { // by the group's last evaluator
+			p.results[i] = result{outcome: outcome{began: began}, series: r.series, saved: true}
+			g.notify(r, false)
+			continue
 		}
-	})
-	for _, result := range p.results {
-		g.r.metrics.count(result.err)
+		if g.r.rt.Uptime()+r.took-saved >= saveEvery {
+			p.save()
+			saved = g.r.rt.Uptime()
+		}
+		p.evaluate(ctx, i)
 	}
+	p.save()
+	p.markRemoved()
+	for i := range g.rules {
+		p.conclude(i)
+	}
+	g.dropOldDebts(slot)
+	if slices.ContainsFunc(p.results, func(r result) bool { return errors.Is(r.err, errInterrupted) }) {
+		g.r.metrics.skipped.Inc()
+		return
+	}
+	g.locked(func() { g.began, g.took = began, g.r.rt.Uptime()-uptime })
 	g.r.metrics.iterations.Inc()
 	g.r.metrics.delay.Observe(began.Add(g.took).Sub(time.UnixMilli(slot)).Seconds())
 }
 
-// evaluate evaluates one rule, given the series that it recorded before.
-func (p *pass) evaluate(ctx context.Context, i int, before seriesSet) {
+// conclude gives a rule its result.
+func (p *pass) conclude(i int) {
+	r, result := p.rules[i], &p.results[i]
+	switch {
+	case result.saved:
+		r.series = result.series
+	case r.recording != nil && isRefusal(result.err):
+		p.owe(p.slot, i, r.series)
+	case len(result.rows) > 0: // they may be stored, and then need their markers
+		r.series = r.series.with(result.series)
+	}
+	if !errors.Is(result.err, errInterrupted) {
+		r.outage.note(p.slot, p.r.wallTime().UnixMilli(), result)
+		r.lastRefusal = cmp.Or(refusalOf(result.err), r.lastRefusal)
+		p.r.metrics.count(result.err)
+		p.locked(func() { r.outcome = result.outcome })
+	}
+}
+
+func (p *pass) evaluate(ctx context.Context, i int) {
 	r, result, uptime := p.rules[i], &p.results[i], p.r.rt.Uptime()
 	result.began = p.r.wallTime()
 	defer func() { result.took = p.r.rt.Uptime() - uptime }()
-	if slices.ContainsFunc(r.reads, func(j int) bool { return slices.Contains(p.waiting, j) }) {
-		p.save(ctx)
+	samples, err := p.ask(ctx, i)
+	now := p.r.wallTime().UnixMilli()
+	if result.answered = err == nil; result.answered {
+		r.outage.end(p.slot, now)
 	}
-	for _, j := range r.reads {
-		if isRefusal(p.results[j].err) { // its answer would be short
-			result.err = &RefusedError{fmt.Errorf("it reads the rule %.100q, which could not be evaluated", p.rules[j].name())}
-			return
-		}
-		if p.lacks(r, j, p.slot) {
-			result.err = &RefusedError{fmt.Errorf("it reads the rule %.100q, whose missed recordings have yet to be made up", p.rules[j].name())}
-			return
-		}
-	}
-	at := time.UnixMilli(p.rowTime(p.slot))
-	if p.reading == nil {
-		p.reading = query.AsOfNow(ctx)
-	}
-	samples, warnings, err := p.r.Query(p.reading, p.Tenant, r.expr, at)
-	switch result.warnings = warnings; {
+	switch {
 	case err != nil:
-	case p.r.View.Tenant(p.Tenant).Deletion != nil: // its rows are hidden, and the group is about to stop
-		err = &RefusedError{ErrTenantDeleted}
+	case p.waits(r, p.slot, now):
+		err = errResuming
 	case r.recording != nil:
-		samples, err = r.recording.Eval(ctx, 0, at, answer(samples), nil, p.stored.Limit)
+		samples, err = p.record(ctx, r, samples)
 	default:
-		samples, err = p.evaluateAlerts(ctx, r, samples)
+		samples, err = p.evaluateAlerts(ctx, i, samples)
 	}
 	if err == nil {
-		result.series = seriesOf(samples, before)
+		result.series = seriesOf(samples, r.series)
 		if r.recording != nil {
 			err = p.r.memory.change(p.Tenant, &r.heldBytes, result.series.bytes())
 		}
@@ -118,20 +132,59 @@ func (p *pass) evaluate(ctx context.Context, i int, before seriesSet) {
 	if result.err = err; err != nil {
 		return
 	}
-	if samples = before.mark(samples, result.series, at.UnixMilli()); len(samples) == 0 {
-		result.saved = true
-		return
+	result.rows, p.waiting = r.series.without(result.series).mark(samples, p.rowTime(p.slot)), append(p.waiting, i)
+	if r.recording != nil && (len(result.rows) > 0 || p.slot <= p.inherited) {
+		result.pledge = new(newPledge(r, p.slot, samples, result.series.without(r.series)))
 	}
-	p.unsaved, p.waiting = append(p.unsaved, samples...), append(p.waiting, i)
 }
 
-func (p *pass) save(ctx context.Context) {
-	if len(p.unsaved) == 0 {
-		return
+// interrupted returns an error once the pass must stop.
+func (p *pass) interrupted(ctx context.Context) error {
+	if ctx.Err() != nil || !p.leased() {
+		return errInterrupted
 	}
-	err := p.r.Record(ctx, p.Tenant, p.unsaved)
-	for _, i := range p.waiting {
-		p.results[i].err, p.results[i].saved = err, !isRefusal(err)
+	return nil
+}
+
+// ask runs a rule's query, once the rules that it reads have their rows.
+func (p *pass) ask(ctx context.Context, i int) (promql.Vector, error) {
+	r := p.rules[i]
+	if slices.ContainsFunc(r.reads, func(j int) bool { return slices.Contains(p.waiting, j) }) {
+		p.save()
 	}
-	p.unsaved, p.waiting, p.reading = nil, nil, nil
+	err := p.interrupted(ctx)
+	for _, j := range r.reads {
+		err = cmp.Or(err, p.awaits(j, r.reach[j]))
+	}
+	if err != nil {
+		return nil, err
+	}
+	samples, warnings, err := p.query(p.reads(ctx), r.expr, time.UnixMilli(p.rowTime(p.slot)))
+	p.results[i].warnings = warnings
+	return samples, cmp.Or(p.interrupted(ctx), err)
+}
+
+func (p *pass) reads(ctx context.Context) context.Context {
+	if p.reading == nil {
+		p.reading = query.AsOfNow(ctx)
+	}
+	return p.reading
+}
+
+// awaits returns why an answer would be short that reads a rule's series, back by some milliseconds.
+func (p *pass) awaits(j int, reach int64) error {
+	wait := func(cause *RefusedError, why string) error {
+		return &RefusedError{Err: fmt.Errorf("it reads the rule %.100q, %s", p.rules[j].name, why), Limit: cause != nil && cause.Limit, waits: true}
+	}
+	if cause := refusalOf(p.results[j].err); cause != nil {
+		return wait(cause, "which could not be evaluated")
+	}
+	if p.lacks(j, p.slot, reach) {
+		return wait(p.rules[j].lastRefusal, "whose missed recordings have yet to be made up")
+	}
+	return nil
+}
+
+func (p *pass) record(ctx context.Context, r *rule, samples promql.Vector) (promql.Vector, error) {
+	return r.recording.Eval(ctx, 0, time.UnixMilli(p.rowTime(p.slot)), answer(samples), nil, p.stored.Limit)
 }

@@ -4,24 +4,22 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
 	// wakeEvery is what the start of an evaluation is rounded up to, so that the writes of many groups share a commit.
 	wakeEvery = 100 * time.Millisecond
-	// lookback is how long queries see a series that has not been marked stale.
-	lookback = 5 * time.Minute
+	// finishWithin is how long an evaluation may go on once its group has moved. The next evaluator waits for it.
+	finishWithin = 10 * time.Second
 )
 
 // group is one that this node evaluates or holds. One task runs it.
@@ -39,16 +37,34 @@ type group struct {
 	overtaken atomic.Bool
 	// deleted says why it was stopped.
 	deleted atomic.Bool
+	// interruption, if set, stops the present evaluation.
+	interruption atomic.Pointer[func()]
+	// ran says that the task has evaluated it.
+	ran   atomic.Bool
+	lease lease
 
 	// confirmed is the version that the last whole reading of the group found. That may miss a listed one that is not yet saved.
 	confirmed version
 	// recalled says that its state is from a whole reading, and has been kept up since.
 	recalled bool
-	// stoodBy says that the node has not always been its evaluator since then.
-	stoodBy bool
+	// recalledAt is the uptime of the last attempt at that, and hasState says that it has any, if only from a short reading.
+	recalledAt time.Duration
+	hasState   bool
 	// done is the latest slot that is evaluated or owed. A slot is an instant at which the group is due, in Unix milliseconds.
-	done  int64
-	debts []debt
+	done int64
+	// evaluated is the last that this task has evaluated, or 0.
+	evaluated int64
+	// written is the time up to which a version with a shorter query_offset has dated rows. None is saved for those times again.
+	written int64
+	// debts are in order. refusedSlot is that of the one at which refusals have ended the last making up, or 0.
+	debts       []*debt
+	refusedSlot int64
+	// endedPledges have yet to be told to the other members. inherited is the slot that was due when it took the group over.
+	endedPledges []pledge
+	inherited    int64
+	// wait is that of all its rules after an outage of its shard. No debt is paid before fills.
+	wait  catchUp
+	fills int64
 	// ended has the series of rules that are gone, which have yet to be marked stale.
 	ended []seriesSet
 	// heldBytes is what it is charged for.
@@ -87,21 +103,41 @@ func (g *group) interval() int64 { return g.stored.Every().Milliseconds() }
 // It depends only on the group's name and text, so all nodes have the same.
 type schedule struct{ interval, phase, offset int64 }
 
-func (g *group) scheduleOf(s Stored) schedule {
-	interval := s.Every().Milliseconds()
-	return schedule{interval, int64(g.key.Lo % uint64(interval)), s.Offset().Milliseconds()}
+func scheduleOf(key extent.Key, g *rulefile.Group) schedule {
+	interval := g.Every().Milliseconds()
+	return schedule{interval, int64(key.Lo % uint64(interval)), g.Offset().Milliseconds()}
 }
+
+func (g *group) schedule() schedule { return scheduleOf(g.key, g.stored.Group) }
+
+// dates reports whether a time is that of a slot's rows.
+func (s schedule) dates(at int64) bool { return s.slotAt(at+s.offset) == at+s.offset }
 
 // slotAt returns the last slot at or before a time.
 func (s schedule) slotAt(t int64) int64 { return t - ((t-s.phase)%s.interval+s.interval)%s.interval }
 
-func (g *group) slotAt(t int64) int64 { return g.scheduleOf(g.stored).slotAt(t) }
+func (g *group) slotAt(t int64) int64 { return g.schedule().slotAt(t) }
 
 // rowTime returns the time of a slot's queries and rows.
 func (g *group) rowTime(slot int64) int64 { return slot - g.stored.Offset().Milliseconds() }
 
+// noteOffset notes that a version with some query_offset has run until a time.
+func (g *group) noteOffset(until, offset int64) {
+	if offset < g.stored.Offset().Milliseconds() {
+		g.written = max(g.written, until-offset)
+	}
+}
+
+// interrupt stops the present evaluation, if there is one.
+func (g *group) interrupt() {
+	if stop := g.interruption.Load(); stop != nil {
+		(*stop)()
+	}
+}
+
 func (g *group) run() {
-	defer g.end()
+	defer g.forget()
+	defer g.release()
 	for g.life.Err() == nil {
 		wait := retryEvery
 		// A bug in one tenant's evaluation must not take the node down, and then each that takes over.
@@ -116,7 +152,20 @@ func (g *group) run() {
 
 // step does what is due, and returns how long there is nothing more to do.
 func (g *group) step(ctx context.Context) time.Duration {
-	if g.overtaken.Swap(false) {
+	// An evaluation is finished even if the group moves, since its next evaluator may come too late for the slot.
+	evaluating, stopEvaluating := context.WithCancel(g.outer)
+	defer stopEvaluating()
+	unchanged, stopWaiting := context.WithCancel(ctx)
+	defer stopWaiting()
+	g.interruption.Store(new(func() { stopWaiting(); stopEvaluating() }))
+
+	chosen := g.r.isEvaluator(g.key, g.r.wallTime().UnixMilli())
+	if !chosen {
+		g.release()
+	}
+	leased := chosen && g.awaitLease(ctx)
+	// A node that is outvoted follows the rows, since it may be the only one that a report reaches.
+	if g.overtaken.Swap(false) || (g.recalled && g.outvoted() && g.r.rt.Uptime()-g.recalledAt > max(g.stored.Every(), silenceLimit)) {
 		g.recalled = false
 	}
 	err := g.prepare(ctx)
@@ -124,48 +173,45 @@ func (g *group) step(ctx context.Context) time.Duration {
 	if g.setTrouble(cmp.Or(err, doubt)); !g.recalled || doubt != nil {
 		return sched.Jitter(g.r.rt, retryEvery)
 	}
-	slot := g.slotAt(now.UnixMilli())
-	if g.done > slot+max(g.interval(), time.Minute.Milliseconds()) { // the time has been set back
-		g.done = slot
-	}
-	if slot > g.done {
-		g.skipTo(slot - g.interval())
-		g.done = slot - g.interval()
-	}
-	// The slot that is due goes with the group, so it is evaluated however often the group has moved since.
-	// A node that is about to lose the group leaves it too, or the next would recall the state before this slot's rows are saved.
-	soon := min(tick, g.stored.Every()/2)
-	if !g.r.isEvaluator(g.key, now.UnixMilli()) || !g.r.isEvaluator(g.key, now.Add(soon).UnixMilli()) {
-		g.stoodBy = true
-		return soon
-	}
-	if g.stoodBy { // a member whose offer began a moment sooner may have evaluated it
-		g.stoodBy, g.recalled = false, false
+	switch {
+	case !chosen:
+		return min(tick, g.stored.Every()/2)
+	case !leased:
 		return 0
 	}
+	defer g.noteProgress()
+	slot := g.slotAt(now.UnixMilli())
+	if g.done > slot+max(g.interval(), time.Minute.Milliseconds()) { // the time has been set back
+		g.done, g.written = slot, 0
+	}
+	// The slot that is due goes with the group, so it is evaluated however often the group has moved since.
 	if slot > g.done {
-		g.evaluateInTurn(ctx, slot)
-		g.done = slot
+		g.skipTo(slot - g.interval())
+		g.evaluateInTurn(unchanged, evaluating, slot)
+		g.noteProgress()
 	}
 	untilNext := func() time.Duration {
 		now, _ := g.r.View.Clock.Now()
 		return min(time.UnixMilli(g.done+g.interval()).Add(wakeEvery).Truncate(wakeEvery).Sub(now), rereadEvery)
 	}
-	g.makeUp(ctx, untilNext())
+	g.makeUp(unchanged, untilNext())
 	if err != nil || g.confirmed != version(g.listed.Load()) {
 		return max(min(untilNext(), retryEvery), 0)
 	}
-	return max(untilNext(), 0)
+	return max(g.untilPayable(untilNext()), 0)
 }
 
-func (g *group) evaluateInTurn(ctx context.Context, slot int64) {
+func (g *group) evaluateInTurn(ctx, evaluating context.Context, slot int64) {
 	place, err := g.r.evaluating.Take(ctx, g.Tenant)
 	if err != nil {
-		return // the group has moved, with this slot
+		return // the group has changed or moved, with this slot
 	}
 	defer place.Leave()
 	g.makeUpFirst(ctx, slot)
-	g.evaluate(g.outer, slot) // it is finished even if the group moves, since its next evaluator may come too late for this slot
+	if ctx.Err() == nil && g.leased() {
+		g.evaluate(evaluating, slot)
+		g.done = slot
+	}
 }
 
 func (g *group) setTrouble(err error) { g.locked(func() { g.trouble = err }) }
@@ -176,6 +222,10 @@ func (g *group) prepare(ctx context.Context) error {
 	if g.confirmed == listed && g.recalled {
 		return nil
 	}
+	return g.inLoadingPlace(ctx, func(ctx context.Context) error { return g.read(query.ByKnownRules(ctx), listed) })
+}
+
+func (g *group) inLoadingPlace(ctx context.Context, f func(context.Context) error) error {
 	place, err := g.r.loading.Take(ctx, g.Tenant)
 	if err != nil {
 		return err
@@ -183,6 +233,10 @@ func (g *group) prepare(ctx context.Context) error {
 	defer place.Leave()
 	ctx, cancel := g.r.rt.WithTimeout(ctx, readTimeout)
 	defer cancel()
+	return f(ctx)
+}
+
+func (g *group) read(ctx context.Context, listed version) (err error) {
 	if g.confirmed != listed {
 		if err = g.load(ctx); err == nil {
 			g.confirmed = g.stored.version
@@ -192,7 +246,7 @@ func (g *group) prepare(ctx context.Context) error {
 		return err
 	}
 	unsure := g.recall(ctx)
-	g.recalled = unsure == nil && g.confirmed != 0
+	g.recalled, g.recalledAt = unsure == nil && g.confirmed != 0, g.r.rt.Uptime()
 	g.locked(func() { g.known = g.known || g.recalled })
 	return cmp.Or(err, unsure)
 }
@@ -211,11 +265,11 @@ func (g *group) load(ctx context.Context) error {
 	case err != nil || (doubts.Refusal != nil && (len(found) == 0 || g.stored.Group != nil)):
 		return cmp.Or(err, doubts.Refusal)
 	case len(found) == 0:
+		g.forget()
 		g.locked(func() { g.stored, g.rules, g.warnings = Stored{}, nil, doubts.Warnings })
-		g.recalled = false
 		return errGone
 	case found[0].version != g.stored.version:
-		if err := g.adopt(found[0]); err != nil {
+		if err := g.adopt(ctx, found[0]); err != nil {
 			return err
 		}
 	}
@@ -224,24 +278,40 @@ func (g *group) load(ctx context.Context) error {
 }
 
 // adopt changes the group's rules. As in Prometheus, one keeps its state if its name and labels stay the same.
-func (g *group) adopt(stored Stored) error {
+func (g *group) adopt(ctx context.Context, stored Stored) error {
 	rules, err := compile(stored.Group)
 	if err != nil {
 		return err
 	}
-	if err := g.r.memory.change(g.Tenant, &g.heldBytes, compiledBytes(stored.Group)); err != nil {
+	g.match(ctx, func(m matching) { m.link(rules) })
+	if err := cmp.Or(ctx.Err(), g.r.memory.change(g.Tenant, &g.heldBytes, compiledBytes(stored.Group))); err != nil {
 		return err
 	}
+	changed, was := min(g.r.wallTime().UnixMilli(), stored.version.time()), g.stored
+	running := g.done != 0
+	if running {
+		g.skipTo(g.slotAt(changed))
+	}
+	sameSlots := running && g.schedule() == scheduleOf(g.key, stored.Group)
+
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	old := map[string][]*rule{}
-	for _, r := range g.rules {
-		old[r.identity] = append(old[r.identity], r)
+	old := map[string][]int{}
+	for j, r := range g.rules {
+		old[r.identity] = append(old[r.identity], j)
 	}
-	for _, r := range rules {
-		if same := old[r.identity]; len(same) > 0 {
-			r.inherit(same[0])
-			old[r.identity] = same[1:]
+	// Earlier slots were the old rules'. One still owes them if it gives the same rows, as do those that it reads.
+	kept, differs := map[int]int{}, make([]bool, len(rules))
+	for i, r := range rules {
+		same := old[r.identity]
+		if differs[i] = true; len(same) == 0 {
+			continue
+		}
+		before := g.rules[same[0]]
+		r.inherit(before)
+		old[r.identity] = same[1:]
+		if sameSlots && r.expr == before.expr && len(r.reads) == len(before.reads) && !slices.ContainsFunc(r.reads, func(j int) bool { return differs[j] }) {
+			kept[same[0]], differs[i] = i, false
 		}
 	}
 	for _, r := range g.rules {
@@ -250,52 +320,20 @@ func (g *group) adopt(stored Stored) error {
 		}
 		g.r.memory.release(g.Tenant, &r.heldBytes)
 	}
-	// Earlier slots were the old rules'.
 	g.stored, g.rules = stored, rules
-	g.forgetDebts()
-	if now, _ := g.r.View.Clock.Now(); g.recalled {
-		g.done = g.slotAt(max(g.done, min(now.UnixMilli(), stored.version.time())))
+	if g.renumberDebts(kept); running {
+		g.noteOffset(g.done, was.Offset().Milliseconds())
+		g.done = g.slotAt(max(g.done, changed))
 	}
 	return nil
 }
 
-// end releases what the group holds, once the series of a deleted one are marked stale. Its alerts run out in Alertmanager, as those of Prometheus do.
-func (g *group) end() {
-	g.r.metrics.owed.Sub(float64(len(g.debts)))
-	if g.deleted.Load() {
-		_ = g.markEnded(g.outer) // without markers, the series end with the lookback
-	}
+// forget releases the group's memory, and leaves it with no state.
+func (g *group) forget() {
+	g.forgetDebts()
 	for _, r := range g.rules {
 		g.r.memory.release(g.Tenant, &r.heldBytes)
 	}
 	g.r.memory.release(g.Tenant, &g.heldBytes)
-}
-
-// markEnded marks the group's series stale. As Prometheus does, it first waits two intervals, and spares those that another group has gone on with.
-func (g *group) markEnded(ctx context.Context) error {
-	series, continued := seriesSet{}, seriesSet{}
-	for _, r := range g.rules {
-		maps.Copy(series, r.series)
-	}
-	now, doubt := g.r.View.Clock.Now()
-	if len(series) == 0 || doubt != nil {
-		return doubt
-	}
-	at, wait := g.rowTime(now.UnixMilli()), min(2*g.stored.Every(), lookback)
-	if !sched.Sleep(ctx, g.r.rt, wait) {
-		return ctx.Err()
-	}
-	recorded, _ := g.names()
-	metrics := named(append(recorded, alertsMetric, alertsSinceMetric)...)
-	req := query.Request{Tenant: g.Tenant, Matchers: []*labels.Matcher{metrics}, MinTime: at, MaxTime: now.Add(wait).UnixMilli()}
-	_, err := g.r.Reader.Stream(ctx, req, func(s query.Series) error {
-		if own, found := series[string(rows.DecodeLabels(s.Labels).Bytes(nil))]; found {
-			continued.add(own)
-		}
-		return nil
-	})
-	if markers := series.mark(nil, continued, at); err == nil && len(markers) > 0 {
-		return g.r.Record(ctx, g.Tenant, markers)
-	}
-	return err
+	g.recalled, g.hasState, g.evaluated, g.done = false, false, 0, 0
 }

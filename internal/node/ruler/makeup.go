@@ -1,185 +1,281 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
 // Recordings that were missed are made up between the evaluations that are due, oldest first. Alerts are never evaluated for the past.
 
 const (
-	// makeUpSpan and maxDebts bound what a group makes up, by age and by the number of slots.
-	makeUpSpan, maxDebts = time.Hour, 720
 	// firstWithin is the longest that an evaluation is put off for them.
 	firstWithin = 5 * time.Second
 	// maxRefusals is how many refused slots end the making up until the next evaluation.
 	maxRefusals = 4
 )
 
-// debt is a slot that some recording rules have missed.
-type debt struct {
-	slot int64
-	// before has, for each of those rules, series that it recorded before the slot.
-	before map[int]seriesSet
-	// guessed says that the slot only has no rows, and that no other has any either.
-	guessed bool
-}
-
-// owe notes a slot as missed by some of the recording rules.
-func (g *group) owe(slot int64, missed func(rule int) bool) {
-	var before map[int]seriesSet
-	for i, r := range g.rules {
-		if r.recording != nil && missed(i) {
-			if before == nil {
-				before = map[int]seriesSet{}
-			}
-			before[i] = r.series
-		}
-	}
-	if before != nil {
-		g.debts = append(g.debts, debt{slot: slot, before: before})
-		g.r.metrics.owed.Inc()
-	}
-	oldest := g.oldestOwed(slot)
-	g.dropDebts(func(d debt) bool {
-		if d.slot < oldest && !d.guessed {
-			g.r.metrics.givenUp.Inc()
-		}
-		return d.slot < oldest
-	})
-}
-
-// oldestOwed returns the first slot that is still made up when another is due.
-func (g *group) oldestOwed(due int64) int64 {
-	return due - g.interval()*min(max(makeUpSpan.Milliseconds()/g.interval(), 2), maxDebts)
-}
-
-func (g *group) dropDebts(drop func(debt) bool) {
-	had := len(g.debts)
-	if g.debts = slices.DeleteFunc(g.debts, drop); len(g.debts) != had {
-		g.r.metrics.owed.Sub(float64(had - len(g.debts)))
-	}
-}
-
-func (g *group) forgetDebts() { g.dropDebts(func(debt) bool { return true }) }
-
-func everyRule(int) bool { return true }
-
-// skipTo notes that the slots up to one have not been evaluated when they were due.
-func (g *group) skipTo(last int64) {
-	if last > g.done {
-		g.r.metrics.skipped.Add(float64((last - g.done) / g.interval()))
-	}
-	for slot := max(g.done+g.interval(), g.oldestOwed(last)); slot <= last; slot += g.interval() {
-		g.owe(slot, everyRule)
-	}
-}
-
-// oweGaps replaces the debts with the slots between two times that have no rows. In other slots, a rule owes
-// one in which its metric has no row and has not been marked stale, which an empty answer would have done.
-func (g *group) oweGaps(recorded *trace, after, last int64) {
-	g.forgetDebts()
-	running := make([]bool, len(g.rules))
-	for slot := max(g.slotAt(after)+g.interval(), g.oldestOwed(last)); slot <= last; slot += g.interval() {
-		g.owe(slot, func(i int) bool {
-			valued, hasRow := recorded.valued[g.rules[i].name()][slot]
-			if hasRow {
-				running[i] = valued
-			}
-			return !recorded.slots[slot] || (!hasRow && running[i])
-		})
-	}
-	for i := range g.debts {
-		g.debts[i].guessed = len(recorded.slots) == 0
-	}
-}
-
-// lacks reports whether a rule would, at a slot, look back to one that another rule still owes.
-func (g *group) lacks(r *rule, other int, slot int64) bool {
-	reach, looksBack := r.reach[other]
-	return looksBack && slices.ContainsFunc(g.debts, func(d debt) bool {
-		_, owes := d.before[other]
-		return owes && d.slot < slot && slot-d.slot < reach+g.interval()
-	})
-}
+var errUnrepeatable = errors.New("what the rule would have recorded cannot be known")
 
 // makeUpFirst pays debts before a slot is evaluated, if one of its rules would have to wait for them.
 func (g *group) makeUpFirst(ctx context.Context, slot int64) {
 	if slices.ContainsFunc(g.rules, func(r *rule) bool {
-		return slices.ContainsFunc(r.reads, func(other int) bool { return g.lacks(r, other, slot) })
+		return slices.ContainsFunc(r.reads, func(j int) bool { return g.lacks(j, slot, r.reach[j]) })
 	}) {
-		g.payDebts(ctx, min(g.stored.Every()/2, firstWithin))
+		g.makeUp(ctx, min(g.stored.Every()/2, firstWithin))
 	}
 }
 
-// makeUp pays debts for at most some time, unless the rules that owe them fail at present too.
-func (g *group) makeUp(ctx context.Context, within time.Duration) {
-	if len(g.debts) == 0 || within <= 0 || g.began.IsZero() {
-		return
-	}
-	// Rules that record nothing now, and seem never to have, are taken to have missed nothing.
-	if !slices.ContainsFunc(g.rules, func(r *rule) bool { return r.recording != nil && (len(r.series) > 0 || r.err != nil) }) {
-		g.dropDebts(func(d debt) bool { return d.guessed })
-	}
-	g.payDebts(ctx, within)
-}
-
-func (g *group) payDebts(ctx context.Context, within time.Duration) {
-	ctx, cancel := g.r.rt.WithTimeout(ctx, within)
-	defer cancel()
-	for left, refusals := len(g.debts), 0; left > 0 && refusals < maxRefusals && len(g.changed) == 0; left-- {
-		place, err := g.r.makingUp.Take(ctx, g.Tenant)
-		if err != nil {
-			return
-		}
-		d := g.debts[0]
-		g.debts = g.debts[1:]
-		refused := g.pay(ctx, d)
-		if place.Leave(); refused {
-			refusals++
-		}
-		if len(d.before) > 0 {
-			g.debts = append(g.debts, d) // behind the others, since a hole may refuse just this one
-		} else {
-			g.r.metrics.owed.Dec()
-		}
-	}
-}
-
-// pay evaluates a debt's rules, takes those out of it that need not be tried again, and reports whether any was refused.
-func (g *group) pay(ctx context.Context, d debt) (refused bool) {
-	p, next := g.newPass(d.slot), map[int]seriesSet{}
-	if len(g.debts) > 0 && g.debts[0].slot == d.slot+g.interval() {
-		next = g.debts[0].before
-	}
-	for i, r := range g.rules {
-		before, owes := d.before[i]
-		switch {
-		case !owes:
-		case isRefusal(r.err):
-			p.results[i].err = r.err
-		default:
-			p.evaluate(ctx, i, before)
-			refused = refused || isRefusal(p.results[i].err)
-			if _, owesNext := next[i]; !owesNext && d.slot < g.done && p.results[i].err == nil { // the next slot knew nothing of these series
-				p.unsaved = p.results[i].series.mark(p.unsaved, r.series, g.rowTime(d.slot+g.interval()))
+// untilPayable returns how long it is until a debt that has waited for senders may be paid, or else longest.
+func (g *group) untilPayable(longest time.Duration) time.Duration {
+	now := g.r.wallTime().UnixMilli()
+	for _, k := range []int{0, len(g.debts) - 1}[:min(len(g.debts), 2)] {
+		for i := range g.debts[k].before {
+			if from := g.fillsFrom(g.rules[i], g.debts[k].slot, now); from > now {
+				longest = min(longest, time.Duration(from-now)*time.Millisecond)
 			}
 		}
 	}
-	p.save(ctx)
-	for i, result := range p.results {
-		if _, owes := d.before[i]; !owes || isRefusal(result.err) || (result.err != nil && ctx.Err() != nil) {
-			continue
+	return longest
+}
+
+// mayPay reports whether a rule owes a debt, has waited for senders, and is not refused at present too.
+func (g *group) mayPay(d *debt, i int, now int64) bool {
+	refusal := refusalOf(g.rules[i].err)
+	return d.owes(i) && (refusal == nil || refusal.waits) && now >= g.fillsFrom(g.rules[i], d.slot, now)
+}
+
+// payment is one spell of making up.
+type payment struct {
+	*group
+	now int64
+	// The rest is read when it is first needed. others are the tenant's groups.
+	others  []outline
+	sources map[int][]source
+	owed    owedFrom
+}
+
+// makeUp pays debts for at most some time.
+func (g *group) makeUp(ctx context.Context, within time.Duration) {
+	if len(g.debts) == 0 || within <= 0 {
+		return
+	}
+	ctx, cancel := g.r.rt.WithTimeout(ctx, within)
+	defer cancel()
+	defer g.dropSettled()
+	// A hole may refuse just a few slots, so the next spell begins after those.
+	m, after, refusals := &payment{group: g, now: g.r.wallTime().UnixMilli(), sources: map[int][]source{}}, g.refusedSlot, 0
+	g.refusedSlot = 0
+	for k, d := range g.debts {
+		payable := false
+		for i := range d.before {
+			payable = payable || (d.slot > after && g.mayPay(d, i, m.now))
 		}
-		if _, owesNext := next[i]; owesNext && result.saved {
-			next[i] = result.series
-		} else if d.slot == g.done && result.saved {
-			g.locked(func() { g.rules[i].series = result.series })
+		if payable {
+			place, err := g.r.makingUp.Take(ctx, g.Tenant)
+			if err != nil {
+				return
+			}
+			if m.pay(ctx, k) {
+				refusals++
+			}
+			if place.Leave(); refusals == maxRefusals {
+				g.refusedSlot = d.slot
+			}
+			if refusals == maxRefusals || ctx.Err() != nil || !g.leased() {
+				return
+			}
 		}
-		if delete(d.before, i); len(d.before) == 0 {
-			g.r.metrics.madeUp.Inc()
+		g.passOver(k)
+	}
+}
+
+// pay evaluates the rules of the k-th debt, takes those out of it that need not be tried again, and reports whether any was refused.
+func (m *payment) pay(ctx context.Context, k int) (refused bool) {
+	d := m.debts[k]
+	p := m.newPass(d.slot)
+	for i := range m.rules {
+		if m.mayPay(d, i, m.now) {
+			p.results[i].err = m.fill(ctx, p, k, i)
+		} else if d.owes(i) {
+			p.results[i].err = errResuming
 		}
 	}
+	p.save()
+	for i, r := range m.rules {
+		result := &p.results[i]
+		if refusal := refusalOf(result.err); refusal != nil || !d.owes(i) {
+			refused = refused || (refusal != nil && !refusal.waits)
+			continue
+		}
+		current := result.series
+		if !result.saved {
+			current, d.lost = d.before[i], append(d.lost, i)
+		}
+		if next := m.following(k, i); next != nil {
+			next.before[i] = current
+		} else if d.slot >= max(m.done, r.done) {
+			r.series = current
+		}
+		delete(d.before, i)
+	}
 	return refused
+}
+
+// fill prepares the rows that a rule owes in the k-th debt.
+func (m *payment) fill(ctx context.Context, p *pass, k, i int) error {
+	r, d, at := m.rules[i], m.debts[k], m.rowTime(p.slot)
+	values, err := m.valuesOf(ctx, p, d, i)
+	if err != nil {
+		return err
+	}
+	before, series := d.before[i], seriesOf(values, d.before[i])
+	stored, err := m.storedAt(ctx, p, r, at)
+	if err == nil && len(stored.valued)+len(stored.marked) > 0 {
+		err = m.list(ctx)
+	}
+	if err != nil {
+		return cmp.Or(p.interrupted(ctx), err)
+	}
+	// A write that failed, or whose node did, may be stored wholly or in part. If it was another answer, that one stands.
+	own, differs := stored.compare(series, before, m.rivalsOf(r, m.others, true), at)
+	if differs {
+		values, series = nil, own
+	} else {
+		made := newPledge(r, p.slot, values, series.without(before))
+		contrary, err := m.pledge(made)
+		if err != nil {
+			return err
+		}
+		p.results[i].pledge, p.results[i].pledged = &made, true
+		if values = slices.DeleteFunc(values, func(s promql.Sample) bool { return own.has(s.Metric) }); len(contrary) > 0 {
+			if len(own) == 0 || len(values) > 0 {
+				d.lost = append(d.lost, i)
+			}
+			values, series = nil, before.with(own)
+			for _, added := range contrary[0].Added {
+				series.add(rows.DecodeLabels(added))
+			}
+		}
+	}
+	rows := before.without(series, stored.marked).mark(values, at)
+
+	// The next slot that has been recorded knew nothing of the series that begin here. They end there, whatever becomes of the slots between.
+	last, unknown := k, series
+	if m.following(k, i) != nil {
+		unknown = series.without(before)
+	}
+	for len(unknown) > 0 && m.following(last, i) != nil {
+		last++
+	}
+	if next := m.debts[last].slot + m.interval(); len(unknown) > 0 && next <= max(m.done, r.done) {
+		later, err := m.storedAt(ctx, p, r, m.rowTime(next))
+		if err != nil {
+			return err
+		}
+		rows = unknown.without(later.valued, later.marked).mark(rows, m.rowTime(next))
+	}
+	p.results[i].rows, p.results[i].series = rows, series
+	p.waiting = append(p.waiting, i)
+	return nil
+}
+
+// valuesOf returns what a rule would have recorded at a debt's slot.
+func (m *payment) valuesOf(ctx context.Context, p *pass, d *debt, i int) (promql.Vector, error) {
+	if err := m.awaitSources(ctx, i, m.rowTime(p.slot)); err != nil {
+		return nil, cmp.Or(p.interrupted(ctx), err)
+	}
+	samples, err := p.ask(ctx, i)
+	if err != nil {
+		return nil, err
+	}
+	values, err := p.record(ctx, m.rules[i], samples)
+	if err != nil {
+		return nil, err
+	}
+	series := seriesOf(values, d.before[i])
+	switch {
+	case series.bytes() > m.r.memory.most:
+		return nil, errNoMemory
+	case !m.repeatable(ctx, p, d, i, series):
+		return nil, cmp.Or(p.interrupted(ctx), errUnrepeatable)
+	}
+	return values, nil
+}
+
+// repeatable reports whether a rule's answer for a missed slot fits the rows around it. It does not if the rule reads its own series
+// or a later rule's, since the rows after the gap were built on those before it. Nor if it reads what stays missing, as alerts do.
+func (m *payment) repeatable(ctx context.Context, p *pass, d *debt, i int, answered seriesSet) bool {
+	r := m.rules[i]
+	suspects := slices.DeleteFunc(slices.Concat(r.reads, r.readsAhead), func(j int) bool {
+		return j < i && m.rules[j].recording != nil && p.results[j].err == nil && !slices.Contains(d.lost, j)
+	})
+	reads := r.readsAlerts
+	if len(suspects) > 0 && !reads {
+		m.match(ctx, func(match matching) {
+			reads = slices.ContainsFunc(suspects, func(j int) bool {
+				return match.selects(r, m.rules[j].series, d.before[j]) || (j == i && match.selects(r, answered))
+			})
+		})
+	}
+	return !reads
+}
+
+func (m *payment) list(ctx context.Context) (err error) {
+	if m.others == nil {
+		m.others, err = m.r.outlinesOf(ctx, m.Tenant)
+	}
+	return refused(err)
+}
+
+// storedRows are the series that have a value at one time, and those that have only a marker.
+type storedRows struct{ valued, marked seriesSet }
+
+// compare returns the series with values that are a rule's own, given those of its answer and
+// those that it had before, and whether its own rows are from another answer.
+func (s storedRows) compare(answered, before seriesSet, others rivals, at int64) (own seriesSet, differs bool) {
+	own = seriesSet{}
+	for key, set := range s.valued {
+		if answered.has(set) || before.has(set) || !others.mayWrite(set, at) {
+			own[key], differs = set, differs || !answered.has(set)
+		}
+	}
+	for _, set := range s.marked {
+		differs = differs || (answered.has(set) && !others.mayWrite(set, at))
+	}
+	return own, differs
+}
+
+// storedAt reads the rows of one time that may be a recording rule's.
+func (m *payment) storedAt(ctx context.Context, p *pass, r *rule, at int64) (storedRows, error) {
+	stored := storedRows{seriesSet{}, seriesSet{}}
+	req := query.Request{Tenant: m.Tenant, MinTime: at, MaxTime: at}
+	labels.NewBuilder(r.labels).Set(rows.MetricName, r.name).Labels().Range(func(l labels.Label) {
+		req.Matchers = append(req.Matchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
+	})
+	err := m.whileVisible(func() error {
+		gaps, err := m.r.Reader.Stream(p.reads(ctx), req, func(s query.Series) error {
+			switch s.OnePerTime(); {
+			case len(s.Values) == 0 || !r.has(rows.DecodeLabels(s.Labels)):
+			case s.Values[0] == value.StaleNaN:
+				stored.marked.add(rows.DecodeLabels(s.Labels))
+			default:
+				stored.valued.add(rows.DecodeLabels(s.Labels))
+			}
+			return nil
+		})
+		var doubts Doubts
+		doubts.add("recorded rows", gaps)
+		return refused(cmp.Or(err, doubts.Refusal))
+	})
+	return stored, cmp.Or(p.interrupted(ctx), err)
 }

@@ -56,7 +56,7 @@ func newMetrics(r *Ruler) metrics {
 		iterations:  counter("iterations", "Evaluations of a group when it was due."),
 		skipped:     counter("iterations_skipped", "Times that one of this node's groups was due, and not evaluated then."),
 		madeUp:      counter("iterations_made_up", "Times for which a group's recordings were made up afterwards."),
-		givenUp:     counter("iterations_given_up", "Times for which they could not be made up within the limit."),
+		givenUp:     counter("iterations_given_up", "Times for which they cannot all be made up."),
 		owed:        factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "iterations_owed", Help: "Times for which they have yet to be made up."}),
 		delay: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "iteration_delay_seconds", Help: "Time from when a group was due until it was evaluated and its rows saved.",
@@ -66,8 +66,9 @@ func newMetrics(r *Ruler) metrics {
 }
 
 func (m *metrics) count(err error) {
-	switch m.evaluations.Inc(); {
-	case isRefusal(err):
+	m.evaluations.Inc()
+	switch refusal := refusalOf(err); {
+	case refusal != nil && !refusal.Limit:
 		m.refused.Inc()
 	case err != nil:
 		m.failed.Inc()

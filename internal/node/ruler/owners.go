@@ -13,6 +13,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -22,7 +23,7 @@ import (
 // the older rows, and groups would only move to it and away again.
 // If none offers, the first that answers holds the group: it evaluates nothing, and keeps its alerts firing.
 //
-// No promise rests on their agreeing. All evaluate a group for the same instants, so two at once write the same rows.
+// They need not agree: only the one that gets the group's lease evaluates it.
 
 const (
 	// tick is how often a node with groups asks its partners for their offers, and deals the groups again.
@@ -35,12 +36,14 @@ const (
 	resendLook = 10 * time.Second
 )
 
-var offerMethod = rpc.NewMethod[struct{}, []offer]("ruler.offers")
+var offerMethod = rpc.NewMethod[claims, []offer]("ruler.offers")
 
 // offer says that a node evaluates its groups on some keys, from a time in Unix milliseconds on.
 type offer struct {
 	Keys extent.Range `cbor:"1,keyasint"`
 	From int64        `cbor:"2,keyasint"`
+	// Refused has the claims that the node does not vote for, in order. They come last, in an entry that offers nothing.
+	Refused []extent.Key `cbor:"3,keyasint,omitempty"`
 }
 
 // peer is another member of a shard. Ruler.mu guards it.
@@ -49,6 +52,9 @@ type peer struct {
 	met, heard time.Duration
 	offers     []offer
 	asking     bool
+	// told is the serial of the last claims that it was sent, and claimed says that there were any.
+	told    uint64
+	claimed bool
 }
 
 // role is what a member does for a shard's groups. The lowest prevails.
@@ -61,30 +67,63 @@ const (
 	silent
 )
 
-func (r *Ruler) serveOffer(context.Context, *struct{}) (*[]offer, error) {
+func (r *Ruler) serveOffer(ctx context.Context, asked *claims) (*[]offer, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var offers []offer
 	for _, s := range r.shards {
 		if s.from != 0 {
-			offers = append(offers, offer{s.rec.Keys, s.from})
+			offers = append(offers, s.offer())
 		}
+	}
+	if refused := r.vote(rpc.Caller(ctx), asked); len(refused) > 0 {
+		offers = append(offers, offer{Refused: refused})
 	}
 	return &offers, nil
 }
 
+func (s *shard) offer() offer { return offer{Keys: s.rec.Keys, From: s.from} }
+
+// oldestOffer returns the earliest time of the offers that a shard's members are making, or 0. The caller holds r.mu.
+func (r *Ruler) oldestOffer(s *shard) int64 {
+	oldest := s.from
+	for _, n := range s.rec.Voters() {
+		if p := r.peers[n]; r.answers(p) {
+			for _, o := range p.offers {
+				if o.From != 0 && o.Keys.Overlaps(s.rec.Keys) {
+					oldest = min(cmp.Or(oldest, o.From), o.From)
+				}
+			}
+		}
+	}
+	return oldest
+}
+
+// servingSince returns since when some member of a group's shard has always had a partner, or 0.
+func (r *Ruler) servingSince(key extent.Key) int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, s := range r.shards {
+		if s.rec.Keys.Contains(key) {
+			return r.oldestOffer(s)
+		}
+	}
+	return 0
+}
+
+func (r *Ruler) answers(p *peer) bool {
+	return p != nil && p.heard != 0 && r.rt.Uptime()-p.heard < silenceLimit
+}
+
 // alone reports whether no other member has lately answered. The others may then have taken over. The caller holds r.mu.
 func (r *Ruler) alone(s *shard) bool {
-	return !slices.ContainsFunc(s.rec.Voters(), func(n quorum.NodeID) bool {
-		p := r.peers[n]
-		return p != nil && p.heard != 0 && r.rt.Uptime()-p.heard < silenceLimit
-	})
+	return !slices.ContainsFunc(s.rec.Voters(), func(n quorum.NodeID) bool { return r.answers(r.peers[n]) })
 }
 
 // roleOf returns a member's role at one of the cluster's times. The caller holds r.mu.
 func (r *Ruler) roleOf(n quorum.NodeID, s *shard, at int64) role {
 	offered := func(o offer) bool { return o.From != 0 && o.From <= at && o.Keys.Overlaps(s.rec.Keys) }
-	begun, willing := offered(offer{s.rec.Keys, s.from}), evaluates
+	begun, willing := offered(s.offer()), evaluates
 	if s.rec.Member(n).For != "" {
 		willing = standsIn
 	}
@@ -148,14 +187,15 @@ func (r *Ruler) deal(ctx context.Context) {
 		now, doubt := r.View.Clock.Now()
 		uptime, wait := r.rt.Uptime(), sched.Forever
 		var (
-			started, all []*group
-			unasked      []quorum.NodeID
+			started []func()
+			all     []*group
+			unasked []quorum.NodeID
 		)
 		r.locked(func() {
 			if situation := r.makeOffers(now, doubt); situation != dealt {
 				started, dealt = r.assign(ctx, now.UnixMilli()), situation
 			}
-			if len(r.shards) > 0 {
+			if len(r.shards) > 0 || len(r.peers) > 0 {
 				wait = tick
 			}
 			for _, s := range r.shards {
@@ -166,21 +206,24 @@ func (r *Ruler) deal(ctx context.Context) {
 			if uptime-ticked >= silenceLimit { // after a pause, it must first hear whether the groups are still its own
 				resent = uptime
 			}
-			if uptime-ticked >= tick/2 {
-				unasked, ticked = r.meetPeers(), uptime
+			ticks := uptime-ticked >= tick/2
+			if unasked = r.meetPeers(ticks); ticks {
+				ticked = uptime
 			}
 			if uptime-resent >= resendLook {
 				all, resent = r.allGroups(), uptime
+				r.forgetOldLeases()
+				maps.DeleteFunc(r.directories, func(_ string, d *directory) bool { return uptime-d.used > directoryLife })
 			}
 		})
-		for _, g := range started {
-			r.tasks.Go(g.run)
+		for _, task := range started {
+			r.tasks.Go(task)
 		}
 		for _, n := range unasked {
 			r.tasks.Go(func() { r.askOffers(ctx, n, uptime) })
 		}
 		for _, g := range all {
-			g.notify(r.wallTime())
+			g.resend()
 		}
 		r.rt.Wait(ctx, r.replan, wait)
 	}
@@ -197,54 +240,89 @@ func (r *Ruler) wallTime() time.Time {
 // makeOffers makes and withdraws this node's, and describes all that decides which groups it has. The caller holds r.mu.
 func (r *Ruler) makeOffers(now time.Time, doubt error) string {
 	var situation strings.Builder
-	fmt.Fprint(&situation, r.readings)
+	fmt.Fprint(&situation, r.readings, r.View.Tenants().Version)
 	for _, s := range r.shards {
-		if begins := now.Add(offerLead).UnixMilli(); !s.listed || doubt != nil || r.alone(s) {
+		begins, unable := now.Add(offerLead).UnixMilli(), r.isUnable(s)
+		if unable {
+			begins = now.Add(3 * offerLead).UnixMilli()
+		}
+		if !s.listed || doubt != nil || r.alone(s) {
+			r.resumed.CompareAndSwap(false, s.from != 0)
 			s.from = 0
 		} else if s.from == 0 || s.from > begins { // the time may have been set back
 			s.from = begins
 		}
+		if unable && s.from > max(now.UnixMilli(), r.oldestOffer(s)) {
+			s.from = 0
+		}
 		members, role := r.firstAmong(s, now.UnixMilli())
-		fmt.Fprint(&situation, members, role, r.alone(s))
+		fmt.Fprint(&situation, members, role, r.alone(s), s.refusal == nil)
 	}
 	return situation.String()
 }
 
-// assign gives the node the groups that fall to it, and returns those that are new. The caller holds r.mu.
-func (r *Ruler) assign(ctx context.Context, now int64) (started []*group) {
-	kept, deleted := map[*group]bool{}, map[*group]bool{}
+// isUnable reports whether the node runs none of a shard's groups, and can start none since it cannot read them whole.
+// It would only stop those that it took from others, so it lets any other offer go first. The caller holds r.mu.
+func (r *Ruler) isUnable(s *shard) bool {
+	return s.refusal != nil && !slices.ContainsFunc(s.heads, func(h head) bool {
+		g := r.groups[h.Tenant][h.ID]
+		return g != nil && g.ran.Load()
+	})
+}
+
+// assign gives the node the groups that fall to it, and returns the tasks to start. The caller holds r.mu.
+func (r *Ruler) assign(ctx context.Context, now int64) (started []func()) {
+	kept, deleted, ended := map[*group]bool{}, map[*group]bool{}, map[ID]version{}
 	for _, s := range r.shards {
 		members, _ := r.firstAmong(s, now)
 		alone := r.alone(s)
 		for _, h := range s.heads {
-			g := r.groups[h.Tenant][h.ID]
+			g, own := r.groups[h.Tenant][h.ID], first(h.key, members) == r.View.Self()
 			switch {
-			case first(h.key, members) != r.View.Self() || (g == nil && h.version.deleted()):
-				continue
 			case h.version.deleted() && s.refusal == nil:
+				deleted[g] = true
+				if r.ended[h.ID] == h.version {
+					ended[h.ID] = h.version
+				} else if own && now-h.version.time() < recallSpan.Milliseconds() {
+					ended[h.ID], started = h.version, append(started, func() { r.endSeries(ctx, h) })
+				}
+				continue
+			case !own || (g == nil && h.version.deleted()):
+				continue
+			case h.dated < r.View.Tenant(rows.AnnexOf(h.Tenant)).From(): // a reading that is refused keeps the heads of a deleted tenant
 				deleted[g] = true
 				continue
 			case g == nil:
 				g = newGroup(ctx, r, h)
-				if started = append(started, g); r.groups[h.Tenant] == nil {
+				if started = append(started, g.run); r.groups[h.Tenant] == nil {
 					r.groups[h.Tenant] = map[ID]*group{}
 				}
 				r.groups[h.Tenant][h.ID] = g
 			}
+			g.lease.voters = s.rec.Voters()
 			if kept[g] = true; alone {
 				g.overtaken.Store(true)
 			}
 			if g.listed.Swap(uint64(h.version)) != uint64(h.version) {
+				g.interrupt()
 				g.changed.Notify()
 			}
 		}
 	}
+	r.ended = ended
 	for _, g := range r.allGroups() {
 		if kept[g] {
 			continue
 		}
 		g.deleted.Store(deleted[g])
-		g.stop()
+		if g.stop(); deleted[g] {
+			g.interrupt()
+		} else if r.leases.own[g.key] == g {
+			started = append(started, func() {
+				sched.Sleep(ctx, r.rt, finishWithin)
+				g.interrupt()
+			})
+		}
 		if delete(r.groups[g.Tenant], g.ID); len(r.groups[g.Tenant]) == 0 {
 			delete(r.groups, g.Tenant)
 		}
@@ -261,17 +339,21 @@ func (r *Ruler) allGroups() (all []*group) {
 	return all
 }
 
-// meetPeers keeps an entry for each partner, and returns those that are not being asked. The caller holds r.mu.
-func (r *Ruler) meetPeers() (unasked []quorum.NodeID) {
-	peers := map[quorum.NodeID]*peer{}
+// meetPeers keeps an entry for each partner, and returns those to ask: all at a tick, and else those that lack the latest claims.
+// One that has ceased to be a partner is asked for as long as it may have votes to renew or to get back. The caller holds r.mu.
+func (r *Ruler) meetPeers(ticks bool) (unasked []quorum.NodeID) {
+	peers := maps.Clone(r.peers)
+	maps.DeleteFunc(peers, func(_ quorum.NodeID, p *peer) bool { return !p.claimed })
 	for _, s := range r.shards {
 		for _, n := range s.rec.Voters() {
-			if n == r.View.Self() || peers[n] != nil {
-				continue
+			if n != r.View.Self() && peers[n] == nil {
+				peers[n] = cmp.Or(r.peers[n], &peer{met: r.rt.Uptime()})
 			}
-			if peers[n] = cmp.Or(r.peers[n], &peer{met: r.rt.Uptime()}); !peers[n].asking {
-				peers[n].asking, unasked = true, append(unasked, n)
-			}
+		}
+	}
+	for _, n := range slices.Sorted(maps.Keys(peers)) {
+		if p := peers[n]; !p.asking && (ticks || p.told != r.leases.serial) {
+			p.asking, unasked = true, append(unasked, n)
 		}
 	}
 	r.peers = peers
@@ -282,12 +364,27 @@ func (r *Ruler) meetPeers() (unasked []quorum.NodeID) {
 func (r *Ruler) askOffers(ctx context.Context, n quorum.NodeID, asked time.Duration) {
 	ctx, cancel := r.rt.WithTimeout(ctx, silenceLimit/2)
 	defer cancel()
-	offers, err := offerMethod.Call(ctx, r.Endpoint, r.View.Addr(n), &struct{}{})
+	var (
+		claims *claims
+		groups []*group
+	)
+	r.locked(func() { claims, groups = r.claimsFor(n) })
+	offers, err := offerMethod.Call(ctx, r.Endpoint, r.View.Addr(n), claims)
 	r.locked(func() {
-		if p := r.peers[n]; p != nil {
-			if p.asking = false; err == nil {
-				p.heard, p.offers = asked, *offers
+		p := r.peers[n]
+		if p == nil {
+			return
+		}
+		if p.asking, p.told, p.claimed = false, claims.Serial, len(groups) > 0; p.told != r.leases.serial {
+			r.replan.Notify()
+		}
+		if err == nil {
+			p.heard, p.offers = asked, *offers
+			var refused []extent.Key
+			for _, o := range p.offers {
+				refused = append(refused, o.Refused...)
 			}
+			r.takeVotes(groups, refused, asked)
 		}
 	})
 }

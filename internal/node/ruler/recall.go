@@ -3,251 +3,207 @@ package ruler
 import (
 	"cmp"
 	"context"
-	"maps"
-	"math"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/value"
-	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/rules"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
-	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
-// A group's state is in the rows that it has recorded. They are told from other groups' by their times, which are its slots.
+// A group's state is in the rows that it has recorded. Where a row may be a rival's, the rule's query is repeated for its
+// time, and the row is the rule's own only if that answer has it. A group neither resolves nor marks any other.
 
-// recallSpan is how far back a node looks for them, unless two intervals are longer.
-const recallSpan = time.Hour
-
-func (s schedule) recalledFrom(now int64) int64 {
-	return now - max(recallSpan.Milliseconds(), 2*s.interval)
-}
-
-// trace is what a group has recorded.
-type trace struct {
-	schedule
-	// live has the series that have not been marked stale, each with its last row.
-	live map[string]promql.Sample
-	// slots has those with any row.
-	slots map[int64]bool
-	// valued has, for each metric, the slots at which it has a row, and whether any of those is more than a stale marker.
-	valued map[string]map[int64]bool
-	bytes  int64
-	// Doubts are of the last slots only. A gap before those leaves the present known.
-	Doubts
-}
-
-// latest returns the last slot with any row, or 0.
-func (t *trace) latest() (latest int64) {
-	for slot := range t.slots {
-		latest = max(latest, slot)
-	}
-	return latest
-}
-
-func oneOf(name string, values []string) *labels.Matcher {
-	quoted := make([]string, len(values))
-	for i, v := range values {
-		quoted[i] = regexp.QuoteMeta(v)
-	}
-	slices.Sort(quoted)
-	return labels.MustNewMatcher(labels.MatchRegexp, name, strings.Join(slices.Compact(quoted), "|"))
-}
-
-// readTrace reads the rows of the slots from one time to another.
-func (g *group) readTrace(ctx context.Context, on schedule, from, to int64, matchers ...*labels.Matcher) (*trace, error) {
-	t := &trace{schedule: on, live: map[string]promql.Sample{}, slots: map[int64]bool{}, valued: map[string]map[int64]bool{}}
-	offset := on.offset
-	req := query.Request{Tenant: g.Tenant, Matchers: matchers, MinTime: from - offset, MaxTime: to - offset, Partial: true}
-	gaps, err := g.r.Reader.Stream(ctx, req, func(s query.Series) error {
-		s.OnePerTime()
-		last, live := t.live[s.Labels]
-		metric := rows.LabelValue(s.Labels, rows.MetricName)
-		if t.valued[metric] == nil {
-			t.valued[strings.Clone(metric)] = map[int64]bool{}
-		}
-		valued := t.valued[metric]
-		for i, at := range s.Times {
-			slot, stale := at+offset, s.Values[i] == value.StaleNaN
-			if own := on.slotAt(slot) == slot; own || stale {
-				live, last.T, last.F = !stale, slot, math.Float64frombits(s.Values[i])
-				if own {
-					t.slots[slot], valued[slot] = true, valued[slot] || !stale
-				}
-			}
-		}
-		if delete(t.live, s.Labels); live {
-			last.Metric = rows.DecodeLabels(s.Labels)
-			t.live[strings.Clone(s.Labels)], t.bytes = last, t.bytes+2*int64(len(s.Labels))
-		}
-		if t.bytes > g.r.memory.most {
-			return errNoMemory
-		}
-		return nil
-	})
-	recent := on.slotAt(to) - 2*on.interval - 2*silenceLimit.Milliseconds() - offset
-	gaps.List = slices.DeleteFunc(gaps.List, func(gap query.Gap) bool { return gap.MaxTime < recent && gaps.Omitted == 0 })
-	t.add("the rows that hold the group's state", gaps)
-	return t, err
-}
-
-// readAlerts reads the rows of the group's alerts. Until it has recorded any since a change, the latest are at the slots of a former version.
-func (g *group) readAlerts(ctx context.Context, now int64, names []string) (*trace, error) {
-	read := func(on schedule) (*trace, error) {
-		return g.readTrace(ctx, on, on.recalledFrom(now), now, named(alertsMetric, alertsSinceMetric), oneOf(labels.AlertName, names))
-	}
-	t, err := read(g.scheduleOf(g.stored))
-	if err != nil {
-		return nil, err
-	}
-	var doubts Doubts
-	replaced, from := g.stored.version.time(), t.recalledFrom(now)
-	for _, v := range g.stored.former {
-		if v.deleted() || replaced < from || t.latest() >= replaced {
-			break
-		}
-		found, err := g.r.readGroups(ctx, []head{{ID: g.ID, version: v}}, &doubts)
-		if err != nil {
-			return nil, err
-		}
-		if replaced = v.time(); len(found) == 0 || g.scheduleOf(found[0]) == t.schedule {
-			continue
-		}
-		former, err := read(g.scheduleOf(found[0]))
-		if err != nil {
-			return nil, err
-		}
-		if doubts.Refusal = cmp.Or(doubts.Refusal, t.Refusal, former.Refusal); former.latest() > t.latest() {
-			t = former
-		}
-	}
-	t.Refusal = cmp.Or(t.Refusal, doubts.Refusal)
-	return t, nil
-}
-
-// of returns, in order, the live series of a metric that have all the plain labels of a rule.
-func (t *trace) of(metric string, r *rule) (found []promql.Sample) {
-	for sample := range maps.Values(t.live) {
-		matches := sample.Metric.Get(rows.MetricName) == metric && (r.alerting == nil || sample.Metric.Get(labels.AlertName) == r.name())
-		r.labels.Range(func(l labels.Label) {
-			varies := r.alerting != nil && (strings.Contains(l.Value, "{{") || l.Name == labels.AlertName)
-			matches = matches && (varies || sample.Metric.Get(l.Name) == l.Value)
-		})
-		if matches {
-			found = append(found, sample)
-		}
-	}
-	slices.SortFunc(found, func(a, b promql.Sample) int { return labels.Compare(a.Metric, b.Metric) })
-	return found
-}
+// repeatWithin bounds the queries that one recall repeats.
+const repeatWithin = 10 * time.Second
 
 // recall takes the group's state from its rows. If those may be short it returns why, and uses them only for want of any other state.
 func (g *group) recall(ctx context.Context) error {
-	now, doubt := g.r.View.Clock.Now()
-	if doubt != nil {
-		now = g.r.rt.Now()
+	clock, doubt := g.r.View.Clock.Now()
+	if clock.UnixMilli() == 0 {
+		clock = g.r.rt.Now()
 	}
-	recorded, alerted := g.names()
-	to, changed := now.UnixMilli(), min(g.stored.version.time(), now.UnixMilli())
-	from := g.scheduleOf(g.stored).recalledFrom(to)
-	recordings, alerts := new(trace), new(trace)
-	var err error
-	if len(alerted) > 0 {
-		alerts, err = g.readAlerts(ctx, to, alerted)
-	}
-	if len(recorded) > 0 && err == nil {
-		recordings, err = g.readTrace(ctx, g.scheduleOf(g.stored), max(from, changed-2*g.interval()), to, named(recorded...))
-	}
+	now, known := clock.UnixMilli(), g.progress()
+	t, err := g.newTrace(ctx, now)
 	if err != nil {
 		return err
 	}
-	unsure := cmp.Or(doubt, alerts.Refusal, recordings.Refusal)
-	if unsure != nil && g.hasState() {
+	changed := min(g.stored.version.time(), now)
+	for i, e := range t.epochs[1:] {
+		g.noteOffset(min(t.epochs[i].since, now), e.offset)
+	}
+	first := g.firstUnsettled(now, changed, known)
+	t.unsettled, t.endless = g.rowTime(first), doubt != nil
+	if err := g.readTrace(ctx, t, slices.Concat(g.rules, t.removed)); err != nil {
+		return err
+	}
+	unsure := cmp.Or(doubt, t.Refusal)
+	// Memory is better than rows if no other node has had the group. A hole or a doubt then does not stop it.
+	if g.evaluated != 0 && g.evaluated <= now && known.Evaluated <= g.evaluated && t.latest <= g.rowTime(g.evaluated) && doubt == nil && !t.away && (unsure == nil || g.leased()) {
+		g.noteOutage(now, g.evaluated, changed, known)
+		return nil
+	}
+	if unsure != nil && g.hasState {
 		return unsure
 	}
-	for _, r := range g.rules {
-		if r.recording != nil {
-			r.series = seriesOf(recordings.of(r.name(), r), nil)
+	c, cancel := g.recollect(ctx, t)
+	defer cancel()
+	// The slot that is due is evaluated at once, by the rules that have no rows for it.
+	g.done, g.ended = max(g.slotAt(changed), g.slotAt(now)-g.interval()), nil
+	g.inherited = g.slotAt(now)
+	g.forgetDebts()
+	ran := max(g.evaluated, known.Evaluated)
+	for i, r := range g.rules {
+		own := c.of(r)
+		if ran = max(ran, own.slot()); r.alerting != nil {
+			own.restoreAlerts(ctx)
 		} else {
-			g.recallAlerts(ctx, r, alerts)
+			g.oweGaps(i, own, first, known.Settled != 0)
+		}
+		if r.series, r.done = own.live(), 0; own.wroteAt(g.rowTime(g.slotAt(now))) {
+			r.done = g.slotAt(now)
 		}
 	}
-	// The slot that is due is evaluated at once, unless that has been done.
-	due := g.slotAt(to)
-	g.done = max(g.slotAt(max(alerts.latest(), recordings.latest(), changed)), due-g.interval())
-	g.oweGaps(recordings, max(from, changed), g.done)
+	for _, r := range t.removed {
+		if live := c.of(r).live(); len(live) > 0 {
+			g.ended = append(g.ended, live)
+		}
+	}
+	if g.hasState = g.hasState || t.latest != 0; ran != 0 && unsure == nil && g.leased() {
+		g.giveUpBetween(cmp.Or(known.Settled, ran+g.interval()), first)
+	}
+	g.noteOutage(now, ran, changed, known)
 	return unsure
 }
 
-// names returns those of the group's recording rules, and of its alerting rules.
-func (g *group) names() (recorded, alerted []string) {
-	for _, r := range g.rules {
-		if r.recording != nil {
-			recorded = append(recorded, r.name())
-		} else {
-			alerted = append(alerted, r.name())
-		}
-	}
-	return recorded, alerted
+// recollection sorts a trace's rows into the group's own and the others.
+type recollection struct {
+	*group
+	trace *trace
+	// others are the tenant's groups, if listed says that they could be read.
+	others []outline
+	listed bool
+	ctx    context.Context //nolint:containedctx // it lasts no longer than the recollection
 }
 
-func (g *group) hasState() bool {
-	return slices.ContainsFunc(g.rules, func(r *rule) bool { return r.answered != 0 })
+func (g *group) recollect(ctx context.Context, t *trace) (*recollection, context.CancelFunc) {
+	c := &recollection{group: g, trace: t}
+	if t.latest != 0 && !t.away {
+		others, err := g.r.outlinesOf(ctx, g.Tenant)
+		c.others, c.listed = others, err == nil
+	}
+	var cancel context.CancelFunc
+	if c.ctx, cancel = g.r.rt.WithTimeout(ctx, repeatWithin); t.away {
+		cancel() // each query would wait, and be refused
+	}
+	return c, cancel
 }
 
-func (g *group) recallAlerts(ctx context.Context, r *rule, t *trace) {
-	const stateLabel = "alertstate"
-	states, starts := t.of(alertsMetric, r), t.of(alertsSinceMetric, r)
-	bare := func(s promql.Sample, drop ...string) labels.Labels {
-		return labels.NewBuilder(s.Metric).Del(rows.MetricName).Del(drop...).Labels()
+// ownRows are the rows of a trace that are one rule's.
+type ownRows struct {
+	*recollection
+	rule   *rule
+	rivals rivals
+	// ends are its own, the latest first. doubted has the live ones that are not known to be.
+	ends, doubted []end
+	answers       map[int64]*pastAnswer
+}
+
+// pastAnswer has a rule's values and annotations at some time, by the hash of each series or alert. It is nil if the query failed.
+type pastAnswer struct {
+	values      map[uint64]float64
+	annotations map[uint64]labels.Labels
+}
+
+func (a *pastAnswer) has(hash uint64) (found bool) {
+	if a != nil {
+		_, found = a.values[hash]
 	}
-	firing := map[uint64]bool{}
-	for _, s := range states {
-		if s.Metric.Get(stateLabel) == rules.StateFiring.String() {
-			firing[bare(s, stateLabel).Hash()] = true
+	return found
+}
+
+func (c *recollection) of(r *rule) *ownRows {
+	o := &ownRows{recollection: c, rule: r, rivals: c.rivalsOf(r, c.others, c.listed), answers: map[int64]*pastAnswer{}}
+	ends, verdicts := c.trace.byRule[r].ends, map[uint64]bool{}
+	slices.SortStableFunc(ends, func(a, b end) int { return cmp.Compare(b.T, a.T) })
+	for _, e := range ends {
+		own := !e.irregular && !e.continued && !o.rivals.mayWrite(e.Metric, e.T)
+		if !own {
+			hash := r.hashOf(e.Metric)
+			if _, judged := verdicts[hash]; !judged {
+				verdicts[hash] = o.answerAt(e.T).has(hash)
+			}
+			own = verdicts[hash]
+		}
+		if own {
+			o.ends = append(o.ends, e)
+		} else if e.next == 0 {
+			o.doubted = append(o.doubted, e)
 		}
 	}
-	// Alerts that the rule has dropped, as over its limit, or whose markers were not saved, are older than its others.
-	var answered int64
-	for _, s := range starts {
-		answered = max(answered, s.T)
+	return o
+}
+
+// hashOf identifies a recorded series, or an alert by its labels or by either of its series.
+func (r *rule) hashOf(set labels.Labels) uint64 {
+	if r.alerting == nil {
+		return set.Hash()
 	}
-	var alerts []*rules.Alert
-	e, annotations, values := &expansion{group: g, at: time.UnixMilli(answered)}, map[uint64]labels.Labels{}, map[uint64]float64{}
-	if answered != 0 && t.Refusal == nil { // no row has the alerts' values and annotations
-		samples, _, err := g.r.Query(ctx, g.Tenant, r.expr, time.UnixMilli(g.rowTime(answered)))
-		if err == nil {
-			_, err = g.newPass(answered).label(ctx, r.alerting, samples, annotations)
-		}
-		for i := 0; i < len(samples) && err == nil; i++ {
-			values[samples[i].Metric.Hash()] = samples[i].F
+	return labels.NewBuilder(set).Del(rows.MetricName, stateLabel).Labels().Hash()
+}
+
+func (o *ownRows) answerAt(at int64) *pastAnswer {
+	if known, asked := o.answers[at]; asked || o.ctx.Err() != nil {
+		return known
+	}
+	o.answers[at] = nil
+	found := &pastAnswer{map[uint64]float64{}, map[uint64]labels.Labels{}}
+	samples, _, err := o.query(o.ctx, o.rule.expr, time.UnixMilli(at))
+	switch {
+	case err != nil:
+	case o.rule.recording != nil:
+		samples, err = o.rule.recording.Eval(o.ctx, 0, time.UnixMilli(at), answer(samples), nil, 0)
+	default:
+		_, err = o.expansionAt(o.slotOf(at)).label(o.ctx, o.rule.alerting, samples, found.annotations)
+	}
+	if err != nil {
+		return nil
+	}
+	for _, s := range samples {
+		found.values[o.rule.hashOf(s.Metric)] = s.F
+	}
+	o.answers[at] = found
+	return found
+}
+
+func (c *recollection) slotOf(at int64) int64 {
+	on, _ := c.trace.scheduleAt(at)
+	return at + on.offset
+}
+
+// slot returns the last at which one of the rule's series has ended, or 0.
+func (o *ownRows) slot() int64 {
+	if len(o.ends) == 0 {
+		return 0
+	}
+	return o.slotOf(o.ends[0].T)
+}
+
+// wroteAt reports whether the rule has rows of a time. Those that may be a rival's count only up to its last own.
+func (o *ownRows) wroteAt(at int64) bool {
+	return o.trace.byRule[o.rule].times[at] && ((len(o.ends) > 0 && at <= o.ends[0].T) || !o.rivals.writeAt(at))
+}
+
+func (o *ownRows) live() seriesSet {
+	return o.series(func(e end) bool { return e.next == 0 })
+}
+
+func (o *ownRows) series(where func(end) bool) seriesSet {
+	set := seriesSet{}
+	for _, e := range o.ends {
+		if where(e) {
+			set.add(e.Metric)
 		}
 	}
-	for _, s := range starts {
-		if s.T < answered {
-			continue
-		}
-		// The row has the whole seconds of the slot at which the alert began.
-		began := int64(s.F) * 1000
-		began = max(began, t.slotAt(began+999))
-		a := &rules.Alert{State: rules.StatePending, Labels: bare(s), Value: math.NaN(), ActiveAt: time.UnixMilli(began).UTC()}
-		if firing[bare(s, stateLabel).Hash()] {
-			waited := time.Duration(r.For).Milliseconds()
-			a.State, a.FiredAt = rules.StateFiring, time.UnixMilli(min(t.slotAt(began+waited+t.interval-1), s.T)).UTC()
-			a.ValidUntil = time.UnixMilli(s.T).Add(validFor * resendDelay)
-		}
-		if v, found := values[a.Labels.Hash()]; found {
-			a.Value, a.Annotations = v, annotations[a.Labels.Hash()]
-		} else {
-			a.Annotations = e.annotations(ctx, r.alerting, promql.Sample{Metric: a.Labels, F: a.Value})
-		}
-		alerts = append(alerts, a)
-	}
-	r.series, r.answered = seriesOf(append(states, starts...), nil), answered
-	g.locked(func() { r.alerting.restore(alerts) })
+	return set
 }

@@ -54,6 +54,8 @@ type RuleState struct {
 	Took                time.Duration
 	Error               string
 	Warnings            []string
+	// OwedFrom is the time of the first rows that it has yet to record.
+	OwedFrom int64 `cbor:",omitempty"`
 }
 
 // AlertState is an alert that is pending or firing.
@@ -93,6 +95,7 @@ func (g *group) state() GroupState {
 	for i, r := range g.rules {
 		state := &s.Rules[i]
 		state.Evaluated, state.Took, state.Warnings = millis(r.began), r.took, slices.Concat(g.warnings, r.warnings)
+		state.OwedFrom = r.owedFrom
 		if err := cmp.Or(r.err, g.trouble); err != nil {
 			state.Error = err.Error()
 		}
@@ -115,7 +118,7 @@ func describe(stored Stored, compiled []*rule) GroupState {
 	s := GroupState{Namespace: stored.Namespace, Name: stored.ID.Name, Interval: stored.Every(), Limit: stored.Limit, Version: uint64(stored.version)}
 	for _, r := range compiled {
 		s.Rules = append(s.Rules, RuleState{
-			Name: r.name(), Query: r.expr, Alerting: r.alerting != nil, For: time.Duration(r.For), KeepFiringFor: time.Duration(r.KeepFiringFor),
+			Name: r.name, Query: r.expr, Alerting: r.alerting != nil, For: time.Duration(r.For), KeepFiringFor: time.Duration(r.KeepFiringFor),
 			Labels: r.labels.Map(), Annotations: labels.FromMap(rulefile.Strings(r.Annotations)).Map(),
 		})
 	}
@@ -167,12 +170,12 @@ func (r *Ruler) isNew(ctx context.Context, stored Stored, compiled []*rule) bool
 		return false
 	}
 	g := &group{ID: stored.ID, r: r, key: stored.series().Key, stored: stored, rules: compiled}
-	_, alerted := g.names()
-	if len(alerted) == 0 {
-		return true
+	t, err := g.newTrace(ctx, now.UnixMilli())
+	if err != nil {
+		return false
 	}
-	t, err := g.readAlerts(ctx, now.UnixMilli(), alerted)
-	return err == nil && t.Refusal == nil && t.latest() == 0
+	alerting := slices.DeleteFunc(slices.Clone(compiled), func(r *rule) bool { return r.alerting == nil })
+	return len(alerting) == 0 || (g.readTrace(ctx, t, alerting) == nil && t.Refusal == nil && t.latest == 0)
 }
 
 // askEvaluators asks the members of a tenant's shards, and returns the latest state of each group.

@@ -1,9 +1,9 @@
 // Package ruler stores every tenant's rule groups, and evaluates them. Nothing in it needs control.
 //
 // A group is rows of its tenant's annex (library.go). The members of the shard that has those rows each read them (watch.go), and
-// agree which of them evaluates it (owners.go). That node runs a task for the group (group.go), which first recalls from the
-// tenant's rows what earlier evaluators have done (recall.go). It then evaluates the rules (evaluate.go, alerts.go), and
-// makes up recordings that were missed (makeup.go). Any node reports the outcome (report.go).
+// choose which of them evaluates it (owners.go, lease.go). That node runs a task for the group (group.go), which first recalls from the
+// tenant's rows what earlier evaluators have done (recall.go). It then evaluates the rules (evaluate.go, alerts.go), saves their rows
+// (save.go, pledge.go), and makes up recordings that were missed (debts.go, makeup.go). Any node reports the outcome (report.go).
 package ruler
 
 import (
@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,6 +19,7 @@ import (
 	"github.com/prometheus/prometheus/rules"
 
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
@@ -40,12 +42,6 @@ const (
 	maxMakingUp = 4
 )
 
-// RefusedError is the failure of a query or a write that may work later, and that says nothing of the tenant's rows.
-type RefusedError struct{ Err error }
-
-func (e *RefusedError) Error() string { return e.Err.Error() }
-func (e *RefusedError) Unwrap() error { return e.Err }
-
 // Config is what a Ruler is made of.
 type Config struct {
 	Runtime  sched.Runtime
@@ -62,6 +58,8 @@ type Config struct {
 	Query func(ctx context.Context, tenant, text string, at time.Time) (_ promql.Vector, warnings []string, _ error)
 	// Record saves samples within the tenant's limits. After an error that is no *RefusedError, the good ones are saved.
 	Record func(ctx context.Context, tenant string, samples promql.Vector) error
+	// RecordState is Record for the rows of alerts and the markers of ended rules, which none of those limits may refuse.
+	RecordState func(ctx context.Context, tenant string, samples promql.Vector) error
 	// Notify passes on alerts that fire or have resolved. It must not wait for their receiver.
 	Notify func(tenant, expr string, alerts []*rules.Alert)
 	// ExternalURL is for templates.
@@ -85,6 +83,8 @@ type Ruler struct {
 	metrics           metrics
 	// replan asks for the groups to be dealt again without waiting for the next tick.
 	replan sched.Signal
+	// resumed says that the node has started with groups on its disk, or has had to withdraw an offer.
+	resumed atomic.Bool
 
 	mu sync.Mutex
 	// shards has those of the node's shards that have an annex's rows, in order.
@@ -94,6 +94,10 @@ type Ruler struct {
 	groups map[string]map[ID]*group
 	// readings counts the changes to shards and to their heads.
 	readings int
+	// ended has the deletions whose series the node has marked, or is about to.
+	ended       map[ID]version
+	leases      leases
+	directories map[string]*directory
 }
 
 // New returns a Ruler, and registers the calls that it serves for other nodes.
@@ -104,11 +108,18 @@ func New(cfg Config) *Ruler {
 	r := &Ruler{
 		Config: cfg, rt: cfg.Runtime, tasks: sched.NewGroup(cfg.Runtime), replan: sched.NewSignal(),
 		loading: cfg.Shares.NewHalves(maxLoading), makingUp: cfg.Shares.NewHalves(maxMakingUp), memory: newHoldings(cfg.Memory, cfg.MemoryBytes),
-		peers: map[quorum.NodeID]*peer{}, groups: map[string]map[ID]*group{},
+		peers: map[quorum.NodeID]*peer{}, groups: map[string]map[ID]*group{}, directories: map[string]*directory{},
+		leases: leases{
+			run: cfg.Runtime.Uint64(), began: cfg.Runtime.Uptime(),
+			own: map[extent.Key]*group{}, given: map[quorum.NodeID]*votes{},
+			progress: map[extent.Key]notedProgress{}, pledges: map[extent.Key]heldPledges{},
+		},
 	}
 	r.evaluating = cfg.Shares.NewPlaces(maxEvaluating, pace.Most{pace.Alone: maxEvaluating / 2, pace.Light: maxEvaluating / 4, pace.Heavy: maxEvaluating / 8})
 	r.metrics = newMetrics(r)
+	r.resumed.Store(!r.Store.Known(extent.All, extent.LastingDay, extent.LastingDay).On(extent.LastingDay).IsEmpty())
 	offerMethod.Handle(cfg.Endpoint, r.serveOffer)
+	pledgeMethod.Handle(cfg.Endpoint, r.servePledge)
 	reportMethod.Handle(cfg.Endpoint, r.serveReport)
 	return r
 }

@@ -78,6 +78,12 @@ func StatusOf(err error) int {
 	return Classify(err).Status
 }
 
+// OverLimit reports whether a query failed because its tenant runs too many at once, or because it reached the tenant's timeout.
+func OverLimit(err error) bool {
+	_, timedOut := errors.AsType[timeoutError](err)
+	return timedOut || Classify(err).Status == http.StatusTooManyRequests
+}
+
 // MayPass reports whether a query failed for want of rows, room or time, and so may work later.
 func MayPass(err error) bool {
 	return slices.Contains([]int{http.StatusServiceUnavailable, http.StatusTooManyRequests, statusClientClosed}, Classify(err).Status)

@@ -1,0 +1,165 @@
+package ruler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// makeUpSpan and maxDebts bound what a group makes up, by age and by the number of slots.
+const makeUpSpan, maxDebts = time.Hour, 720
+
+// debt is a slot that some recording rules have missed.
+type debt struct {
+	slot int64
+	// before has, for each of those rules, the series that it last recorded before the slot.
+	before map[int]seriesSet
+	// lost has the rules that have given it up.
+	lost []int
+}
+
+func (d *debt) owes(i int) bool {
+	_, owes := d.before[i]
+	return owes
+}
+
+// owe notes a slot as missed by a recording rule.
+func (g *group) owe(slot int64, i int, before seriesSet) {
+	k, found := slices.BinarySearchFunc(g.debts, slot, func(d *debt, slot int64) int { return cmp.Compare(d.slot, slot) })
+	if !found {
+		g.debts = slices.Insert(g.debts, k, &debt{slot: slot, before: map[int]seriesSet{}})
+		g.r.metrics.owed.Inc()
+	}
+	g.debts[k].before[i] = before
+}
+
+// following returns the debt of the slot after the k-th debt's, if a rule owes that too.
+func (g *group) following(k, i int) *debt {
+	if k+1 < len(g.debts) && g.debts[k+1].slot == g.debts[k].slot+g.interval() && g.debts[k+1].owes(i) {
+		return g.debts[k+1]
+	}
+	return nil
+}
+
+// passOver leaves the k-th debt unpaid, so that the same series come before the next.
+func (g *group) passOver(k int) {
+	for i, before := range g.debts[k].before {
+		if next := g.following(k, i); next != nil {
+			next.before[i] = before
+		}
+	}
+}
+
+// oldestOwed returns the first slot that is still made up when another is due.
+func (g *group) oldestOwed(due int64) int64 {
+	return due - g.interval()*min(max(makeUpSpan.Milliseconds()/g.interval(), 2), maxDebts)
+}
+
+func (g *group) dropOldDebts(due int64) {
+	for len(g.debts) > 0 && g.debts[0].slot < g.oldestOwed(due) {
+		g.passOver(0)
+		g.debts = slices.Delete(g.debts, 0, 1)
+		g.r.metrics.owed.Dec()
+		g.r.metrics.givenUp.Inc()
+	}
+}
+
+// dropSettled drops the debts that no rule owes any more.
+func (g *group) dropSettled() {
+	g.debts = slices.DeleteFunc(g.debts, func(d *debt) bool {
+		if len(d.before) > 0 {
+			return false
+		}
+		if g.r.metrics.owed.Dec(); len(d.lost) > 0 {
+			g.r.metrics.givenUp.Inc()
+		} else {
+			g.r.metrics.madeUp.Inc()
+		}
+		return true
+	})
+}
+
+func (g *group) forgetDebts() {
+	g.r.metrics.owed.Sub(float64(len(g.debts)))
+	g.debts = nil
+}
+
+// renumberDebts keeps the debts of the rules that a change has left as they were, given their new places by their old.
+func (g *group) renumberDebts(kept map[int]int) {
+	for k, old := range g.debts {
+		d := &debt{slot: old.slot, before: map[int]seriesSet{}}
+		g.debts[k] = d
+		for was, before := range old.before {
+			if i, stays := kept[was]; stays && len(old.lost) == 0 {
+				d.before[i] = before
+			} else {
+				d.lost = []int{-1}
+			}
+		}
+	}
+	g.dropSettled()
+}
+
+// giveUpBetween counts the slots from one time to before another as given up.
+func (g *group) giveUpBetween(from, to int64) {
+	if from < to && slices.ContainsFunc(g.rules, func(r *rule) bool { return r.recording != nil }) {
+		g.r.metrics.givenUp.Add(float64((to - from) / g.interval()))
+	}
+}
+
+// skipTo notes that the slots up to one have not been evaluated when they were due.
+func (g *group) skipTo(last int64) {
+	if last <= g.done {
+		return
+	}
+	g.r.metrics.skipped.Add(float64((last - g.done) / g.interval()))
+	g.giveUpBetween(g.done+g.interval(), g.oldestOwed(last))
+	for slot := max(g.done+g.interval(), g.oldestOwed(last)); slot <= last; slot += g.interval() {
+		for i, r := range g.rules {
+			if r.recording != nil && r.done != slot {
+				g.owe(slot, i, r.series)
+			}
+		}
+	}
+	g.done = last
+	g.dropOldDebts(last)
+}
+
+// firstUnsettled returns the first slot that a node which takes the group over may have to make up.
+func (g *group) firstUnsettled(now, changed int64, known progress) int64 {
+	due := g.slotAt(now)
+	return max(g.slotAt(changed)+g.interval(), g.oldestOwed(due), g.slotAt(min(known.Settled, due)))
+}
+
+// oweGaps notes the slots from first on that a rule has missed, by its rows. Those are the slots in which one of its series has
+// neither a value nor a marker, and those in which it has no row at all, since an empty answer leaves none either. Unless the last
+// evaluator has told how far it came, the second kind would be most of a quiet rule's hour, so rows of other rules then excuse it.
+func (g *group) oweGaps(i int, own *ownRows, first int64, told bool) {
+	t, step := own.trace, g.interval()
+	// opened has by how many the series that lack a row grow at each time.
+	opened := map[int64]int{}
+	for _, e := range own.ends {
+		if opened[max(e.T+step, g.rowTime(first))]++; e.next != 0 {
+			opened[e.next]--
+		}
+	}
+	var before seriesSet
+	for slot, lacking, due := first, 0, g.slotAt(t.now); slot <= due; slot += step {
+		at := g.rowTime(slot)
+		lacking += opened[at]
+		wrote, excused := own.wroteAt(at), !told && t.times[at] && t.times[at+step] && !own.rivals.writeAt(at)
+		if owed := lacking > 0 || (!wrote && !excused); !owed || (slot == due && !wrote) || at <= g.written {
+			before = nil
+			continue
+		}
+		if before == nil {
+			before = own.series(func(e end) bool { return e.T < at && (e.next == 0 || e.next > at) })
+		}
+		g.owe(slot, i, before)
+	}
+}
+
+// lacks reports whether a rule owes a slot that lies within some milliseconds before another.
+func (g *group) lacks(i int, slot, reach int64) bool {
+	return reach > 0 && slices.ContainsFunc(g.debts, func(d *debt) bool { return d.slot < slot && slot-d.slot < reach+g.interval() && d.owes(i) })
+}

@@ -1,0 +1,132 @@
+package ruler
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/corvane-telemetry/stemma/internal/core/pattern"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+)
+
+// selector is one of a query's.
+type selector struct {
+	matchers []*labels.Matcher
+	guarded  pattern.Selector
+	// reach is how far back from the query's time it looks, in milliseconds, beside the lookback.
+	reach int64
+}
+
+func selectorsOf(expr parser.Expr) (selectors []selector) {
+	const always = math.MaxInt64 / 2
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
+		vector, ok := node.(*parser.VectorSelector)
+		if !ok {
+			return nil
+		}
+		back, unknown := vector.OriginalOffset, vector.Timestamp != nil || vector.OriginalOffsetExpr != nil
+		for _, outer := range path {
+			switch n := outer.(type) {
+			case *parser.MatrixSelector:
+				back, unknown = back+n.Range, unknown || n.RangeExpr != nil
+			case *parser.SubqueryExpr:
+				back, unknown = back+n.Range+n.OriginalOffset, unknown || n.Timestamp != nil || n.RangeExpr != nil || n.OriginalOffsetExpr != nil
+			}
+		}
+		s := selector{vector.LabelMatchers, pattern.GuardAll(vector.LabelMatchers), back.Milliseconds()}
+		if unknown {
+			s.reach = always
+		}
+		selectors = append(selectors, s)
+		return nil
+	})
+	return selectors
+}
+
+func (s selector) hasName() bool {
+	return slices.ContainsFunc(s.matchers, func(m *labels.Matcher) bool {
+		return m.Name == rows.MetricName && (m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp)
+	})
+}
+
+// matching runs a tenant's matchers in its turn. Once that has been stopped, everything counts as a match.
+type matching struct{ pay pattern.Pay }
+
+func (g *group) match(ctx context.Context, f func(matching)) {
+	turn := g.r.Shares.Turn(g.Tenant)
+	_ = turn.Begin(ctx) // fails only if ctx has ended, which the first payment shows
+	defer turn.End()
+	f(matching{func(int) error {
+		turn.Yield(ctx)
+		return ctx.Err()
+	}})
+}
+
+func (m matching) holds(s pattern.Selector, valueOf func(string) string) bool {
+	if m.pay(0) != nil {
+		return true
+	}
+	matches, err := s.Matches(valueOf, m.pay)
+	return matches || err != nil
+}
+
+// mayRead reports whether a selector may match a series that a rule writes.
+func (m matching) mayRead(s selector, o output) bool {
+	for i, matcher := range s.matchers {
+		values := o.metrics
+		if matcher.Name != rows.MetricName {
+			value, fixed := o.fixed[matcher.Name]
+			if values = []string{value}; !fixed {
+				continue
+			}
+		}
+		if !slices.ContainsFunc(values, func(value string) bool { return m.holds(s.guarded[i:i+1], func(string) string { return value }) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// reach returns how far back some selectors may read what a rule writes, and whether they may at all.
+func (m matching) reach(selectors []selector, o output) (reach int64, reads bool) {
+	for _, s := range selectors {
+		if m.mayRead(s, o) {
+			reach, reads = max(reach, s.reach), true
+		}
+	}
+	return reach, reads
+}
+
+// selects reports whether a rule's query selects any of some series.
+func (m matching) selects(r *rule, sets ...seriesSet) bool {
+	for _, set := range sets {
+		for _, key := range set.keys() {
+			if slices.ContainsFunc(r.selectors, func(s selector) bool { return m.holds(s.guarded, set[key].Get) }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// link notes which of a group's rules each may read.
+func (m matching) link(rules []*rule) {
+	for i, r := range rules {
+		r.reach = map[int]int64{}
+		r.readsAlerts = slices.ContainsFunc(r.selectors, func(s selector) bool { return s.hasName() && m.mayRead(s, output{metrics: alertMetrics}) })
+		for j, other := range rules {
+			switch reach, reads := m.reach(r.selectors, other.output); {
+			case !reads:
+			case j >= i:
+				r.readsAhead = append(r.readsAhead, j)
+			default:
+				if r.reads = append(r.reads, j); reach > 0 {
+					r.reach[j] = reach
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package ruler
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/rules"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+)
+
+// restoreAlerts gives an alerting rule the alerts that its rows show. Those that may be another's stay only if the rule's next answer has them.
+func (o *ownRows) restoreAlerts(ctx context.Context) {
+	firing := map[uint64]int64{}
+	for _, e := range slices.Concat(o.ends, o.doubted) {
+		if e.Metric.Get(rows.MetricName) == alertsMetric && e.Metric.Get(stateLabel) == rules.StateFiring.String() {
+			firing[o.rule.hashOf(e.Metric)] = e.T
+		}
+	}
+	var alerts, doubted []*rules.Alert
+	valueless := o.expansionAt(o.trace.now)
+	valueless.unable = errors.New("the rule has not been evaluated since its group changed hands")
+	for i, e := range slices.Concat(o.ends, o.doubted) {
+		// Alerts that the rule has dropped, as over its limit, are older than its others. Those of a group that was deleted ended with it.
+		if e.Metric.Get(rows.MetricName) != alertsSinceMetric || (len(o.ends) > 0 && e.T < o.ends[0].T) || o.slotOf(e.T) < o.trace.deletedUntil {
+			continue
+		}
+		a := o.alertOf(e, firing[o.rule.hashOf(e.Metric)] == e.T)
+		if o.describe(a, e.T) {
+			alerts = append(alerts, a)
+			continue
+		}
+		own := i < len(o.ends)
+		if !own {
+			// With no answer to go by, it had better fire than lapse.
+			if doubted = append(doubted, a); o.answerAt(e.T) != nil {
+				continue
+			}
+		}
+		a.Annotations = valueless.annotations(ctx, o.rule.alerting, promql.Sample{Metric: a.Labels, F: a.Value})
+		if slot := time.UnixMilli(o.slotOf(e.T)); a.State == rules.StateFiring && (a.FiredAt.Before(slot) || !own) {
+			a.LastSentAt = slot.Add(resendDelay) // Alertmanager has the true text for a while yet
+		}
+		alerts = append(alerts, a)
+	}
+	o.locked(func() {
+		o.rule.alerting.restore(alerts)
+		o.rule.alerting.doubted = doubted
+	})
+}
+
+// alertOf returns the alert of a row of ALERTS_FOR_STATE, less its value and annotations.
+func (o *ownRows) alertOf(e end, firing bool) *rules.Alert {
+	began := int64(e.F) * 1000 // the whole seconds of a slot
+	for _, epoch := range o.trace.epochs {
+		if slot := epoch.slotAt(int64(e.F)*1000 + 999); slot/1000 == int64(e.F) {
+			if began = slot; epoch.since <= slot {
+				break
+			}
+		}
+	}
+	set := labels.NewBuilder(e.Metric).Del(rows.MetricName).Labels()
+	a := &rules.Alert{State: rules.StatePending, Labels: set, Value: math.NaN(), ActiveAt: time.UnixMilli(began).UTC()}
+	if on, _ := o.trace.scheduleAt(e.T); firing {
+		waited, last := began+time.Duration(o.rule.For).Milliseconds(), e.T+on.offset
+		for _, epoch := range o.trace.epochs {
+			if on = epoch.schedule; epoch.since <= waited {
+				break
+			}
+		}
+		a.State, a.FiredAt = rules.StateFiring, time.UnixMilli(min(on.slotAt(waited+on.interval-1), last)).UTC()
+		a.ValidUntil = time.UnixMilli(last).Add(validFor * resendDelay)
+	}
+	return a
+}
+
+// describe gives an alert its value and annotations, which no row has, from the last answer up to a time that has the alert.
+// That is an earlier one if keep_firing_for holds it. It reports whether there is any.
+func (o *ownRows) describe(a *rules.Alert, last int64) bool {
+	on, _ := o.trace.scheduleAt(last)
+	hash, from := o.rule.hashOf(a.Labels), last
+	if kept := time.Duration(o.rule.KeepFiringFor).Milliseconds(); kept > 0 && a.State == rules.StateFiring {
+		from = max(last-kept-on.interval+1, a.FiredAt.UnixMilli()-on.offset)
+	}
+	for at, lacked := last, int64(0); at >= from; at -= on.interval {
+		if !o.trace.byRule[o.rule].times[at] { // it was not evaluated
+			continue
+		}
+		answer := o.answerAt(at)
+		if answer == nil {
+			break
+		}
+		if answer.has(hash) {
+			if a.Value, a.Annotations = answer.values[hash], answer.annotations[a.Labels.Hash()]; lacked != 0 {
+				a.KeepFiringSince = time.UnixMilli(lacked + on.offset).UTC()
+			}
+			return true
+		}
+		lacked = at
+	}
+	return false
+}
+
+// settleDoubts keeps the doubted alerts that an answer has, by their hashes, and drops the others with no notice.
+func (a *alerting) settleDoubts(answered map[uint64]labels.Labels) {
+	if len(a.doubted) == 0 {
+		return
+	}
+	dropped := map[uint64]bool{}
+	for _, alert := range a.doubted {
+		_, stays := answered[alert.Labels.Hash()]
+		dropped[alert.Labels.Hash()], alert.LastSentAt = !stays, time.Time{}
+	}
+	a.restore(slices.DeleteFunc(append(a.doubted, a.all()...), func(alert *rules.Alert) bool { return dropped[alert.Labels.Hash()] }))
+	a.doubted = nil
+}

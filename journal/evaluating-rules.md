@@ -12,16 +12,38 @@ A cluster without [rule groups](rule-groups-as-rows.md) must pay next to nothing
 | Control deals the groups | Rejected. Nothing would move while control is down, and control would hold 12,000 more records. |
 | A ring over all nodes, as in Mimir | Rejected. Every node would watch every other, and nearly every query would cross the network twice. |
 | All three members evaluate | Rejected. It costs three times as much. |
-| A lease for each group | Rejected. It is a write for each group every few seconds, and two evaluators are harmless anyway. |
+| A lease for each group | Rejected as a stored row, which is a write for each group every few seconds. One in memory was [added later](#one-answer-for-each-slot). |
 | **The members of the group's shard, ranked by a hash** | Chosen. |
 
 A member that has groups asks its partners every 1.5 s which shards they offer to evaluate, and takes over after 6 s of silence. One without groups asks nobody.
-No promise rests on their agreeing. A group's instants, its *slots*, follow from its name and interval, so two evaluators write the same rows and the store keeps them once.
+A group's instants, its *slots*, follow from its name and interval.
+
+### One answer for each slot
+
+Two evaluators were first taken to be harmless, since they write at the same instants. But late rows give them different answers, and both are stored.
+
+| Guard | Covers |
+|---|---|
+| A *lease*: a node's own vote and a partner's, for 5 s. Claims ride on the question for offers | A cut link, and a hand-over during an evaluation |
+| A *pledge*: the hash of each answer, given to a partner before its write. The first stands | A write that is stored after its lease has ended, as from a paused or killed node |
+
+Pledging the rows themselves would leave no gap, but would send every recording twice. Both guards are in memory, so they survive one member's restart and not two at once.
 
 ## Where the state is
 
 Prometheus restores `for` from its `ALERTS_FOR_STATE` rows, but only after two evaluations, and with a grace period that moves the alert's time. Copying the state between members would have been a second replication.
-A new evaluator instead reads the group's own `ALERTS` and `ALERTS_FOR_STATE` rows at its slots before it evaluates anything. Those rows do not say since when `keep_firing_for` has been waiting, so that wait begins again.
+A new evaluator instead reads the group's own `ALERTS` and `ALERTS_FOR_STATE` rows at its slots before it evaluates anything. It repeats the rule's last queries for the alerts' text, and for the wait of `keep_firing_for`.
+
+### Whose a row is
+
+Rows name no group, and a label that did would differ from Prometheus. Trusting only the rule's repeated answer would disown a series whenever late rows have changed that answer, and leave it without its marker.
+So a node first looks among the tenant's groups for a *rival*: a rule with the same name, compatible labels and a slot at that instant. Only then must the answer have the row.
+So must it if the series' rows are not an interval apart, which catches nearly every sender that writes the same name.
+
+### Outages
+
+An outage of a group's shard shows in the offers, since even the oldest is younger than the group's last evaluation. One of the shards that it reads shows in refusals that name absent nodes, or in failed writes.
+The wait is twice the outage, up to a minute, so that a brief refusal does not hold alerts back for long.
 
 ## How much of Prometheus is used
 
@@ -77,7 +99,7 @@ Each is one run. The cost is that a node keeps up only while its groups' evaluat
   A shard's three members make their first offers up to a second or two apart, so its first groups are evaluated by one member and at once move to another. That one had read the group's state while it
   waited for its own offer to begin, and did not read it again. It now does, which left 3 failures in 64 runs: it can still read the state just before the other's rows are saved. So a node now also
   begins no evaluation within half an interval, or 1.5 s, of losing the group. The unchanged test then passed 128 of 128. An evaluation that takes longer than that can still cost a new alert one interval.
-  Only a call between the two at each hand-over would prevent it, so the manual states it, and the test begins its alerts once all three members evaluate.
+  Only a call between the two at each hand-over would prevent it, so the manual states it, and the test begins its alerts once all three members evaluate. The lease has since become that call.
 - An independent test found four ways to fire or resolve an alert falsely, and one to lose recordings. Each now has a test.
   - A restore gives the rule groups first, and its marks on the days to come counted as accepted losses, so rules ran on the rows so far. Such a mark now refuses a rule.
   - After a takeover the due slot was evaluated before the missed ones were made up, so a range over the group's own recording was short. Those are now made up first, and the rule waits if that fails.

@@ -3,40 +3,39 @@ package main
 // rulerBugs each remove one thing that keeps rule groups, their alerts or their recordings right.
 var rulerBugs = []bug{
 	{"ruler: a refused query counts as an empty answer", "TestARefusedQueryResolvesNoAlert", []edit{
-		{"node/ruler/evaluate.go", "switch result.warnings = warnings; {", "err = nil\nswitch result.warnings = warnings; {"},
+		{"node/ruler/evaluate.go", "p.results[i].warnings = warnings", "p.results[i].warnings, err = warnings, nil"},
 	}},
 	{"ruler: a firing alert is not sent again", "TestARefusedQueryResolvesNoAlert", []edit{
-		{"node/ruler/alerts.go", "now.Sub(a.LastSentAt).Abs() < resendDelay", "!a.LastSentAt.IsZero()"},
+		{"node/ruler/send.go", "now.Sub(a.LastSentAt).Abs() < resendDelay", "!a.LastSentAt.IsZero()"},
 	}},
 	{"ruler: a takeover forgets the alerts", "TestAnotherNodeTakesOverAGroupAndItsPendingAlert", []edit{
-		{"node/ruler/recall.go", "r.alerting.restore(alerts)", "r.alerting.restore(alerts[:0])"},
+		{"node/ruler/restore.go", "o.rule.alerting.restore(alerts)", "o.rule.alerting.restore(alerts[:0])"},
 	}},
 	{"ruler: a takeover looks only at the present schedule", "TestATakeoverJustAfterAChangeOfScheduleKeepsTheAlerts", []edit{
-		{"node/ruler/recall.go", "if v.deleted() || replaced < from", "if true || replaced < from"},
+		{"node/ruler/trace.go", "if v == 0 || replaced <", "if true || replaced <"},
 	}},
 	{"ruler: a node that was cut off keeps its old state", "TestANodeThatWasCutOffLearnsThatItsAlertHasResolvedAndBegunAgain", []edit{
-		{"node/ruler/group.go", "if g.overtaken.Swap(false) {", "if false {"},
-		{"node/ruler/group.go", "g.stoodBy = true", ""},
-		{"node/ruler/owners.go", "case first(h.key, members) != r.View.Self() ||", "case (g == nil && first(h.key, members) != r.View.Self()) ||"},
+		{"node/ruler/group.go", "if g.overtaken.Swap(false) || (g.recalled &&", "if g.overtaken.Store(false); (false &&"},
+		{"node/ruler/owners.go", "case !own ||", "case (g == nil && !own) ||"},
 	}},
 	{"ruler: a node that has stood by keeps its old state", "TestAMemberThatIsReadyLastGoesOnFromWhatTheFirstHasDone", []edit{
-		{"node/ruler/group.go", "g.stoodBy = true", ""},
+		{"node/ruler/lease.go", "g.overtaken.Store(true)", ""},
 	}},
-	{"ruler: an evaluation begins just before a hand-over", "TestAMemberThatIsReadyLastGoesOnFromWhatTheFirstHasDone", []edit{
-		{"node/ruler/group.go", "now.Add(soon)", "now"},
+	{"ruler: a group is taken over during its evaluation", "TestAnAlertThatBeginsInASlowEvaluationKeepsItsStartThroughAHandOver", []edit{
+		{"node/ruler/lease.go", "if v.keys[key] && uptime", "if false && uptime"},
+		{"node/ruler/lease.go", "if overtaken || !r.isFree(c.Key) {", "if overtaken {"},
 	}},
-	{"ruler: each node has its own instants", "TestTwoEvaluatorsAtOnceRecordEachSlotOnce", []edit{
-		{"node/ruler/group.go", "int64(g.key.Lo % uint64(interval))", "int64((g.key.Lo + uint64(g.r.View.Self()[1])) % uint64(interval))"},
+	{"ruler: each node has its own instants", "TestAnotherNodeTakesOverAGroupAndItsPendingAlert", []edit{
+		{"node/ruler/group.go", "return scheduleOf(g.key, g.stored.Group)", "return scheduleOf(extent.Key{Lo: g.key.Lo + uint64(g.r.View.Self()[1])}, g.stored.Group)"},
 	}},
 	{"ruler: missed recordings are not made up", "TestAlertsStayAsTheyAreWhileQueriesAreRefusedAndRecordingsAreMadeUp", []edit{
-		{"node/ruler/group.go", "g.makeUp(ctx, untilNext())", ""},
+		{"node/ruler/group.go", "g.makeUp(unchanged, untilNext())", ""},
 	}},
 	{"ruler: a slot that is handed over counts as evaluated", "TestAGroupMovesOnceEachWayAndMissesNoSlotWhenAStandInComesAndGoes", []edit{
-		{"node/ruler/recall.go", "changed)), due-g.interval())", "changed)), due)"},
+		{"node/ruler/recall.go", "g.slotAt(now)-g.interval()), nil", "g.slotAt(now)), nil"},
 	}},
 	{"ruler: a slot that fell to another node counts as recorded", "TestNoSlotIsLeftOutWhenGroupsChangeHandsAgainAndAgain", []edit{
-		{"node/ruler/group.go", "if !g.r.isEvaluator(g.key, now.UnixMilli()) || !g.r.isEvaluator(g.key, now.Add(soon).UnixMilli()) {", "if !g.r.isEvaluator(g.key, slot) {\ng.done = max(g.done, slot)"},
-		{"node/ruler/group.go", "g.stoodBy = true", ""},
+		{"node/ruler/recall.go", "r.done = own.live(), 0; own.wroteAt(", "r.done = own.live(), 0; true || own.wroteAt("},
 	}},
 	{"ruler: all groups are evaluated at once", "TestGroupsWaitForEachOtherWhileQueriesAreSlow", []edit{
 		{"node/ruler/group.go", "g.makeUpFirst(ctx, slot)", "place.Leave()\ng.makeUpFirst(ctx, slot)"},
@@ -45,13 +44,14 @@ var rulerBugs = []bug{
 		{"node/ruler/owners.go", "willing = standsIn", "willing = evaluates"},
 	}},
 	{"ruler: an evaluation is dropped when its group moves", "TestAnEvaluationIsFinishedWhenItsGroupMoves", []edit{
-		{"node/ruler/group.go", "g.evaluate(g.outer, slot)", "g.evaluate(ctx, slot)"},
+		{"node/ruler/group.go", "g.evaluate(evaluating, slot)", "g.evaluate(ctx, slot)"},
+		{"node/ruler/recall.go", "own.wroteAt(g.rowTime(g.slotAt(now)))", "t.times[g.rowTime(g.slotAt(now))]"},
 	}},
 	{"ruler: a rule looks back on recordings that are owed", "TestARuleWaitsForTheRecordingsThatItLooksBackOn", []edit{
-		{"node/ruler/evaluate.go", "if p.lacks(r, j, p.slot) {", "if false {"},
+		{"node/ruler/evaluate.go", "if p.lacks(j, p.slot, reach) {", "if false {"},
 	}},
 	{"ruler: a deleted group ends another's series", "TestADeletedGroupsSeriesEndUnlessAnotherGroupGoesOnWithThem", []edit{
-		{"node/ruler/group.go", "continued.add(own)", "_ = own"},
+		{"node/ruler/ending.go", "if !e.continued && e.T", "if e.T"},
 	}},
 	{"ruler: loading the same group again leaves it below a failed change", "TestAConfirmedChangeOutranksOneThatFailedBeforeIt", []edit{
 		{"node/ruler/change.go", "return h.top > h.version || ", "return "},
@@ -60,7 +60,19 @@ var rulerBugs = []bug{
 		{"node/ruler/library.go", "if !gap.Final() {", "if !gap.Accepted {"},
 	}},
 	{"ruler: a takeover forgets what one rule owes", "TestWhatOneRuleHasMissedIsMadeUpAfterATakeover", []edit{
-		{"node/ruler/makeup.go", "(!hasRow && running[i])", "false"},
+		{"node/ruler/debts.go", "; !owed || (slot", "; !owed || t.times[at] || (slot"},
+	}},
+	{"ruler: a group resolves a rival's alert", "TestAGroupResolvesOnlyItsOwnAlerts", []edit{
+		{"node/ruler/recall.go", " && !o.rivals.mayWrite(e.Metric, e.T)", ""},
+	}},
+	{"ruler: a takeover changes an alert's text", "TestATakeoverKeepsTheWaitAndTheTextOfAnAlertThatIsKeptFiring", []edit{
+		{"node/ruler/restore.go", "kept > 0 && a.State", "false && a.State"},
+	}},
+	{"ruler: a made-up series does not end with the gap", "TestMadeUpRecordingsHaveTheirStaleMarkers", []edit{
+		{"node/ruler/makeup.go", "len(unknown) > 0 && next <=", "false && next <="},
+	}},
+	{"ruler: a pledge binds nobody", "TestAWriteThatIsStoredLongAfterATakeoverIsTheSlotsOnlyAnswer", []edit{
+		{"node/ruler/pledge.go", "if first.Answer != p.Answer {", "if false {"},
 	}},
 	{"ruler: a change is not announced", "TestAConfirmedChangeOutranksOneThatFailedBeforeIt", []edit{
 		{"node/ruler/change.go", "c.first.Add(h.series(), h.dated, uint64(h.version|intent)", "c.updates.Add(h.series(), h.dated, uint64(h.version|intent)"},

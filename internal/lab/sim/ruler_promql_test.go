@@ -1,0 +1,332 @@
+package sim_test
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	promrules "github.com/prometheus/prometheus/rules"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+	"github.com/zeebo/xxh3"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
+)
+
+// queried is a story whose rules are real PromQL. They read what rules have recorded from the cluster, and their other series from the story.
+type queried struct {
+	*story
+	*sim.Rulers
+	inputs []ruleInput
+	// delivered returns the time up to which the inputs' rows have arrived.
+	delivered func() time.Time
+	// onAnswer and onRecord, if set, may delay or fail a query once it has its answer, and a write before it begins.
+	onAnswer func(ctx context.Context, h *sim.Host, text string) error
+	onRecord func(ctx context.Context, h *sim.Host, samples promql.Vector) error
+	// notices has all that was sent to Alertmanager.
+	notices    []notice
+	registries []*prometheus.Registry
+}
+
+// ruleInput is a series with a row at every second. NaN stands for a stale marker.
+type ruleInput struct {
+	labels labels.Labels
+	value  func(at time.Time) float64
+}
+
+type notice struct {
+	*promrules.Alert
+	expr string
+}
+
+func playQueried(t *testing.T, tell func(*queried), changes ...setting) {
+	t.Helper()
+	play(t, func(s *story) { tellQueried(s, tell) }, append(changes, patientControl)...)
+}
+
+func tellQueried(s *story, tell func(*queried)) {
+	q := &queried{story: s, delivered: s.World.Now}
+	q.Rulers = s.StartRulers(q.adapt)
+	tell(q)
+	q.onAnswer = func(context.Context, *sim.Host, string) error { return context.Canceled } // so that the cluster comes to rest
+}
+
+func (q *queried) adapt(h *sim.Host, cfg *ruler.Config) {
+	registry := prometheus.NewRegistry()
+	cfg.Metrics, q.registries = registry, append(q.registries, registry)
+	cfg.Query = func(ctx context.Context, _, text string, at time.Time) (promql.Vector, []string, error) {
+		var refusal error
+		samples, err := evaluatePromQL(text, at, func(from, to int64, matchers []*labels.Matcher) []promql.Series {
+			series, err := recordedIn(ctx, cfg.Reader, from, to, matchers)
+			if err != nil {
+				refusal = &ruler.RefusedError{Err: err}
+			}
+			if cfg.View.Tenant(sim.Ruled).Deletion != nil {
+				return nil
+			}
+			return append(series, q.inputsIn(from, min(to, q.delivered().UnixMilli()), matchers)...)
+		})
+		if refusal != nil {
+			return nil, nil, refusal
+		}
+		if err == nil && q.onAnswer != nil {
+			err = q.onAnswer(ctx, h, text)
+		}
+		return samples, nil, err
+	}
+	for _, record := range []*func(context.Context, string, promql.Vector) error{&cfg.Record, &cfg.RecordState} {
+		save := *record
+		*record = func(ctx context.Context, tenant string, samples promql.Vector) error {
+			if q.onRecord != nil {
+				if err := q.onRecord(ctx, h, samples); err != nil {
+					return err
+				}
+			}
+			ctx, cancel := cfg.Runtime.WithTimeout(ctx, 10*time.Second)
+			defer cancel()
+			return save(ctx, tenant, samples)
+		}
+	}
+	cfg.Notify = func(_, expr string, alerts []*promrules.Alert) {
+		for _, a := range alerts {
+			q.notices = append(q.notices, notice{a, expr})
+		}
+	}
+}
+
+var ruleEngine = promql.NewEngine(promql.EngineOpts{MaxSamples: math.MaxInt32, Timeout: time.Hour, Parser: rulefile.Parser})
+
+type seriesSource func(from, to int64, matchers []*labels.Matcher) []promql.Series
+
+func evaluatePromQL(text string, at time.Time, source seriesSource) (promql.Vector, error) {
+	querier := &storage.MockQuerier{SelectMockFunction: func(_ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+		return &listedSeries{rest: source(hints.Start, hints.End, matchers)}
+	}}
+	return promrules.EngineQueryFunc(ruleEngine, &storage.MockQueryable{MockQuerier: querier})(context.Background(), text, at)
+}
+
+type listedSeries struct{ at, rest []promql.Series }
+
+func (l *listedSeries) Next() bool {
+	l.at, l.rest = l.rest, l.rest[min(1, len(l.rest)):]
+	return len(l.at) > 0
+}
+func (l *listedSeries) At() storage.Series                { return promql.NewStorageSeries(l.at[0]) }
+func (l *listedSeries) Err() error                        { return nil }
+func (l *listedSeries) Warnings() annotations.Annotations { return nil }
+
+func recordedIn(ctx context.Context, reader *query.Reader, from, to int64, matchers []*labels.Matcher) (all []promql.Series, _ error) {
+	answer, err := reader.Select(ctx, query.Request{Tenant: sim.Ruled, MinTime: from, MaxTime: to, Matchers: matchers})
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range answer.Series {
+		s.OnePerTime()
+		series := promql.Series{Metric: rows.DecodeLabels(s.Labels)}
+		for i, at := range s.Times {
+			series.Floats = append(series.Floats, promql.FPoint{T: at, F: math.Float64frombits(s.Values[i])})
+		}
+		all = append(all, series)
+	}
+	return all, nil
+}
+
+func matchesAll(set labels.Labels, matchers []*labels.Matcher) bool {
+	return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(set.Get(m.Name)) })
+}
+
+func (q *queried) inputsIn(from, to int64, matchers []*labels.Matcher) (all []promql.Series) {
+	for _, in := range q.inputs {
+		if !matchesAll(in.labels, matchers) {
+			continue
+		}
+		series := promql.Series{Metric: in.labels}
+		for at := (from + 999) / 1000 * 1000; at <= to; at += 1000 {
+			v := in.value(time.UnixMilli(at))
+			if math.IsNaN(v) {
+				v = math.Float64frombits(value.StaleNaN)
+			}
+			series.Floats = append(series.Floats, promql.FPoint{T: at, F: v})
+		}
+		all = append(all, series)
+	}
+	return all
+}
+
+// input adds a series, which is written as in PromQL.
+func (q *queried) input(series string, value func(at time.Time) float64) {
+	set, err := rulefile.Parser.ParseMetric(series)
+	q.NoError(err)
+	q.inputs = append(q.inputs, ruleInput{set, value})
+}
+
+// gauge adds a series, and returns a function that changes its value from then on.
+func (q *queried) gauge(series string, first float64) (set func(float64)) {
+	values, changes := []float64{first}, []time.Time{}
+	q.input(series, func(at time.Time) float64 {
+		passed, _ := slices.BinarySearchFunc(changes, at, time.Time.Compare)
+		return values[passed]
+	})
+	return func(v float64) { values, changes = append(values, v), append(changes, q.World.Now()) }
+}
+
+// busyPods adds the series load of three pods, of which another is the busiest at every second.
+func (q *queried) busyPods() {
+	for pod := range int64(3) {
+		q.input(fmt.Sprintf(`load{pod="%d"}`, pod), func(at time.Time) float64 { return float64((at.Unix() + pod) % 3) })
+	}
+}
+
+const queriedNamespace = "promql"
+
+func (q *queried) serving() *sim.Host { return q.Hosts[slices.IndexFunc(q.Hosts, (*sim.Host).Serving)] }
+
+// load loads a rule file, or one group.
+func (q *queried) load(format string, args ...any) {
+	file, err := rulefile.Parse(fmt.Appendf(nil, format, args...), rulefile.Limits{})
+	q.NoError(err)
+	q.NoError(q.Do(q.serving(), func(ctx context.Context, own *ruler.Ruler) error {
+		return own.Put(ctx, sim.Ruled, queriedNamespace, file.Groups, 1000)
+	}))
+}
+
+func (q *queried) deleteGroup(name string) {
+	q.NoError(q.Do(q.serving(), func(ctx context.Context, own *ruler.Ruler) error {
+		return own.Delete(ctx, ruler.ID{Tenant: sim.Ruled, Namespace: queriedNamespace, Name: name})
+	}))
+}
+
+// phaseOf returns how many milliseconds past a multiple of its interval a group is due.
+func phaseOf(group string, interval time.Duration) int64 {
+	id := xxh3.HashString128(sim.Ruled + "\x00" + queriedNamespace + "\x00" + group).Bytes()
+	head := labels.FromStrings(rows.MetricName, fmt.Sprintf("group1:%x", id), "tenant", sim.Ruled, "namespace", queriedNamespace, "group", group)
+	return int64(rows.NewSeries(rows.AnnexOf(sim.Ruled), rows.EncodeLabels(head)).Key.Lo % uint64(interval.Milliseconds()))
+}
+
+// inStep returns names of groups that are due at the same instants, as some of any few hundred are.
+func inStep(n int, interval time.Duration) (names []string) {
+	for i := 0; len(names) < n; i++ {
+		if name := fmt.Sprint("g", i); phaseOf(name, interval) == 300 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (q *queried) stateOf(group string) (state ruler.GroupState) {
+	q.NoError(q.Do(q.serving(), func(ctx context.Context, own *ruler.Ruler) error {
+		groups, _, err := own.Report(ctx, sim.Ruled)
+		if i := slices.IndexFunc(groups, func(g ruler.GroupState) bool { return g.Name == group }); i >= 0 {
+			state = groups[i]
+		}
+		return err
+	}))
+	return state
+}
+
+func (q *queried) evaluatorOf(group string) *sim.Host { return q.Host(q.stateOf(group).Node) }
+
+func (q *queried) besides(h *sim.Host) []*sim.Host {
+	return slices.DeleteFunc(slices.Clone(q.Hosts), func(other *sim.Host) bool { return other == h })
+}
+
+// down kills some hosts, and starts them again after a while.
+func (q *queried) down(length time.Duration, hosts ...*sim.Host) {
+	for _, h := range hosts {
+		h.Kill()
+	}
+	q.Sleep(length)
+	for _, h := range hosts {
+		h.Start()
+	}
+	for _, h := range hosts {
+		h.AwaitServing()
+	}
+}
+
+// downInTurn has every group change hands, and back.
+func (q *queried) downInTurn() {
+	for _, h := range q.Hosts {
+		q.down(15*time.Second, h)
+		q.Sleep(15 * time.Second)
+	}
+}
+
+// rowsOf returns the recorded rows of some series, markers included.
+func (q *queried) rowsOf(selector string) (all []promql.Series) {
+	matchers, err := rulefile.Parser.ParseMetricSelector(selector)
+	q.NoError(err)
+	q.NoError(q.serving().Do(func(ctx context.Context, n *node.Node) (err error) {
+		all, err = recordedIn(ctx, n.Reader, 0, q.World.Now().UnixMilli(), matchers)
+		return err
+	}))
+	return all
+}
+
+// valuesOf returns the recorded values of some series, in the order of their times.
+func (q *queried) valuesOf(selector string) (values []promql.FPoint) {
+	for _, s := range q.rowsOf(selector) {
+		values = append(values, slices.DeleteFunc(s.Floats, func(p promql.FPoint) bool { return value.IsStaleNaN(p.F) })...)
+	}
+	slices.SortStableFunc(values, func(a, b promql.FPoint) int { return int(a.T - b.T) })
+	return values
+}
+
+// current returns how many of some series a query sees at a time.
+func current(all []promql.Series, at int64) (n int) {
+	for _, s := range all {
+		after, _ := slices.BinarySearchFunc(s.Floats, at+1, func(p promql.FPoint, t int64) int { return int(p.T - t) })
+		if after > 0 && !value.IsStaleNaN(s.Floats[after-1].F) {
+			n++
+		}
+	}
+	return n
+}
+
+// oneAtEverySlot requires that some series together have one value at each slot up to the present, and that no other is current then.
+func (q *queried) oneAtEverySlot(selector string, interval time.Duration) {
+	values, all := q.valuesOf(selector), q.rowsOf(selector)
+	q.WithinDuration(q.World.Now(), time.UnixMilli(values[len(values)-1].T), interval+time.Second, selector)
+	for i, v := range values {
+		q.Equal(values[0].T+int64(i)*interval.Milliseconds(), v.T, "row %d of %s", i, selector)
+		q.Equal(1, current(all, v.T), "current series at row %d of %s", i, selector)
+	}
+}
+
+// sentAs returns the labels of the alerts that were sent in some state.
+func (q *queried) sentAs(state promrules.AlertState) []string {
+	found := map[string]bool{}
+	for _, n := range q.notices {
+		if n.State == state {
+			found[n.Labels.String()] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(found))
+}
+
+// counted adds up one of the rulers' counters, over all starts of all nodes.
+func (q *queried) counted(name string) (sum float64) {
+	for _, registry := range q.registries {
+		families, err := registry.Gather()
+		q.NoError(err)
+		for _, f := range families {
+			if f.GetName() == "stemma_ruler_"+name+"_total" {
+				sum += f.GetMetric()[0].GetCounter().GetValue()
+			}
+		}
+	}
+	return sum
+}

@@ -1,0 +1,300 @@
+package sim_test
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const busiestGroup = `{name: g%d, interval: 2s, rules: [{record: r%[1]d, expr: 'topk(1, load)'}]}`
+
+func (q *queried) loadBusiest(groups int) {
+	q.busyPods()
+	for i := range groups {
+		q.load(busiestGroup, i)
+	}
+	q.Sleep(15 * time.Second)
+}
+
+func (q *queried) oneBusiestAtEverySlot(groups int) {
+	for i := range groups {
+		q.oneAtEverySlot(fmt.Sprint("r", i), 2*time.Second)
+	}
+}
+
+// deliverLate has rows arrive late, so that a slot's answer depends on when it is evaluated.
+func (q *queried) deliverLate() {
+	q.delivered = func() time.Time { return q.World.Now().Add(-1500 * time.Millisecond) }
+}
+
+func TestAGroupMarksOnlyItsOwnSeriesStale(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		groups, intervals := inStep(8, 6*time.Second), []time.Duration{2 * time.Second, 6 * time.Second}
+		for i, g := range groups {
+			q.gauge(fmt.Sprintf(`up{service=%q}`, g), 1)
+			q.load(`{name: %[1]s, interval: %v, rules: [{record: copy, expr: 'up{service=%[1]q}'}]}`, g, intervals[i%2])
+		}
+		q.Sleep(20 * time.Second)
+		q.downInTurn()
+		for i, g := range groups {
+			own := fmt.Sprintf(`copy{service=%q}`, g)
+			q.oneAtEverySlot(own, intervals[i%2])
+			for _, row := range q.rowsOf(own)[0].Floats {
+				q.InDelta(1, row.F, 0, own)
+			}
+		}
+	})
+}
+
+func TestAnOutagesRecordingsWaitForItsRows(t *testing.T) {
+	for name, outage := range map[string]func(*queried){
+		"of the group's shard": func(q *queried) { q.down(time.Minute, q.Hosts...) },
+		"of what it reads": func(q *queried) {
+			for _, h := range q.Hosts {
+				q.drop(calls(h, "query."))
+			}
+			q.Sleep(time.Minute)
+			q.heal()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playQueried(t, func(q *queried) {
+				q.input("requests", func(at time.Time) float64 { return float64(10 * at.Unix()) })
+				q.load(`{name: g, interval: 2s, rules: [{record: rate, expr: 'sum(rate(requests[10s])) or vector(0)'}]}`)
+				q.Sleep(20 * time.Second)
+				stopped := q.World.Now()
+				q.delivered = func() time.Time { return stopped }
+				outage(q)
+				q.Sleep(30 * time.Second)
+				q.delivered = q.World.Now
+				q.Sleep(time.Minute)
+				q.oneAtEverySlot("rate", 2*time.Second)
+				for _, v := range q.valuesOf("rate") {
+					q.InDelta(10, v.F, 0.001)
+				}
+			})
+		})
+	}
+}
+
+func TestARuleThatReadsItselfOrALaterRuleIsNotMadeUp(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.gauge(`work{pod="a"}`, 1)
+		q.load(`{name: g, interval: 2s, rules: [{record: total, expr: '(sum(total) or vector(0)) + 10'}, {record: twice, expr: 2 * total},
+			{record: ping, expr: '(sum(pong) or vector(0)) + 1'}, {record: pong, expr: ping}, {record: work, expr: 'sum(work{pod!=""})'}]}`)
+		q.Sleep(20 * time.Second)
+		q.evaluatorOf("g").Kill()
+		q.Sleep(takeover)
+		for _, metric := range []string{"total", "twice", "ping", "pong"} {
+			values := q.valuesOf(metric)
+			q.Greater(len(values), 10)
+			for i, v := range values {
+				q.InDelta(values[0].F*float64(i+1), v.F, 0, metric)
+			}
+		}
+		q.oneAtEverySlot("work", 2*time.Second)
+		q.Positive(q.counted("iterations_given_up"))
+	})
+}
+
+func TestMadeUpRecordingsHaveTheirStaleMarkers(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.loadBusiest(3)
+		q.refuseQueries("load")
+		q.Sleep(time.Minute)
+		asked := 0
+		q.onAnswer = func(ctx context.Context, h *sim.Host, _ string) error { // so slots are made up out of order, and by several nodes
+			if asked++; asked%5 == 0 || !sched.Sleep(ctx, h.Process, 500*time.Millisecond) {
+				return errStoryRefuses
+			}
+			return nil
+		}
+		q.downInTurn()
+		q.onAnswer = nil
+		q.Sleep(takeover)
+		q.oneBusiestAtEverySlot(3)
+	})
+}
+
+func TestWithOneLinkCutEachSlotHasOneAnswer(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.deliverLate()
+		q.loadBusiest(12)
+		q.delay(400*time.Millisecond, calls(q.a, "query."))
+		q.cut(q.a, q.b)
+		q.Sleep(takeover)
+		q.heal()
+		q.Sleep(15 * time.Second)
+		q.oneBusiestAtEverySlot(12)
+	})
+}
+
+func TestWhatAQuietRuleMissesInATakeoverIsMadeUp(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		set := q.gauge("up", 1)
+		q.load(`{name: g, interval: 1s, rules: [{record: down, expr: up == 0}]}`)
+		q.Sleep(20 * time.Second)
+		q.evaluatorOf("g").Kill()
+		set(0)
+		q.Sleep(2 * time.Second)
+		set(1)
+		q.Sleep(takeover)
+		q.Len(q.valuesOf("down"), 2)
+	})
+}
+
+func TestARuleThatSharesItsNameIsMadeUpAfterATakeover(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.gauge(`reads{verb="read"}`, 1)
+		q.gauge(`writes{verb="write"}`, 1)
+		q.load(`{name: g, interval: 2s, rules: [{record: requests, expr: reads}, {record: requests, expr: writes}]}`)
+		q.Sleep(20 * time.Second)
+		q.refuseQueries("writes")
+		q.Sleep(10 * time.Second)
+		q.evaluatorOf("g").Kill()
+		q.onAnswer = nil
+		q.Sleep(takeover)
+		q.oneAtEverySlot(`requests{verb="read"}`, 2*time.Second)
+		q.oneAtEverySlot(`requests{verb="write"}`, 2*time.Second)
+	})
+}
+
+func TestADeletedGroupsSeriesEndThoughItsEvaluatorRestarts(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.load(`{name: g, interval: 5s, rules: [{record: one, expr: vector(1)}, {alert: One, expr: vector(1)}]}`)
+		q.Sleep(20 * time.Second)
+		last := q.evaluatorOf("g")
+		q.deleteGroup("g")
+		q.Sleep(3 * time.Second)
+		q.down(0, last)
+		q.Sleep(takeover)
+		all := q.rowsOf(`{__name__=~"one|ALERTS.*"}`)
+		q.Len(all, 3)
+		q.Zero(current(all, q.World.Now().UnixMilli()))
+		q.downInTurn()
+		q.Equal(fmt.Sprint(all), fmt.Sprint(q.rowsOf(`{__name__=~"one|ALERTS.*"}`)), "they are marked once")
+	})
+}
+
+func TestARemovedRulesSeriesEndThoughItsMarkersAreRefused(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		for _, killed := range []bool{false, true} {
+			q.load(`{name: g, interval: 5s, rules: [{record: kept, expr: vector(1)}, {record: removed, expr: vector(1)}]}`)
+			q.Sleep(20 * time.Second)
+			q.refuseWrites()
+			q.load(`{name: g, interval: 5s, rules: [{record: kept, expr: vector(1)}]}`)
+			q.Sleep(10 * time.Second)
+			if killed {
+				q.evaluatorOf("g").Kill()
+			}
+			q.onRecord = nil
+			q.Sleep(takeover)
+			q.Zero(current(q.rowsOf("removed"), q.World.Now().UnixMilli()))
+		}
+	})
+}
+
+func TestALongerQueryOffsetRecordsNoTimeTwice(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		const group = `{name: g, interval: 5s, query_offset: %v, rules: [{record: one, expr: vector(1)}]}`
+		q.load(group, "0s")
+		q.Sleep(time.Minute)
+		q.load(group, "42s")
+		q.Sleep(10 * time.Second)
+		q.evaluatorOf("g").Kill()
+		q.Sleep(time.Minute)
+		values, irregular := q.valuesOf("one"), 0
+		for i := 1; i < len(values); i++ {
+			if values[i].T-values[i-1].T != 5000 {
+				irregular++
+			}
+		}
+		q.Equal(1, irregular)
+	})
+}
+
+func TestARejectedRowFailsOnlyItsOwnRule(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.onRecord = func(_ context.Context, _ *sim.Host, samples promql.Vector) error {
+			if slices.ContainsFunc(samples, func(s promql.Sample) bool { return s.Metric.Get(rows.MetricName) == "bad" }) {
+				return errors.New("a row is rejected")
+			}
+			return nil
+		}
+		q.load(`{name: g, interval: 5s, rules: [{record: good, expr: vector(1)}, {record: bad, expr: vector(1)}]}`)
+		q.Sleep(15 * time.Second)
+		state := q.stateOf("g")
+		q.Empty(state.Rules[0].Error)
+		q.Equal("a row is rejected", state.Rules[1].Error)
+	})
+}
+
+func TestAWriteThatIsStoredLongAfterATakeoverIsTheSlotsOnlyAnswer(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.deliverLate()
+		q.loadBusiest(1)
+		q.onRecord = func(_ context.Context, h *sim.Host, _ promql.Vector) error { // its node is paused just before it
+			q.onRecord = nil
+			q.cut(h, q.besides(h)...)
+			sched.Sleep(context.Background(), h.Process, takeover)
+			q.heal()
+			return nil
+		}
+		q.Sleep(2 * takeover)
+		q.oneBusiestAtEverySlot(1)
+	})
+}
+
+func TestAMadeUpRecordingWaitsForThoseOfAnotherGroupThatItReads(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.input("clock", func(at time.Time) float64 { return float64(at.Unix()) })
+		q.load(`{name: first, interval: 2s, rules: [{record: copied, expr: clock}]}`)
+		q.Sleep(15 * time.Second)
+		q.load(`{name: second, interval: 2s, rules: [{record: age, expr: time() - copied}]}`)
+		q.Sleep(15 * time.Second)
+		q.refuseQueries("")
+		began := q.World.Now().UnixMilli()
+		q.Sleep(time.Minute)
+		ended := q.World.Now().Add(-2 * time.Second).UnixMilli()
+		q.slowQueries("clock", 500*time.Millisecond)
+		q.Sleep(time.Minute)
+		q.oneAtEverySlot("age", 2*time.Second)
+		for _, v := range q.valuesOf("age") {
+			q.True(v.T < began || v.T > ended || v.F <= 3, "it has read a row that was %v s old", v.F)
+		}
+	})
+}
+
+func TestAnAlertThatBeginsInASlowEvaluationKeepsItsStartThroughAHandOver(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		for i := range int64(40) { // one begins at every second
+			begins := q.World.Now().Unix() + 30 + i
+			q.input(fmt.Sprintf(`begun{i="%d"}`, i), func(at time.Time) float64 { return float64(min(max(at.Unix()-begins+1, 0), 1)) })
+		}
+		q.load(`{name: g, interval: 5s, rules: [{alert: Begun, expr: begun > 0}]}`)
+		q.Sleep(15 * time.Second)
+		first := q.evaluatorOf("g")
+		q.onRecord = func(ctx context.Context, h *sim.Host, _ promql.Vector) error {
+			sched.Sleep(ctx, h.Process, 7*time.Second)
+			return nil
+		}
+		q.down(takeover, first)
+		q.Sleep(2 * time.Minute)
+		starts := map[string]time.Time{}
+		for _, n := range q.notices {
+			starts[n.Labels.Get("i")] = cmp.Or(starts[n.Labels.Get("i")], n.ActiveAt)
+			q.Equal(starts[n.Labels.Get("i")], n.ActiveAt)
+		}
+		q.Len(starts, 40)
+	})
+}

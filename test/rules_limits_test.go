@@ -1,0 +1,41 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/api/rulesapi"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+)
+
+func TestATenantsLimitsSpareItsAlertsAndAreNoRefusalsOfTheCluster(t *testing.T) {
+	limits := filepath.Join(t.TempDir(), "limits.yml")
+	require.NoError(t, os.WriteFile(limits, []byte("tenants: {acme: {rows_per_second: 1, burst_rows: 1, labels_per_series: 2}}\n"), 0o600))
+	f := start(t, harness.Config{NodeFlags: []string{"--limits", limits}}, oneTenant)
+	succeed(t, f.operator("rules", "load", "--tenant", "acme", ruleFile(t, `
+name: g
+interval: 1s
+rules:
+  - {alert: Wide, expr: vector(1), labels: {a: a, b: b}}
+  - {record: one, expr: vector(1)}
+  - {record: two, expr: vector(2)}
+  - {record: three, expr: vector(3)}
+`)))
+	g := f.awaitGroup("acme", f.victim, "the rate to refuse a recording", func(g rulesapi.Group) bool {
+		return strings.Contains(g.Rules[1].LastError, "rows_per_second")
+	})
+	require.Empty(t, g.Rules[0].LastError)
+	state, err := f.d.Client.Query(f.ctx, f.victim.URL, "acme", `{alertname="Wide"}`, time.Now().UnixMilli())
+	f.must(err)
+	require.Len(t, state, 2)
+	evaluator := f.Nodes[slices.IndexFunc(f.Nodes, func(n *harness.Node) bool { return n.ID == g.Evaluator })]
+	failed, err := evaluator.Counter(f.ctx, "stemma_ruler_evaluations_failed_total")
+	f.must(err)
+	require.Positive(t, failed)
+}

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -37,7 +36,7 @@ func (c *drainCmd) drain(ctx context.Context, client drainer) (admin.Done, error
 	if done.Provisional {
 		progress("%s", done.Message)
 	}
-	_, err = poll(ctx, math.MaxInt64, func() (admin.Status, string, error) {
+	_, err = poll(ctx, forever, func() (admin.Status, string, error) {
 		status, err := client.Status(ctx)
 		if err != nil {
 			return status, "", err
@@ -45,7 +44,9 @@ func (c *drainCmd) drain(ctx context.Context, client drainer) (admin.Done, error
 		left, err := c.left(status)
 		return status, left, err
 	})
-	if err == nil && done.Provisional { // more nodes may have stored it by now
+	if err != nil {
+		return done, fmt.Errorf("%w; the drain goes on", err)
+	} else if done.Provisional { // more nodes may have stored it by now
 		done, err = client.Drain(ctx, c.Node, false)
 	}
 	if done.Message = fmt.Sprintf("%s holds nothing, and can be stopped and forgotten", c.Node); done.Provisional {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"strconv"
@@ -21,6 +22,9 @@ import (
 
 // pollInterval is how often a command that waits asks again, and reports progress.
 const pollInterval = time.Second
+
+// forever is the patience of a command that waits for as long as its node answers.
+const forever time.Duration = math.MaxInt64
 
 // operator is the flags that every operator command has.
 type operator struct {
@@ -105,7 +109,8 @@ func progress(format string, args ...any) { fmt.Fprintf(os.Stderr, format+"\n", 
 func poll[Reply any](ctx context.Context, patience time.Duration, ask func() (reply Reply, waitingFor string, err error)) (Reply, error) {
 	for start, shown := time.Now(), ""; ; {
 		reply, waitingFor, err := ask()
-		if errors.Is(err, syscall.ECONNREFUSED) && time.Since(start) < patience { // the node may be starting
+		paused := errors.Is(err, admin.ErrSilent) && patience != forever
+		if (paused || errors.Is(err, syscall.ECONNREFUSED)) && time.Since(start) < patience { // the node may be starting
 			waitingFor, err = err.Error(), nil
 		}
 		if err != nil || waitingFor == "" || time.Since(start) >= patience {

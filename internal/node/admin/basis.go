@@ -96,6 +96,8 @@ func routePrepare(mux *http.ServeMux, path string, prepare func(context.Context,
 
 // prepare makes a command's first call. It returns nil if the node is of a release that has none.
 func (c *Client) prepare(ctx context.Context, path string, form url.Values) (*Basis, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, lonePatience, ErrSilent)
+	defer cancel()
 	reply, err := call[prepared](ctx, c, http.MethodPost, path+prepareSuffix, form)
 	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Code == http.StatusNotFound {
 		return nil, nil

@@ -20,5 +20,5 @@ func (c *Client) AsTenant(ctx context.Context, name, method, path, contentType s
 	if contentType != "" {
 		req.Header.Set("Content-Type", contentType)
 	}
-	return c.do(req)
+	return c.doWatched(req)
 }

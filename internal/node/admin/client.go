@@ -120,7 +120,7 @@ func (c *Client) Run(ctx context.Context, job Job, node quorum.NodeID) (Done, er
 		job = Compact
 		form.Set("force", "true")
 	}
-	return call[Done](ctx, c, http.MethodPost, string(job), form)
+	return callUnbounded[Done](ctx, c, http.MethodPost, string(job), form)
 }
 
 // Flush returns once every row that the node has committed is in a part.
@@ -166,12 +166,16 @@ func (c *Client) Throttle(ctx context.Context, bytesPerSecond int64) (Done, erro
 
 // Verify compares the rows of every shard's members. progress may be nil.
 func (c *Client) Verify(ctx context.Context, progress func(Verification)) (Verification, error) {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	silence := time.AfterFunc(lonePatience, func() { end(ErrSilent) })
+	defer silence.Stop()
 	body, err := c.send(ctx, http.MethodPost, Prefix+"verify", nil)
 	if err != nil {
 		return Verification{}, err
 	}
 	defer body.Close()
-	for lines := json.NewDecoder(body); ; {
+	for lines := json.NewDecoder(body); ; silence.Reset(lonePatience) {
 		var v Verification
 		if err := lines.Decode(&v); err != nil {
 			return v, fmt.Errorf("verify broke off: %w", err)
@@ -197,6 +201,13 @@ func (c *Client) Request(ctx context.Context, method, path string) error {
 }
 
 func call[Reply any](ctx context.Context, c *Client, method, path string, form url.Values) (Reply, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, callLimit, ErrSilent)
+	defer cancel()
+	return callUnbounded[Reply](ctx, c, method, path, form)
+}
+
+// callUnbounded is call for work that takes as long as it takes.
+func callUnbounded[Reply any](ctx context.Context, c *Client, method, path string, form url.Values) (Reply, error) {
 	var reply Reply
 	body, err := c.send(ctx, method, Prefix+path, form)
 	if err != nil {
@@ -218,15 +229,20 @@ func (c *Client) send(ctx context.Context, method, path string, form url.Values)
 	if len(form) > 0 {
 		path += "?" + form.Encode()
 	}
-	return c.sendBody(ctx, method, path, nil)
+	return c.sendWith(ctx, c.doWatched, method, path, nil)
 }
 
+// sendBody leaves it to the caller to notice a node that has frozen.
 func (c *Client) sendBody(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
+	return c.sendWith(ctx, c.do, method, path, body)
+}
+
+func (c *Client) sendWith(ctx context.Context, do func(*http.Request) (*http.Response, error), method, path string, body io.Reader) (io.ReadCloser, error) {
 	req, err := http.NewRequestWithContext(ctx, method, c.base+path, body)
 	if err != nil {
 		return nil, err
 	}
-	resp, err := c.do(req)
+	resp, err := do(req)
 	if err != nil {
 		return nil, err
 	}

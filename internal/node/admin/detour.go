@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -18,15 +18,13 @@ import (
 // through another. If it reaches no other it goes on waiting, since the node may only be paused.
 
 const (
-	// While a step waits, its node is probed after each probePause, and has probeLimit to answer.
-	probePause, probeLimit = 5 * time.Second, 10 * time.Second
 	// othersTried is how many nodes are tried each time that the present one does not answer.
 	othersTried = 3
-	// lonePatience is how long a silent node is waited for if no other has been named yet.
-	lonePatience = time.Minute
+	// resendAfter is how long a step waits before it is sent again, if other nodes may be answering the probes. It doubles each time.
+	resendAfter = 45 * time.Second
 )
 
-var errSilent = errors.New("it does not answer; name another node with --addr")
+var errResend = errors.New("the step is to be sent again")
 
 // detour chooses the node that takes the steps of one command.
 type detour struct {
@@ -37,45 +35,48 @@ type detour struct {
 
 // stepAround is takeStep, through whichever node answers.
 func stepAround[Reply any](ctx context.Context, d *detour, path string, req any) (*Reply, error) {
-	for {
+	for limit := resendAfter; ; {
 		via := d.via.Load()
+		resend := time.Now().Add(limit)
 		watched, end := context.WithCancelCause(ctx)
-		go func() { end(d.watch(watched, via)) }()
+		go func() { end(d.watch(watched, via, resend)) }()
 		reply, err := takeStep[Reply](watched, via, path, req)
 		end(nil)
 		if _, refused := errors.AsType[*Error](err); err == nil || refused || ctx.Err() != nil {
 			return reply, err
 		}
-		if errors.Is(context.Cause(watched), errSilent) {
-			return nil, fmt.Errorf("%s: %w", via.base, errSilent)
-		}
-		if !d.leaves(ctx, via) {
+		switch cause := context.Cause(watched); {
+		case errors.Is(cause, ErrSilent):
+			return nil, fmt.Errorf("%s: %w", via.base, ErrSilent)
+		case errors.Is(cause, errResend):
+			limit *= 2
+		case !d.leaves(ctx, via):
 			return nil, err
 		}
 	}
 }
 
 // watch returns once a step should no longer wait for a node.
-func (d *detour) watch(ctx context.Context, via *Client) error {
+func (d *detour) watch(ctx context.Context, via *Client, resend time.Time) error {
 	for heard := time.Now(); sched.Sleep(ctx, sched.Real, probePause); {
 		switch {
 		case via.answers(ctx):
-			heard = time.Now()
+			if heard = time.Now(); !heard.Before(resend) && !d.isNode(via) {
+				return errResend
+			}
 		case d.leave(ctx, via):
 			return nil
 		case d.first.Load() == nil && time.Since(heard) >= lonePatience:
-			return errSilent
+			return ErrSilent
 		}
 	}
 	return nil
 }
 
-func (c *Client) answers(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeLimit)
-	defer cancel()
-	err := c.Request(ctx, http.MethodGet, "/-/healthy")
-	_, refused := errors.AsType[*Error](err)
-	return err == nil || refused
+// isNode reports whether a client is known to call one node, and no load balancer.
+func (d *detour) isNode(via *Client) bool {
+	first := d.first.Load()
+	return first != nil && slices.Contains(first.URLs, via.base)
 }
 
 // leaves reports whether a step that broke off can be taken through another node.

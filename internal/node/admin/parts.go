@@ -74,7 +74,7 @@ func (a *Admin) Run(ctx context.Context, job Job, node quorum.NodeID) (Done, err
 	if err != nil {
 		return Done{}, err
 	}
-	done, err := jobMethod.Call(ctx, a.cfg.Endpoint, a.cfg.View.Addr(node), &job)
+	done, err := ask.Endless(ctx, a.peers, jobMethod, node, &job, lonePatience)
 	if err != nil {
 		return Done{}, fmt.Errorf("%s on %s: %w", job, node, err)
 	}

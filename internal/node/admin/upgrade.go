@@ -95,7 +95,7 @@ func (c *Client) FinishUpgrade(ctx context.Context) (Done, error) {
 	if failure, ok := errors.AsType[*Error](err); ok && failure.Code == http.StatusNotFound {
 		return done, errEarlierNode
 	}
-	return done, err
+	return done, unanswered(err, "the upgrade may have been finished")
 }
 
 // Versions is the part of Status that says what each process runs.

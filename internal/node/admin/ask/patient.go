@@ -29,15 +29,26 @@ var (
 // A call to this node itself may go on after that, so its request must stay as it is.
 func Long[Req, Reply any](ctx context.Context, p Peers, m rpc.Method[Req, Reply], node quorum.NodeID, req *Req) (*Reply, error) {
 	ctx, cancel := p.Runtime.WithTimeout(ctx, longLimit+pingLimit)
+	defer cancel()
+	return whileAnswering(ctx, p, node, pingLimit, func(ctx context.Context) (*Reply, error) { return detached(ctx, p, m, node, req) })
+}
+
+// Endless is for a call with no limit of its own. It ends once the node has been silent for some time.
+func Endless[Req, Reply any](ctx context.Context, p Peers, m rpc.Method[Req, Reply], node quorum.NodeID, req *Req, silence time.Duration) (*Reply, error) {
+	return whileAnswering(ctx, p, node, silence, func(ctx context.Context) (*Reply, error) { return m.Call(ctx, p.Endpoint, p.View.Addr(node), req) })
+}
+
+func whileAnswering[Reply any](ctx context.Context, p Peers, node quorum.NodeID, silence time.Duration, call func(context.Context) (*Reply, error)) (*Reply, error) {
+	ctx, cancel := context.WithCancel(ctx)
 	silent, watcher := false, sched.NewGroup(p.Runtime)
 	watcher.Go(func() {
 		for !silent && sched.Sleep(ctx, p.Runtime, pingPause) {
-			_, err := One(ctx, p, Ping, node, &struct{}{}, pingLimit)
+			_, err := One(ctx, p, Ping, node, &struct{}{}, silence)
 			silent = err != nil && ctx.Err() == nil
 		}
 		cancel()
 	})
-	reply, err := detached(ctx, p, m, node, req)
+	reply, err := call(ctx)
 	cancel()
 	if watcher.Wait(); err != nil && silent {
 		err = errSilent

@@ -55,13 +55,15 @@ type Server struct {
 	store  *store.Store
 	budget *pace.Budget
 	// reading bounds the slices in memory.
-	reading *sched.Semaphore
+	reading  *sched.Semaphore
+	laggards laggards
 }
 
 // NewServer returns a Server that already answers those of other nodes.
 func NewServer(peers ask.Peers, receiver *salvage.Receiver, reader *query.Reader, st *store.Store, budget *pace.Budget) *Server {
 	s := &Server{Receiver: receiver, peers: peers, reader: reader, store: st, budget: budget}
 	s.reading = sched.NewSemaphore(peers.Runtime, readsAtOnce)
+	s.laggards.until = map[quorum.NodeID]time.Duration{}
 	read.Handle(peers.Endpoint, s.serveRead)
 	return s
 }
@@ -139,7 +141,7 @@ func (s *Server) Read(ctx context.Context, need *query.Need) (*Slices, error) {
 	}
 	var likely, unlikely []quorum.NodeID
 	for _, n := range need.Holders {
-		if e := s.peers.Endpoint; e.Suspect(n) || e.Slow(n) {
+		if e := s.peers.Endpoint; e.Suspect(n) || e.Slow(n) || s.laggards.has(n, s.peers.Runtime.Uptime()) {
 			unlikely = append(unlikely, n)
 		} else {
 			likely = append(likely, n)
@@ -164,13 +166,18 @@ func (s *Server) Read(ctx context.Context, need *query.Need) (*Slices, error) {
 	return nil, errors.New(strings.Join(reasons, "; "))
 }
 
-// readWhileWell is readFrom, but ends with errUnwell if the holder is found unwell meanwhile. A node with a hung disk still answers pings.
+// readWhileWell is readFrom, but ends with errUnwell if the holder is found unwell, or lags. A node with a hung disk still answers pings.
 func (s *Server) readWhileWell(ctx context.Context, holder quorum.NodeID, need *query.Need) (*Slices, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	unwell, watcher := false, sched.NewGroup(s.peers.Runtime)
 	watcher.Go(func() {
-		for !unwell && sched.Sleep(ctx, s.peers.Runtime, checkHolderEvery) {
+		rt := s.peers.Runtime
+		for began := rt.Uptime(); !unwell && sched.Sleep(ctx, rt, checkHolderEvery); {
 			unwell = s.peers.Endpoint.Slow(holder)
+			if now := rt.Uptime(); now-began >= holderPatience {
+				s.laggards.add(holder, now)
+				unwell = true
+			}
 		}
 		cancel()
 	})

@@ -257,7 +257,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	n.Admin = admin.New(admin.Config{
 		Runtime: background, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Keeper: n.Keeper,
 		Credentials: cfg.Credentials, Fetcher: n.Fetcher, Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,
-		Reader: n.Reader, Quota: n.Quota, Budget: n.Budget, Unchecked: n.unsampled,
+		Reader: n.Reader, Quota: n.Quota, Budget: n.Budget, Unchecked: n.unsampled, Labels: n.labels,
 	})
 	n.countMemory(cfg)
 	n.watchdog = &watchdog{rt: rt, log: log, probes: n.probes()}

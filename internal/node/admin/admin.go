@@ -32,6 +32,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/compact"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -51,6 +52,7 @@ type Config struct {
 	View        *member.View
 	Session     *member.Session
 	Store       *store.Store
+	Labels      *labelindex.Index
 	Repairer    *repair.Repairer
 	Fetcher     *fetch.Fetcher
 	Keeper      *keep.Keeper
@@ -89,7 +91,7 @@ func New(cfg Config) *Admin {
 	a := &Admin{Verifier: verify.New(peers, cfg.Store), Spares: &Spares{store: cfg.Store}, cfg: cfg, peers: peers}
 	a.Salvager = salvage.NewReceiver(peers, cfg.Session, cfg.Store, cfg.Budget)
 	a.Backups = backup.NewServer(peers, a.Salvager, cfg.Reader, cfg.Store, cfg.Budget)
-	a.Usage = usage.New(peers, cfg.Store, cfg.Reader, cfg.Budget)
+	a.Usage = usage.New(peers, cfg.Store, cfg.Labels, cfg.Reader, cfg.Budget)
 	a.overview = cache[control.Overview]{rt: cfg.Runtime, ask: a.askControl, lifetime: overviewLifetime}
 	a.controls = cache[[]control.Process]{rt: cfg.Runtime, ask: a.canvass, lifetime: overviewLifetime}
 	a.summary = cache[summary]{rt: cfg.Runtime, ask: a.summarize, lifetime: summaryLifetime}

@@ -40,7 +40,7 @@ func (b *Builder) discardPurged(ctx context.Context) {
 			if s.cleanOf.version == b.purging.version {
 				continue
 			}
-			if has, err := s.hasPurged(b.purging.purges); has {
+			if has, err := s.hasPurged(b.purging.purges, s.cleanOf.purges); has {
 				index.discard(s)
 			} else if err == nil {
 				s.cleanOf = b.purging
@@ -49,13 +49,13 @@ func (b *Builder) discardPurged(ctx context.Context) {
 	}
 }
 
-func (s *Stored) hasPurged(purges tenant.Purges) (has bool, err error) {
+func (s *Stored) hasPurged(purges, cleanOf tenant.Purges) (has bool, err error) {
 	if err := s.open(); err != nil {
 		return false, err
 	}
 	from := s.Reader()
 	defer func() { from.Close(err) }()
-	return hasPurged(s.File(), from, purges, s.cleanOf.purges)
+	return hasPurged(s.File(), from, purges, cleanOf)
 }
 
 // hasPurged reports whether a section lists a tenant and begins before its purge's line. The file is known to be clean of some earlier purges.

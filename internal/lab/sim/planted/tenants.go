@@ -48,10 +48,13 @@ var tenantBugs = []bug{
 		{"node/admin/tenants.go", "would.Rules[0].Version == 0", "would == nil"},
 	}},
 	{"tenants: rows in a log count as gone", "TestUsageWarnsOfADeletedTenantInALog", []edit{
-		{"node/admin/usage/remnants.go", "append(stored, logged...)", "append(stored, logged[:0]...)"},
+		{"node/admin/usage/remnants.go", "(stored, logged, ", "(stored, logged[:0], "},
 	}},
 	{"tenants: rows in files that cannot be queried count as gone", "TestUsageWarnsOfADeletedTenantInAQuarantinedFile", []edit{
-		{"node/admin/usage/remnants.go", "append(stored, logged...)", "append(stored[:0], logged...)"},
+		{"node/admin/usage/remnants.go", "(stored, logged, ", "(stored[:0], logged, "},
+	}},
+	{"tenants: labels count as gone", "TestTheSearchForAPurgedTenantFindsItsLabels", []edit{
+		{"node/admin/usage/remnants.go", "logged, labelled)", "logged, labelled[:0])"},
 	}},
 	{"tenants: label files stay", "TestDeletingNowClearsPartsLogsAndLabelFilesInAMinute", []edit{
 		{"storage/labelindex/builder.go", "	b.discardPurged(ctx)\n", ""},

@@ -19,15 +19,20 @@ import (
 
 var remnantsMethod = rpc.NewMethod[tenant.Purges, []store.Remnant]("usage.remnants")
 
-// serveRemnants returns one file for each tenant of which any has rows. Rows go from the log to the bucket, so it looks in that order.
+// serveRemnants returns one file for each tenant of which any has rows.
+// They go from the log to the bucket, and their labels from there to label files, so it looks in that order.
 func (c *Counter) serveRemnants(ctx context.Context, purges *tenant.Purges) (*[]store.Remnant, error) {
 	logged, err := c.store.LoggedRemnants(ctx, *purges, true)
 	if err != nil {
 		return nil, err
 	}
 	stored, err := c.store.StoredRemnants(ctx, *purges)
+	if err != nil {
+		return nil, err
+	}
+	labelled, err := c.labels.Remnants(ctx, *purges)
 	seen := map[string]bool{}
-	return new(slices.DeleteFunc(append(stored, logged...), func(r store.Remnant) (again bool) {
+	return new(slices.DeleteFunc(slices.Concat(stored, logged, labelled), func(r store.Remnant) (again bool) {
 		again, seen[r.Tenant] = seen[r.Tenant], true
 		return again
 	})), err

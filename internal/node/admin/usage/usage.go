@@ -17,6 +17,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -87,6 +88,7 @@ func (t Totals) addAll(other Totals) {
 type Counter struct {
 	peers  ask.Peers
 	store  *store.Store
+	labels *labelindex.Index
 	reader *query.Reader
 	budget *pace.Budget
 	// weighing lets one count of bytes run at a time, and guards weights.
@@ -99,9 +101,9 @@ type Counter struct {
 }
 
 // New returns a Counter, and registers the calls that it serves for other nodes.
-func New(peers ask.Peers, store *store.Store, reader *query.Reader, budget *pace.Budget) *Counter {
-	c := &Counter{peers: peers, store: store, reader: reader, budget: budget, weighing: sched.NewSemaphore(peers.Runtime, 1), weights: map[lineage.PartID][]weight{}}
-	c.polling = sched.NewSemaphore(peers.Runtime, 1)
+func New(peers ask.Peers, store *store.Store, labels *labelindex.Index, reader *query.Reader, budget *pace.Budget) *Counter {
+	c := &Counter{peers: peers, store: store, labels: labels, reader: reader, budget: budget, weights: map[lineage.PartID][]weight{}}
+	c.weighing, c.polling = sched.NewSemaphore(peers.Runtime, 1), sched.NewSemaphore(peers.Runtime, 1)
 	trafficMethod.Handle(peers.Endpoint, c.serveTraffic)
 	pingMethod.Handle(peers.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 	storedMethod.Handle(peers.Endpoint, c.serveStored)

@@ -43,6 +43,8 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 		return err
 	case len(restored.Backup.Damage) > 0:
 		return fmt.Errorf("backup %s is damaged, and only its intact rows were restored", restored.Backup.ID)
+	case restored.Incomplete != "":
+		return errors.New(restored.Incomplete)
 	}
 	return checkRestoredAny(req, restored)
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
 // overrun fails if the backups have rows that the cluster cannot take, because a repeated deletion has purged their times.
@@ -22,4 +24,14 @@ func (r *restoration) overrun(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+// incomplete says why a restore that has given all it can is not whole, if that is so.
+func (r *restoration) incomplete() string {
+	if slices.ContainsFunc(r.manifest.Gaps, func(g place.Gap) bool { return !g.Accepted && r.isSelected(g) }) {
+		return fmt.Sprintf("backup %s is partial, and the rows in its gaps were not restored", r.manifest.ID)
+	} else if r.sameCluster() && len(r.report.Deleted) > 0 && (r.req.Tenant == "" || slices.Contains(r.report.Deleted, r.req.Tenant)) {
+		return "the backup has rows that tenants saved after their purge, and those tenants are not reopened here"
+	}
+	return ""
 }

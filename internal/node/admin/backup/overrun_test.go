@@ -80,3 +80,18 @@ func TestASecondDeletionErasesWhatWasSavedSinceTheFirst(t *testing.T) {
 		s.Zero(s.filesWith("acme"))
 	})
 }
+
+func TestARestoreOfAPartialBackupIsIncomplete(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.newCluster(threeDays...)
+		source.lost = threeDays[:1]
+		restored, err := s.newCluster().restore(source.mustBackUp(), "")
+		s.NoError(err)
+		s.Contains(restored.Incomplete, "is partial")
+
+		source.lost = nil
+		restored, err = s.newCluster().restore(source.mustBackUp(), "")
+		s.NoError(err)
+		s.Empty(restored.Incomplete)
+	})
+}

@@ -46,6 +46,8 @@ type Restored struct {
 	Days    []extent.Day `json:"days"`
 	Expired []extent.Day `json:"days_expired"`
 	Lasting
+	// Incomplete, if set, says why the cluster may still lack some of what was asked for.
+	Incomplete string `json:"incomplete,omitempty"`
 	// Cuts are the deletions whose rows were left out.
 	Cuts []place.Cut `json:"left_out,omitempty"`
 	// Deleted has the tenants that were left out because this cluster has deleted them.
@@ -123,6 +125,7 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 	if len(r.report.Backup.Damage) > 0 {
 		r.report.Backup.State = place.Damaged
 	}
+	r.report.Incomplete = r.incomplete()
 	return r.report, errors.Join(shortcoming, r.overrun(ctx))
 }
 

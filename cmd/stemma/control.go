@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -102,7 +104,7 @@ func (c *controlCmd) Run(ctx context.Context) error {
 	_, etcdPort, _ := net.SplitHostPort(c.EtcdListen) // etcd.New reports a bad address
 	store, err := etcd.New(etcd.Config{
 		Dir: c.Dir, Peers: c.Control, Addr: addr, Listen: c.EtcdListen, Advertise: cmp.Or(c.EtcdAdvertise, net.JoinHostPort(host, etcdPort)),
-		Credentials: credentials, Endpoint: endpoint, Log: log,
+		Credentials: credentials, Endpoint: endpoint, Log: log, Restart: func() { restart(ctx, log) },
 	})
 	if err != nil {
 		return err
@@ -127,4 +129,16 @@ func (c *controlCmd) Run(ctx context.Context) error {
 		tasks.Go(func() error { return c.serveHTTP(ctx, credentials, metrics, ready) })
 	}
 	return tasks.Wait()
+}
+
+// restart runs the program anew under the same process id, unless it is being stopped. The pause keeps a loop of that slow.
+func restart(ctx context.Context, log *slog.Logger) {
+	if !sched.Sleep(ctx, sched.Real, time.Second) {
+		return
+	}
+	program, err := os.Executable()
+	if err == nil {
+		err = syscall.Exec(program, os.Args, os.Environ()) //nolint:gosec // this very program
+	}
+	log.Error("cannot start again", "err", err)
 }

@@ -19,6 +19,7 @@ import (
 
 // serveHTTP serves a control process's metrics, profiles and probes.
 func (c *controlCmd) serveHTTP(ctx context.Context, credentials *creds.Credentials, metrics *prometheus.Registry, ready func() error) error {
+	ready = promptly(ready)
 	exportMembership(metrics, len(c.Control), ready)
 	listener, err := credentials.Listen(c.MetricsListen)
 	if err != nil {
@@ -39,6 +40,33 @@ func (c *controlCmd) serveHTTP(ctx context.Context, credentials *creds.Credentia
 		return err
 	}
 	return nil
+}
+
+// probeLimit is how long a probe waits to learn whether the process is ready.
+const probeLimit = 500 * time.Millisecond
+
+// promptly bounds a check of readiness. etcd keeps its members locked while it writes a change of them, which a hung disk never ends.
+func promptly(ready func() error) func() error {
+	turn := make(chan struct{}, 1) // so that checks which hang do not pile up
+	return func() error {
+		ctx, cancel := context.WithTimeout(context.Background(), probeLimit)
+		defer cancel()
+		result := make(chan error, 1)
+		select {
+		case turn <- struct{}{}:
+			go func() {
+				result <- ready()
+				<-turn
+			}()
+		case <-ctx.Done():
+		}
+		select {
+		case err := <-result:
+			return err
+		case <-ctx.Done():
+			return errors.New("it waits for its disk")
+		}
+	}
 }
 
 // withToken admits only requests that have a token, or only those that have an admin's, if the cluster has credentials.

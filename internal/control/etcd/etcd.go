@@ -62,6 +62,8 @@ type Config struct {
 	Credentials       *creds.Credentials
 	Endpoint          *rpc.Endpoint
 	Log               *slog.Logger
+	// Restart replaces the process with a new one, and returns only if it cannot.
+	Restart func()
 }
 
 // Store is a control.KV. It has no leader until Run has made it part of a quorum.
@@ -113,8 +115,22 @@ func (s *Store) enoughVoters() int { return enoughVoters(len(s.cfg.Peers)) }
 
 func enoughVoters(processes int) int { return max(processes-1, 1) }
 
-// Run keeps this process a member until ctx ends. It fails only if etcd cannot run here.
+// Run keeps this process a member until ctx ends. It waits out a full disk, and fails only if etcd cannot run here.
 func (s *Store) Run(ctx context.Context) error {
+	for {
+		err := s.run(ctx)
+		if err == nil || !tellsOfFullDisk(err.Error()) {
+			return err
+		}
+		s.founded.Store(nil)
+		s.cfg.Log.Error("waiting for room on the disk to start etcd", "err", err)
+		if !sched.Sleep(ctx, sched.Real, remindEvery) {
+			return nil
+		}
+	}
+}
+
+func (s *Store) run(ctx context.Context) error {
 	if err := barEarlierReleases(s.cfg.Dir); err != nil {
 		return err
 	}

@@ -93,7 +93,7 @@ func start(cfg Config, members []string, founding bool) (*member, error) {
 	e.MaxRequestBytes = maxTransactionBytes
 	e.SnapshotCount, e.SnapshotCatchUpEntries = logEntries, logEntries
 	e.AutoCompactionMode, e.AutoCompactionRetention = embed.CompactorModePeriodic, "1m"
-	e.LogLevel = "dpanic" // what etcd calls errors are peers that restart
+	e.ZapLoggerBuilder = embed.NewZapLoggerBuilder(cfg.logger())
 	if c := cfg.Credentials; c != nil {
 		e.PeerTLSInfo = transport.TLSInfo{
 			CertFile: c.Path(creds.PeerFile), KeyFile: c.Path(creds.PeerFile), TrustedCAFile: c.Path(creds.CAFile),

@@ -63,7 +63,9 @@ type Controller struct {
 	wake   sched.Signal
 	active atomic.Pointer[term]
 	// replaced is set while this process would be active, had others not taken the place of its KV.
-	replaced atomic.Pointer[error]
+	replaced atomic.Pointer[replacement]
+	// resume has the next takeover go on although the KV was replaced. Only Run uses it.
+	resume bool
 }
 
 // New returns a Controller that serves control's calls on cfg.Endpoint.
@@ -108,8 +110,8 @@ func serve[Req, Reply any](c *Controller, m rpc.Method[Req, Reply], f func(*term
 		if t := c.active.Load(); t != nil && leader == c.cfg.Addr {
 			return f(t, ctx, req)
 		}
-		if err := c.Replaced(); err != nil {
-			return nil, err
+		if r := c.replaced.Load(); r != nil {
+			return nil, r.refuse(req, c.cfg.Runtime.Uptime())
 		}
 		c.wake.Notify()
 		if leader == "" || leader == c.cfg.Addr || rpc.Caller(ctx) == Name {
@@ -129,22 +131,10 @@ func (c *Controller) Run(ctx context.Context) {
 		if c.cfg.KV.Leader() != c.cfg.Addr {
 			c.cfg.Runtime.Wait(ctx, c.wake, leaderPoll)
 		} else if err := c.lead(ctx); errors.Is(err, ErrReplaced) {
-			c.standDown(ctx, err)
+			c.resume = c.standDown(ctx, err)
 		} else if err != nil && ctx.Err() == nil {
 			c.cfg.Log.Warn("not the active controller", "err", err)
 			sched.Sleep(ctx, c.cfg.Runtime, leaderPoll)
-		}
-	}
-}
-
-// standDown refuses every call for as long as this process leads a KV that has been replaced.
-func (c *Controller) standDown(ctx context.Context, why error) {
-	c.cfg.Log.Error("not the active controller", "err", why)
-	c.replaced.Store(&why)
-	defer c.replaced.Store(nil)
-	for kv, founding := c.cfg.KV, c.cfg.KV.Founding(); kv.Leader() == c.cfg.Addr && kv.Founding() == founding; {
-		if !sched.Sleep(ctx, c.cfg.Runtime, leaderPoll) {
-			return
 		}
 	}
 }
@@ -166,7 +156,7 @@ func (c *Controller) Unready() error {
 // Replaced returns an error if this process leads others, and a node has told them that they have been replaced.
 func (c *Controller) Replaced() error {
 	if why := c.replaced.Load(); why != nil {
-		return *why
+		return why
 	}
 	return nil
 }
@@ -174,8 +164,8 @@ func (c *Controller) Replaced() error {
 // lead takes over, and is active until something fails.
 func (c *Controller) lead(ctx context.Context) error {
 	defer c.cfg.Endpoint.SetCluster(0) // only the active process knows the records; the others pass on their callers' identity
-	t, err := takeOver(ctx, c.cfg, c.metrics)
-	if err != nil {
+	t, err := takeOver(ctx, c.cfg, c.metrics, c.resume)
+	if c.resume = false; err != nil {
 		return err
 	}
 	c.cfg.Log.Info("this is the active controller", "epoch", t.state.Load().Epoch)

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"math"
 	"reflect"
 	"slices"
 
@@ -18,19 +17,6 @@ type branchV6 struct {
 	tenure Tenure
 	// control is set if the table is control's own, and all its changes were made once half the shards had been compared.
 	control *state
-}
-
-// parting returns the last epoch that two tenures are known to have in common.
-func (t Tenure) parting(o Tenure) quorum.Epoch {
-	eras := func(t Tenure) []PastEra { return append([]PastEra{{Era: t.Era, Until: math.MaxInt64}}, t.Past...) }
-	for _, ours := range eras(t) {
-		for _, theirs := range eras(o) {
-			if ours.Era == theirs.Era {
-				return min(ours.Until, theirs.Until)
-			}
-		}
-	}
-	return 0
 }
 
 // knowsUpTo returns the version up to which the changes of o have led to b, or were overruled by its rebuild.

@@ -49,6 +49,10 @@ type head struct {
 	Inherited quorum.Epoch `cbor:"14,keyasint,omitempty"`
 	// Successor is the tenure that has replaced it, if a node has told of one.
 	Successor *Tenure `cbor:"15,keyasint,omitempty"`
+	// Resumed counts the tenures that began without a founding of the KV, once a Successor had gone.
+	Resumed uint64 `cbor:"60,keyasint,omitempty"`
+	// MovedBy is the ID of the last tenure that took other addresses.
+	MovedBy uint64 `cbor:"61,keyasint,omitempty"`
 	// Ordered is the version of the Orders. DrainOnReturn has the draining nodes for which a rebuild had no entry.
 	Ordered       quorum.Epoch    `cbor:"16,keyasint,omitempty"`
 	DrainOnReturn []quorum.NodeID `cbor:"17,keyasint,omitempty"`

@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -37,7 +37,7 @@ var Announce = rpc.NewMethod[Identity, Empty]("control.announce")
 
 // Tenure is the time in which one founding of the KV has the records. The zero Tenure is none.
 type Tenure struct {
-	// ID is what KV.Founding returns.
+	// ID is what KV.Founding returns, unless control has ever resumed (replaced.go).
 	ID uint64 `cbor:"1,keyasint"`
 	// Rank is above that of each tenure which this one is known to follow.
 	Rank uint64 `cbor:"2,keyasint"`
@@ -77,6 +77,19 @@ func (t Tenure) SeenFrom(o Tenure) Tenure {
 	return t
 }
 
+// parting returns the last epoch that two tenures are known to have in common.
+func (t Tenure) parting(o Tenure) quorum.Epoch {
+	eras := func(t Tenure) []PastEra { return append([]PastEra{{Era: t.Era, Until: math.MaxInt64}}, t.Past...) }
+	for _, ours := range eras(t) {
+		for _, theirs := range eras(o) {
+			if ours.Era == theirs.Era {
+				return min(ours.Until, theirs.Until)
+			}
+		}
+	}
+	return 0
+}
+
 // Outranks reports whether a node that follows o would leave it for t.
 func (t Tenure) Outranks(o Tenure) bool { return t.Rank > o.Rank || (t.Rank == o.Rank && t.ID > o.ID) }
 
@@ -109,23 +122,26 @@ func (d *draft) beginTenure(id uint64, addrs []string) error {
 		next.Past = append([]PastEra{{Era: last.Era, Until: d.Epoch}}, last.Past[:min(len(last.Past), keptEnded-1)]...)
 	}
 	if !slices.Equal(next.Addrs, last.Addrs) {
-		d.Tenure, d.Serial = next.after(last, moveGap), d.Serial+moveGap
+		d.Tenure, d.Serial, d.MovedBy = next.after(last, moveGap), d.Serial+moveGap, id
 	} else if id != last.ID {
 		d.Tenure = next.after(last, 1)
 	}
 	if id != last.ID {
 		d.Inherited = d.Epoch
 	}
-	if s := d.Successor; s != nil && (d.Tenure.movedTo(*s) || d.Tenure.endedBy(*s)) {
-		return errReplacedBy(s)
+	if s := d.Successor; s != nil && (d.movedTo(*s) || d.Tenure.endedBy(*s)) {
+		return d.errReplaced()
 	}
 	d.Successor = nil
 	return nil
 }
 
-func errReplacedBy(t *Tenure) error {
-	return fmt.Errorf("%w by those at %s; stop them, or if those are gone for good, start all of these on empty directories",
-		ErrReplaced, strings.Join(t.Addrs, ","))
+// movedTo reports whether o has taken control from the state's tenure to other addresses. It has not if an operator has just given
+// this one its addresses, most of which were o's: control was then restored from a backup, and o's other machines are no quorum.
+func (s *state) movedTo(o Tenure) bool {
+	shared := slices.DeleteFunc(slices.Clone(o.Addrs), func(addr string) bool { return !slices.Contains(s.Tenure.Addrs, addr) })
+	restored := s.MovedBy == s.Tenure.ID && !o.knows(s.Tenure.ID) && 2*len(shared) > len(o.Addrs)
+	return s.Tenure.movedTo(o) && !restored
 }
 
 // rivalled reports whether a node would refuse this tenure's answers. A control without records has none to give.
@@ -141,7 +157,7 @@ func (t *term) contest(ctx context.Context, id Identity) error {
 	s, err := t.transact(ctx, func(d *draft) error {
 		switch {
 		case !d.rivalled(id):
-		case d.Tenure.movedTo(id.Tenure), id.Start > 0 && d.Tenure.endedBy(id.Tenure):
+		case d.movedTo(id.Tenure), id.Start > 0 && d.Tenure.endedBy(id.Tenure):
 			d.Successor = &id.Tenure
 		case d.Tenure.endedBy(id.Tenure):
 			// A disk may be from a copy of the cluster, so its word ends neither this tenure nor its successor.
@@ -152,7 +168,7 @@ func (t *term) contest(ctx context.Context, id Identity) error {
 		return nil
 	})
 	if err == nil && s.Successor != nil {
-		return errReplacedBy(s.Successor)
+		return s.errReplaced()
 	}
 	return err
 }
@@ -195,12 +211,20 @@ func (s *state) forked(id Identity) bool {
 		!quorum.Rivals(id.Generation, s.Generation)
 }
 
+// forkedEarlier is forked for a rival of one of the tenures that led to this one. A restart of control must not hide that fork.
+func (s *state) forkedEarlier(id Identity) bool {
+	parting := s.Tenure.parting(id.Tenure)
+	own := slices.ContainsFunc(s.Tenure.Past, func(p PastEra) bool { return p.Era == id.Tenure.Era })
+	return id.Start > 0 && !own && parting > 0 && id.Told > parting && !quorum.Rivals(id.Generation, s.Generation)
+}
+
 // forkedSince reports whether all that the witnesses know better was told to them by the given tenure, or by one after it.
 func (s *state) forkedSince(tenure uint64, ahead []*Testimony) bool {
 	// Those that follow this one have it from their peers.
 	ahead = slices.DeleteFunc(slices.Clone(ahead), func(w *Testimony) bool { return w.Start > 0 && w.Tenure.ID == s.Tenure.ID })
 	return len(ahead) > 0 && !slices.ContainsFunc(ahead, func(w *Testimony) bool {
-		return !s.forked(w.Identity) || (w.Tenure.ID != tenure && !slices.Contains(w.Tenure.Ended, tenure))
+		forked := s.forked(w.Identity) || s.forkedEarlier(w.Identity)
+		return !forked || (w.Tenure.ID != tenure && !slices.Contains(w.Tenure.Ended, tenure))
 	})
 }
 

@@ -86,7 +86,7 @@ type transaction struct {
 }
 
 // takeOver loads the state and writes to it, which fences the controller before.
-func takeOver(ctx context.Context, cfg Config, m *metrics) (*term, error) {
+func takeOver(ctx context.Context, cfg Config, m *metrics, resume bool) (*term, error) {
 	loading, cancel := cfg.Runtime.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	founding := cfg.KV.Founding()
@@ -114,7 +114,10 @@ func takeOver(ctx context.Context, cfg Config, m *metrics) (*term, error) {
 	}
 	d := s.draft(undated)
 	d.Writer, d.Serial = cfg.Runtime.Uint64(), d.Serial+1
-	if err := d.beginTenure(founding, cfg.Peers); err != nil {
+	if resume && d.Successor != nil {
+		d.Resumed++
+	}
+	if err := d.beginTenure(founding+d.Resumed<<32, cfg.Peers); err != nil {
 		return nil, err
 	}
 	if len(s.Tenure.Addrs) > 0 && !slices.Equal(s.Tenure.Addrs, d.Tenure.Addrs) {
@@ -142,8 +145,8 @@ func (t *term) run(ctx context.Context) error {
 		if t.Runtime.Wait(ctx, t.queued, tick) {
 			err = t.commitQueue(ctx)
 		}
-		if successor := t.state.Load().Successor; successor != nil {
-			err = errReplacedBy(successor)
+		if s := t.state.Load(); s.Successor != nil {
+			err = s.errReplaced()
 		}
 	}
 	t.end()

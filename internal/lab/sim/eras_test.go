@@ -9,7 +9,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
@@ -115,18 +114,16 @@ func TestRule16OldControlMachinesThatRestartDoNotUndoTheirSuccessorsMove(t *test
 	}, nodes(6))
 }
 
-func TestKnownControlDoesNotYieldToOldMachinesThatRestart(t *testing.T) {
-	bug.Fails(t, "control-yields-to-old-machines", `the new machines have stood down`, func(t *testing.T) {
-		play(t, func(s *story) {
-			old := s.ReplaceTwoControlsInPlace()
-			s.part(old, s.Hosts...)
-			s.Sleep(30 * time.Second) // for the nodes to follow the new machines
-			old.Kill()
-			old.Start()
-			s.startBesideTheOldMachines(old)
-			s.True(s.Control.Active(), "the new machines have stood down")
-		}, nodes(6))
-	})
+func TestControlDoesNotYieldToOldMachinesThatRestart(t *testing.T) {
+	play(t, func(s *story) {
+		old := s.ReplaceTwoControlsInPlace()
+		s.part(old, s.Hosts...)
+		s.Sleep(30 * time.Second) // for the nodes to follow the new machines
+		old.Kill()
+		old.Start()
+		s.startBesideTheOldMachines(old)
+		s.True(s.Control.Active(), "the new machines have stood down")
+	}, nodes(6))
 }
 
 // doubtBeforeTheOldMachines has a and b lose a write with their disks, and register with the old control machines.

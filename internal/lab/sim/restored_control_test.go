@@ -3,8 +3,6 @@ package sim_test
 import (
 	"testing"
 	"time"
-
-	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 )
 
 // restoreControlOnANewMachine starts control from a backup, with one machine replaced. between happens after the backup.
@@ -27,8 +25,6 @@ func TestControlIsRestoredWhileAMachineIsReplaced(t *testing.T) {
 	play(t, func(s *story) { s.restoreControlOnANewMachine(func() {}) })
 }
 
-func TestKnownControlIsRestoredFromBeforeAnotherMachineWasReplaced(t *testing.T) {
-	bug.Fails(t, "restored-control-stands-down", `the only control has stood down`, func(t *testing.T) {
-		play(t, func(s *story) { s.restoreControlOnANewMachine(func() { s.ReplaceControl(2) }) })
-	})
+func TestControlIsRestoredFromBeforeAnotherMachineWasReplaced(t *testing.T) {
+	play(t, func(s *story) { s.restoreControlOnANewMachine(func() { s.ReplaceControl(2) }) })
 }

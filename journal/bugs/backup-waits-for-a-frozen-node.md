@@ -7,5 +7,5 @@
   Any node can take any step, and any step can be repeated, so nothing else changed.
 - **Rejected.** Simply giving up on a silent node. It cannot be told from one that is paused, so a nightly backup that outlasts a pause would fail. The command gives up only if it has not yet heard of any other node.
 - **Cost.** One probe every 5 s for each step that is that slow. The command's token may go to a node that `--addr` did not name, though never without TLS if `--addr` has it.
-- **Left.** Nodes of 0.6.0 name no others, and a machine that reaches only one node or a load balancer waits as before. A read can still wait two minutes for a holder whose disk hangs only on reads.
+- **Left.** Nodes of 0.6.0 name no others, and a machine that reaches only one node waits as before. Load balancers and hung reads were [fixed later](backup-waits-for-a-hung-holder.md).
 - **Tests.** `TestAStepGoesAroundANodeThatDoesNotAnswer`, `TestAStepNoticesAFrozenNode` and `TestABackupOutlivesItsNode`.

@@ -12,6 +12,6 @@ its disks with the nodes, no node could start meanwhile, and nothing could be pu
 **Cost.** About 30 MiB on each control disk, and a look at the free space every 50 ms.
 
 **Left.** A program that takes every byte as soon as it is free still makes etcd panic, and can take what a start has freed. So can a full disk that lasts until etcd's log has used up its two segments.
-The process must then be restarted, as the shipped unit does. etcd has no way to survive a failed write.
+etcd has no way to survive a failed write, so the process then [starts itself again](control-exits-on-full-disk.md).
 
 **Test.** `TestControlStartsOnAFullDiskOrWaitsForRoom`, which needs root. Giving up the reserve while running was tried only by a script.

@@ -7,14 +7,16 @@ Once the old ones are switched off there is no control, until all the new proces
 
 **Cause.** A control that meets a later tenure at its own addresses takes itself for old copies of control's disks, and goes on.
 
-**Fixed in part.** Old machines that have run on know better, since the later tenure names theirs as ended. They stood down for a running node, but outranked the tenure of one that was starting. They now refuse that start.
+**First fix.** Old machines that have run on know better, since the later tenure names theirs as ended. They stood down for a running node, but outranked the tenure of one that was starting. They now refuse that start.
 The cost is that a disk from a copy of the cluster, which ran at the same addresses, is refused until control is restarted.
 
 Old machines that such a start sends into a rebuild no longer give out their new rank in the answer to a waiting heartbeat, since [a rebuild ends those](short-while-rebuild-waits.md).
 
-**Open.** Old machines that have restarted have the bytes of control's disks put back from a backup, and those must go on. The two controls have the same addresses and cannot call each other.
-The new ones could outrank them in turn, but then two controls would take the nodes from each other for as long as both ran, so that was not tried.
+**Second fix.** Old machines that have restarted have the bytes of control's disks put back from a backup, and those must go on. So the new ones still stand down, but count the nodes that keep calling.
+If the successor has their own addresses, and most nodes have called for 20 s, they begin a new tenure, as a restart of them all would. Only one of two controls can have most nodes, so they do not take turns.
 
-**Tests.** `TestRule16AStartDoesNotBringBackControlMachinesThatWereReplaced`. `TestKnownControlDoesNotYieldToOldMachinesThatRestart` is expected to fail.
+That alone put every shard in doubt, as the restart by hand had. The rebuild looked for a fork only since the present tenure began. It also looks where the two tenures' pasts part.
 
-In the simulator, restarting the new processes afterwards can leave every shard in doubt.
+**Cost.** Control is down for those 20 s.
+
+**Tests.** `TestRule16AStartDoesNotBringBackControlMachinesThatWereReplaced`, `TestControlDoesNotYieldToOldMachinesThatRestart` and `TestTwoControlsAtTheSameAddressesDoNotTakeTurns`.

@@ -1,6 +1,6 @@
 # A restored control can stand down for machines that are gone
 
-**Open.** Found by an independent test of control.
+**Found by** an independent test of control.
 
 **How it shows.** Control is backed up, one of its machines is replaced, and it is restarted. Later it is started from that backup while another machine is replaced.
 It says that it has been replaced by the processes at its former addresses, and a restart does not cure that. Running nodes go on, and no answer is wrong.
@@ -12,4 +12,8 @@ Starting all its processes on empty directories works, as the message says.
 But such sets can both run: of three machines two are replaced, one of them at its old address. If the old two then restarted, they would outrank their successors.
 That would widen [control-yields-to-old-machines](control-yields-to-old-machines.md), in which two controls run at once, so it was left out.
 
-**Tests.** `TestKnownControlIsRestoredFromBeforeAnotherMachineWasReplaced` is expected to fail. `TestControlIsRestoredWhileAMachineIsReplaced` leaves out the first replacement, and passes.
+**Fix.** That rule, but only for the very tenure that took other addresses, and only against one that does not know it. Old machines that restart have not moved, so they still stand down.
+
+**Cost.** One number in control's head. A restored control that restarts before any node has reached it still stands down.
+
+**Test.** `TestControlIsRestoredFromBeforeAnotherMachineWasReplaced`.

@@ -1,0 +1,9 @@
+# Operators' commands waited for ever on a frozen node
+
+- **Found by** a review of the code.
+- **How it showed.** Every command but a backup's steps hung until the node woke. So did a flush, a compaction or a scrub of another node that had frozen. The runbook's rolling upgrade went on after a failed restart or status.
+- **Cause.** The client had no time limit. In the runbook, a bare `wait` and a substitution in `for` hide failures from `set -e`.
+- **Fix.** A call probes its node while it waits, and ends after a minute of silence. It says whether the change may have been made. Since other nodes may answer the probes behind a load balancer, a first call has a minute, `verify` a minute for each line, and other calls ten.
+- **Cost.** One probe every 5 s for a call that is that slow.
+- **Left.** A flush, a compaction or a scrub has no limit, so through a load balancer it still waits for a frozen node.
+- **Tests.** `TestNoCommandWaitsForEverOnAFrozenNode`, `TestAJobRunsForAsLongAsItsNodeAnswers` and `TestAJobEndsIfItsNodeFallsSilent`.

@@ -5,5 +5,7 @@
 - **Cause.** Tables of cluster version 6 have no history, so the higher version won unless control's present tenure had made the rule.
 - **Fix.** Each table's holder follows a tenure, whose past says where two tables part. If both have changed a rule since, control's confirmed one prevails over an era that it has left.
   Otherwise the rule keeps the rows and is unconfirmed, and `tenants confirm` works before the finish. A node also takes from its peers only as unconfirmed what would reverse a rule of control's.
-- **Cost.** Before the finish, a node that is cut off from control answers 503 for rows that were hidden meanwhile, if their tenant already had a rule. No format changes: release 0.6.0 ignores the claim, and so keeps the rows.
+  And peers name the eras that their control has left, so the node with the failed command refuses what it would hide until it reaches control.
+- **Cost.** Before the finish, a node that is cut off from control answers 503 for rows that were hidden meanwhile, if their tenant already had a rule. Replies between nodes then carry up to 130 bytes more, once any tenant has a rule. No format changes: release 0.6.0 ignores the claim, and so keeps the rows.
+- **Left.** Until it reaches control, that node can still show the rows of a tenant that was deleted meanwhile.
 - **Tests.** The stories of `forks_v6_test.go`.

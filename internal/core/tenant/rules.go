@@ -48,6 +48,8 @@ type News struct {
 	Since quorum.Epoch `cbor:"4,keyasint,omitempty"`
 	// Rivals has the whole tables of any other branches that a peer has heard of.
 	Rivals []Rules `cbor:"6,keyasint,omitempty"`
+	// Left, from a peer whose table has no History, has the eras that its control has left, each with the last version inherited from it.
+	Left []Stamp `cbor:"7,keyasint,omitempty"`
 }
 
 // After returns what a table of some version lacks, or nil if it is no older than this one.

@@ -92,3 +92,23 @@ func TestBeforeTheFinishAnOverheardPurgeHidesNothingUnmarked(t *testing.T) {
 		s.ErrorContains(s.QueryAll(s.a, false), "unconfirmed")
 	}, patientControl, beforeTheFinish)
 }
+
+// Before it reaches control again, c has only its polls to tell it that its rules are of an era which control has left.
+func TestBeforeTheFinishANodeWithAFailedCommandHidesNothingUnmarked(t *testing.T) {
+	for name, fork := range map[string]func(*story){
+		"a purge":                          func(s *story) { s.undoBesideAFailedPurge(func() {}) },
+		"one with the version of the undo": func(s *story) { s.undoBesideAFailedCommand(1, func() {}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playTenants(t, func(s *story) {
+				fork(s)
+				s.Net.Heal()
+				s.Sleep(5 * time.Second)
+				s.ErrorContains(s.QueryAll(s.c, false), "unconfirmed")
+				s.heal()
+				s.Sleep(time.Minute)
+				s.whole(s.Hosts...)
+			}, patientControl, beforeTheFinish)
+		})
+	}
+}

@@ -35,6 +35,7 @@ type tenancy struct {
 	// stored names the table that the node would remember after a restart.
 	stored  atomic.Pointer[tenant.Stamp]
 	members memberWord
+	eras    erasV6
 }
 
 func rulesIn(p *atomic.Pointer[tenant.Rules]) tenant.Rules {
@@ -52,9 +53,12 @@ func (v *View) Tenants() tenant.Rules { return rulesIn(&v.tenancy.newest) }
 func (v *View) Tenant(name string) *tenant.Rule {
 	told, newest := v.ToldTenants(), v.Tenants()
 	rule := newest.Of(name)
-	if !newest.Stamped() {
+	switch {
+	case !newest.Stamped() && v.tenancy.eras.forked():
+		return rule.Suspended()
+	case !newest.Stamped():
 		return told.Of(name).OverhearingV6(rule)
-	} else if told.Has(rule.Commanded()) {
+	case told.Has(rule.Commanded()):
 		return rule
 	}
 	v.mu.RLock()
@@ -77,6 +81,9 @@ func (v *View) OverhearTenants(news *tenant.News) {
 	if news == nil {
 		return
 	}
+	if v.tenancy.eras.overhear(news, v.ToldTenants()); news.Version == 0 && len(news.Rivals) == 0 {
+		return
+	}
 	v.tenancy.mu.Lock()
 	defer v.tenancy.mu.Unlock()
 	v.tenancy.note(v.tenancy.branches().Overhear(news), v.ToldTenants())
@@ -96,7 +103,9 @@ func (t *tenancy) note(heard tenant.Branches, told tenant.Rules) {
 }
 
 // TenantNews returns the rules that the holder of another table lacks, or nil.
-func (v *View) TenantNews(asker tenant.Rules) *tenant.News { return v.tenancy.branches().For(asker) }
+func (v *View) TenantNews(asker tenant.Rules) *tenant.News {
+	return v.tenancy.eras.add(v.tenancy.branches().For(asker), v.ToldTenants())
+}
 
 // hearTenants takes control's news, which may be nil.
 func (v *View) hearTenants(news *tenant.News) {

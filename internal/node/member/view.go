@@ -279,6 +279,7 @@ func (v *View) apply(u *control.Update) {
 		v.endpoint.SetCluster(u.Cluster)
 		v.endpoint.RaiseVersion(u.Version)
 	}
+	v.tenancy.eras.hear(u)
 	v.hearTenants(u.Tenants)
 	v.adoptHistory(u.Open, quorum.Shelves(u.Shelves))
 	if v.Clock.hear(u.Time) {

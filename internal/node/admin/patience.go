@@ -31,8 +31,8 @@ func (c *Client) answers(ctx context.Context) bool {
 	defer cancel()
 	body, err := c.sendBody(ctx, http.MethodGet, "/-/healthy", nil)
 	if err == nil {
+		defer body.Close()
 		_, err = io.Copy(io.Discard, body)
-		body.Close()
 	}
 	_, refused := errors.AsType[*Error](err)
 	return err == nil || refused

@@ -86,10 +86,14 @@ func (c *Clock) Vote(uptime time.Duration, voters []Voter, committed int64) {
 	voters = allowForDelay(voters, c.Now(uptime))
 	majority := majorityOf(voters)
 	word := majority
-	if !c.known && !word.bounded() && uptime-c.began >= patience {
-		word = wordOfTheHeard(voters)
-	}
 	running := runningTime(voters, c.Now(uptime))
+	// A bare majority spans all its clocks, a wrong one too. So a first time is that of most of those that are heard.
+	agreed, waited := word.bounded() && Agree(word.earliest, word.latest), uptime-c.began >= patience
+	if !c.known && (waited && !word.bounded() || running == 0 && (agreed || waited)) {
+		if heard := wordOfTheHeard(voters, committed); heard.bounded() {
+			word = heard
+		}
+	}
 	now := min(max(running, word.earliest), word.latest)
 	if !c.known && (!word.bounded() || (running == 0 && !Agree(word.earliest, word.latest))) {
 		return
@@ -216,10 +220,15 @@ func majorityOf(voters []Voter) span { return most(machines(voters)) }
 
 // wordOfTheHeard leaves out the silent, so that shards which have their members can take writes while
 // most machines are down. One wrong clock must not decide, so it takes two machines if there are two.
-func wordOfTheHeard(voters []Voter) span {
+// Where they are evenly split, those that are before the committed time lose.
+func wordOfTheHeard(voters []Voter, committed int64) span {
 	heard := slices.DeleteFunc(slices.Clone(voters), func(v Voter) bool { return v.Wall == 0 })
 	if len(heard) < 2 || len(machines(heard)) < min(2, len(machines(voters))) {
 		return anyTime
 	}
-	return majorityOf(heard)
+	word := majorityOf(heard)
+	if past := committed - Tolerance.Milliseconds(); word.earliest < past && word.latest >= past {
+		return majorityOf(slices.DeleteFunc(heard, func(v Voter) bool { return v.Wall < past }))
+	}
+	return word
 }

@@ -37,6 +37,15 @@ func TestTheFirstVote(t *testing.T) {
 		"two of five, later": {
 			[]calendar.Voter{says("a", 0), says("b", 0), silent("c"), silent("d"), silent("e")}, time.Minute, noon, calendar.Unconfirmed,
 		},
+		"three against one, of six": {
+			[]calendar.Voter{says("a", 0), says("b", 0), says("c", 0), says("d", year), silent("e"), silent("f")}, time.Minute, noon, calendar.Confirmed,
+		},
+		"three against one that is a little slow": {
+			[]calendar.Voter{says("a", 0), says("b", 0), says("c", 0), says("d", -50*time.Second), silent("e"), silent("f")}, 0, noon, calendar.Confirmed,
+		},
+		"one of two is before the committed time": {
+			[]calendar.Voter{says("a", -year), says("b", 0), silent("c")}, time.Minute, noon, calendar.Unconfirmed,
+		},
 		"before the committed time": {[]calendar.Voter{says("a", -year), says("b", -year), says("c", -year)}, 0, 0, calendar.Disputed},
 	} {
 		clock := calendar.NewClock(0)

@@ -14,7 +14,7 @@ func (p *Places) inspectBucket(ctx context.Context) (Label, error) {
 		p.breaker.AwayUntilListed()
 		p.breaker.Probe(ctx)
 	}
-	label, err := read(ctx, p.cfg.Bucket, BucketFile)
+	label, err := p.readPatiently(ctx, p.cfg.Bucket, BucketFile)
 	if errors.Is(err, bucket.ErrAway) {
 		return Label{Cluster: p.disk.Cluster, Node: p.disk.Node, Disk: p.disk.Disk}, nil
 	}

@@ -58,7 +58,7 @@ func (p *Places) confirm(ctx context.Context) error {
 	if own == nil {
 		return errUnclaimed
 	}
-	current, err := read(ctx, p.cfg.Bucket, BucketFile)
+	current, err := p.read(ctx, p.cfg.Bucket, BucketFile)
 	switch {
 	case err != nil:
 		return err

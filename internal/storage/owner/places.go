@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -45,6 +46,8 @@ type Places struct {
 	// lost is closed, after loss is set, once the bucket is seen to be another's.
 	lost chan struct{}
 	loss atomic.Pointer[error]
+	// unreadSince has, by name, the uptime since which every read of a label has failed.
+	unreadSince sync.Map
 }
 
 // Inspect reads the labels, and refuses places that are another node's or that are of two clusters. It changes nothing.
@@ -55,14 +58,14 @@ func Inspect(ctx context.Context, cfg Config) (*Places, error) {
 		p.cfg.Bucket = p.breaker
 	}
 	var err error
-	if p.disk, err = OfDisk(cfg.Dir); err != nil {
+	if p.disk, err = p.readPatiently(ctx, bucket.InDir(cfg.Dir), DiskFile); err != nil {
 		return nil, err
 	}
 	if p.bucket, err = p.inspectBucket(ctx); err != nil {
 		return nil, err
 	}
 	if cfg.Seal != nil {
-		if p.seal, err = read(ctx, bucket.InDir(cfg.Seal), SealFile); err != nil {
+		if p.seal, err = p.readPatiently(ctx, bucket.InDir(cfg.Seal), SealFile); err != nil {
 			return nil, err
 		}
 	}
@@ -181,7 +184,7 @@ func (p *Places) Claim(ctx context.Context, cluster quorum.ClusterID, diskID uin
 }
 
 func (p *Places) claimBucket(ctx context.Context, own Label) error {
-	current, err := read(ctx, p.cfg.Bucket, BucketFile)
+	current, err := p.read(ctx, p.cfg.Bucket, BucketFile)
 	if errors.Is(err, bucket.ErrAway) && p.bucket == own {
 		current, err = own, nil // there is nothing to write, and confirm stops the node if it is wrong
 	}

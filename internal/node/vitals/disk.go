@@ -56,7 +56,7 @@ func (d *diskWatch) hasFailed(now time.Duration) bool {
 // checkDisk renews what is known of the disk, and begins a trial if one is needed.
 func (m *Monitor) checkDisk() {
 	pulse, storeErr := m.cfg.Store.Pulse(), m.cfg.Store.WriteFailure(failureLife, !m.cfg.RemoteBucket)
-	now := m.rt.Uptime()
+	now, changeTook := m.rt.Uptime(), m.cfg.Store.Stalled()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	d, evicted := &m.disk, m.ownVerdict().Evicted
@@ -88,6 +88,8 @@ func (m *Monitor) checkDisk() {
 	switch bucketFailure, bucketHung := m.checkBucket(now); {
 	case stalled >= hungAfter:
 		d.found.Failure, d.found.Hung = fmt.Sprintf("a write to its disk has hung for %v", stalled.Round(time.Second)), true
+	case changeTook >= disk.Patience: // it may be large, unlike a trial
+		d.found.Failure, d.found.Hung, d.idle = fmt.Sprintf("a write to its index or its bucket has hung for %v", changeTook.Round(time.Second)), true, false
 	case storeErr != nil:
 		d.found.Failure = fmt.Sprint("it cannot write to its disk: ", storeErr)
 	case d.trialErr != nil:

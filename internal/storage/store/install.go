@@ -206,7 +206,7 @@ func (in *Intake) place() (placed []copied, err error) {
 	}
 	errs := make([]error, len(uploads))
 	_ = sched.Each(s.rt, len(uploads), placedAtOnce, func(i int) error {
-		errs[i] = uploads[i].Place()
+		errs[i] = s.changeBucket(uploads[i].Place)
 		return nil
 	})
 	for _, c := range in.copies {
@@ -214,7 +214,7 @@ func (in *Intake) place() (placed []copied, err error) {
 			placed = append(placed, c)
 		}
 	}
-	if err = s.cfg.Bucket.Sync(); err != nil {
+	if err = s.changeBucket(s.cfg.Bucket.Sync); err != nil {
 		placed = nil
 	}
 	err = cmp.Or(err, cmp.Or(errs...))

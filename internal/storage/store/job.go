@@ -45,7 +45,7 @@ func (j *job) write(ctx context.Context, id lineage.PartID, fill filler) error {
 		return err
 	}
 	defer d.upload.Abort()
-	err = d.upload.Commit()
+	err = j.store.changeBucket(d.upload.Commit)
 	if j.store.noteDisk(bucketTrouble, err); err != nil {
 		return err
 	}
@@ -62,7 +62,11 @@ type draft struct {
 // draft writes a part. The caller must commit or abort its upload.
 func (j *job) draft(ctx context.Context, id lineage.PartID, fill filler) (*draft, error) {
 	f := j.track(id)
-	upload, err := j.store.cfg.Bucket.Create(ctx, f.name())
+	var upload bucket.Upload
+	err := j.store.changeBucket(func() (err error) {
+		upload, err = j.store.cfg.Bucket.Create(ctx, f.name())
+		return err
+	})
 	if err != nil {
 		if errors.Is(err, bucket.ErrAway) { // or a long outage would leave thousands of names to delete
 			j.store.locked(func() { j.store.untrack(f) })

@@ -129,7 +129,7 @@ func (r *Rewriting) place() {
 	}
 	errs := make([]error, len(drafts))
 	_ = sched.Each(r.store.rt, len(drafts), maxUnplaced, func(i int) error {
-		errs[i] = drafts[i].upload.Place()
+		errs[i] = r.store.changeBucket(drafts[i].upload.Place)
 		return nil
 	})
 	for i, err := range errs {
@@ -144,7 +144,7 @@ func (r *Rewriting) place() {
 func (r *Rewriting) Commit() []error {
 	r.place()
 	if slices.ContainsFunc(r.rewrites, (*rewrite).sound) {
-		err := r.store.cfg.Bucket.Sync()
+		err := r.store.changeBucket(r.store.cfg.Bucket.Sync)
 		r.store.noteDisk(bucketTrouble, err)
 		r.fail(err)
 		r.swap()

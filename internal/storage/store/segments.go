@@ -72,7 +72,7 @@ func (s *Store) ensureWriter() error {
 	list := edit.Log
 	list.Last++
 	list.Segments = append(list.Segments, index.Segment{Number: list.Last})
-	w, err := segment.Create(s.cfg.Dir, list.Last, s.rt.Uint64(), s.cfg.Table)
+	w, err := segment.Create(disk.ImpatientOfAll(s.cfg.Dir, s.rt), list.Last, s.rt.Uint64(), s.cfg.Table)
 	if err != nil {
 		return err
 	}

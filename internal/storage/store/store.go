@@ -49,9 +49,10 @@ type Store struct {
 	cfg Config
 	rt  sched.Runtime
 	// logDir is Config.Dir for reading the log and the index.
-	logDir  disk.Dir
-	cache   *part.Cache
-	metrics *metrics
+	logDir   disk.Dir
+	changing changes
+	cache    *part.Cache
+	metrics  *metrics
 	// pipeline queues writes for the log. Its lock may be taken under mu.
 	pipeline *commit.Pipeline
 	boot     Boot

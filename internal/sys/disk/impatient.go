@@ -19,6 +19,21 @@ func Impatient(dir Dir, rt sched.Runtime) Dir {
 	return &impatientDir{dir, newWaiter(rt)}
 }
 
+// ImpatientOfAll is Impatient for a directory whose files are also read through the handles that created them.
+func ImpatientOfAll(dir Dir, rt sched.Runtime) Dir {
+	return impatientOfAll{&impatientDir{dir, newWaiter(rt)}}
+}
+
+type impatientOfAll struct{ *impatientDir }
+
+func (d impatientOfAll) Create(name string) (File, error) {
+	file, err := d.Dir.Create(name)
+	if err != nil {
+		return nil, err
+	}
+	return impatientFile{file, d.impatientDir, name}, nil
+}
+
 type impatientDir struct {
 	Dir
 	*waiter

@@ -1,6 +1,6 @@
 package main
 
-// startBugs each lose what a seal knows, believe a seal too far, or keep a connection to the wrong process.
+// startBugs each lose what a seal knows, believe a seal too far, spread a hang, or keep a connection to the wrong process.
 var startBugs = []bug{
 	{"rule 7: a failed start voids what the seal knows", "TestRule7AStartThatFailsAtAnyStepKeepsWhatTheSealKnows", []edit{
 		{"storage/store/lifecycle.go", "start.Formed && ", "false && "},
@@ -10,6 +10,9 @@ var startBugs = []bug{
 	}},
 	{"rule 15: a sealed disk ends a rebuild", "TestRule15ASealedNodeThatHasRunElsewhereDoesNotEndARebuild", []edit{
 		{"control/rebuild.go", "return t.Start == 0 })", "return !t.current() })"},
+	}},
+	{"hangs: one hung file fails the reads of all", "TestAPartThatHangsWhileItIsFetchedHarmsNoOther", []edit{
+		{"sys/disk/waiter.go", "if w.hung[name] > 0 {\n\t\terr = errHung", "if w.allHung > 0 {\n\t\terr = errHung"},
 	}},
 	{"names: a connection to the wrong process is kept", "TestNodesAtEachOthersAddressesAreUnreadyAndHealOnceTheNamesAreRight", []edit{
 		{"peer/rpc/strangers.go", "e.transport.Redial(hostPort, RedialGap)", "_ = hostPort"},

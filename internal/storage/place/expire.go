@@ -196,6 +196,8 @@ func (policy Policy) firstKept(all []Summary, now time.Time) (first int, withhel
 	first = min(whole, young)
 	if more := min(byCount(Whole, Intact, Damaged), young) - first; more > 0 {
 		withheld = append(withheld, fmt.Sprintf("damaged backups do not count, so older ones stay in their place (%d); see `stemma backup verify`", more))
+	} else if n := countComplete(all); n < max(policy.Keep, 1) && min(byCount(Whole, Intact, Damaged, Partial), young) > first {
+		withheld = append(withheld, fmt.Sprintf("partial backups do not count, and too few are whole (%d); see `stemma backup list`", n))
 	}
 	if apart := now.Sub(newest); first < min(whole, byAge(now)) && apart >= policy.Within {
 		withheld = append(withheld, fmt.Sprintf("ages were measured from the newest backup, of %s, since this machine's clock says %s: "+
@@ -204,6 +206,10 @@ func (policy Policy) firstKept(all []Summary, now time.Time) (first int, withhel
 		withheld = append(withheld, fmt.Sprintf("the newest backup is of %s, and this machine's clock says %s: one is wrong", clock(newest), clock(now)))
 	}
 	return first, withheld
+}
+
+func countComplete(all []Summary) int {
+	return len(slices.DeleteFunc(slices.Clone(all), func(s Summary) bool { return !s.State.Complete() }))
 }
 
 // datesOf returns the latest time at which each backup may have begun. Earlier releases went by the command's own clock. If that

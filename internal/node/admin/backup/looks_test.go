@@ -82,7 +82,7 @@ func TestAnUncheckedFileKeepsItsRowsButFillsNoHole(t *testing.T) {
 			made, err = source.backUp()
 			s.NoError(err)
 			s.Len(made.Gaps, len(threeDays))
-			s.NoError(s.expireToOne())
+			s.EqualError(s.expireToOne(), "more was kept than was asked for: partial backups do not count, and too few are whole (0); see `stemma backup list`")
 		}
 		source.mustRestore(string(made.ID))
 		s.Equal(threeDays, source.rows["other"])

@@ -55,8 +55,8 @@ func TestClientPrometheus3sOwnBlocksImportWithEqualAnswers(t *testing.T) {
 	require.Empty(t, report.Failures)
 	require.GreaterOrEqual(t, report.Imported, 3)
 	for query, phrase := range map[string]string{
-		`{job="self"}[1h]`:                  "histograms",
-		`count_over_time(go_threads[1h])`:   "value",
+		`{job="self"}[1h]`:                    "histograms",
+		`count_over_time(go_threads[1h])`:     "value",
 		`rate(process_cpu_seconds_total[1h])`: "value",
 		`histogram_quantile(0.9, rate(prometheus_http_request_duration_seconds{handler="/metrics"}[1h]))`: "value",
 	} {

@@ -50,6 +50,8 @@ type standing struct {
 	Identity quorum.ClusterID
 	// Lapsed says that its member has dropped out of a quorum, or is stopping, and may still answer etcd's questions.
 	Lapsed bool
+	// upgraded says that it has answered in a later version than this build supports.
+	upgraded bool
 }
 
 type applicant struct {
@@ -137,6 +139,7 @@ func (s *Store) canvass(ctx context.Context) []standing {
 		} else if err == nil {
 			all[i] = *reply
 		}
+		all[i].upgraded = errors.Is(err, rpc.ErrOutgrown)
 		return err
 	})
 	s.unreached.Store(&err)
@@ -155,6 +158,9 @@ func (s *Store) enter(ctx context.Context, held *copyOnDisk) (*member, error) {
 		all := s.canvass(ctx)
 		if err := excludeStrangers(all, held.identity); err != nil {
 			return nil, err
+		}
+		if others := len(all) - 1; others > 0 && len(slices.DeleteFunc(slices.Clone(all), func(o standing) bool { return !o.upgraded })) == others {
+			return nil, fmt.Errorf("this release cannot join the other control processes; start the release that they run: %w", *s.unreached.Load())
 		}
 		leader, first := slices.IndexFunc(all, func(s standing) bool { return s.Phase == leading }), founder(all, s.enoughDisks())
 		founds := first >= 0 && s.cfg.Peers[first] == s.cfg.Addr

@@ -17,6 +17,9 @@ import (
 // usualHeadBytes is room for an envelope and a message with a shard record or two.
 const usualHeadBytes = 512
 
+// ErrOutgrown refuses a message of a later version than this build supports.
+var ErrOutgrown = errors.New("the cluster has been upgraded")
+
 // The bits of an envelope's flags.
 const (
 	refusedFlag = 1 << iota
@@ -77,6 +80,9 @@ func (e *Endpoint) open(head []byte, own quorum.ClusterID) (env envelope, rest [
 	switch {
 	case env.version < compat.Oldest || env.version > e.Build.Supports:
 		err = fmt.Errorf("%q speaks message version %d, and %s speaks %d to %d", env.from, version, e.self, compat.Oldest, e.Build.Supports)
+		if env.version > e.Build.Supports {
+			err = fmt.Errorf("%w: %w", ErrOutgrown, err)
+		}
 	case c.Failed:
 		err = errors.New("malformed envelope")
 	case string(cluster) != e.cluster:

@@ -5,7 +5,7 @@
 - **Cause.** The node read a command's basis when it handled the request, and read a fresh one after a conflict. A drain, a forget, a throttle and `restore --abandon` had no basis, and `--all` meant whatever was open on arrival.
 - **Fix.** A command takes two calls. The first returns a basis, and the second carries it. A conflict goes to the client as a 412.
   The basis is control's epoch for tenants, drains, the throttle and `--abandon`; a count of the node's starts and drains for a forget; and a hash of the open ids for `--all`.
-  A command that changes nothing takes an epoch too, as does a restore that finds its marks in place. A request whose effect already holds succeeds, so a duplicate is no conflict.
+  A command that changes nothing takes an epoch too, as does a restore that finds its marks in place, and an undo that finds no deletion. A request whose effect already holds succeeds, so a duplicate is no conflict.
 - **Rejected.** Sending the ids of `--all`: a lost zone can have more holes than a request has parameters.
 - **Cost.** One more call to a node and to control for each command. A command fails, and must be repeated, if control is rebuilt or moves the tenant's horizon between the two calls.
 - **Left.** For a client that makes one call, the node reads the basis on arrival. That covers a delay in the node or behind it, but not one before it. Nodes of 0.7.0 behave as they did.

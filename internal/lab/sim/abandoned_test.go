@@ -214,3 +214,11 @@ func TestAnAbandonedEndOfARestoreLiftsNoLaterMarks(t *testing.T) {
 		s.NoError(errorOf(backup.Abandon(context.Background(), s.a.Backups(), "")))
 	})
 }
+
+func TestAnUndoThatFindsNoDeletionStillOvertakesAnAbandonedOne(t *testing.T) {
+	playTenants(t, func(s *story) {
+		late := s.abandon(s.c, (*admin.Admin).ControlBasis, deleting(deleteNow))
+		s.ErrorContains(try(s.a, undo), "has been deleted")
+		s.ErrorContains(late(), overtaken)
+	})
+}

@@ -166,7 +166,8 @@ func (a *Admin) endDeletion(ctx context.Context, change control.TenantChange) (T
 	if err != nil {
 		return Tenants{}, err
 	} else if would.Rules[0].Version == 0 {
-		return Tenants{}, refuse(http.StatusNotFound, "no tenant named %q has been deleted; names are case-sensitive", change.Names[0])
+		return Tenants{}, cmp.Or(a.forestallDeletion(ctx, change),
+			refuse(http.StatusNotFound, "no tenant named %q has been deleted; names are case-sensitive", change.Names[0]))
 	}
 	if change.Action == control.ReopenTenant {
 		if err := a.awaitErased(ctx, change.Names[0]); err != nil {
@@ -174,6 +175,18 @@ func (a *Admin) endDeletion(ctx context.Context, change control.TenantChange) (T
 		}
 	}
 	return a.openTenant(ctx, change)
+}
+
+// forestallDeletion stores the undo of a tenant that has rows and no rule. Its deletion may still be on its way.
+func (a *Admin) forestallDeletion(ctx context.Context, change control.TenantChange) error {
+	if change.Action != control.UndoDeletion || change.DryRun {
+		return nil
+	}
+	listed, err := a.Tenants(ctx, change.Names...)
+	if err == nil && len(listed.Tenants) > 0 {
+		_, err = a.tellChange(ctx, change)
+	}
+	return err
 }
 
 // openTenant is changeTenants, and then waits until no node refuses the tenant's writes.

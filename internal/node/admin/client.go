@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -115,6 +116,21 @@ const (
 
 // Run has a node do a job, and returns when it is done. The empty node is the one called.
 func (c *Client) Run(ctx context.Context, job Job, node quorum.NodeID) (Done, error) {
+	form := url.Values{"job": {string(job)}, "node": {string(node)}}
+	last, err := follow(ctx, c, jobPath, form, func(l jobLine) bool { return l != jobLine{} })
+	switch refusal, refused := errors.AsType[*Error](err); {
+	case refused && refusal.Code == http.StatusNotFound:
+		return c.runSilently(ctx, job, node)
+	case err != nil:
+		return Done{}, err
+	case last.Done == nil:
+		return Done{}, &Error{last.Code, last.Error}
+	}
+	return *last.Done, nil
+}
+
+// runSilently is Run through a node of release 0.7.0 or earlier.
+func (c *Client) runSilently(ctx context.Context, job Job, node quorum.NodeID) (Done, error) {
 	form := url.Values{"node": {string(node)}}
 	if job == ForcedCompact {
 		job = Compact
@@ -166,27 +182,12 @@ func (c *Client) Throttle(ctx context.Context, bytesPerSecond int64) (Done, erro
 
 // Verify compares the rows of every shard's members. progress may be nil.
 func (c *Client) Verify(ctx context.Context, progress func(Verification)) (Verification, error) {
-	ctx, end := context.WithCancelCause(ctx)
-	defer end(nil)
-	silence := time.AfterFunc(lonePatience, func() { end(ErrSilent) })
-	defer silence.Stop()
-	body, err := c.send(ctx, http.MethodPost, Prefix+"verify", nil)
-	if err != nil {
-		return Verification{}, err
-	}
-	defer body.Close()
-	for lines := json.NewDecoder(body); ; silence.Reset(lonePatience) {
-		var v Verification
-		if err := lines.Decode(&v); err != nil {
-			return v, fmt.Errorf("verify broke off: %w", err)
-		}
-		if v.Done {
-			return v, nil
-		}
-		if progress != nil {
+	return follow(ctx, c, "verify", nil, func(v Verification) bool {
+		if !v.Done && progress != nil {
 			progress(v)
 		}
-	}
+		return v.Done
+	})
 }
 
 // Request calls any path of the node, such as its health check, and fails unless the reply is a 200.

@@ -17,12 +17,8 @@ import (
 // Prefix is where the API is served.
 const Prefix = "/admin/v1/"
 
-const (
-	// maxFormBytes bounds a request's body.
-	maxFormBytes = 1 << 20
-	// progressInterval is how often verify reports.
-	progressInterval = time.Second
-)
+// maxFormBytes bounds a request's body.
+const maxFormBytes = 1 << 20
 
 // Handler serves the API under Prefix, and the status page at "/". The caller
 // authenticates requests, and refuses those that another site has a browser make.
@@ -48,6 +44,7 @@ func (a *Admin) Handler() http.Handler {
 		route("POST", string(job), func(ctx context.Context, f *form) (any, error) { return a.Run(ctx, job, f.node()) })
 	}
 	mux.HandleFunc("POST "+Prefix+"verify", a.postVerify)
+	mux.HandleFunc("POST "+Prefix+jobPath, a.postJob)
 	a.routeSalvage(mux)
 	a.routeBackup(mux)
 	a.routeTenants(mux)
@@ -125,23 +122,9 @@ func (a *Admin) postThrottle(ctx context.Context, f *form) (any, error) {
 func (a *Admin) postVerify(w http.ResponseWriter, r *http.Request) {
 	var latest atomic.Pointer[Verification]
 	latest.Store(&Verification{})
-	result := make(chan Verification, 1)
-	go func() { result <- a.Verify(r.Context(), func(v Verification) { latest.Store(&v) }) }()
-
-	w.Header().Set("Content-Type", "application/x-ndjson")
-	ticker := time.NewTicker(progressInterval)
-	defer ticker.Stop()
-	// A write fails when the client has gone, and that ends the context too.
-	for lines := json.NewEncoder(w); ; {
-		select {
-		case <-ticker.C:
-			_ = lines.Encode(latest.Load())
-			_ = http.NewResponseController(w).Flush()
-		case v := <-result:
-			_ = lines.Encode(v)
-			return
-		}
-	}
+	stream(w, latest.Load, func() *Verification {
+		return new(a.Verify(r.Context(), func(v Verification) { latest.Store(&v) }))
+	})
 }
 
 func serveJSON(serve func(context.Context, *form) (any, error)) http.HandlerFunc {
@@ -164,14 +147,18 @@ func writeJSON(w http.ResponseWriter, reply any, err error) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")
 	if err != nil {
-		failure, ok := errors.AsType[*Error](err)
-		if !ok {
-			failure = &Error{http.StatusServiceUnavailable, err.Error()}
-		}
+		failure := failureOf(err)
 		w.WriteHeader(failure.Code)
 		reply = failure
 	}
 	_ = json.NewEncoder(w).Encode(reply) // fails only if the client has gone
+}
+
+func failureOf(err error) *Error {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return failure
+	}
+	return &Error{http.StatusServiceUnavailable, err.Error()}
 }
 
 // form is a request's parameters, from its query or its body, and the first that was bad.

@@ -101,7 +101,7 @@ func create(ctx context.Context, from Cluster, to place.Place, learnt *lessons, 
 	rt, began := to.Runtime, time.UnixMilli(outline.Now)
 	learnt.tenures[outline.Tenure] = true
 	if learnt.horizon != nil {
-		outline.Horizon, learnt.horizon = min(outline.Horizon, max(*learnt.horizon, outline.PurgeLine)), nil
+		outline.Horizon, learnt.horizon = min(outline.Horizon, *learnt.horizon), nil
 	}
 	draft, err := to.Begin(ctx, outline.Cluster, outline.lines(), began, learnt.least)
 	if err != nil {

@@ -46,7 +46,7 @@ func wrappers(label string) map[string]func(vector string) string {
 			case name == "info":
 				args[1] = `{__name__=~".+_info"}`
 			case name == "label_replace":
-				args[2], args[3], args[4] = `"`+strings.Repeat("$0", 30)+`"`, `"a"`, `"`+strings.Repeat("(.*)", 100)+`"`
+				args[2], args[3], args[4] = `"$0$0"`, `"a"`, `"`+strings.Repeat(".*x?", 2000)+`"`
 			case function.Variadic < 0:
 				args = append(args, slices.Repeat([]string{`"a"`}, 400)...)
 			case function.Variadic > 1:

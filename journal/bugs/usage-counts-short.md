@@ -7,3 +7,6 @@
   The next member then counts. If all refuse, one counts what it has, and the list has a warning.
 - **Cost.** One poll for each shard that is counted. A member refuses all its shards together, so three members that each lag on another shard give a needless warning. A node of 0.6.0 still counts without the check.
 - **Tests.** `TestUsageIsCountedByAMemberThatHasEveryRow`, with a planted bug, and `TestUsageWarnsWhileItsRowsAreLost`.
+
+During an upgrade, a node of 0.6.0 once listed 142 of a tenant's 144 series with no warning, beside a node with damaged parts. That fits this bug:
+0.6.0 does not ask for a whole count, so it stays exposed until it is upgraded. The run was not repeated.

@@ -40,7 +40,7 @@ func (c watchedClock) Uptime() time.Duration {
 func TestLongWorkOffersItsTurnAndEndsWithItsRequest(t *testing.T) {
 	f, batch := newFixture(t, querytest.Options{}, engine.Config{}), new(rows.Batch)
 	for pod := range 200 {
-		batch.Add(rows.NewSeries("t", rowstest.Labels("x", "pod", fmt.Sprint(pod), "url", fmt.Sprint(math.Sin(float64(pod)), strings.Repeat("/shop", 20)))), 0, 0, "")
+		batch.Add(rows.NewSeries("t", rowstest.Labels("x", "pod", fmt.Sprint(pod), "url", fmt.Sprint(math.Sin(float64(pod)), strings.Repeat("/shop", 50)))), 0, 0, "")
 	}
 	f.Write(batch)
 	for name, text := range map[string]string{
@@ -88,8 +88,8 @@ func TestPacedRelabellingGivesTheSameAnswers(t *testing.T) {
 		`label_join(%s, "a", "", "")`, `label_join(sort(%s), "pad", "")`,
 	} {
 		for _, path := range []string{"query?time=0&query=", "query_range?start=600&end=20000&step=100&query="} {
-			_, want := f.ask(path + fmt.Sprintf(text, `label_replace(x, "a", "b", "pad", "q"`+strings.Repeat(" ", 999)+")"))
-			_, got := f.ask(path + fmt.Sprintf(text, `label_replace(x, "a", "b", "pad", "`+strings.Repeat("q", 1000)+`")`))
+			_, want := f.ask(path + fmt.Sprintf(text, `label_replace(x, "a", "b", "pad", "q"`+strings.Repeat(" ", 9999)+")"))
+			_, got := f.ask(path + fmt.Sprintf(text, `label_replace(x, "a", "b", "pad", "`+strings.Repeat("q", 10_000)+`")`))
 			require.Equal(t, want, got, path+text)
 		}
 	}

@@ -20,6 +20,9 @@ import (
 // pacedPrefix begins the names of those functions. No query can name them, since the parser does not know them.
 const pacedPrefix = "paced_"
 
+// unpacedSteps bounds the work that is left to the engine's loops. That is a fifth of a second for usual expressions, and under two at worst.
+const unpacedSteps = 8 * pattern.QuickSteps
+
 // nameOf returns the name of a function as the query has it.
 func nameOf(call *parser.Call) string { return strings.TrimPrefix(call.Func.Name, pacedPrefix) }
 
@@ -61,7 +64,7 @@ func (e *evaluation) findRelabellings() (calls []*parser.Call) {
 func (e *evaluation) paceRelabelling(g grid) {
 	if calls := e.findRelabellings(); len(calls) > 0 {
 		estimate := newEstimator(e.Call, e.stmt.LookbackDelta)
-		if estimate.of(e.stmt.Expr, g.steps(g.count)); estimate.relabelling() > pattern.QuickSteps {
+		if estimate.of(e.stmt.Expr, g.steps(g.count)); estimate.relabelling() > unpacedSteps {
 			paceAll(calls)
 		}
 	}

@@ -115,6 +115,6 @@ func TestKnownEveryFunctionKeepsToItsTimeoutAndTheBudget(t *testing.T) {
 		}
 	}
 	b.keepsToBudget(func(ctx context.Context) error {
-		return b.readAs(ctx, "t", "query", url.Values{"query": {"wide"}, "time": {loadgen.Seconds(end)}})
+		return submit(ctx, b.Nodes[0], "t", "query?query=wide&time="+loadgen.Seconds(end), "", nil)
 	})
 }

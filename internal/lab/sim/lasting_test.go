@@ -320,3 +320,22 @@ func TestTheMarkOfAHoleOnGroupsEndsWhenItIsRestored(t *testing.T) {
 		})
 	})
 }
+
+func TestGroupsAndLimitsStayMarkedWhenTheirDoubtExpires(t *testing.T) {
+	playLibrary(t, func(l library) {
+		limits := l.StartLimits()
+		l.loseOnTwoDisks(func() {
+			l.NoError(l.rulers.Load(l.a, "lost"))
+			l.NoError(limits.Set(l.a))
+		})
+		old := l.World.Now().Add(-40 * oneDay)
+		l.NoError(l.Accept(l.c, admin.AcceptRequest{All: true, From: old, To: old}))
+		l.retain(7 * oneDay)
+		l.Await("the loss's day is purged", func() bool { return l.a.Node.View.PurgeLine().Start() > old.UnixMilli() })
+		l.a.Kill()
+		l.Converge()
+		_, err := l.rulers.Groups(l.a)
+		l.ErrorContains(err, "an operator accepted their loss")
+		l.ErrorContains(limits.Check(l.a), "may have been lost")
+	}, noSeals, oneControl, hastyPurge)
+}

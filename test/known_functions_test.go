@@ -95,7 +95,7 @@ func TestKnownEveryFunctionKeepsToItsTimeoutAndTheBudget(t *testing.T) {
 		ctx, cancel := context.WithTimeout(ctx, hang)
 		defer cancel()
 		form.Set("timeout", "200ms")
-		err := b.readAs(ctx, "t", call, form)
+		err := submit(ctx, b.Nodes[0], "t", call, "application/x-www-form-urlencoded", []byte(form.Encode()))
 		if status, ok := errors.AsType[*loadgen.StatusError](err); ok && status.Code == http.StatusBadRequest {
 			return err
 		}

@@ -5,7 +5,7 @@ import (
 )
 
 // Custody returns the writes of which this node may have a copy, whether or not it can read that now: those that
-// it holds, those in quarantined files, and lost ones that its log may still have. Held says what a node can
+// it holds, those in quarantined or missing files, and lost ones that its log may still have. Held says what a node can
 // give. Only Custody can say that it has nothing left, and then only if no file is Unread.
 func (s *Store) Custody(keys extent.Range, from, to extent.Day) extent.ByDay {
 	return s.clipped(keys, from, to, func(d *day) extent.Extent {
@@ -31,6 +31,7 @@ func (s *Store) outOfReach(d *day, keys extent.Range) extent.Extent {
 		}
 	}
 	if missing := d.missing().Clip(keys); !missing.IsEmpty() {
+		all = append(all, d.vanished().Clip(keys))
 		for _, seg := range s.segments {
 			all = append(all, seg.mayHave(d.number, missing))
 		}
@@ -54,6 +55,17 @@ func (d *day) missing() extent.Extent {
 	all := make([]extent.Extent, len(d.lost))
 	for i, l := range d.lost {
 		all[i] = l.Extent
+	}
+	return extent.UnionAll(all...).Intersect(d.known.Extent).Subtract(d.held)
+}
+
+// vanished returns those of the missing writes whose files were not found. Their disk may only have been unmounted.
+func (d *day) vanished() extent.Extent {
+	var all []extent.Extent
+	for _, l := range d.lost {
+		if l.Cause == fileMissing {
+			all = append(all, l.Extent)
+		}
 	}
 	return extent.UnionAll(all...).Intersect(d.known.Extent).Subtract(d.held)
 }

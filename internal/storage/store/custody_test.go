@@ -22,7 +22,7 @@ func TestAQuarantinedFileIsInCustody(t *testing.T) {
 
 		n.disk.Delete("bucket", name)
 		n.scrub()
-		requireExtent(t, extent.Extent{}, n.custody())
+		requireExtent(t, ids(1, 3), n.custody()) // it may come back
 	})
 }
 

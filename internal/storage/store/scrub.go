@@ -181,8 +181,8 @@ func (s *Store) runRechecker(ctx context.Context) {
 			_, _, _ = s.verifyFile(ctx, p.file) // it is tried again after the pause
 		}
 		s.unpinAll(parts)
-		var strays bool
-		if s.locked(func() { strays, s.strayUnread = s.strayUnread, false }); strays && s.relist(ctx) != nil {
+		strays := len(s.clipped(extent.All, extent.MinDay, extent.MaxDay, (*day).vanished)) > 0
+		if s.locked(func() { strays, s.strayUnread = strays || s.strayUnread, false }); strays && s.relist(ctx) != nil {
 			s.locked(func() { s.strayUnread = true })
 		}
 		if len(parts) == 0 && !strays {

@@ -5,23 +5,28 @@ import (
 )
 
 // Custody returns the writes of which this node may have a copy, whether or not it can read that now: those that
-// it holds, those in quarantined or missing files, and lost ones that its log may still have. Held says what a node can
+// it holds, those in quarantined files, and lost ones, which may turn up again. Held says what a node can
 // give. Only Custody can say that it has nothing left, and then only if no file is Unread.
 func (s *Store) Custody(keys extent.Range, from, to extent.Day) extent.ByDay {
 	return s.clipped(keys, from, to, func(d *day) extent.Extent {
 		if s.state == opened {
 			return d.known.Extent
 		}
-		return d.held.Union(s.outOfReach(d, keys))
+		return d.held.Union(d.outOfReach(keys))
 	})
 }
 
 // OutOfReach returns Custody less Held.
 func (s *Store) OutOfReach(keys extent.Range, from, to extent.Day) extent.ByDay {
-	return s.clipped(keys, from, to, func(d *day) extent.Extent { return s.outOfReach(d, keys) })
+	return s.clipped(keys, from, to, func(d *day) extent.Extent { return d.outOfReach(keys) })
 }
 
-func (s *Store) outOfReach(d *day, keys extent.Range) extent.Extent {
+func (d *day) outOfReach(keys extent.Range) extent.Extent {
+	return d.inQuarantine(keys).Union(d.missing().Clip(keys)).Subtract(d.held)
+}
+
+// inQuarantine returns the writes that the quarantined files on keys would have if they were intact.
+func (d *day) inQuarantine(keys extent.Range) extent.Extent {
 	var all []extent.Extent
 	if d.quarantined > 0 {
 		for _, p := range d.parts {
@@ -30,13 +35,7 @@ func (s *Store) outOfReach(d *day, keys extent.Range) extent.Extent {
 			}
 		}
 	}
-	if missing := d.missing().Clip(keys); !missing.IsEmpty() {
-		all = append(all, d.vanished().Clip(keys))
-		for _, seg := range s.segments {
-			all = append(all, seg.mayHave(d.number, missing))
-		}
-	}
-	return extent.UnionAll(all...).Subtract(d.held)
+	return extent.UnionAll(all...)
 }
 
 // mayBeIn returns the known writes that a part's file would have if it were intact.
@@ -59,15 +58,13 @@ func (d *day) missing() extent.Extent {
 	return extent.UnionAll(all...).Intersect(d.known.Extent).Subtract(d.held)
 }
 
-// vanished returns those of the missing writes whose files were not found. Their disk may only have been unmounted.
+// vanished returns those of the missing writes that no listed file had. Their disk may only have been unmounted.
 func (d *day) vanished() extent.Extent {
-	var all []extent.Extent
-	for _, l := range d.lost {
-		if l.Cause == fileMissing {
-			all = append(all, l.Extent)
-		}
+	missing := d.missing()
+	if missing.IsEmpty() {
+		return missing
 	}
-	return extent.UnionAll(all...).Intersect(d.known.Extent).Subtract(d.held)
+	return missing.Subtract(d.inQuarantine(extent.All))
 }
 
 // mayHave returns the share of want that is in the segment, or all of it if the segment has not been read.

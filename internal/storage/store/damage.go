@@ -22,10 +22,8 @@ type finding struct {
 	complete bool
 }
 
-const fileMissing = "the file is missing"
-
 func missingFile(p *Part) finding {
-	return finding{part: p, bad: extent.Ranges{extent.All}, cause: fileMissing, missing: true}
+	return finding{part: p, bad: extent.Ranges{extent.All}, cause: "the file is missing", missing: true}
 }
 
 // findingOf returns what an error of reading p proves, if anything.

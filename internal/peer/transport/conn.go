@@ -66,6 +66,8 @@ func connOver(open, dial func() (net.Conn, error)) *conn {
 		}
 		context.AfterFunc(c.broken, func() { hangUp(socket) })
 		c.turn <- socket
+		c.hearing.open.Store(true)
+		c.schedule()
 		// A goroutine of its own leaves the handshake's large stack behind.
 		go func() { c.fail(c.receive(socket)) }()
 	}()

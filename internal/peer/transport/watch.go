@@ -30,6 +30,8 @@ var errDiscarded = errors.New("the connection brings no answers, though a new on
 
 // hearing is what a connection has sent and received since it was last known to work.
 type hearing struct {
+	// open says that its dial has succeeded. Until then a check would only be a second dial.
+	open atomic.Bool
 	// reads counts the reads that brought bytes.
 	reads atomic.Uint64
 	// midReply says that a reply has begun to arrive, and has not ended.
@@ -72,7 +74,7 @@ func (c *conn) confirm(call uint32) {
 }
 
 func (c *conn) schedule() {
-	if c.hearing.largest.Load() > 0 && !c.isBroken() && c.hearing.watched.CompareAndSwap(false, true) {
+	if c.hearing.open.Load() && c.hearing.largest.Load() > 0 && !c.isBroken() && c.hearing.watched.CompareAndSwap(false, true) {
 		reads := c.hearing.reads.Load()
 		time.AfterFunc(knockAfter, func() {
 			c.check(reads)

@@ -36,6 +36,7 @@ type upkeep struct {
 	// lastArrival is when a move was last seen to have finished, and lastSurge when the fleet last was surging, grew, or had a mass failure to mend.
 	lastArrival, lastSurge time.Duration
 	window                 int
+	arrivals               float64
 	// paidUntil is when the cost of the paced moves so far will have passed.
 	paidUntil time.Duration
 	// copyingUntil is when the present spell of moves will count as over, unless there are more.
@@ -228,6 +229,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 	for _, n := range fleet.Nodes {
 		u.presence(n.ID).patience = n.Patience
 	}
+	u.arrivals = placement.FadeArrivals(u.arrivals, passed)
 	fleet.Shards = make([]placement.Shard, len(s.table))
 	for i, r := range s.table {
 		fleet.Shards[i] = u.describe(r, now)
@@ -240,7 +242,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 	if u.keepers.rebuilding { // or balance would hand the wiped node its seats straight back
 		u.lastSurge = now
 	}
-	fleet.Rested, fleet.Stalled = now-u.lastSurge, now-u.lastArrival
+	fleet.Rested, fleet.Stalled, fleet.Arrivals = now-u.lastSurge, now-u.lastArrival, u.arrivals
 	u.heavy, u.unsteady = fleet.Heavy(u.Policy), !fleet.Steady(u.Policy)
 	u.spared = placement.Spared(fleet.Nodes, u.Policy)
 
@@ -289,6 +291,7 @@ func (u *upkeep) describe(r *quorum.Record, now time.Duration) placement.Shard {
 	if n.epoch != r.Epoch {
 		if r.Member(n.joining) != nil {
 			u.lastArrival = now
+			u.arrivals++
 		}
 		if n.epoch, n.changed, n.joining = r.Epoch, now, ""; r.Move != nil {
 			n.joining = r.Move.Joining

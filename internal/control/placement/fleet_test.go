@@ -30,7 +30,7 @@ func newNode(i int) placement.Node {
 }
 
 func newFleet(nodes int) *fleet {
-	f := &fleet{Fleet: placement.Fleet{Rested: time.Hour, Stalled: time.Hour, Window: placement.MaxWindow}}
+	f := &fleet{Fleet: placement.Fleet{Rested: time.Hour, Stalled: time.Hour, Window: placement.MaxWindow, Arrivals: placement.MaxWindow}}
 	var founders []quorum.Node
 	for i := range nodes {
 		f.Nodes = append(f.Nodes, newNode(i))

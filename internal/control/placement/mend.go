@@ -121,7 +121,7 @@ func (p *planner) moveAllBack() {
 // moveBack returns a seat to the node that it was kept for, unless that stands in for another member.
 func (p *planner) moveBack(s *shard, seat int) {
 	if owner := p.byID[s.Members[seat].For]; owner != nil && owner.Works() && !owner.Draining && p.mayLeave(s, seat) &&
-		s.Member(owner.ID) == nil && (!s.members[seat].Works() || (p.hasRoom(1) && p.pace.admits())) {
+		s.Member(owner.ID) == nil && (!s.members[seat].Works() || (p.hasRoom(1) && p.mayRush())) {
 		p.beginPaced(s, seat, owner, "", "the member is back", returnSpread)
 	}
 }
@@ -130,7 +130,7 @@ func (p *planner) moveBack(s *shard, seat int) {
 func (p *planner) cover(s *shard, seat int) {
 	away := s.members[seat]
 	gone := away.Quiet >= p.patience(away) || away.Forgotten || p.cannotWait(s, away)
-	if (!gone && !away.Evicted) || (!gone && p.waitsItsTurn(s, away)) || !p.mayLeave(s, seat) || !p.pace.admits() {
+	if (!gone && !away.Evicted) || (!gone && p.waitsItsTurn(s, away)) || !p.mayLeave(s, seat) || !p.mayRush() {
 		return
 	}
 	standsFor, why := s.Members[seat].For, "the member is quiet"

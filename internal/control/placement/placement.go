@@ -81,6 +81,8 @@ type Fleet struct {
 	Ahead time.Duration
 	// Stalled is the time since any move finished.
 	Stalled time.Duration
+	// Arrivals counts the moves that have lately finished. See FadeArrivals.
+	Arrivals float64
 }
 
 // Node is what the controller knows of a node.

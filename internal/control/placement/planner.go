@@ -68,6 +68,9 @@ type planner struct {
 	stalled        time.Duration
 	steps          []Step
 	splits         int
+	// rushing counts those of the moves that are to or from a stand-in.
+	rushing  int
+	arrivals float64
 }
 
 type node struct {
@@ -94,7 +97,7 @@ type shard struct {
 }
 
 func newPlanner(f Fleet, policy Policy) *planner {
-	p := &planner{Policy: policy, heavy: f.Heavy(policy), pace: f.pacer(policy), window: f.Window, stalled: f.Stalled, byID: make(map[quorum.NodeID]*node, len(f.Nodes))}
+	p := &planner{Policy: policy, heavy: f.Heavy(policy), pace: f.pacer(policy), window: f.Window, stalled: f.Stalled, arrivals: f.Arrivals, byID: make(map[quorum.NodeID]*node, len(f.Nodes))}
 	for _, n := range f.Nodes {
 		p.byID[n.ID] = &node{Node: n}
 		p.nodes = append(p.nodes, p.byID[n.ID])
@@ -135,6 +138,9 @@ func (p *planner) count(s *shard) {
 	}
 	if s.Move != nil {
 		p.shift(s, p.byID[s.Move.Leaving], p.byID[s.Move.Joining])
+		if s.Move.For != "" || s.Awaits(s.Move.Joining) {
+			p.rushing++
+		}
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -83,6 +84,8 @@ type Admin struct {
 	summary  cache[summary]
 	meter    meter
 	surplus  surplus
+	// restTill is the uptime before which status takes no census.
+	restTill atomic.Int64
 }
 
 // New returns an Admin, and registers the calls that it serves for other nodes.

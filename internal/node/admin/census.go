@@ -25,6 +25,7 @@ import (
 const (
 	pingTimeout        = time.Second
 	suspectPingTimeout = 200 * time.Millisecond // for a node that has lately been silent
+	longestPing        = 3 * time.Second        // in a congested fleet
 	checkTimeout       = 10 * time.Second
 	// timeoutPerNode is added to each of those, since all nodes are asked at once.
 	timeoutPerNode = 5 * time.Millisecond
@@ -309,7 +310,7 @@ func (a *Admin) callRoll(ctx context.Context, terms *repair.Terms) []witness {
 	nodes := a.nodes()
 	witnesses, present := make([]witness, len(nodes)), make([]*presence, len(nodes))
 	a.peers.Each(len(nodes), len(nodes), func(i int) {
-		limit := choose(a.cfg.View.Suspect(nodes[i].ID), suspectPingTimeout, pingTimeout)
+		limit := min(a.cfg.Endpoint.Stretch(choose(a.cfg.View.Suspect(nodes[i].ID), suspectPingTimeout, pingTimeout)), longestPing)
 		witnesses[i].Node = nodes[i]
 		present[i], witnesses[i].err = ask.One(ctx, a.peers, rollMethod, nodes[i].ID, &rollCall{}, limit+allowanceFor(len(nodes)))
 	})

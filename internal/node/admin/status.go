@@ -14,7 +14,7 @@ import (
 // Status asks every node how it stands. It takes bounded time whatever is down.
 func (a *Admin) Status(ctx context.Context) Status {
 	awaitControls := a.beginCanvass(ctx)
-	c := a.takeCensus(ctx)
+	c := a.takeRestedCensus(ctx)
 	s, controls := c.status(), awaitControls()
 	s.Control.Processes = controlProcesses(controls)
 	s.Warnings = slices.Insert(s.Warnings, 0, s.Control.warnings()...)

@@ -78,7 +78,7 @@ func (r *replica) probe() {
 	r.cfg.Stopped(r.peer)
 	var pause sched.Backoff
 	for r.life.Err() == nil {
-		if r.rt.Wait(r.life, r.wake, sched.Jitter(r.rt, pause.Next(firstProbe, lastProbe))) {
+		if r.rt.Wait(r.life, r.wake, sched.Jitter(r.rt, r.endpoint.Stretch(pause.Next(firstProbe, lastProbe)))) {
 			pause = sched.Backoff(firstProbe)
 		}
 		if !slices.ContainsFunc(r.view.Mine(), func(rec *quorum.Record) bool { return rec.Member(r.peer) != nil || r.follows(rec) }) {

@@ -43,7 +43,7 @@ func (k *Keeper) awaitReturn(ctx context.Context, node quorum.NodeID, c *call) {
 	misses := func(s *shelf) bool { return s.of(node).failing || slices.Contains(s.due, node) }
 	var pause sched.Backoff
 	for ctx.Err() == nil {
-		k.rt.Wait(ctx, c.heard, sched.Jitter(k.rt, pause.Next(firstPause, k.SyncInterval/probesPerInterval)))
+		k.rt.Wait(ctx, c.heard, sched.Jitter(k.rt, k.Endpoint.Stretch(pause.Next(firstPause, k.SyncInterval/probesPerInterval))))
 		if !k.anyShelf(misses) {
 			return
 		}

@@ -22,9 +22,13 @@ func (s *Session) count(ctx context.Context) {
 			s.rt.Wait(ctx, grown, sched.Forever)
 			continue
 		}
+		began, gap := s.rt.Uptime(), countGap
 		if _, err := ask(ctx, s, control.Count, report, callTimeout); err == nil {
 			told = report.Commits
 		}
-		sched.Sleep(ctx, s.rt, countGap)
+		if s.rt.Uptime()-began > countGap { // control is behind, and needs its time for heartbeats, which have the count too
+			gap = s.View.endpoint.Stretch(gap)
+		}
+		sched.Sleep(ctx, s.rt, gap)
 	}
 }

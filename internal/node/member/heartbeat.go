@@ -70,7 +70,7 @@ func (s *Session) beatOnce(ctx context.Context, calls *beatCalls) error {
 	shards, shelves, copying := s.Reports(s.heavy)
 	wait := beatWait
 	if amiss || s.heavy.MovingShelfBytes > 0 {
-		wait = watchfulBeatWait
+		wait = min(s.View.endpoint.Stretch(watchfulBeatWait), beatWait)
 	}
 	if shelves != nil && shelves.Serial == s.shelvesHeard {
 		shelves = nil
@@ -138,14 +138,14 @@ func (s *Session) route(ctx context.Context) {
 	s.routed.Store(s.seen.Load())
 	reads := sched.NewGroup(s.rt)
 	defer reads.Wait()
-	for sched.Sleep(ctx, s.rt, sched.Jitter(s.rt, routeGap)) {
+	for sched.Sleep(ctx, s.rt, sched.Jitter(s.rt, s.View.endpoint.Stretch(routeGap))) {
 		s.rt.Wait(ctx, s.View.outdated, sched.Jitter(s.rt, routeEvery))
 		req := &control.LookupRequest{Identity: s.identity(), Keys: extent.All}
 		if req.Formed {
 			req.Since = quorum.Epoch(s.routed.Load())
 		}
 		reads.Go(func() {
-			if update, err := ask(ctx, s, control.Lookup, req, callTimeout); err == nil {
+			if update, err := ask(ctx, s, control.Lookup, req, s.View.endpoint.Stretch(callTimeout)); err == nil {
 				s.View.apply(update)
 				s.routed.Store(uint64(update.Epoch))
 			} else {

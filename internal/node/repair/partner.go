@@ -17,8 +17,10 @@ const (
 	// proof or a want waits for stops doubling at urgentRetry.
 	firstRetry  = 10 * time.Millisecond
 	urgentRetry = time.Second
+	// retryPerFailing is the least pause for each other partner of the same zone that is failing too.
+	retryPerFailing = 250 * time.Millisecond
 	// idleIntervals, times the sync interval, is how often two partners that agree, and commit nothing, survey each other.
-	// It is within liveFor.
+	// It is within liveFor. In a congested fleet, all partners may do so that seldom.
 	idleIntervals = 3
 )
 
@@ -75,14 +77,20 @@ func (r *Repairer) follow(p *partner) {
 		settled := r.sync(p)
 		r.mu.Lock()
 		p.idle = p.idle && settled && next == onTimer
+		idle := p.idle
 		r.mu.Unlock()
 		if pace.ended = r.rt.Uptime(); settled {
+			skipped := min(r.cfg.Endpoint.Congestion(), idleIntervals) - 1
 			wait, retry = r.untilTimer(), 0
+			if !idle { // awaitTurn skips as many for an idle one
+				wait += time.Duration(skipped) * r.cfg.SyncInterval
+			}
 			if next == soon {
 				wait = min(wait, urgentRetry)
 			}
 		} else {
-			wait = sched.Jitter(r.rt, retry.Next(firstRetry, r.longestRetry(p)))
+			pause := max(retry.Next(firstRetry, r.longestRetry(p)), r.leastRetry(p))
+			wait = sched.Jitter(r.rt, min(r.cfg.Endpoint.Stretch(pause), r.cfg.SyncInterval))
 		}
 	}
 }
@@ -114,6 +122,17 @@ func (r *Repairer) longestRetry(p *partner) time.Duration {
 		return min(urgentRetry, r.cfg.SyncInterval)
 	}
 	return r.cfg.SyncInterval
+}
+
+// leastRetry spaces the surveys of a failing partner that is one of many. Each may cost a new connection,
+// and the first of a zone to answer has the others surveyed at once.
+func (r *Repairer) leastRetry(p *partner) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p.contact.state != failing || !r.cfg.Endpoint.Unreachable(p.id) {
+		return 0
+	}
+	return time.Duration(len(r.failingBeside(p))) * retryPerFailing
 }
 
 // awaitsAny reports whether this node has yet to catch up from n on any of the shards.
@@ -233,12 +252,20 @@ func (r *Repairer) file(p *partner, holdings []*holding, err error, told news) {
 // retryZoneOf has the failing partners in the zone of one that is back surveyed now. They
 // have probably returned with it, and their pauses have grown long. The caller holds r.mu.
 func (r *Repairer) retryZoneOf(back *partner) {
-	zone := r.view.Zone(back.id)
+	for _, p := range r.failingBeside(back) {
+		p.wake.Notify()
+	}
+}
+
+// failingBeside returns, in no order, the other partners of one's zone that are failing. The caller holds r.mu.
+func (r *Repairer) failingBeside(one *partner) (others []*partner) {
+	zone := r.view.Zone(one.id)
 	for _, p := range r.partners {
-		if p != back && p.contact.state == failing && r.view.Zone(p.id) == zone {
-			p.wake.Notify()
+		if p != one && p.contact.state == failing && r.view.Zone(p.id) == zone {
+			others = append(others, p)
 		}
 	}
+	return others
 }
 
 // heard acts on a survey from another node.

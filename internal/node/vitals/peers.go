@@ -53,7 +53,7 @@ func (p *peer) isNewlySilent() bool { return p.isSilent() && p.missed < oldNewsA
 
 func (p *peer) isKnown() bool { return p.answered > 0 || p.isSilent() }
 
-// checkPeers pings the watched node whose turn it is, and every node that is in doubt.
+// checkPeers pings the watched node whose turn it is, and the nodes that are in doubt. In a congested fleet, where all are, those take turns too.
 func (m *Monitor) checkPeers(ctx context.Context, round int) {
 	others, late := m.ring.of(m.cfg.Nodes(), m.cfg.Endpoint.Self()), m.cfg.Endpoint.TakeLate()
 	m.mu.Lock()
@@ -92,13 +92,16 @@ func (m *Monitor) checkPeers(ctx context.Context, round int) {
 		}
 	}
 	// Under an overload every node is late, and they take turns.
+	every := m.cfg.Endpoint.Congestion()
 	first := round * maxExamined % max(len(newlyLate), 1)
 	examined = slices.Concat(examined, newlyLate[first:], newlyLate[:first])
-	m.peers, m.nodes = slices.Concat(watched, examined[:min(len(examined), maxExamined)]), len(others)+1
+	m.peers, m.nodes = slices.Concat(watched, examined[:min(len(examined), maxExamined/every)]), len(others)+1
 	m.peersWell = len(late) == 0 && !slices.ContainsFunc(m.peers, inDoubt)
 
 	for i, p := range m.peers {
-		if !p.calling && (i == round%len(watched) || inDoubt(p) || slices.Contains(late, p.node.ID)) {
+		undecided := p.watched && !p.isSilent() && (p.answered == 0 || p.missed > 0)
+		looksCloser := (inDoubt(p) || slices.Contains(late, p.node.ID)) && (round+i)%every == 0
+		if !p.calling && (i == round%len(watched) || undecided || looksCloser) {
 			p.calling = true
 			m.rt.Go(func() { m.call(ctx, p) })
 		}

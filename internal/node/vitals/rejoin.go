@@ -74,13 +74,14 @@ func (m *Monitor) TakesWork() bool {
 	return m.disk.found.Failure == "" && !own.Evicted && (own.State == health.OK || own.State == health.Unreachable)
 }
 
-// greet opens the connections that requests use to every other node.
+// greet opens the connections that requests use to every other node. That only saves
+// their first calls some time, so it ends once the fleet is congested.
 func (m *Monitor) greet(ctx context.Context) {
 	calls := sched.NewGroup(m.rt)
 	defer calls.Wait()
 	others := new(ring).of(m.cfg.Nodes(), m.cfg.Endpoint.Self())
 	for _, n := range others {
-		if !sched.Sleep(ctx, m.rt, min(greetSpread/time.Duration(len(others)), maxGreetGap)) {
+		if !sched.Sleep(ctx, m.rt, min(greetSpread/time.Duration(len(others)), maxGreetGap)) || m.cfg.Endpoint.Congestion() > 1 {
 			return
 		}
 		calls.Go(func() {

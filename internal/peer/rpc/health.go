@@ -40,6 +40,8 @@ type health struct {
 	// outrun has the last nodes that others overtook, the latest first.
 	// It is short so that an overload, in which many are overtaken, does not move everybody's work.
 	outrun [2]overtaking
+
+	congestion congestion
 }
 
 // overtaking is a node that was outrun, and the uptime at which that is forgotten.
@@ -100,7 +102,7 @@ func (e *Endpoint) TakeLate() []quorum.NodeID {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for n, s := range h.silent {
-		if now-s.first > suspectAfter && now-s.last < unreachableAfter {
+		if now-s.first > e.Stretch(suspectAfter) && now-s.last < unreachableAfter {
 			h.late[n] = struct{}{}
 		}
 	}

@@ -134,7 +134,7 @@ func (m Method[Req, Reply]) Call(ctx context.Context, e *Endpoint, addr string, 
 		return nil, err
 	}
 	began := e.health.asked(to, m.linger)
-	msg, err = e.transport.Call(ctx, hostPort, m.name, Message{Head: msg.Head, Body: msg.Body, Lane: m.lane, Silence: m.silence})
+	msg, err = e.transport.Call(ctx, hostPort, m.name, Message{Head: msg.Head, Body: msg.Body, Lane: m.lane, Silence: e.Stretch(m.silence)})
 	if err != nil {
 		if ctx.Err() == nil && !errors.Is(err, ErrSilent) { // the peer may only be busy
 			e.health.failed(to)
@@ -149,7 +149,11 @@ func (m Method[Req, Reply]) Call(ctx context.Context, e *Endpoint, addr string, 
 	if stranger {
 		e.health.failed(to)
 	} else {
-		e.health.answered(to, m.lane == Small && e.health.rt.Uptime()-began > lateAfter)
+		took := e.health.rt.Uptime() - began
+		if m.lane == Small && to != "" {
+			e.health.congestion.note(took)
+		}
+		e.health.answered(to, m.lane == Small && took > e.Stretch(lateAfter))
 	}
 	if err != nil {
 		return nil, err

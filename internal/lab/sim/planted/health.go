@@ -36,4 +36,10 @@ var healthBugs = []bug{
 	{"health: every flap is cut for", "TestAFlappingPeerCostsItsPartnersFewFlushes", []edit{
 		{"node/repair/flap.go", "min(cutGapFactor*last, lastCutGap)", "last"},
 	}},
+	{"congestion: every late node is probed at each tick", "TestACongestedFleetProbesAndReadsRoutesSeldom", []edit{
+		{"node/vitals/peers.go", "every := m.cfg.Endpoint.Congestion()", "every := 1"},
+	}},
+	{"congestion: a zone's seats all move at once", "TestAZonesSeatsMoveNoFasterThanMovesFinish", []edit{
+		{"control/placement/rush.go", "if p.rushing >=", "if false && p.rushing >="},
+	}},
 }

@@ -16,6 +16,8 @@ const (
 	capacitySenders = 60
 	// minRecoveryShare is the least of its capacity that a cluster must save while it works off a backlog.
 	minRecoveryShare = 0.6
+	// backlogQueries is how many queries a second are made beside the agents.
+	backlogQueries = 30
 	// caughtUp is the backlog that counts as none.
 	caughtUp = time.Second
 	// backlogSteps is how many steps the workload has room for before it reaches the present.
@@ -49,18 +51,22 @@ func (b Backlog) Run(ctx context.Context, env Env) (*Report, error) {
 		}
 		r.add("capacity_rows_per_second", capacity)
 
-		d.Timeout = b.Timeout
+		d.Timeout, d.TenantSenders = b.Timeout, 1
 		agents := d.NewAgents(b.Load * capacity)
 		sending, stop := context.WithCancel(ctx)
 		defer stop()
-		sent := make(chan error, 1)
+		sent, asked := make(chan error, 1), make(chan error, 1)
 		go func() { sent <- agents.Run(sending) }()
+		go func() { asked <- d.Ask(sending, backlogQueries) }()
 		wait(ctx, b.Calm)
-		if err = b.interrupt(ctx, env, c); err == nil {
+		err = b.interrupt(ctx, env, c)
+		back := time.Now()
+		if err == nil {
 			err = b.watch(ctx, env, r, agents, capacity)
 		}
 		stop()
-		if err := errors.Join(err, <-sent); err != nil {
+		err = errors.Join(err, <-sent, <-asked)
+		if r.addRequests("recovery_query", d.Queries.Between(back, time.Now()), 1); err != nil {
 			return err
 		}
 		env.say("checking %d rows", d.Ledger.Rows())

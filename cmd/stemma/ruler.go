@@ -61,7 +61,7 @@ func (l *tenantLabel) UnmarshalText(text []byte) error {
 
 // newRuler joins a node's ruler to its queries and writes. It returns the ruler's API, and a function that runs it.
 func (c *rulerFlags) newRuler(f front, reads *engine.Engine, writes api.Config) (http.Handler, func(context.Context)) {
-	alerts := notify.Config{TenantLabel: string(c.AlertTenantLabel), ExternalURL: c.ExternalURL.url.String(), Log: f.log, Metrics: f.metrics}
+	alerts := notify.Config{TenantLabel: string(c.AlertTenantLabel), ExternalURL: c.ExternalURL.url.String(), MemoryBytes: c.rulerBytes, Log: f.log, Metrics: f.metrics}
 	for _, address := range c.AlertmanagerURL {
 		alerts.Alertmanagers = append(alerts.Alertmanagers, &address.url)
 	}

@@ -5,11 +5,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,14 +20,16 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/notifier"
 	"github.com/prometheus/prometheus/rules"
+	"github.com/prometheus/prometheus/util/strutil"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/time/rate"
 
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
 const (
-	// batchAlerts is the most in one request.
-	batchAlerts = 256
+	// A request ends at batchAlerts, or at about batchBytes.
+	batchAlerts, batchBytes = 256, 256 << 10
 	// An alert that fires is due about every minute. One that has waited for staleAfter with no repeat is dropped.
 	staleAfter = 5 * time.Minute
 	// maxConnections is the most to one Alertmanager.
@@ -44,6 +48,8 @@ type Config struct {
 	TenantLabel string
 	// ExternalURL begins an alert's link to its query.
 	ExternalURL string
+	// MemoryBytes bounds the alerts that wait for one Alertmanager. Those for the others share their texts.
+	MemoryBytes int64
 	Log         *slog.Logger
 	Metrics     prometheus.Registerer
 }
@@ -56,17 +62,8 @@ type Notifier struct {
 	queued, unsent            prometheus.Counter
 	logLines                  *rate.Limiter
 
-	// turns has a place for each connection to each Alertmanager, so that no request's time runs while it waits for one.
-	turns map[*url.URL]chan struct{}
-
-	mu sync.Mutex
-	// queues are those that have a task that sends them.
-	queues map[route]*queue
-}
-
-type route struct {
-	tenant string
-	to     *url.URL
+	mu       sync.Mutex
+	outboxes []*outbox
 }
 
 // New returns a Notifier.
@@ -76,7 +73,7 @@ func New(cfg Config) *Notifier {
 	}
 	factory := promauto.With(cfg.Metrics)
 	n := &Notifier{
-		Config: cfg, queues: map[route]*queue{}, turns: map[*url.URL]chan struct{}{}, logLines: rate.NewLimiter(rate.Every(10*time.Second), 1),
+		Config: cfg, logLines: rate.NewLimiter(rate.Every(10*time.Second), 1),
 		client: &http.Client{Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: 2 * time.Minute,
 		}},
@@ -89,7 +86,7 @@ func New(cfg Config) *Notifier {
 	for _, u := range cfg.Alertmanagers {
 		n.failed.WithLabelValues(u.Host) // so that an alert sees the first one
 		n.dropped.WithLabelValues(u.Host)
-		n.turns[u] = make(chan struct{}, maxConnections)
+		n.outboxes = append(n.outboxes, &outbox{to: u, turns: make(chan struct{}, maxConnections), queues: map[string]*queue{}})
 	}
 	if len(cfg.Alertmanagers) == 0 { // every node exports every metric
 		n.requests.WithLabelValues("")
@@ -108,17 +105,34 @@ func (n *Notifier) Notify(name, expr string, alerts []*rules.Alert) {
 	for _, a := range alerts {
 		a.Labels = n.withTenant(a.Labels, name)
 	}
+	built := linked{link: n.ExternalURL + strutil.TableLinkForExpression(expr)}
+	rules.SendAlerts(&built, "")(context.Background(), "", alerts...)
+	n.queued.Add(float64(len(alerts)))
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.queued.Add(float64(len(alerts)))
-	for _, u := range n.Alertmanagers {
-		r := route{name, u}
-		if n.queues[r] == nil {
-			n.queues[r] = &queue{byName: map[string]*waiting{}}
-			go n.drain(r)
+	for _, o := range n.outboxes {
+		if o.queues[name] == nil {
+			o.queues[name] = &queue{outbox: o, tenant: name, byLabels: map[xxh3.Uint128]*waiting{}}
+			go n.drain(o.queues[name])
 		}
-		rules.SendAlerts(n.queues[r], n.ExternalURL)(context.Background(), expr, alerts...)
+		for o.queues[name].add(built.alerts); o.bytes > n.MemoryBytes; {
+			from, count := o.shed()
+			n.noteDropped(from, count, errors.New("too many are waiting"))
+		}
 	}
+}
+
+// linked collects alerts, and gives them all one copy of a link.
+type linked struct {
+	link   string
+	alerts []*notifier.Alert
+}
+
+func (l *linked) Send(alerts ...*notifier.Alert) {
+	for _, a := range alerts {
+		a.GeneratorURL = l.link
+	}
+	l.alerts = alerts
 }
 
 // withTenant keeps two tenants' alerts apart in an Alertmanager that ignores the header. An alert cannot pass for another's.
@@ -138,46 +152,45 @@ func (n *Notifier) withTenant(set labels.Labels, name string) labels.Labels {
 }
 
 // drain sends a queue until it is empty.
-func (n *Notifier) drain(r route) {
-	for swept := time.Now(); ; {
-		var stale int
+func (n *Notifier) drain(q *queue) {
+	for swept, more := time.Now(), true; more; <-q.turns {
+		q.turns <- struct{}{}
 		n.mu.Lock()
 		if time.Since(swept) > retryPause {
-			stale, swept = n.queues[r].expire(staleAfter), time.Now()
+			swept = time.Now()
+			stale := q.drop(func(w *waiting) bool { return swept.Sub(w.renewed) > staleAfter })
+			n.noteDropped(q, stale, fmt.Errorf("they have waited for %v", staleAfter))
 		}
-		batch := n.queues[r].take(batchAlerts)
-		if len(batch) == 0 {
-			delete(n.queues, r)
+		batch := q.take()
+		if more = len(batch) > 0; !more {
+			delete(q.queues, q.tenant)
 		}
 		n.mu.Unlock()
-		if stale > 0 {
-			n.drop(r, stale, fmt.Errorf("they have waited for %v", staleAfter))
+		if !more {
+			continue
 		}
-		if len(batch) == 0 {
-			return
-		}
-		n.requests.WithLabelValues(r.to.Host).Inc()
-		if err := n.send(r, batch); err != nil {
-			n.failed.WithLabelValues(r.to.Host).Inc()
-			n.drop(r, len(batch), err)
+		n.requests.WithLabelValues(q.to.Host).Inc()
+		if err := n.send(q, batch); err != nil {
+			n.failed.WithLabelValues(q.to.Host).Inc()
+			n.noteDropped(q, len(batch), err)
 		}
 	}
 }
 
-func (n *Notifier) drop(r route, alerts int, why error) {
-	if n.dropped.WithLabelValues(r.to.Host).Add(float64(alerts)); n.logLines.Allow() {
-		n.Log.Warn("could not send alerts; those that fire are sent again within about a minute",
-			"alertmanager", r.to.Host, "tenant", r.tenant, "alerts", alerts, "error", why)
+func (n *Notifier) noteDropped(q *queue, alerts int, why error) {
+	if n.dropped.WithLabelValues(q.to.Host).Add(float64(alerts)); alerts > 0 && n.logLines.Allow() {
+		go n.Log.Warn("could not send alerts; those that fire are sent again within about a minute", // the caller may hold the mutex
+			"alertmanager", q.to.Host, "tenant", q.tenant, "alerts", alerts, "error", why)
 	}
 }
 
-func (n *Notifier) send(r route, batch []*notifier.Alert) error {
+func (n *Notifier) send(q *queue, batch []*notifier.Alert) error {
 	body, err := json.Marshal(batch)
 	if err != nil {
 		return err
 	}
 	for left := attempts - 1; ; left-- {
-		if again, err := n.post(r, body); !again || left == 0 {
+		if again, err := n.post(q, body); !again || left == 0 {
 			return err
 		}
 		time.Sleep(retryPause)
@@ -185,17 +198,15 @@ func (n *Notifier) send(r route, batch []*notifier.Alert) error {
 }
 
 // post makes one request, on connections that all tenants share. It reports whether a failure may pass.
-func (n *Notifier) post(r route, body []byte) (again bool, _ error) {
-	n.turns[r.to] <- struct{}{}
-	defer func() { <-n.turns[r.to] }()
+func (n *Notifier) post(q *queue, body []byte) (again bool, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), sendTimeout)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, r.to.JoinPath("/api/v2/alerts").String(), bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, q.to.JoinPath("/api/v2/alerts").String(), bytes.NewReader(body))
 	if err != nil {
 		return false, err
 	}
 	req.Header.Set("Content-Type", "application/json")
-	req.Header.Set(tenant.Header, r.tenant)
+	req.Header.Set(tenant.Header, q.tenant)
 	resp, err := n.client.Do(req)
 	if err != nil {
 		return true, err
@@ -219,5 +230,5 @@ func (n *Notifier) Run(ctx context.Context) {
 func (n *Notifier) busy() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return len(n.queues) > 0
+	return slices.ContainsFunc(n.outboxes, func(o *outbox) bool { return len(o.queues) > 0 })
 }

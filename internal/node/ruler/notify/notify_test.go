@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"runtime"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,7 +25,7 @@ import (
 func notifierFor(t *testing.T, handle http.HandlerFunc, paths ...string) *notify.Notifier {
 	server := httptest.NewServer(handle)
 	t.Cleanup(server.Close)
-	cfg := notify.Config{Log: slog.New(slog.DiscardHandler)}
+	cfg := notify.Config{MemoryBytes: 16 << 20, Log: slog.New(slog.DiscardHandler)}
 	for _, path := range paths {
 		cfg.Alertmanagers = append(cfg.Alertmanagers, &url.URL{Scheme: "http", Host: server.Listener.Addr().String(), Path: path, User: url.User(path)})
 	}
@@ -52,6 +54,33 @@ func TestEveryAlertOfABurstArrives(t *testing.T) {
 	}
 	close(allQueued)
 	require.Eventually(t, func() bool { return arrived.Load() == count*each }, time.Minute, 10*time.Millisecond)
+}
+
+func TestAFloodForAHungAlertmanagerIsBoundedAndCostsNoOtherTenant(t *testing.T) {
+	var ofShop atomic.Int64
+	resumed := make(chan struct{})
+	n := notifierFor(t, func(_ http.ResponseWriter, r *http.Request) {
+		<-resumed
+		if r.Header.Get("X-Scope-OrgID") == "shop" {
+			var batch []any
+			assert.NoError(t, json.NewDecoder(r.Body).Decode(&batch))
+			ofShop.Add(int64(len(batch)))
+		}
+	}, "")
+	n.Notify("shop", "up", firing(0, 2000))
+	for rule := range 100 {
+		alerts := firing(rule, 100)
+		for _, a := range alerts {
+			a.Annotations = labels.FromStrings("runbook", strings.Repeat("x", 16<<10))
+		}
+		n.Notify("flood", "up", alerts)
+	}
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	close(resumed)
+	require.Less(t, stats.HeapAlloc, uint64(64<<20))
+	require.Eventually(t, func() bool { return ofShop.Load() == 2000 }, time.Minute, 10*time.Millisecond)
 }
 
 func TestEachAlertmanagerGetsItsOwnLogin(t *testing.T) {

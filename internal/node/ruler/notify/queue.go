@@ -1,57 +1,97 @@
 package notify
 
 import (
+	"math/rand/v2"
+	"net/url"
 	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/notifier"
+	"github.com/zeebo/xxh3"
 )
 
-// queue has one tenant's alerts for one Alertmanager, the longest waiting first. A repeat replaces
-// the alert that waits, and keeps its place. So the queue needs no limit of its own, and every alert gets its turn.
+// waitingBytes is the memory of a waiting alert, beside its texts.
+const waitingBytes = 256
+
+// outbox has what waits for one Alertmanager.
+type outbox struct {
+	to *url.URL
+	// turns has a place for each connection, so that no request's time runs while it waits for one.
+	turns chan struct{}
+	// queues are by tenant. Each has a task that sends it.
+	queues map[string]*queue
+	bytes  int64
+}
+
+// queue has one tenant's alerts, the longest waiting first. A repeat replaces the alert that waits, and keeps its place.
 type queue struct {
-	order  []*waiting
-	byName map[string]*waiting
+	*outbox
+	tenant   string
+	order    []*waiting
+	byLabels map[xxh3.Uint128]*waiting
+	own      int64
 }
 
 type waiting struct {
-	name string
 	*notifier.Alert
+	key   xxh3.Uint128
+	bytes int64
 	// renewed is when the alert was last due.
 	renewed time.Time
 }
 
-// Send adds alerts.
-func (q *queue) Send(alerts ...*notifier.Alert) {
+func (q *queue) charge(w *waiting, bytes int64) {
+	more := bytes - w.bytes
+	w.bytes, q.own, q.bytes = bytes, q.own+more, q.bytes+more
+}
+
+// add takes alerts that share their link.
+func (q *queue) add(alerts []*notifier.Alert) {
 	for _, a := range alerts {
-		name := string(a.Labels.Bytes(nil))
-		w := q.byName[name]
+		key := xxh3.Hash128(a.Labels.Bytes(nil))
+		w := q.byLabels[key]
 		if w == nil {
-			w = &waiting{name: name}
-			q.order, q.byName[name] = append(q.order, w), w
+			w = &waiting{key: key}
+			q.order, q.byLabels[key] = append(q.order, w), w
 		}
 		w.Alert, w.renewed = a, time.Now()
+		q.charge(w, int64(a.Labels.ByteSize()+a.Annotations.ByteSize())+int64(waitingBytes+len(a.GeneratorURL)/len(alerts)))
 	}
 }
 
-func (q *queue) take(most int) (batch []*notifier.Alert) {
-	for ; len(batch) < most && len(q.order) > 0; q.order = q.order[1:] {
+func (q *queue) forget(w *waiting) {
+	q.charge(w, 0)
+	delete(q.byLabels, w.key)
+}
+
+func (q *queue) take() (batch []*notifier.Alert) {
+	for left := q.own - batchBytes; len(batch) < batchAlerts && len(q.order) > 0 && q.own > left; q.order = q.order[1:] {
 		batch = append(batch, q.order[0].Alert)
-		delete(q.byName, q.order[0].name)
+		q.forget(q.order[0])
 		q.order[0] = nil
 	}
 	return batch
 }
 
-// expire drops the alerts that have not been due for some time, and returns how many they are.
-func (q *queue) expire(after time.Duration) int {
-	before, limit := len(q.order), time.Now().Add(-after)
+// drop removes some alerts, and returns how many they are.
+func (q *queue) drop(goes func(*waiting) bool) int {
+	before := len(q.order)
 	q.order = slices.DeleteFunc(q.order, func(w *waiting) bool {
-		old := w.renewed.Before(limit)
-		if old {
-			delete(q.byName, w.name)
+		gone := goes(w)
+		if gone {
+			q.forget(w)
 		}
-		return old
+		return gone
 	})
 	return before - len(q.order)
+}
+
+// shed drops a quarter of the largest queue. It draws them by lot, so that the next repeat does not lose the same ones.
+func (o *outbox) shed() (from *queue, dropped int) {
+	for _, q := range o.queues {
+		if from == nil || q.own > from.own {
+			from = q
+		}
+	}
+	return from, from.drop(func(*waiting) bool { return rand.IntN(4) == 0 })
 }

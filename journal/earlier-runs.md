@@ -329,7 +329,7 @@ The [journal](brief-repairs.md) has the full commands.
 | `cells`, 0.4: missed rows in 2,160 cells | 0.34, 0.40, 0.34 | 4.7, 4.6, 9.5 | 4.0, 4.6, 9.1 | 3.3 to 4.5 | 0.64 to 0.75 s, with p99s of 27 to 44 ms |
 | `parts`, 0.34: a wiped disk of 8,400 parts and 800 MB | 0.72, 0.74, 0.80, which is 48 to 55% of a plain copy's rate | 8.9, 7.7, 10.3 | 4.7, 4.3, 4.7 | 4.2 to 8.3 | 1.27 s in one run, with 27 and 19 ms |
 
-One pooled run of `zone-return` at size 0.1, by 747762d6, took 5.2 s. Its p99s were 77 ms for writes and 6.6 for queries, from calms of 78 and 5.9. Late rows can make it [much longer](../docs/known-issues.md).
+One pooled run of `zone-return` at size 0.1, by 747762d6, took 5.2 s. Its p99s were 77 ms for writes and 6.6 for queries, from calms of 78 and 5.9. Late rows can make it [much longer](../README.md#known-issues).
 
 The other cases were not pooled. They are from 3d58c0e, and any second figure is from slightly later code. Those marked * ran on the busy machine, and the rest on the idle one.
 

@@ -2,7 +2,7 @@
 
 At d3e39d4, some faults stood in the journal or the manual in place of a fix, and some fault tests had been made easier. A review numbered
 those from R1 to R51, and listed the faults that it suspected from the code. Each has one of three ends here: **fixed**, **no bug** or **open**.
-The open ones are among the [known issues](../docs/known-issues.md).
+The open ones are among the [known issues](../README.md#known-issues).
 
 The numbers that are missing had been shown on real processes, and are in [`bugs`](bugs) under their names, or were settled by the review itself. R26 named no fault, only what had not been tested.
 Most suspected faults were settled in unit tests or the simulator, and not on real processes. Nothing was run again on 405 nodes.

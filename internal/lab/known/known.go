@@ -1,5 +1,5 @@
 // Package known marks tests that show an open bug, and so are expected to fail.
-// Each bug is named as in docs/known-issues.md.
+// Each bug is named as in the README's known issues.
 package known
 
 import (
@@ -54,7 +54,7 @@ func expect(t *testing.T, m mark, test func(*testing.T)) {
 // judge describes how a marked test ended, and reports whether the mark allows that.
 func (m mark) judge(failed bool, output string) (report string, expected bool) {
 	if !failed {
-		return fmt.Sprintf("known bug %s did not show: if it is fixed, remove its mark and its row in docs/known-issues.md", m.name), m.mayPass
+		return fmt.Sprintf("known bug %s did not show: if it is fixed, remove its mark and its row in README.md", m.name), m.mayPass
 	}
 	if !m.symptom.MatchString(output) {
 		return fmt.Sprintf("the test of known bug %s failed, but not with %q:\n%s", m.name, m.symptom, output), false

@@ -17,15 +17,14 @@ func TestTheTableAndTheMarksNameTheSameBugs(t *testing.T) {
 	require.ElementsMatch(t, listedBugs(t), markedBugs(t), "the first list is the table's, and the second the marks'")
 }
 
-// listedBugs returns the names in the table of known issues, but for rows that say they have no test.
+// listedBugs returns the names in the table of known issues.
 func listedBugs(t *testing.T) (names []string) {
-	page, err := fs.ReadFile(repository, "docs/known-issues.md")
+	page, err := fs.ReadFile(repository, "README.md")
 	require.NoError(t, err)
-	section, _, _ := strings.Cut(string(page), "\n#")
+	_, section, _ := strings.Cut(string(page), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n#")
 	for _, row := range regexp.MustCompile("(?m)^\\| (`.+?`) \\|.*").FindAllStringSubmatch(section, -1) {
-		if !strings.Contains(row[0], "No test shows it") {
-			names = append(names, strings.Split(strings.ReplaceAll(row[1], "`", ""), ", ")...)
-		}
+		names = append(names, strings.Split(strings.ReplaceAll(row[1], "`", ""), ", ")...)
 	}
 	return names
 }

@@ -32,8 +32,8 @@ func Acquire(dir string) (release func(), err error) {
 		return nil, err
 	}
 	path := filepath.Join(dir, pidFile)
-	// A file with a corrupt inode cannot be replaced, and the lock does not rest on it.
-	if err := writePid(dir); err != nil && !disk.BadInode(err) {
+	// The file cannot be written if its inode is corrupt or the disk stays full, and the lock does not rest on it.
+	if err := writePid(dir); err != nil && !disk.BadInode(err) && !disk.Full(err) {
 		unlock()
 		return nil, err
 	}
@@ -45,6 +45,9 @@ func Acquire(dir string) (release func(), err error) {
 
 // writePid takes its room from the directory's reserve, if the disk is full.
 func writePid(path string) error {
+	if readPid(path) == os.Getpid() {
+		return nil // the process has restarted itself
+	}
 	dir, err := disk.OpenDir(path)
 	if err != nil {
 		return err

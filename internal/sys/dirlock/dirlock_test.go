@@ -44,3 +44,19 @@ func TestAPidFileWithACorruptInodeDoesNotStopAStart(t *testing.T) {
 		release()
 	}
 }
+
+func TestAFullDiskStopsNoStartAndCostsARestartedProcessNoPidFile(t *testing.T) {
+	defer func() { writeFile = os.WriteFile }()
+	fresh, restarted := t.TempDir(), t.TempDir()
+	require.NoError(t, writePid(restarted))
+	writeFile = func(path string, _ []byte, mode fs.FileMode) error {
+		require.NoError(t, os.WriteFile(path, nil, mode))
+		return syscall.ENOSPC
+	}
+	for dir, holder := range map[string]int{fresh: 0, restarted: os.Getpid()} {
+		release, err := Acquire(dir)
+		require.NoError(t, err)
+		require.Equal(t, holder, Holder(dir))
+		release()
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
 )
 
 // slowNode answers each path after the time that it returns for it.
@@ -72,5 +73,12 @@ func TestAStepIsSentAgainThroughALoadBalancer(t *testing.T) {
 		_, err = steps.Survey(t.Context(), &backup.Holdings{})
 		require.NoError(t, err)
 		require.Less(t, time.Since(began), time.Minute)
+	})
+}
+
+func TestASalvageGivesUpOnAFrozenNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, err := remoteReceiver{answering("nothing")}.Compare(t.Context(), &salvage.Inventory{})
+		require.ErrorIs(t, err, ErrSilent)
 	})
 }

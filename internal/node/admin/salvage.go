@@ -42,15 +42,15 @@ func (c *Client) Salvage(ctx context.Context, from *salvage.Source, opts salvage
 type remoteReceiver struct{ client *Client }
 
 func (r remoteReceiver) Compare(ctx context.Context, inv *salvage.Inventory) (*salvage.Shortfall, error) {
-	return takeStep[salvage.Shortfall](ctx, r.client, comparePath, inv)
+	return takeWatchedStep[salvage.Shortfall](ctx, r.client, comparePath, inv)
 }
 
 func (r remoteReceiver) Give(ctx context.Context, rows *salvage.Rows) (*salvage.Empty, error) {
-	return takeStep[salvage.Empty](ctx, r.client, givePath, rows)
+	return takeWatchedStep[salvage.Empty](ctx, r.client, givePath, rows)
 }
 
 func (r remoteReceiver) Settle(ctx context.Context, k *salvage.Knowledge) (*salvage.Outcome, error) {
-	return takeStep[salvage.Outcome](ctx, r.client, settlePath, k)
+	return takeWatchedStep[salvage.Outcome](ctx, r.client, settlePath, k)
 }
 
 // Print writes the report for a person.

@@ -124,14 +124,23 @@ func inTurn[Req, Reply any](turns *pace.Turns, step func(context.Context, *Req) 
 	}
 }
 
+// takeStep leaves it to the caller to notice a node that has frozen, and takeWatchedStep gives up on one.
 func takeStep[Reply any](ctx context.Context, c *Client, path string, req any) (*Reply, error) {
+	return takeStepWith[Reply](ctx, c, c.do, path, req)
+}
+
+func takeWatchedStep[Reply any](ctx context.Context, c *Client, path string, req any) (*Reply, error) {
+	return takeStepWith[Reply](ctx, c, c.doWatched, path, req)
+}
+
+func takeStepWith[Reply any](ctx context.Context, c *Client, do func(*http.Request) (*http.Response, error), path string, req any) (*Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	encoded, err := encodeStep(req)
 	if err != nil {
 		return nil, err
 	}
-	body, err := c.sendBody(ctx, http.MethodPost, path, encoded)
+	body, err := c.sendWith(ctx, do, http.MethodPost, path, encoded)
 	if err != nil {
 		return nil, err
 	}

@@ -7,5 +7,5 @@
   If a backup has rows above a floor that this list skips, a restore exits 1, the next backup begins a new history, and the old one stays for a retention even under `--superseded`.
 - **Rejected.** An optional floor on `delete --now`. An earlier node or control would ignore it, and purge up to the present. It refuses a new path and a new action.
 - **Cost.** Up to 16 numbers in the rule of a deleted tenant, and in each manifest. One full backup after such a mistake.
-- **Left.** A floor never falls, so rows that a repeated deletion has overrun can be restored only into another cluster. A deletion that a control of 0.7.0 carried out has no list, and is not noticed.
+- **Left.** A floor never falls, so rows that a repeated deletion has overrun can be restored only into another cluster.
 - **Tests.** `TestADeletionThatIsRepeatedAfterAPutBackCostsNoLastCopy`, `TestASecondDeletionErasesWhatWasSavedSinceTheFirst`, `TestARepeatedPurgeSparesTheRowsAfterItsFloor` and `TestABackupRecordsWhereATenantWasReopened`.

@@ -15,13 +15,14 @@ import (
 // A deletion purges up to the present. If it is given again after a site has been put back, it overruns the first one, and
 // takes all that the tenant saved once it was reopened. Nobody deleted those rows, and the place has their last copy.
 // What tells this from a second deletion is that the cluster never reopened the tenant at the first one's floor.
+// A control of release 0.7.0 does not record that, so the rows are kept after its second deletions too.
 
 // Deletions has, for each tenant, its rule's Reopenings, and then its floor if it is deleted for good.
 type Deletions map[string][]int64
 
-// deletedAt returns the floor at which a tenant with a purge was last deleted for good, if it ever was.
-func (m *Manifest) deletedAt(purge Cut) (floor int64, ok bool) {
-	if floors := m.Deletions[purge.Tenant]; len(floors) > 1 {
+// last returns the floor at which a tenant with a purge was last deleted for good, if it ever was.
+func (d Deletions) last(purge Cut) (floor int64, ok bool) {
+	if floors := d[purge.Tenant]; len(floors) > 1 {
 		return floors[len(floors)-1], true
 	}
 	return purge.Before, purge.Before != extent.DayOf(purge.Before).Start() // a retention purges whole days
@@ -31,13 +32,13 @@ func (m *Manifest) deletedAt(purge Cut) (floor int64, ok bool) {
 func (p Place) Overrun(ctx context.Context, m *Manifest, now Lines) (tenants []string) {
 	then, purged := tableOf(m.Purges), tableOf(now.Purges)
 	for _, c := range m.Purges {
-		floors := now.Deletions[c.Tenant]
-		floor, ok := m.deletedAt(c)
-		if next, known := slices.BinarySearch(floors, floor); !ok || known || next == 0 || next == len(floors) {
+		first, deleted := m.Deletions.last(c)
+		last, deletedHere := now.Deletions.last(Cut{c.Tenant, max(purged.of(c.Tenant), 0)})
+		if !deleted || !deletedHere || last <= first || slices.Contains(now.Deletions[c.Tenant], first) {
 			continue
 		}
 		annex := rows.AnnexOf(c.Tenant)
-		if p.mayHaveRows(ctx, m.Files, c.Tenant, max(c.Before, now.PurgeLine.Start()), floors[len(floors)-1]) ||
+		if p.mayHaveRows(ctx, m.Files, c.Tenant, max(c.Before, now.PurgeLine.Start()), last) ||
 			p.mayHaveRows(ctx, m.Files, annex, max(then.of(annex), extent.LastingDay.Start()), purged.of(annex)) {
 			tenants = append(tenants, c.Tenant)
 		}
@@ -79,7 +80,7 @@ func (d *Draft) checkOverrun(ctx context.Context, base *Manifest) error {
 // hasOverrunRows says why a superseded history must stay, if it has such rows of a tenant that the newest backup has open.
 func (p Place) hasOverrunRows(ctx context.Context, old *listing, newest *Manifest) (why string, err error) {
 	last, err := p.latest(ctx, old)
-	if lastDay, _ := old.lastDay(); err != nil || newest.PurgeLine == nil || *newest.PurgeLine > lastDay || len(newest.Deletions) == 0 {
+	if lastDay, _ := old.lastDay(); err != nil || newest.PurgeLine == nil || *newest.PurgeLine > lastDay || len(newest.Purges) == 0 {
 		return "", err
 	}
 	p.addLaterFiles(ctx, old, newest, last)
@@ -111,7 +112,7 @@ func (p Place) Reopening(ctx context.Context, tenant string) (found Reopening, e
 		}
 		purges := tableOf(m.Purges)
 		if floor := purges.of(tenant); floor > found.Floor {
-			if _, ok := m.deletedAt(Cut{tenant, floor}); ok {
+			if _, ok := m.Deletions.last(Cut{tenant, floor}); ok {
 				found = Reopening{m.Cluster.String(), floor, max(purges.of(rows.AnnexOf(tenant)), 0)}
 			}
 		}

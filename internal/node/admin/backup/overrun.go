@@ -19,7 +19,7 @@ func (r *restoration) overrun(ctx context.Context) (err error) {
 		tenants := slices.DeleteFunc(r.from.Overrun(ctx, m, r.target.lines()), func(t string) bool { return r.req.Tenant != "" && t != r.req.Tenant })
 		if n := len(tenants); n > 0 {
 			err = errors.Join(err, fmt.Errorf("what some tenants saved after their reopening was not restored (%d: %s), because this cluster "+
-				"was rolled back and has purged them again, up to a later time. The place keeps it for one retention: "+
+				"has purged them again, and has no record of that reopening, as after a rollback. The place keeps it for one retention: "+
 				"restore it into another cluster with --backup %s --tenant NAME --include-deleted", n, strings.Join(tenants[:min(n, maxNamed)], ", "), m.ID))
 		}
 	}

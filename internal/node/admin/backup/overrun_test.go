@@ -95,3 +95,17 @@ func TestARestoreOfAPartialBackupIsIncomplete(t *testing.T) {
 		s.Empty(restored.Incomplete)
 	})
 }
+
+func TestADeletionThatAnEarlierControlMayHaveRepeatedCostsNoLastCopy(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.newCluster(threeDays...)
+		source.purge("acme", firstFloor)
+		source.mustBackUp()
+		source.purge("acme", laterFloor)
+		_, err := source.restore("", "")
+		s.ErrorContains(err, "was not restored (1: acme)")
+		source.mustBackUp()
+		s.ErrorContains(s.expireSuperseded(), "the only copy")
+		s.Equal(2, s.filesWith("acme"))
+	})
+}

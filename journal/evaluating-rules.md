@@ -38,7 +38,7 @@ A new evaluator instead reads the group's own `ALERTS` and `ALERTS_FOR_STATE` ro
 
 Rows name no group, and a label that did would differ from Prometheus. Trusting only the rule's repeated answer would disown a series whenever late rows have changed that answer, and leave it without its marker.
 So a node first looks among the tenant's groups for a *rival*: a rule with the same name, compatible labels and a slot at that instant. Only then must the answer have the row.
-So must it if the series' rows are not an interval apart, which catches nearly every sender that writes the same name.
+So must it if the series' rows around it lie between the group's slots, which catches nearly every sender that writes the same name.
 
 ### Outages
 

@@ -327,3 +327,17 @@ func TestALoneNodeWithoutControlKeepsTheOthersAlertsFiring(t *testing.T) {
 		r.Control.Start()
 	})
 }
+
+func TestAlertsGoOnFiringBesideOneMemberThatKeepsRestarting(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		r.Flip()
+		r.Sleep(sim.RuleFor + 2*sim.RuleInterval)
+		r.b.Kill()
+		for range 75 {
+			r.c.Kill()
+			r.c.AwaitServing()
+			r.Sleep(4 * time.Second)
+		}
+		r.firing()
+	}, patientControl)
+}

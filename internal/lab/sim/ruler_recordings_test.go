@@ -13,6 +13,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -296,5 +297,21 @@ func TestAnAlertThatBeginsInASlowEvaluationKeepsItsStartThroughAHandOver(t *test
 			q.Equal(starts[n.Labels.Get("i")], n.ActiveAt)
 		}
 		q.Len(starts, 40)
+	})
+}
+
+func TestAWriteThatIsStoredInPartIsCompletedAfterATakeover(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.loadBusiest(1)
+		var lost *sim.Host
+		q.onRecord = func(_ context.Context, h *sim.Host, samples promql.Vector) error { // only the old series' marker arrives
+			q.onRecord, lost, samples[0] = nil, h, samples[1]
+			q.drop(func(p simnet.Packet) bool { return p.To == h.Addr })
+			return nil
+		}
+		q.Sleep(3 * time.Second)
+		lost.Kill()
+		q.Sleep(takeover)
+		q.oneBusiestAtEverySlot(1)
 	})
 }

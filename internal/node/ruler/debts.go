@@ -14,6 +14,8 @@ type debt struct {
 	slot int64
 	// before has, for each of those rules, the series that it last recorded before the slot.
 	before map[int]seriesSet
+	// partly has those that have some rows for it. Their series before it are only the ones that lack a row.
+	partly []int
 	// lost has the rules that have given it up.
 	lost []int
 }
@@ -24,13 +26,14 @@ func (d *debt) owes(i int) bool {
 }
 
 // owe notes a slot as missed by a recording rule.
-func (g *group) owe(slot int64, i int, before seriesSet) {
+func (g *group) owe(slot int64, i int, before seriesSet) *debt {
 	k, found := slices.BinarySearchFunc(g.debts, slot, func(d *debt, slot int64) int { return cmp.Compare(d.slot, slot) })
 	if !found {
 		g.debts = slices.Insert(g.debts, k, &debt{slot: slot, before: map[int]seriesSet{}})
 		g.r.metrics.owed.Inc()
 	}
 	g.debts[k].before[i] = before
+	return g.debts[k]
 }
 
 // following returns the debt of the slot after the k-th debt's, if a rule owes that too.
@@ -44,7 +47,7 @@ func (g *group) following(k, i int) *debt {
 // passOver leaves the k-th debt unpaid, so that the same series come before the next.
 func (g *group) passOver(k int) {
 	for i, before := range g.debts[k].before {
-		if next := g.following(k, i); next != nil {
+		if next := g.following(k, i); next != nil && !slices.Contains(g.debts[k].partly, i) {
 			next.before[i] = before
 		}
 	}
@@ -91,7 +94,9 @@ func (g *group) renumberDebts(kept map[int]int) {
 		g.debts[k] = d
 		for was, before := range old.before {
 			if i, stays := kept[was]; stays && len(old.lost) == 0 {
-				d.before[i] = before
+				if d.before[i] = before; slices.Contains(old.partly, was) {
+					d.partly = append(d.partly, i)
+				}
 			} else {
 				d.lost = []int{-1}
 			}
@@ -148,14 +153,16 @@ func (g *group) oweGaps(i int, own *ownRows, first int64, told bool) {
 		at := g.rowTime(slot)
 		lacking += opened[at]
 		wrote, excused := own.wroteAt(at), !told && t.times[at] && t.times[at+step] && !own.rivals.writeAt(at)
-		if owed := lacking > 0 || (!wrote && !excused); !owed || (slot == due && !wrote) || at <= g.written {
+		if owed := lacking > 0 || (!wrote && !excused) || g.isPledged(own.rule, slot); !owed || (slot == due && !wrote) || at <= g.written {
 			before = nil
 			continue
 		}
 		if before == nil {
 			before = own.series(func(e end) bool { return e.T < at && (e.next == 0 || e.next > at) })
 		}
-		g.owe(slot, i, before)
+		if d := g.owe(slot, i, before); wrote {
+			d.partly, before = append(d.partly, i), nil
+		}
 	}
 }
 

@@ -81,8 +81,10 @@ func (r *Ruler) isFree(key extent.Key) bool {
 			return false
 		}
 	}
-	return r.leases.own[key] == nil && uptime-r.leases.began >= leaseTerm
+	return r.leases.own[key] == nil && !r.abstains()
 }
+
+func (r *Ruler) abstains() bool { return r.rt.Uptime()-r.leases.began < leaseTerm }
 
 // vote replaces a partner's votes, and returns the groups that it does not get. The caller holds r.mu.
 func (r *Ruler) vote(n quorum.NodeID, asked *claims) (refused []extent.Key) {
@@ -94,7 +96,10 @@ func (r *Ruler) vote(n quorum.NodeID, asked *claims) (refused []extent.Key) {
 	for _, c := range asked.Groups {
 		if overtaken || !r.isFree(c.Key) {
 			refused = append(refused, c.Key)
-		} else if given.keys[c.Key] = true; c.Progress.Evaluated != 0 {
+		} else {
+			given.keys[c.Key] = true
+		}
+		if (given.keys[c.Key] || r.abstains()) && c.Progress.Evaluated != 0 {
 			r.takeProgress(c.Key, c.Progress)
 		}
 	}
@@ -124,11 +129,11 @@ func (r *Ruler) claimsFor(n quorum.NodeID) (_ *claims, groups []*group) {
 }
 
 // takeVotes notes a partner's answer to claims that were made at some uptime. The caller holds r.mu.
-func (r *Ruler) takeVotes(groups []*group, refused []extent.Key, asked time.Duration) {
+func (r *Ruler) takeVotes(groups []*group, reply offer, asked time.Duration) {
 	for _, g := range groups {
-		if _, found := slices.BinarySearchFunc(refused, g.key, extent.Key.Compare); found {
+		if _, found := slices.BinarySearchFunc(reply.Refused, g.key, extent.Key.Compare); found && !reply.Abstains {
 			g.lease.outvoted = asked + leaseTerm
-		} else if r.leases.own[g.key] == g {
+		} else if !found && r.leases.own[g.key] == g {
 			if r.rt.Uptime() >= g.lease.until {
 				g.overtaken.Store(true)
 			}

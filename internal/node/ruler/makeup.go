@@ -117,16 +117,18 @@ func (m *payment) pay(ctx context.Context, k int) (refused bool) {
 			refused = refused || (refusal != nil && !refusal.waits)
 			continue
 		}
-		current := result.series
-		if !result.saved {
-			current, d.lost = d.before[i], append(d.lost, i)
+		current, before := result.series, d.before[i]
+		if delete(d.before, i); !result.saved {
+			if slices.Contains(d.partly, i) {
+				continue
+			}
+			current, d.lost = before, append(d.lost, i)
 		}
 		if next := m.following(k, i); next != nil {
 			next.before[i] = current
 		} else if d.slot >= max(m.done, r.done) {
 			r.series = current
 		}
-		delete(d.before, i)
 	}
 	return refused
 }
@@ -191,7 +193,7 @@ func (m *payment) fill(ctx context.Context, p *pass, k, i int) error {
 
 // valuesOf returns what a rule would have recorded at a debt's slot.
 func (m *payment) valuesOf(ctx context.Context, p *pass, d *debt, i int) (promql.Vector, error) {
-	if err := m.awaitSources(ctx, i, m.rowTime(p.slot)); err != nil {
+	if err := m.awaitSources(ctx, i, p.slot); err != nil {
 		return nil, cmp.Or(p.interrupted(ctx), err)
 	}
 	samples, err := p.ask(ctx, i)

@@ -44,6 +44,8 @@ type offer struct {
 	From int64        `cbor:"2,keyasint"`
 	// Refused has the claims that the node does not vote for, in order. They come last, in an entry that offers nothing.
 	Refused []extent.Key `cbor:"3,keyasint,omitempty"`
+	// Abstains says that it has only just started, and votes for no other node either.
+	Abstains bool `cbor:"4,keyasint,omitempty"`
 }
 
 // peer is another member of a shard. Ruler.mu guards it.
@@ -77,7 +79,7 @@ func (r *Ruler) serveOffer(ctx context.Context, asked *claims) (*[]offer, error)
 		}
 	}
 	if refused := r.vote(rpc.Caller(ctx), asked); len(refused) > 0 {
-		offers = append(offers, offer{Refused: refused})
+		offers = append(offers, offer{Refused: refused, Abstains: r.abstains()})
 	}
 	return &offers, nil
 }
@@ -380,11 +382,11 @@ func (r *Ruler) askOffers(ctx context.Context, n quorum.NodeID, asked time.Durat
 		}
 		if err == nil {
 			p.heard, p.offers = asked, *offers
-			var refused []extent.Key
-			for _, o := range p.offers {
-				refused = append(refused, o.Refused...)
+			var last offer
+			if len(p.offers) > 0 {
+				last = p.offers[len(p.offers)-1]
 			}
-			r.takeVotes(groups, refused, asked)
+			r.takeVotes(groups, last, asked)
 		}
 	})
 }

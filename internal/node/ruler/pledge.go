@@ -59,8 +59,10 @@ type heldPledges struct {
 	at   time.Duration
 }
 
+func (r *rule) hash() uint64 { return xxh3.HashString(r.identity + r.expr) }
+
 func newPledge(r *rule, slot int64, values promql.Vector, added seriesSet) pledge {
-	p := pledge{Slot: slot, Rule: xxh3.HashString(r.identity + r.expr)}
+	p := pledge{Slot: slot, Rule: r.hash()}
 	for _, s := range values {
 		value := math.Float64bits(s.F)
 		if s.H != nil {
@@ -102,6 +104,12 @@ func (r *Ruler) servePledge(_ context.Context, req *pledging) (*[]pledge, error)
 // dropPledges drops a group's for the slots before one. The caller holds r.mu.
 func (r *Ruler) dropPledges(key extent.Key, settled int64) {
 	maps.DeleteFunc(r.leases.pledges[key].byID, func(id pledgeID, _ pledge) bool { return id.slot < settled })
+}
+
+// isPledged reports whether this node holds a pledge for a rule's slot, whose write may then be stored only in part.
+func (g *group) isPledged(r *rule, slot int64) (found bool) {
+	g.r.locked(func() { _, found = g.r.leases.pledges[g.key].byID[pledgeID{slot, r.hash()}] })
+	return found
 }
 
 // pledge makes pledges, and returns the earlier ones that contradict them.

@@ -54,7 +54,7 @@ func (p *pass) save() {
 		}
 	}
 	if writes = slices.DeleteFunc(writes, func(of []int) bool { return of == nil }); len(writes) > 0 {
-		_ = sched.Each(p.r.rt, len(writes), 2, func(k int) error { p.write(writes[k]); return nil })
+		_ = sched.Each(sched.Catching(p.r.rt), len(writes), 2, func(k int) error { p.write(writes[k]); return nil })
 		p.reading = nil
 	}
 	for _, i := range p.waiting {

@@ -64,7 +64,7 @@ type end struct {
 	promql.Sample
 	// next is the time of the series' next row at a slot. With 0 it is live.
 	next int64
-	// irregular says that the row does not follow the one before by an interval, and continued that the series has later rows between the slots.
+	// irregular says that the series has a value between the slots just before the row, and continued that it has one after it.
 	irregular, continued bool
 }
 
@@ -178,14 +178,12 @@ type tracing struct {
 	owners  []*ruleTrace
 	last    end
 	live    bool
-	// before is the time of its last row, or 0 if that is a marker.
-	before int64
 }
 
 func (t *tracing) take(s query.Series) {
 	if s.Labels != t.encoded {
 		t.noteEnd(0)
-		t.encoded, t.owners, t.last, t.before = strings.Clone(s.Labels), nil, end{}, 0
+		t.encoded, t.owners, t.last = strings.Clone(s.Labels), nil, end{}
 		t.last.Metric = rows.DecodeLabels(t.encoded)
 		for _, r := range t.byName[t.last.Metric.Get(t.nameLabel)] {
 			if r.has(t.last.Metric) {
@@ -205,7 +203,7 @@ func (t *tracing) take(s query.Series) {
 				t.noteEnd(at)
 			}
 			t.last.T, t.last.F, t.live = at, math.Float64frombits(s.Values[i]), !stale
-			t.last.irregular, t.last.continued = t.before != 0 && at-t.before != on.interval, false
+			t.last.irregular, t.last.continued = t.last.continued, false
 			t.times[at], t.latest = true, max(t.latest, at)
 			for _, owner := range t.owners {
 				owner.times[at] = true
@@ -214,9 +212,6 @@ func (t *tracing) take(s query.Series) {
 			t.last.continued = true
 		case at <= t.deletedUntil:
 			t.live = false
-		}
-		if t.before = at; stale {
-			t.before = 0
 		}
 	}
 }

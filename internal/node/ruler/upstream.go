@@ -89,8 +89,8 @@ func (m *payment) sourcesOf(ctx context.Context, i int) ([]source, error) {
 	return sources, nil
 }
 
-// awaitSources returns a refusal while another group has yet to record what a rule reads at a time.
-func (m *payment) awaitSources(ctx context.Context, i int, at int64) error {
+// awaitSources returns a refusal while another group has yet to record what a rule reads at a slot.
+func (m *payment) awaitSources(ctx context.Context, i int, slot int64) error {
 	sources, err := m.sourcesOf(ctx, i)
 	if err == nil && len(sources) > 0 && m.owed == nil {
 		m.owed, err = m.r.owedBy(ctx, m.Tenant, m.others)
@@ -100,7 +100,8 @@ func (m *payment) awaitSources(ctx context.Context, i int, at int64) error {
 	}
 	for _, s := range sources {
 		// Groups that are due together run side by side, so neither waits for the other's rows of that very time.
-		if m.owed[s] < at {
+		k, _ := slices.BinarySearchFunc(m.others, s.ID, outline.compare)
+		if m.owed[s] < min(m.rowTime(slot), slot-m.others[k].offset) {
 			return &RefusedError{Err: fmt.Errorf("it reads what %v has yet to record", s.ID), waits: true}
 		}
 	}

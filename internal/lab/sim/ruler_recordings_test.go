@@ -315,3 +315,22 @@ func TestAWriteThatIsStoredInPartIsCompletedAfterATakeover(t *testing.T) {
 		q.oneBusiestAtEverySlot(1)
 	})
 }
+
+func TestARefusedRuleThatWasQuietIsMadeUpAfterATakeover(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		set := q.gauge("up", 1)
+		q.load(`{name: g, interval: 2s, rules: [{record: steady, expr: vector(1)}, {record: down, expr: up == 0}]}`)
+		q.Sleep(20 * time.Second)
+		for round, lost := range [][]*sim.Host{{q.evaluatorOf("g")}, q.Hosts} {
+			q.refuseQueries("up")
+			set(0)
+			q.Sleep(10 * time.Second)
+			set(1)
+			q.Sleep(10 * time.Second)
+			q.onAnswer = nil
+			q.down(10*time.Second, lost...)
+			q.Sleep(90 * time.Second)
+			q.Len(q.valuesOf("down"), 5*(round+1))
+		}
+	})
+}

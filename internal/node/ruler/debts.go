@@ -137,9 +137,8 @@ func (g *group) firstUnsettled(now, changed int64, known progress) int64 {
 }
 
 // oweGaps notes the slots from first on that a rule has missed, by its rows. Those are the slots in which one of its series has
-// neither a value nor a marker, and those in which it has no row at all, since an empty answer leaves none either. Unless the last
-// evaluator has told how far it came, the second kind would be most of a quiet rule's hour, so rows of other rules then excuse it.
-func (g *group) oweGaps(i int, own *ownRows, first int64, told bool) {
+// neither a value nor a marker, and those in which it has no row at all, since an empty answer leaves none either.
+func (g *group) oweGaps(i int, own *ownRows, first int64) {
 	t, step := own.trace, g.interval()
 	// opened has by how many the series that lack a row grow at each time.
 	opened := map[int64]int{}
@@ -152,8 +151,8 @@ func (g *group) oweGaps(i int, own *ownRows, first int64, told bool) {
 	for slot, lacking, due := first, 0, g.slotAt(t.now); slot <= due; slot += step {
 		at := g.rowTime(slot)
 		lacking += opened[at]
-		wrote, excused := own.wroteAt(at), !told && t.times[at] && t.times[at+step] && !own.rivals.writeAt(at)
-		if owed := lacking > 0 || (!wrote && !excused) || g.isPledged(own.rule, slot); !owed || (slot == due && !wrote) || at <= g.written {
+		wrote := own.wroteAt(at)
+		if owed := lacking > 0 || !wrote || g.isPledged(own.rule, slot); !owed || (slot == due && !wrote) || at <= g.written {
 			before = nil
 			continue
 		}

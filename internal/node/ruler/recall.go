@@ -58,7 +58,7 @@ func (g *group) recall(ctx context.Context) error {
 		if ran = max(ran, own.slot()); r.alerting != nil {
 			own.restoreAlerts(ctx)
 		} else {
-			g.oweGaps(i, own, first, known.Settled != 0)
+			g.oweGaps(i, own, first)
 		}
 		if r.series, r.done = own.live(), 0; own.wroteAt(g.rowTime(g.slotAt(now))) {
 			r.done = g.slotAt(now)

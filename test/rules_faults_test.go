@@ -5,7 +5,6 @@ package test
 import (
 	"context"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,7 +17,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/api/rulesapi"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 )
 
 // Each service is down throughout, and its recorded series changes at every second.
@@ -42,8 +40,8 @@ func TestGroupsThatShareNamesStayRightInAlertmanagerThroughFaults(t *testing.T) 
 	for i := range services {
 		fmt.Fprintf(&file, serviceGroup, i, 2+i%2*2)
 		s := prompb.TimeSeries{Labels: prompb.FromLabels(labels.FromStrings("__name__", "up", "service", fmt.Sprint(i)), nil)}
-		for minute := range time.Duration(10) {
-			s.Samples = append(s.Samples, prompb.Sample{Timestamp: time.Now().Add((minute - 1) * time.Minute).UnixMilli()})
+		for minute := range int64(10) {
+			s.Samples = append(s.Samples, prompb.Sample{Timestamp: time.Now().UnixMilli() + (minute-1)*60_000})
 		}
 		series = append(series, s)
 	}
@@ -85,16 +83,14 @@ func TestGroupsThatShareNamesStayRightInAlertmanagerThroughFaults(t *testing.T) 
 		want := []string{fmt.Sprintf("firingmap[text:service %d is at 0]", i)}
 		require.Equal(t, want, told("acme")[fmt.Sprintf("map[alertname:Down service:%d]", i)])
 	}
-	checked := 0
-	f.must(f.d.Client.Export(f.ctx, f.victim.URL, "acme", "second", 0, time.Now().UnixMilli(), func(s *loadgen.Series) error {
-		for i, at := range s.Times {
-			if checked++; !math.IsNaN(s.Values[i]) && s.Labels["of"] != fmt.Sprint(at/1000%3) {
-				return fmt.Errorf("%v has a row at %d", s.Labels, at)
-			}
+	recorded, err := f.d.Client.Query(f.ctx, f.victim.URL, "acme", "second[10m]", time.Now().UnixMilli())
+	f.must(err)
+	require.Len(t, recorded, 3*services)
+	for _, s := range recorded {
+		for _, at := range s.Times {
+			require.Equal(t, fmt.Sprint(at/1000%3), s.Labels["of"], "%v at %d", s.Labels, at)
 		}
-		return nil
-	}))
-	require.Greater(t, checked, 5*services)
+	}
 	most, err := f.d.Client.Query(f.ctx, f.victim.URL, "acme", `max(max_over_time(count by (service) (second)[10m:1s]))`, time.Now().UnixMilli())
 	f.must(err)
 	require.Equal(t, []float64{1}, most[0].Values)

@@ -30,8 +30,8 @@ const serviceGroup = `
 func TestGroupsThatShareNamesStayRightInAlertmanagerThroughFaults(t *testing.T) {
 	const services = 60
 	alertmanager, told := runAlertmanager(t.Context(), t)
-	limits := filepath.Join(t.TempDir(), "limits.yml") // the recordings just fit, and the alerts do not
-	require.NoError(t, os.WriteFile(limits, fmt.Appendf(nil, "tenants: {acme: {labels_per_series: 3, active_series: %d}}\n", 4*services), 0o600))
+	limits := filepath.Join(t.TempDir(), "limits.yml") // the alerts have too many labels, and their series count as active
+	require.NoError(t, os.WriteFile(limits, fmt.Appendf(nil, "tenants: {acme: {labels_per_series: 3, active_series: %d}}\n", 8*services), 0o600))
 	f := start(t, harness.Config{NodeFlags: []string{"--alertmanager-url", "http://" + alertmanager, "--limits", limits}}, oneTenant)
 	var (
 		file   strings.Builder

@@ -6,8 +6,8 @@
 
 **Cause.** The new version's rows are dated earlier than the old one's last.
 
-**Fix.** No row is saved until their times have passed the old version's. Prometheus rejects them as out of order.
+**Fix.** A recording rule that the old version had saves no row until their times have passed the old version's. Prometheus rejects them as out of order.
 
-**Cost.** An alert that begins in that span has no rows, so a takeover then begins it again.
+**Cost.** `ALERTS` has two runs of rows in that span. A first attempt dropped those too, and an independent test showed that a takeover then began alerts again.
 
-**Test.** `TestALongerQueryOffsetRecordsNoTimeTwice`.
+**Test.** `TestALongerQueryOffsetRecordsNoTimeTwice` and `TestATakeoverAfterALongerQueryOffsetKeepsANewAlert`.

@@ -16,6 +16,8 @@ type debt struct {
 	before map[int]seriesSet
 	// partly has those that have some rows for it. Their series before it are only the ones that lack a row.
 	partly []int
+	// overrun says that it was missed only because the group takes longer than its interval.
+	overrun bool
 	// lost has the rules that have given it up.
 	lost []int
 }
@@ -119,10 +121,14 @@ func (g *group) skipTo(last int64) {
 	}
 	g.r.metrics.skipped.Add(float64((last - g.done) / g.interval()))
 	g.giveUpBetween(g.done+g.interval(), g.oldestOwed(last))
+	overrun := g.took > g.stored.Every() && !slices.ContainsFunc(g.rules, func(r *rule) bool {
+		refusal := refusalOf(r.err)
+		return refusal == errResuming || (refusal != nil && !refusal.Limit && !refusal.waits)
+	})
 	for slot := max(g.done+g.interval(), g.oldestOwed(last)); slot <= last; slot += g.interval() {
 		for i, r := range g.rules {
 			if r.recording != nil && r.done != slot {
-				g.owe(slot, i, r.series)
+				g.owe(slot, i, r.series).overrun = overrun && slot <= g.began.Add(g.took).UnixMilli()
 			}
 		}
 	}
@@ -152,7 +158,7 @@ func (g *group) oweGaps(i int, own *ownRows, first int64) {
 		at := g.rowTime(slot)
 		lacking += opened[at]
 		wrote := own.wroteAt(at)
-		if owed := lacking > 0 || !wrote || g.isPledged(own.rule, slot); !owed || (slot == due && !wrote) || at <= g.written {
+		if owed := lacking > 0 || !wrote || g.isPledged(own.rule, slot); !owed || (slot == due && own.rule.done != due) || at <= own.rule.written {
 			before = nil
 			continue
 		}
@@ -165,7 +171,9 @@ func (g *group) oweGaps(i int, own *ownRows, first int64) {
 	}
 }
 
-// lacks reports whether a rule owes a slot that lies within some milliseconds before another.
-func (g *group) lacks(i int, slot, reach int64) bool {
-	return reach > 0 && slices.ContainsFunc(g.debts, func(d *debt) bool { return d.slot < slot && slot-d.slot < reach+g.interval() && d.owes(i) })
+// lacks reports whether a rule owes a slot that lies within some milliseconds before another, with or without those that were overrun.
+func (g *group) lacks(i int, slot, reach int64, overrun bool) bool {
+	return reach > 0 && slices.ContainsFunc(g.debts, func(d *debt) bool {
+		return d.slot < slot && slot-d.slot < reach+g.interval() && d.owes(i) && (overrun || !d.overrun)
+	})
 }

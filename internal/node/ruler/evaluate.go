@@ -17,6 +17,9 @@ import (
 // saveEvery is how often a slow evaluation saves its rows and sends its alerts, between two rules.
 const saveEvery = time.Second
 
+// maxBlocked is how long alerts wait for missed recordings. They then go by the gap, as in Prometheus, and at once if it is from a slow group.
+const maxBlocked = 5 * time.Minute
+
 var errInterrupted = &RefusedError{Err: errors.New("the group has changed, or has passed to another node"), waits: true}
 
 // pass is the evaluation of a group's rules for one slot, in order. Their rows are saved together, and sooner for a rule that reads them.
@@ -33,7 +36,8 @@ type pass struct {
 // result is what a pass has made of one rule.
 type result struct {
 	outcome
-	answered bool
+	// answered says that its query worked, and lacked that it looks back on missed recordings.
+	answered, lacked bool
 	// rows are its values and markers. series are those that are current, once saved says that the rows are stored.
 	rows   promql.Vector
 	series seriesSet
@@ -81,6 +85,7 @@ func (g *group) evaluate(ctx context.Context, slot int64) {
 		g.r.metrics.skipped.Inc()
 		return
 	}
+	g.finished = slot
 	g.locked(func() { g.began, g.took = began, g.r.rt.Uptime()-uptime })
 	g.r.metrics.iterations.Inc()
 	g.r.metrics.delay.Observe(began.Add(g.took).Sub(time.UnixMilli(slot)).Seconds())
@@ -99,6 +104,9 @@ func (p *pass) conclude(i int) {
 	}
 	if !errors.Is(result.err, errInterrupted) {
 		r.outage.note(p.slot, p.r.wallTime().UnixMilli(), result)
+		if !result.lacked {
+			r.blocked = 0
+		}
 		r.lastRefusal = cmp.Or(refusalOf(result.err), r.lastRefusal)
 		p.r.metrics.count(result.err)
 		p.locked(func() { r.outcome = result.outcome })
@@ -154,7 +162,7 @@ func (p *pass) ask(ctx context.Context, i int) (promql.Vector, error) {
 	}
 	err := p.interrupted(ctx)
 	for _, j := range r.reads {
-		err = cmp.Or(err, p.awaits(j, r.reach[j]))
+		err = cmp.Or(err, p.awaits(i, j, r.reach[j]))
 	}
 	if err != nil {
 		return nil, err
@@ -171,15 +179,21 @@ func (p *pass) reads(ctx context.Context) context.Context {
 	return p.reading
 }
 
-// awaits returns why an answer would be short that reads a rule's series, back by some milliseconds.
-func (p *pass) awaits(j int, reach int64) error {
+// awaits returns why one rule's answer would be short that reads another's series, back by some milliseconds.
+func (p *pass) awaits(i, j int, reach int64) error {
 	wait := func(cause *RefusedError, why string) error {
 		return &RefusedError{Err: fmt.Errorf("it reads the rule %.100q, %s", p.rules[j].name, why), Limit: cause != nil && cause.Limit, waits: true}
 	}
 	if cause := refusalOf(p.results[j].err); cause != nil {
 		return wait(cause, "which could not be evaluated")
 	}
-	if p.lacks(j, p.slot, reach) {
+	r := p.rules[i]
+	if p.lacks(j, p.slot, reach, r.recording != nil) {
+		p.results[i].lacked, r.blocked = true, cmp.Or(r.blocked, p.slot)
+		neverPays := 2*min(p.rules[j].took, p.results[j].took) >= p.stored.Every()
+		if r.alerting != nil && (neverPays || p.slot-r.blocked >= maxBlocked.Milliseconds()) {
+			return nil
+		}
 		return wait(p.rules[j].lastRefusal, "whose missed recordings have yet to be made up")
 	}
 	return nil

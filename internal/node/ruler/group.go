@@ -54,7 +54,9 @@ type group struct {
 	done int64
 	// evaluated is the last that this task has evaluated, or 0.
 	evaluated int64
-	// written is the time up to which a version with a shorter query_offset has dated rows. None is saved for those times again.
+	// finished is the last of those that was not interrupted.
+	finished int64
+	// written is the time up to which a version with a shorter query_offset has dated rows. Its recordings are not saved for those times again.
 	written int64
 	// debts are in order. refusedSlot is that of the one at which refusals have ended the last making up, or 0.
 	debts       []*debt
@@ -121,10 +123,15 @@ func (g *group) slotAt(t int64) int64 { return g.schedule().slotAt(t) }
 // rowTime returns the time of a slot's queries and rows.
 func (g *group) rowTime(slot int64) int64 { return slot - g.stored.Offset().Milliseconds() }
 
-// noteOffset notes that a version with some query_offset has run until a time.
-func (g *group) noteOffset(until, offset int64) {
+// noteOffset notes that a version with some query_offset has run until a time, with some of the present rules.
+func (g *group) noteOffset(until, offset int64, with []*rule) {
 	if offset < g.stored.Offset().Milliseconds() {
 		g.written = max(g.written, until-offset)
+		for _, r := range with {
+			if r.recording != nil {
+				r.written = max(r.written, until-offset)
+			}
+		}
 	}
 }
 
@@ -183,6 +190,9 @@ func (g *group) step(ctx context.Context) time.Duration {
 	slot := g.slotAt(now.UnixMilli())
 	if g.done > slot+max(g.interval(), time.Minute.Milliseconds()) { // the time has been set back
 		g.done, g.written = slot, 0
+	}
+	if wait := g.postpones(slot, now.UnixMilli()); slot > g.done && wait > 0 {
+		return wait
 	}
 	// The slot that is due goes with the group, so it is evaluated however often the group has moved since.
 	if slot > g.done {
@@ -301,6 +311,7 @@ func (g *group) adopt(ctx context.Context, stored Stored) error {
 		old[r.identity] = append(old[r.identity], j)
 	}
 	// Earlier slots were the old rules'. One still owes them if it gives the same rows, as do those that it reads.
+	var staying []*rule
 	kept, differs := map[int]int{}, make([]bool, len(rules))
 	for i, r := range rules {
 		same := old[r.identity]
@@ -309,7 +320,7 @@ func (g *group) adopt(ctx context.Context, stored Stored) error {
 		}
 		before := g.rules[same[0]]
 		r.inherit(before)
-		old[r.identity] = same[1:]
+		old[r.identity], staying = same[1:], append(staying, r)
 		if sameSlots && r.expr == before.expr && len(r.reads) == len(before.reads) && !slices.ContainsFunc(r.reads, func(j int) bool { return differs[j] }) {
 			kept[same[0]], differs[i] = i, false
 		}
@@ -322,7 +333,7 @@ func (g *group) adopt(ctx context.Context, stored Stored) error {
 	}
 	g.stored, g.rules = stored, rules
 	if g.renumberDebts(kept); running {
-		g.noteOffset(g.done, was.Offset().Milliseconds())
+		g.noteOffset(g.done, was.Offset().Milliseconds(), staying)
 		g.done = g.slotAt(max(g.done, changed))
 	}
 	return nil

@@ -29,7 +29,7 @@ var errUnrepeatable = errors.New("what the rule would have recorded cannot be kn
 // makeUpFirst pays debts before a slot is evaluated, if one of its rules would have to wait for them.
 func (g *group) makeUpFirst(ctx context.Context, slot int64) {
 	if slices.ContainsFunc(g.rules, func(r *rule) bool {
-		return slices.ContainsFunc(r.reads, func(j int) bool { return g.lacks(j, slot, r.reach[j]) })
+		return slices.ContainsFunc(r.reads, func(j int) bool { return g.lacks(j, slot, r.reach[j], true) })
 	}) {
 		g.makeUp(ctx, min(g.stored.Every()/2, firstWithin))
 	}
@@ -48,16 +48,18 @@ func (g *group) untilPayable(longest time.Duration) time.Duration {
 	return longest
 }
 
-// mayPay reports whether a rule owes a debt, has waited for senders, and is not refused at present too.
-func (g *group) mayPay(d *debt, i int, now int64) bool {
-	refusal := refusalOf(g.rules[i].err)
-	return d.owes(i) && (refusal == nil || refusal.waits) && now >= g.fillsFrom(g.rules[i], d.slot, now)
+// mayPay reports whether a rule owes a debt, has waited for senders, is not refused at present too, and is quick enough for the spell.
+func (m *payment) mayPay(d *debt, i int) bool {
+	r := m.rules[i]
+	refusal := refusalOf(r.err)
+	return d.owes(i) && (refusal == nil || refusal.waits) && m.now >= m.fillsFrom(r, d.slot, m.now) && r.took < m.within
 }
 
 // payment is one spell of making up.
 type payment struct {
 	*group
-	now int64
+	now    int64
+	within time.Duration
 	// The rest is read when it is first needed. others are the tenant's groups.
 	others  []outline
 	sources map[int][]source
@@ -73,12 +75,12 @@ func (g *group) makeUp(ctx context.Context, within time.Duration) {
 	defer cancel()
 	defer g.dropSettled()
 	// A hole may refuse just a few slots, so the next spell begins after those.
-	m, after, refusals := &payment{group: g, now: g.r.wallTime().UnixMilli(), sources: map[int][]source{}}, g.refusedSlot, 0
+	m, after, refusals := &payment{group: g, within: within, now: g.r.wallTime().UnixMilli(), sources: map[int][]source{}}, g.refusedSlot, 0
 	g.refusedSlot = 0
 	for k, d := range g.debts {
 		payable := false
 		for i := range d.before {
-			payable = payable || (d.slot > after && g.mayPay(d, i, m.now))
+			payable = payable || (d.slot > after && m.mayPay(d, i))
 		}
 		if payable {
 			place, err := g.r.makingUp.Take(ctx, g.Tenant)
@@ -104,7 +106,7 @@ func (m *payment) pay(ctx context.Context, k int) (refused bool) {
 	d := m.debts[k]
 	p := m.newPass(d.slot)
 	for i := range m.rules {
-		if m.mayPay(d, i, m.now) {
+		if m.mayPay(d, i) {
 			p.results[i].err = m.fill(ctx, p, k, i)
 		} else if d.owes(i) {
 			p.results[i].err = errResuming

@@ -103,6 +103,19 @@ func (g *group) noteOutage(now, ran, changed int64, known progress) {
 	g.wait, g.fills = latestWait(now, g.wait, known.Wait, own), min(known.Fills, now+2*maxCatchUp.Milliseconds())
 }
 
+// postpones returns for how long a slot that lies in the group's wait is put off. Only a group that is seldom
+// due does that, since its alerts would otherwise lose a long interval. Other groups have made up their recordings by then.
+func (g *group) postpones(slot, now int64) time.Duration {
+	until := g.wait.end() + g.wait.For
+	if g.stored.Every() < lookback || slot >= g.wait.end() || until >= slot+g.interval() {
+		return 0
+	}
+	if now >= until {
+		g.wait = catchUp{}
+	}
+	return time.Duration(until-now) * time.Millisecond
+}
+
 func (g *group) waitOf(r *rule, now int64) catchUp {
 	if len(r.selectors) == 0 {
 		return catchUp{}

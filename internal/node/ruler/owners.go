@@ -46,6 +46,8 @@ type offer struct {
 	Refused []extent.Key `cbor:"3,keyasint,omitempty"`
 	// Abstains says that it has only just started, and votes for no other node either.
 	Abstains bool `cbor:"4,keyasint,omitempty"`
+	// Since is shard.since, which members hand on as they restart in turn.
+	Since int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // peer is another member of a shard. Ruler.mu guards it.
@@ -75,7 +77,11 @@ func (r *Ruler) serveOffer(ctx context.Context, asked *claims) (*[]offer, error)
 	var offers []offer
 	for _, s := range r.shards {
 		if s.from != 0 {
-			offers = append(offers, s.offer())
+			o := s.offer()
+			if !r.alone(s) { // after a pause, it may not have noticed yet
+				o.Since = s.since
+			}
+			offers = append(offers, o)
 		}
 	}
 	if refused := r.vote(rpc.Caller(ctx), asked); len(refused) > 0 {
@@ -88,12 +94,16 @@ func (s *shard) offer() offer { return offer{Keys: s.rec.Keys, From: s.from} }
 
 // oldestOffer returns the earliest time of the offers that a shard's members are making, or 0. The caller holds r.mu.
 func (r *Ruler) oldestOffer(s *shard) int64 {
-	oldest := s.from
+	return r.earliest(s, s.from, func(o offer) int64 { return o.From })
+}
+
+// earliest returns the earliest of a time and one in each partner's offer, where 0 is none. The caller holds r.mu.
+func (r *Ruler) earliest(s *shard, oldest int64, of func(offer) int64) int64 {
 	for _, n := range s.rec.Voters() {
 		if p := r.peers[n]; r.answers(p) {
 			for _, o := range p.offers {
-				if o.From != 0 && o.Keys.Overlaps(s.rec.Keys) {
-					oldest = min(cmp.Or(oldest, o.From), o.From)
+				if of(o) != 0 && o.Keys.Overlaps(s.rec.Keys) {
+					oldest = min(cmp.Or(oldest, of(o)), of(o))
 				}
 			}
 		}
@@ -107,7 +117,7 @@ func (r *Ruler) servingSince(key extent.Key) int64 {
 	defer r.mu.Unlock()
 	for _, s := range r.shards {
 		if s.rec.Keys.Contains(key) {
-			return r.oldestOffer(s)
+			return r.earliest(s, s.since, func(o offer) int64 { return o.From })
 		}
 	}
 	return 0
@@ -250,12 +260,15 @@ func (r *Ruler) makeOffers(now time.Time, doubt error) string {
 		}
 		if !s.listed || doubt != nil || r.alone(s) {
 			r.resumed.CompareAndSwap(false, s.from != 0)
-			s.from = 0
+			s.from, s.since = 0, 0
 		} else if s.from == 0 || s.from > begins { // the time may have been set back
 			s.from = begins
 		}
 		if unable && s.from > max(now.UnixMilli(), r.oldestOffer(s)) {
 			s.from = 0
+		}
+		if s.from != 0 {
+			s.since = r.earliest(s, min(cmp.Or(s.since, s.from), s.from), func(o offer) int64 { return o.Since })
 		}
 		members, role := r.firstAmong(s, now.UnixMilli())
 		fmt.Fprint(&situation, members, role, r.alone(s), s.refusal == nil)

@@ -29,9 +29,6 @@ func (g *group) recall(ctx context.Context) error {
 		return err
 	}
 	changed := min(g.stored.version.time(), now)
-	for i, e := range t.epochs[1:] {
-		g.noteOffset(min(t.epochs[i].since, now), e.offset)
-	}
 	first := g.firstUnsettled(now, changed, known)
 	t.unsettled, t.endless = g.rowTime(first), doubt != nil
 	if err := g.readTrace(ctx, t, slices.Concat(g.rules, t.removed)); err != nil {
@@ -48,20 +45,23 @@ func (g *group) recall(ctx context.Context) error {
 	}
 	c, cancel := g.recollect(ctx, t)
 	defer cancel()
-	// The slot that is due is evaluated at once, by the rules that have no rows for it.
+	// The slot that is due is evaluated at once, by the rules that its last evaluator did not come to.
 	g.done, g.ended = max(g.slotAt(changed), g.slotAt(now)-g.interval()), nil
 	g.inherited = g.slotAt(now)
 	g.forgetDebts()
 	ran := max(g.evaluated, known.Evaluated)
-	for i, r := range g.rules {
+	// An empty answer leaves no row. It must not be asked for again once later rules have theirs, which it may read.
+	passed := known.Finished == g.inherited
+	for i, r := range slices.Backward(g.rules) {
 		own := c.of(r)
+		passed = passed || own.wroteAt(g.rowTime(g.slotAt(now)))
+		if r.series, r.done = own.live(), 0; passed {
+			r.done = g.inherited
+		}
 		if ran = max(ran, own.slot()); r.alerting != nil {
 			own.restoreAlerts(ctx)
 		} else {
 			g.oweGaps(i, own, first)
-		}
-		if r.series, r.done = own.live(), 0; own.wroteAt(g.rowTime(g.slotAt(now))) {
-			r.done = g.slotAt(now)
 		}
 	}
 	for _, r := range t.removed {
@@ -80,6 +80,7 @@ func (g *group) recall(ctx context.Context) error {
 type recollection struct {
 	*group
 	trace *trace
+	told  progress
 	// others are the tenant's groups, if listed says that they could be read.
 	others []outline
 	listed bool
@@ -87,7 +88,7 @@ type recollection struct {
 }
 
 func (g *group) recollect(ctx context.Context, t *trace) (*recollection, context.CancelFunc) {
-	c := &recollection{group: g, trace: t}
+	c := &recollection{group: g, trace: t, told: g.progress()}
 	if t.latest != 0 && !t.away {
 		others, err := g.r.outlinesOf(ctx, g.Tenant)
 		c.others, c.listed = others, err == nil
@@ -125,13 +126,14 @@ func (a *pastAnswer) has(hash uint64) (found bool) {
 func (c *recollection) of(r *rule) *ownRows {
 	o := &ownRows{recollection: c, rule: r, rivals: c.rivalsOf(r, c.others, c.listed), answers: map[int64]*pastAnswer{}}
 	ends, verdicts := c.trace.byRule[r].ends, map[uint64]bool{}
-	slices.SortStableFunc(ends, func(a, b end) int { return cmp.Compare(b.T, a.T) })
+	slices.SortStableFunc(ends, func(a, b end) int { return cmp.Compare(b.slot, a.slot) })
 	for _, e := range ends {
 		own := !e.irregular && !e.continued && !o.rivals.mayWrite(e.Metric, e.T)
 		if !own {
 			hash := r.hashOf(e.Metric)
 			if _, judged := verdicts[hash]; !judged {
-				verdicts[hash] = o.answerAt(e.T).has(hash)
+				_, noted := c.told.noteOf(r, e.Metric)
+				verdicts[hash] = noted || o.answerAt(e.T).has(hash)
 			}
 			own = verdicts[hash]
 		}
@@ -186,7 +188,7 @@ func (o *ownRows) slot() int64 {
 	if len(o.ends) == 0 {
 		return 0
 	}
-	return o.slotOf(o.ends[0].T)
+	return o.ends[0].slot
 }
 
 // wroteAt reports whether the rule has rows of a time. Those that may be a rival's count only up to its last own.

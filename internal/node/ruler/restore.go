@@ -27,11 +27,11 @@ func (o *ownRows) restoreAlerts(ctx context.Context) {
 	valueless.unable = errors.New("the rule has not been evaluated since its group changed hands")
 	for i, e := range slices.Concat(o.ends, o.doubted) {
 		// Alerts that the rule has dropped, as over its limit, are older than its others. Those of a group that was deleted ended with it.
-		if e.Metric.Get(rows.MetricName) != alertsSinceMetric || (len(o.ends) > 0 && e.T < o.ends[0].T) || o.slotOf(e.T) < o.trace.deletedUntil {
+		if e.Metric.Get(rows.MetricName) != alertsSinceMetric || e.slot < max(o.slot(), o.trace.deletedUntil) {
 			continue
 		}
 		a := o.alertOf(e, firing[o.rule.hashOf(e.Metric)] == e.T)
-		if o.describe(a, e.T) {
+		if o.describeAsTold(ctx, a, e, valueless) {
 			alerts = append(alerts, a)
 			continue
 		}
@@ -43,7 +43,7 @@ func (o *ownRows) restoreAlerts(ctx context.Context) {
 			}
 		}
 		a.Annotations = valueless.annotations(ctx, o.rule.alerting, promql.Sample{Metric: a.Labels, F: a.Value})
-		if slot := time.UnixMilli(o.slotOf(e.T)); a.State == rules.StateFiring && (a.FiredAt.Before(slot) || !own) {
+		if slot := time.UnixMilli(e.slot); a.State == rules.StateFiring && (a.FiredAt.Before(slot) || !own) {
 			a.LastSentAt = slot.Add(resendDelay) // Alertmanager has the true text for a while yet
 		}
 		alerts = append(alerts, a)
@@ -77,6 +77,25 @@ func (o *ownRows) alertOf(e end, firing bool) *rules.Alert {
 		a.ValidUntil = time.UnixMilli(last).Add(validFor * resendDelay)
 	}
 	return a
+}
+
+// describeAsTold is describe, corrected by the last evaluator's note. Templates that cannot make their queries are expanded by offline.
+func (o *ownRows) describeAsTold(ctx context.Context, a *rules.Alert, e end, offline *expansion) bool {
+	described := o.describe(a, e.T)
+	note, noted := o.told.noteOf(o.rule, a.Labels)
+	agrees := math.Float64bits(note.Value) == math.Float64bits(a.Value) && note.KeepFiringSince == millis(a.KeepFiringSince)
+	if !noted || (described && (agrees || o.told.Finished < e.slot)) {
+		return described
+	}
+	online := o.expansionAt(e.slot)
+	if a.Value, a.KeepFiringSince = note.Value, (time.Time{}); note.KeepFiringSince != 0 {
+		a.KeepFiringSince, online = time.UnixMilli(note.KeepFiringSince).UTC(), o.expansionAt(note.KeepFiringSince-o.interval())
+	}
+	sample := promql.Sample{Metric: a.Labels, F: a.Value}
+	if a.Annotations = online.annotations(o.ctx, o.rule.alerting, sample); online.err != nil {
+		a.Annotations = offline.annotations(ctx, o.rule.alerting, sample)
+	}
+	return true
 }
 
 // describe gives an alert its value and annotations, which no row has, from the last answer up to a time that has the alert.

@@ -37,11 +37,15 @@ type rule struct {
 	// series are those that it last recorded, and heldBytes what it is charged for.
 	series    seriesSet
 	heldBytes int64
-	// done is a slot that the group's last evaluator has left its rows for, or 0.
+	// done is a slot that the group's last evaluator has evaluated it for, or 0.
 	done   int64
 	outage outage
 	// lastRefusal is the last that an evaluation of it has met, or nil.
 	lastRefusal *RefusedError
+	// written is group.written, if that version had this recording rule.
+	written int64
+	// blocked is the slot since which its alerts have waited for recordings to be made up, or 0.
+	blocked int64
 	// owedFrom is RuleState.OwedFrom.
 	owedFrom int64
 	outcome
@@ -91,7 +95,7 @@ func compiledBytes(g *rulefile.Group) (bytes int64) {
 // inherit takes the state of the rule that it replaces.
 func (r *rule) inherit(old *rule) {
 	r.series, r.heldBytes, r.done, r.outage, r.lastRefusal, r.outcome = old.series, old.heldBytes, old.done, old.outage, old.lastRefusal, old.outcome
-	r.owedFrom, old.series, old.heldBytes = old.owedFrom, nil, 0
+	r.owedFrom, r.written, old.series, old.heldBytes = old.owedFrom, old.written, nil, 0
 	if r.alerting != nil {
 		r.alerting.restore(old.alerting.all())
 		r.alerting.doubted = old.alerting.doubted

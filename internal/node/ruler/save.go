@@ -43,7 +43,7 @@ func (p *pass) save() {
 		switch r := p.rules[i]; {
 		case len(p.results[i].rows) == 0:
 			p.results[i].saved = true
-		case p.rowTime(p.slot) <= p.written:
+		case p.rowTime(p.slot) <= min(r.written, p.written):
 			p.results[i].saved, p.results[i].series = true, r.series
 		case r.err != nil && !isRefusal(r.err):
 			writes = append(writes, []int{i})

@@ -62,6 +62,7 @@ type ruleTrace struct {
 // end is a row after which its series has none at the next slot, not even a marker.
 type end struct {
 	promql.Sample
+	slot int64
 	// next is the time of the series' next row at a slot. With 0 it is live.
 	next int64
 	// irregular says that the series has a value between the slots just before the row, and continued that it has one after it.
@@ -93,6 +94,7 @@ func (g *group) newTrace(ctx context.Context, now int64) (*trace, error) {
 		if err != nil {
 			return nil, err
 		}
+		until := min(replaced, now)
 		if replaced = v.time(); len(found) == 0 {
 			continue
 		}
@@ -101,10 +103,13 @@ func (g *group) newTrace(ctx context.Context, now int64) (*trace, error) {
 		if err != nil {
 			return nil, err
 		}
-		known := slices.Concat(g.rules, t.removed)
-		t.removed = append(t.removed, slices.DeleteFunc(former, func(r *rule) bool {
-			return slices.ContainsFunc(known, func(other *rule) bool { return other.identity == r.identity })
-		})...)
+		among := func(all []*rule) func(*rule) bool {
+			return func(r *rule) bool {
+				return slices.ContainsFunc(all, func(other *rule) bool { return other.identity == r.identity })
+			}
+		}
+		g.noteOffset(until, found[0].Offset().Milliseconds(), slices.DeleteFunc(slices.Clone(g.rules), func(r *rule) bool { return !among(former)(r) }))
+		t.removed = append(t.removed, slices.DeleteFunc(former, among(slices.Concat(g.rules, t.removed)))...)
 	}
 	return t, nil
 }
@@ -198,7 +203,9 @@ func (t *tracing) take(s query.Series) {
 	for i, at := range s.Times {
 		stale := s.Values[i] == value.StaleNaN
 		switch on, atSlot := t.scheduleAt(at); {
+		case atSlot && at+on.offset < t.last.slot && t.nameLabel == labels.AlertName: // a longer query_offset has dated later rows before it
 		case atSlot:
+			t.last.slot = at + on.offset
 			if at-t.last.T > on.interval && at > t.unsettled && t.nameLabel == rows.MetricName {
 				t.noteEnd(at)
 			}

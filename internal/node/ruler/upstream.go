@@ -28,9 +28,7 @@ func (g *group) noteOwed() {
 	}
 	for _, d := range g.debts {
 		for i := range d.before {
-			if refusal := refusalOf(g.rules[i].err); refusal == nil || !refusal.Limit { // one that is over a limit may never pay
-				g.rules[i].owedFrom = min(g.rules[i].owedFrom, g.rowTime(d.slot))
-			}
+			g.rules[i].owedFrom = min(g.rules[i].owedFrom, g.rowTime(d.slot))
 		}
 	}
 }
@@ -75,8 +73,8 @@ func (m *payment) sourcesOf(ctx context.Context, i int) ([]source, error) {
 	m.match(ctx, func(match matching) {
 		for _, o := range m.others {
 			for j, written := range o.outputs {
-				// Namesakes that read their own metric would all wait for each other.
-				if o.ID == m.ID || written.metrics[0] != written.name || written.name == m.rules[i].name {
+				// Namesakes that may read their own series would all wait for each other.
+				if o.ID == m.ID || written.metrics[0] != written.name || (written.name == m.rules[i].name && slices.Contains(m.rules[i].readsAhead, i) && written.overlaps(m.rules[i].output)) {
 					continue
 				}
 				if _, reads := match.reach(named, written); reads {

@@ -38,6 +38,8 @@ type shard struct {
 	listed bool
 	// from is the cluster's time from which the node offers to evaluate, or 0.
 	from int64
+	// since is when the members began to serve it with no break, as far as the node has heard, or 0.
+	since int64
 }
 
 // basis is all that can change the outcome of a reading.
@@ -82,6 +84,7 @@ func (r *Ruler) follow(records []*quorum.Record) []*shard {
 		for _, old := range r.shards {
 			if old.rec.Keys.Overlaps(rec.Keys) {
 				s.heads = append(s.heads, slices.DeleteFunc(slices.Clone(old.heads), func(h head) bool { return !rec.Keys.Contains(h.key) })...)
+				s.since = max(s.since, old.since)
 				s.listed, s.from, s.refusal = s.listed || old.listed, max(s.from, old.from), cmp.Or(s.refusal, old.refusal)
 			}
 		}

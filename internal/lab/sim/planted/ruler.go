@@ -35,7 +35,8 @@ var rulerBugs = []bug{
 		{"node/ruler/recall.go", "g.slotAt(now)-g.interval()), nil", "g.slotAt(now)), nil"},
 	}},
 	{"ruler: a slot that fell to another node counts as recorded", "TestNoSlotIsLeftOutWhenGroupsChangeHandsAgainAndAgain", []edit{
-		{"node/ruler/recall.go", "r.done = own.live(), 0; own.wroteAt(", "r.done = own.live(), 0; true || own.wroteAt("},
+		{"node/ruler/recall.go", "r.done = own.live(), 0; passed", "r.done = own.live(), 0; true"},
+		{"node/ruler/debts.go", "own.rule.done != due", "!wrote"},
 	}},
 	{"ruler: all groups are evaluated at once", "TestGroupsWaitForEachOtherWhileQueriesAreSlow", []edit{
 		{"node/ruler/group.go", "g.makeUpFirst(ctx, slot)", "place.Leave()\ng.makeUpFirst(ctx, slot)"},
@@ -48,7 +49,7 @@ var rulerBugs = []bug{
 		{"node/ruler/recall.go", "own.wroteAt(g.rowTime(g.slotAt(now)))", "t.times[g.rowTime(g.slotAt(now))]"},
 	}},
 	{"ruler: a rule looks back on recordings that are owed", "TestARuleWaitsForTheRecordingsThatItLooksBackOn", []edit{
-		{"node/ruler/evaluate.go", "if p.lacks(j, p.slot, reach) {", "if false {"},
+		{"node/ruler/evaluate.go", "if p.lacks(j, p.slot, reach, r.recording != nil) {", "if false {"},
 	}},
 	{"ruler: a deleted group ends another's series", "TestADeletedGroupsSeriesEndUnlessAnotherGroupGoesOnWithThem", []edit{
 		{"node/ruler/ending.go", "if !e.continued && e.T", "if e.T"},

@@ -1,0 +1,133 @@
+package sim_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler"
+)
+
+func TestATakeoverDoesNotRepeatARuleThatReadsALaterOne(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.input("jobs", func(at time.Time) float64 { return float64(at.Unix()) })
+		q.load(`{name: g, interval: 20s, rules: [{alert: Stuck, expr: jobs == last}, {record: stuck, expr: jobs == last}, {record: last, expr: jobs}]}`)
+		q.Sleep(takeover)
+		q.downInTurn()
+		q.NotEmpty(q.rowsOf("last"))
+		q.Empty(q.notices)
+		q.Empty(q.rowsOf("stuck"))
+	})
+}
+
+func TestARollingRestartIsNoOutage(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		for i := range 30 {
+			q.load(`{name: g%d, rules: [{alert: Down, expr: up == 0}]}`, i)
+		}
+		q.Sleep(2 * time.Minute)
+		for _, h := range q.Hosts {
+			q.down(time.Second, h)
+			q.Sleep(10 * time.Second)
+		}
+		q.Sleep(takeover)
+		for i := range 30 {
+			q.Empty(q.stateOf(fmt.Sprint("g", i)).Rules[0].Error)
+		}
+	})
+}
+
+func TestAGroupThatIsSeldomDueLosesNoSlotToTheWaitForSenders(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		set := q.gauge("up", 1)
+		q.load(`{name: g, interval: 5m, rules: [{alert: Down, expr: up == 0}]}`)
+		for q.stateOf("g").Evaluated == 0 {
+			q.Sleep(5 * time.Second)
+		}
+		set(0)
+		q.Sleep(280 * time.Second)
+		q.down(takeover, q.Hosts...)
+		q.Sleep(150 * time.Second)
+		q.NotEmpty(q.notices)
+	})
+}
+
+func TestATakeoverKeepsAnAlertThatLateRowsHaveTakenOutOfItsAnswer(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.gauge(`beat{job="a"}`, 1)
+		const rule = `{alert: Silent, expr: 'time() - timestamp(beat{job=%q}) > 10', keep_firing_for: 10m, annotations: {text: '{{ $value }}'}}`
+		q.load(`{name: g, interval: 5s, rules: [`+rule+`, `+rule+`]}`, "a", "b")
+		stopped := q.World.Now()
+		q.delivered = func() time.Time { return stopped }
+		q.Sleep(25 * time.Second)
+		q.delivered = q.World.Now
+		q.Sleep(15 * time.Second)
+		before := q.stateOf("g").Rules[0].Alerts
+		q.Len(before, 1)
+		q.downInTurn()
+		q.Equal(before, q.stateOf("g").Rules[0].Alerts)
+		q.Empty(q.stateOf("g").Rules[1].Alerts)
+	})
+}
+
+func TestATakeoverAfterALongerQueryOffsetKeepsANewAlert(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		const group = `{name: g, interval: 5s, query_offset: %s, rules: [{alert: High, expr: load > %d, for: 10s}, {record: over%[2]d, expr: vector(1)}]}`
+		for v := range 3 {
+			q.gauge(fmt.Sprintf(`load{v="%d"}`, v), float64(v+1))
+		}
+		for i, offset := range []string{"0s", "122s", "242s"} {
+			q.load(group, offset, 2-i)
+			q.Sleep(takeover)
+			before := q.stateOf("g").Rules[0].Alerts
+			q.Len(before, i+1)
+			q.NotEmpty(q.rowsOf(fmt.Sprint("over", 2-i)))
+			q.down(20*time.Second, q.evaluatorOf("g"))
+			q.Sleep(15 * time.Second)
+			q.Equal(before, q.stateOf("g").Rules[0].Alerts)
+		}
+	})
+}
+
+func TestAnAlertLooksBackOnTheRecordingsOfASlowGroup(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		set := q.gauge("errors", 0)
+		q.slowQueries("sum", 5*time.Second)
+		q.load(`{name: g, interval: 3s, rules: [{record: all, expr: sum(errors)}, {alert: Errors, expr: 'max_over_time(all[30m]) > 0'}]}`)
+		q.Sleep(takeover)
+		set(1)
+		q.Sleep(takeover)
+		q.NotEmpty(q.notices)
+	})
+}
+
+func TestAMadeUpRecordingWaitsForANamesakeThatIsOverALimit(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.input("clock", func(at time.Time) float64 { return float64(at.Unix()) })
+		q.load(`{name: first, interval: 2s, rules: [{record: a, expr: clock, labels: {level: pod}}]}`)
+		q.Sleep(15 * time.Second)
+		q.load(`{name: second, interval: 2s, rules: [{record: a, expr: 'sum(a{level="pod"})', labels: {level: all}}]}`)
+		q.Sleep(takeover)
+		began := q.World.Now().UnixMilli()
+		for _, word := range []string{"", "clock"} {
+			q.onAnswer = func(_ context.Context, _ *sim.Host, text string) error {
+				if strings.Contains(text, word) {
+					return &ruler.RefusedError{Err: errStoryRefuses, Limit: true}
+				}
+				return nil
+			}
+			q.Sleep(20 * time.Second)
+		}
+		q.onAnswer = nil
+		q.Sleep(takeover)
+		q.oneAtEverySlot(`a{level="all"}`, 2*time.Second)
+		for _, v := range q.valuesOf(`a{level="all"}`) {
+			if v.T > began && v.T < began+18_000 {
+				q.InDelta(v.T/1000, v.F, 3)
+			}
+		}
+	})
+}

@@ -131,3 +131,17 @@ func TestAMadeUpRecordingWaitsForANamesakeThatIsOverALimit(t *testing.T) {
 		}
 	})
 }
+
+func TestATakeoverEndsASeriesThatIsOneOfTwoNamesakes(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		leads := 1.0
+		q.input(`leads{cluster="x"}`, func(time.Time) float64 { return leads })
+		q.load(`{name: g, interval: 10s, rules: [{record: leader, expr: 'leads{cluster="x"} == 1'}, {record: leader, expr: 'leads{cluster="y"} == 1'}]}`)
+		q.Sleep(takeover)
+		q.evaluatorOf("g").Kill()
+		leads = 0 // for the past too, as by a late row
+		q.Sleep(takeover)
+		q.Len(q.rowsOf("leader"), 1)
+		q.Zero(current(q.rowsOf("leader"), q.World.Now().UnixMilli()))
+	})
+}

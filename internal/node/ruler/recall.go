@@ -51,9 +51,10 @@ func (g *group) recall(ctx context.Context) error {
 	g.forgetDebts()
 	ran := max(g.evaluated, known.Evaluated)
 	// An empty answer leaves no row. It must not be asked for again once later rules have theirs, which it may read.
-	passed := known.Finished == g.inherited
+	passed, unclaimed := known.Finished == g.inherited, seriesSet{}
 	for i, r := range slices.Backward(g.rules) {
 		own := c.of(r)
+		own.addUnclaimed(unclaimed)
 		passed = passed || own.wroteAt(g.rowTime(g.slotAt(now)))
 		if r.series, r.done = own.live(), 0; passed {
 			r.done = g.inherited
@@ -63,6 +64,12 @@ func (g *group) recall(ctx context.Context) error {
 		} else {
 			g.oweGaps(i, own, first)
 		}
+	}
+	for _, r := range g.rules {
+		unclaimed = unclaimed.without(r.series)
+	}
+	if len(unclaimed) > 0 {
+		g.ended = append(g.ended, unclaimed)
 	}
 	for _, r := range t.removed {
 		if live := c.of(r).live(); len(live) > 0 {
@@ -194,6 +201,16 @@ func (o *ownRows) slot() int64 {
 // wroteAt reports whether the rule has rows of a time. Those that may be a rival's count only up to its last own.
 func (o *ownRows) wroteAt(at int64) bool {
 	return o.trace.byRule[o.rule].times[at] && ((len(o.ends) > 0 && at <= o.ends[0].T) || !o.rivals.writeAt(at))
+}
+
+// addUnclaimed adds the doubted series that are the group's all the same, since their only rivals are its own rules.
+func (o *ownRows) addUnclaimed(set seriesSet) {
+	outside := slices.DeleteFunc(slices.Clone(o.rivals), func(r rival) bool { return o.listed && r.schedule == always })
+	for _, e := range o.doubted {
+		if !e.irregular && !e.continued && !outside.mayWrite(e.Metric, e.T) {
+			set.add(e.Metric)
+		}
+	}
 }
 
 func (o *ownRows) live() seriesSet {

@@ -98,7 +98,7 @@ func (p *pass) writeWith(record func(context.Context, string, promql.Vector) err
 
 // markRemoved marks the series of the rules that the group has lost, unless its present rules go on with them.
 func (p *pass) markRemoved() {
-	if len(p.ended) == 0 || p.rowTime(p.slot) <= p.written {
+	if len(p.ended) == 0 || p.slot == p.inherited || p.rowTime(p.slot) <= p.written { // they may have values then
 		return
 	}
 	current := make([]seriesSet, len(p.results))

@@ -68,6 +68,7 @@ var rulerBugs = []bug{
 	}},
 	{"ruler: a takeover changes an alert's text", "TestATakeoverKeepsTheWaitAndTheTextOfAnAlertThatIsKeptFiring", []edit{
 		{"node/ruler/restore.go", "kept > 0 && a.State", "false && a.State"},
+		{"node/ruler/restore.go", "if !noted || (", "if true || !noted || ("},
 	}},
 	{"ruler: a made-up series does not end with the gap", "TestMadeUpRecordingsHaveTheirStaleMarkers", []edit{
 		{"node/ruler/makeup.go", "len(unknown) > 0 && next <=", "false && next <="},

@@ -31,5 +31,10 @@ func withLasting(gaps []Gap, of ID) []Gap {
 
 // isDoubt reports whether the gap is of a doubt, open or accepted. Only the words that release 0.7.0 stored tell.
 func (g Gap) isDoubt() bool {
-	return g.Writes.IsEmpty() && (strings.HasPrefix(g.Cause, "the last writes on ") || strings.HasPrefix(g.Cause, "an operator accepted their loss"))
+	return g.Writes.IsEmpty() && (strings.HasPrefix(g.Cause, "the last writes on ") || g.IsAcceptedLoss())
+}
+
+// IsAcceptedLoss reports whether the gap is of a hole or a doubt that an operator has accepted.
+func (g Gap) IsAcceptedLoss() bool {
+	return strings.HasPrefix(g.Cause, "an operator accepted their loss")
 }

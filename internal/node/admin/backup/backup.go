@@ -77,6 +77,8 @@ type Outline struct {
 	Deletions place.Deletions
 	// Tenure is that of control which the node follows. A site that is put back begins another.
 	Tenure uint64
+	// Lost is what the shards' accepted losses cover. It is nil from release 0.7.0.
+	Lost *[]Region `cbor:",omitempty"`
 	// Shards tile all keys.
 	Shards []extent.Range
 	// URLs are those at which clients reach the nodes.

@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
@@ -37,13 +38,18 @@ type marker struct {
 	liftedAt time.Duration
 }
 
-// markAll marks what the cluster lacks of the selected rows.
-func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
+func (r *restoration) newMarker() *marker {
 	m := &marker{
 		restore: quorum.Restore{Source: r.manifest.Cluster, Backup: string(r.manifest.ID), Tenant: r.req.Tenant, Deleted: r.req.IncludeDeleted},
 		minTime: max(r.req.MinTime, max(r.manifest.Horizon, r.target.PurgeLine).Start()), maxTime: r.req.MaxTime, liftedAt: r.rt.Uptime(),
 	}
 	m.shown = max(m.minTime, r.target.Horizon.Start())
+	return m
+}
+
+// markAll marks what the cluster lacks of the selected rows.
+func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
+	m := r.newMarker()
 	newest := int64(math.MinInt64)
 	for _, f := range r.manifest.Files {
 		if f.Day != extent.LastingDay {
@@ -62,6 +68,9 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 		return err
 	}
 	m.lacking = fewer(m.lacking, r.target.Shards, maxGapMarks)
+	if err := r.markUndoable(ctx, m, days, newest); err != nil {
+		return err
+	}
 	pending := make([][]quorum.Loss, len(days))
 	err := r.failure.Each(r.rt, len(days), slicesAtOnce, func(i int) error {
 		d := days[i]
@@ -112,6 +121,34 @@ func (r *restoration) markLeftOut(ctx context.Context, m *marker) error {
 	return err
 }
 
+// markUndoable notes the rows that are left out because the cluster has deleted their tenant, as long as an undo can show it again.
+func (r *restoration) markUndoable(ctx context.Context, m *marker, days []dayPlan, newest int64) error {
+	for _, tenant := range r.report.Deleted {
+		if cutOf(r.target.Closed, tenant) != math.MinInt64 {
+			continue
+		}
+		req, own := r.req, *m
+		req.Tenant, own.restore.Tenant = tenant, tenant
+		for _, d := range days {
+			sel := newSelection(req, d.day, false, r.sourceCuts, r.manifest)
+			files, last := sel.among(d.files), d.day.End()
+			if !r.anyHasRows(ctx, files, func(name string) bool { return rows.OwnerOf(name) == tenant }, sel.from, sel.maxTime) {
+				continue
+			}
+			keys, err := r.lackingUnder(ctx, req, r.sourceCuts, d.day, place.ExtentOf(files))
+			if err != nil {
+				return err
+			}
+			if d.day != extent.LastingDay {
+				last = min(last, newest)
+			}
+			why := fmt.Sprintf("the restore of backup %s left them out, since their tenant was deleted; after an undo, restore it with --tenant", r.manifest.ID)
+			m.lacking = append(m.lacking, own.mark(quorum.Unrestored{Keys: keys}, d.day.Start(), last, why)...)
+		}
+	}
+	return nil
+}
+
 // mark returns a mark of the selected share of some times, if there is any.
 func (m *marker) mark(u quorum.Unrestored, minTime, maxTime int64, why string) []quorum.Loss {
 	u.Restore, minTime, maxTime = m.restore, max(minTime, m.minTime), min(maxTime, m.maxTime)
@@ -140,8 +177,13 @@ func (r *restoration) markGap(ctx context.Context, m *marker, gap place.Gap) (er
 
 // lackingKeys returns where the cluster lacks selected rows of some of the source's writes. It may have them from a restore of everything.
 func (r *restoration) lackingKeys(ctx context.Context, day extent.Day, writes extent.Extent) (extent.Ranges, error) {
-	sel := r.selection(day)
-	everything := newSelection(Request{MinTime: math.MinInt64, MaxTime: math.MaxInt64, IncludeDeleted: r.req.IncludeDeleted}, day, false, r.cuts, r.manifest)
+	return r.lackingUnder(ctx, r.req, r.cuts, day, writes)
+}
+
+// lackingUnder is lackingKeys for any request and cuts.
+func (r *restoration) lackingUnder(ctx context.Context, req Request, cuts []place.Cut, day extent.Day, writes extent.Extent) (extent.Ranges, error) {
+	sel := newSelection(req, day, r.sameCluster(), cuts, r.manifest)
+	everything := newSelection(Request{MinTime: math.MinInt64, MaxTime: math.MaxInt64, IncludeDeleted: r.req.IncludeDeleted}, day, false, cuts, r.manifest)
 	keys := writes.Clip(sel.keys()).Keys()
 	for i, under := range []selection{sel, everything} {
 		if len(keys) == 0 || (i > 0 && under.salt == sel.salt) {

@@ -67,6 +67,7 @@ func (r *restoration) leaveOutDeleted() {
 	if r.sameCluster() || r.req.Tenant != "" {
 		return
 	}
+	r.sourceCuts = slices.Clone(r.cuts)
 	sources := make(map[string]int, len(r.cuts))
 	for i, c := range r.cuts {
 		sources[c.Tenant] = i

@@ -71,6 +71,8 @@ type restoration struct {
 	// cuts are the deletions that apply, of all tenants. purges has the times before which the target erases rows.
 	cuts   []place.Cut
 	purges map[string]int64
+	// sourceCuts are the cuts before the target's deletions were added.
+	sourceCuts []place.Cut
 	// leftOut has the days with selected rows that are older than the cluster's retention.
 	leftOut []dayPlan
 	// turns is held by each file that is being given, and lifting while marks are lifted.
@@ -132,6 +134,7 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 func (r *restoration) giveDays(ctx context.Context, days []dayPlan) error {
 	if r.sameCluster() {
 		days = append(r.withoutErased(onlyChecked(days)), r.uncheckedApart(days)...)
+		r.failure.Set(r.markForgotten(ctx))
 	} else {
 		r.failure.Set(r.markAll(ctx, days))
 	}

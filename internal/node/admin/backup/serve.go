@@ -112,7 +112,7 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 	for _, rec := range view.Table() {
 		outline.Shards, unplaced = append(outline.Shards, rec.Keys), unplaced.Subtract(extent.Ranges{rec.Keys})
 	}
-	outline.Shards = append(outline.Shards, unplaced...)
+	outline.Shards, outline.Lost = append(outline.Shards, unplaced...), new(lostIn(view.Table()))
 	return outline, nil
 }
 

@@ -1,0 +1,75 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
+)
+
+// Region is some keys at some times.
+type Region struct {
+	Keys  extent.Ranges
+	Times extent.Period
+}
+
+// lostIn returns what the accepted losses cover. It is never nil.
+func lostIn(table quorum.Table) []Region {
+	regions := []Region{}
+	for _, rec := range table {
+		for _, loss := range slices.DeleteFunc(slices.Clone(rec.Losses), quorum.Loss.IsMark) {
+			for _, times := range loss.Covers() {
+				regions = append(regions, Region{keysOf(loss.Extent, rec.Keys), times})
+			}
+		}
+	}
+	return regions
+}
+
+// keysOf returns those of some lost writes, or all of their shard's if the writes are not known.
+func keysOf(writes extent.Extent, shard extent.Range) extent.Ranges {
+	if writes.IsEmpty() {
+		return extent.Ranges{shard}
+	}
+	return writes.Keys()
+}
+
+// markForgotten marks the losses that the backup's own cluster had accepted, and has forgotten by being put back.
+func (r *restoration) markForgotten(ctx context.Context) error {
+	if r.target.Lost == nil {
+		return nil
+	}
+	m := r.newMarker()
+	for _, gap := range r.manifest.Gaps {
+		if !gap.IsAcceptedLoss() {
+			continue
+		}
+		u := quorum.Unrestored{Keys: keysOf(gap.Writes, gap.Keys)}
+		for _, p := range r.timesOf(gap, math.MinInt64) {
+			for _, mark := range m.mark(u, p.MinTime, p.MaxTime, fmt.Sprintf("backup %s lists their loss", r.manifest.ID)) {
+				m.lacking = append(m.lacking, clipped([]quorum.Loss{mark}, r.unrecorded(gap, mark))...)
+			}
+		}
+	}
+	if len(m.lacking) == 0 {
+		return nil
+	}
+	_, err := insist(ctx, r.rt, r.to.Mark, &control.MarkRequest{Add: fewer(m.lacking, r.target.Shards, maxGapMarks)})
+	return err
+}
+
+// unrecorded returns the selected keys on which the cluster has no loss for all the times that a gap and its mark share.
+func (r *restoration) unrecorded(gap place.Gap, mark quorum.Loss) extent.Ranges {
+	keys := extent.Ranges{r.selection(extent.DayOf(mark.MinTime)).keys()}
+	for _, lost := range *r.target.Lost {
+		if lost.Times.MinTime <= max(gap.MinTime, mark.MinTime) && min(gap.MaxTime, mark.MaxTime) <= lost.Times.MaxTime {
+			keys = keys.Subtract(lost.Keys)
+		}
+	}
+	return keys
+}

@@ -1,0 +1,49 @@
+package backup_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
+)
+
+func TestATenantThatIsLeftOutStaysMarkedForAnUndo(t *testing.T) {
+	play(t, func(s *scene) {
+		id, target := s.newCluster(threeDays...).mustBackUp(), s.newCluster()
+		deleted := []place.Cut{{Tenant: "acme", Before: math.MaxInt64}}
+		target.outline.Cuts = deleted
+		target.mustRestore(id)
+		s.Equal(threeDays, target.marked("acme"))
+		s.Empty(target.marked("other"))
+
+		target.outline.Cuts = nil
+		_, err := target.restore(id, "acme")
+		s.NoError(err)
+		s.Empty(target.record.Losses)
+		target.outline.Cuts = deleted
+		target.mustRestore(id)
+		s.Empty(target.record.Losses, "the cluster has its rows")
+	})
+}
+
+func TestASiteThatWasPutBackLearnsOfItsLossesFromTheBackup(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newCluster(threeDays...)
+		gap := query.Gap{Shard: extent.All, MinTime: firstDay.Start(), MaxTime: firstDay.End(), Cause: "an operator accepted their loss", Accepted: true}
+		site.doubts = []query.Lack{{Gap: gap}}
+		id, all := site.mustBackUp(), extent.Ranges{extent.All}
+		site.outline.Lost = &[]backup.Region{{Keys: all, Times: extent.Period{MaxTime: gap.MaxTime}}, {Keys: all, Times: quorum.Lasting}}
+		site.mustRestore(id)
+		s.Empty(site.record.Losses, "it has the loss")
+
+		site.outline.Lost = &[]backup.Region{}
+		site.mustRestore(id)
+		s.Equal(threeDays[:1], site.marked("acme"))
+		s.True(slices.ContainsFunc(site.record.Losses, quorum.Loss.Unsettled))
+	})
+}

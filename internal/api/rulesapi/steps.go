@@ -3,10 +3,12 @@ package rulesapi
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
 )
 
@@ -62,8 +64,9 @@ func (c Client) change(ctx context.Context, method, path string, body []byte) er
 	if err := json.Unmarshal(text, &reply); err != nil || reply.Ticket == "" {
 		return err
 	}
-	if _, _, err = c.call(ctx, method, path+url.QueryEscape(reply.Ticket), body); err != nil {
-		return fmt.Errorf("the change may have been made, and is safe to repeat: %w", err)
+	_, _, err = c.call(ctx, method, path+url.QueryEscape(reply.Ticket), body)
+	if refusal, ok := errors.AsType[*admin.Error](err); err == nil || ok && refusal.Code < http.StatusInternalServerError {
+		return err
 	}
-	return nil
+	return fmt.Errorf("the change may have been made, and is safe to repeat: %w", err)
 }

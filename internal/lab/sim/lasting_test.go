@@ -297,6 +297,16 @@ func settleALoss(t *testing.T, changes ...setting) {
 		l.False(marked)
 		l.NoError(limits.Check(l.a))
 		l.Error(l.QueryAll(l.a, false), "the rows stay marked")
+		l.do(func(ctx context.Context, r *ruler.Ruler) error {
+			states, _, err := r.Report(ctx, sim.Ruled)
+			l.NoError(err)
+			l.NotContains(strings.Join(states[0].Rules[0].Warnings, " "), "changes of rule groups")
+			l.ErrorIs(r.Delete(ctx, ruler.ID{Tenant: sim.Ruled, Namespace: "one", Name: "misspelt"}), ruler.ErrNotFound)
+			id := ruler.ID{Tenant: sim.Ruled, Namespace: "misspelt"}
+			ticket, err := r.PrepareDelete(ctx, id)
+			l.ErrorIs(r.FinishDelete(ctx, id, ticket), ruler.ErrNotFound)
+			return err
+		})
 		l.put("one", "g", "old")
 		l.restore(l.c, at)
 		l.has("one/g old")
@@ -338,4 +348,21 @@ func TestGroupsAndLimitsStayMarkedWhenTheirDoubtExpires(t *testing.T) {
 		l.ErrorContains(err, "an operator accepted their loss")
 		l.ErrorContains(limits.Check(l.a), "may have been lost")
 	}, noSeals, oneControl, hastyPurge)
+}
+
+func TestLimitsThatFillAnAcceptedHoleAreEnforced(t *testing.T) {
+	play(t, func(s *story) {
+		limits, at := s.StartLimits(), s.NewPlace()
+		s.NoError(limits.Set(s.a))
+		s.backUp(s.a, at, place.Whole)
+		s.Converge()
+		s.loseOnTwoDisks(s.c.Wipe)
+		s.acceptEverything()
+		s.restore(s.c, at)
+		s.Sleep(time.Second)
+		for _, h := range s.Hosts {
+			s.True(s.confirms(h))
+			s.NotEmpty(h.Node.Quota.Settings())
+		}
+	})
 }

@@ -77,13 +77,16 @@ func (s *Service) AwaitStart(ctx context.Context) {
 var settingKeys = rows.MetricRange(rows.ClusterTenant, settingMetric)
 
 // serveChanges returns the writes that may have changed the settings, if this node can vouch for them.
+// A reading skips those that were given up for lost, so they are left out until they turn up, and then count as new.
 func (s *Service) serveChanges(context.Context, *struct{}) (known *extent.Extent, _ error) {
 	view, day := s.cfg.View, extent.LastingDay
+	var lost extent.Extent
 	for _, rec := range view.Shards(settingKeys) {
 		if !rec.Counts(view.Self()) {
 			continue
 		}
 		read := func() { known = new(s.cfg.Store.Known(settingKeys, day, day).On(day)) }
+		lost = lost.Union(rec.Accepted(day))
 		if err := cmp.Or(mayHideChanges(rec), view.Vouch(rec, read)); err != nil {
 			return nil, err
 		}
@@ -91,7 +94,7 @@ func (s *Service) serveChanges(context.Context, *struct{}) (known *extent.Extent
 	if known == nil {
 		return nil, quorum.ErrUnproven
 	}
-	return known, nil
+	return new(known.Subtract(lost.Subtract(s.cfg.Store.Held(settingKeys, day, day).On(day)))), nil
 }
 
 // mayHideChanges says why there may be changes of the settings that no member of a shard knows.
@@ -125,10 +128,11 @@ func (s *Service) watch(ctx context.Context) {
 			last.failingSince = last.began
 		}
 		either, both, err := s.changes(ctx)
-		if err == nil && (!sure || !either.Equal(read)) {
-			if _, err = s.Load(ctx); err == nil {
-				read, sure = either, either.Equal(both)
-			}
+		if err == nil && (!sure || !read.Contains(either)) {
+			_, err = s.Load(ctx)
+		}
+		if err == nil {
+			read, sure = either, either.Equal(both)
 		}
 		wait := watchEvery
 		if last.err, last.took = err, rt.Uptime()-last.began; err == nil {

@@ -34,6 +34,8 @@ type change struct {
 	dated int64
 	// lostUntil is the latest time that the version of a lost change can have.
 	lostUntil int64
+	// unsettled says that no operator has checked the groups since.
+	unsettled bool
 	// heads are those that it follows.
 	heads []head
 	// first has the texts, the intents and what is only saved again. updates has the new versions, which are sent once that is saved.
@@ -50,7 +52,8 @@ func (r *Ruler) beginChange(ctx context.Context, id ID) (*change, error) {
 	if rule.Deletion != nil {
 		return nil, ErrTenantDeleted
 	}
-	c := &change{annex: rule.Name, lostUntil: r.lostUntil(id.Tenant), heads: heads, first: rows.NewBatch(0), updates: rows.NewBatch(0)}
+	c := &change{annex: rule.Name, heads: heads, first: rows.NewBatch(0), updates: rows.NewBatch(0)}
+	c.lostUntil, c.unsettled = r.lastLoss(id.Tenant)
 	c.now, _ = r.View.Clock.Now() // one that is in doubt has passed, and so will do
 	c.dated = max(extent.LastingTime(c.now.UnixMilli()), rule.Floor)
 	if c.lostUntil >= extent.LastingDay.Start() {
@@ -60,17 +63,17 @@ func (r *Ruler) beginChange(ctx context.Context, id ID) (*change, error) {
 	return c, nil
 }
 
-// lostUntil returns when the last loss that may have taken changes of a tenant's groups was recorded.
-func (r *Ruler) lostUntil(tenant string) int64 {
+// lastLoss returns when the last loss that may have taken changes of a tenant's groups was recorded, and whether any is unsettled.
+func (r *Ruler) lastLoss(tenant string) (until int64, unsettled bool) {
 	until, keys := int64(math.MinInt64), rows.TenantRange(tenant)
 	for _, rec := range r.View.Shards(keys) {
 		for _, loss := range rec.Losses {
 			if loss.CoversLasting() && (!loss.IsMark() || loss.Unrestored.Touches(tenant, extent.Ranges{keys})) {
-				until = max(until, loss.At)
+				until, unsettled = max(until, loss.At), unsettled || loss.Unsettled()
 			}
 		}
 	}
-	return until
+	return until, unsettled
 }
 
 // mayHaveLost reports whether a later change of a head may have been lost with its intent. A restore or a salvage can bring it back.
@@ -198,38 +201,49 @@ func (r *Ruler) planPut(ctx context.Context, tenant, namespace string, groups []
 
 // Delete removes a group, or all those of a namespace if the ID names none.
 func (r *Ruler) Delete(ctx context.Context, id ID) error {
-	c, found, err := r.planDelete(ctx, id)
-	if err == nil {
-		err = r.save(ctx, c, c.first, c.updates)
+	c, err := r.planDelete(ctx, id)
+	if err != nil {
+		return err
 	}
-	if err == nil && !found {
-		return ErrNotFound
-	}
-	return err
+	return cmp.Or(r.save(ctx, c, c.first, c.updates), c.checkFound())
 }
 
-// planDelete also reports whether there is, or a loss may hide, anything to delete.
-func (r *Ruler) planDelete(ctx context.Context, id ID) (_ *change, found bool, _ error) {
+// checkFound fails a deletion unless there is, or a loss may hide, something to delete.
+func (c *change) checkFound() error {
+	if slices.ContainsFunc(c.heads, func(h head) bool { return !h.version.deleted() || c.unsettled && c.mayHaveLost(h) }) {
+		return nil
+	}
+	return ErrNotFound
+}
+
+// beginDelete is beginChange, with only the heads that the ID names.
+func (r *Ruler) beginDelete(ctx context.Context, id ID) (*change, error) {
 	c, err := r.beginChange(ctx, id)
+	if err == nil {
+		c.heads = slices.DeleteFunc(c.heads, func(h head) bool { return id.Name != "" && h.ID != id })
+	}
+	return c, err
+}
+
+func (r *Ruler) planDelete(ctx context.Context, id ID) (*change, error) {
+	c, err := r.beginDelete(ctx, id)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	heads := slices.DeleteFunc(c.heads, func(h head) bool { return id.Name != "" && h.ID != id })
-	if unseen := (head{ID: id}); c.mayHaveLost(unseen) && !slices.ContainsFunc(heads, func(h head) bool { return h.ID == id }) {
+	if unseen := (head{ID: id}); c.mayHaveLost(unseen) && !slices.ContainsFunc(c.heads, func(h head) bool { return h.ID == id }) {
 		if err := r.checkBlindDeletions(ctx, id.Tenant, c.now); err != nil {
-			return nil, false, err
+			return nil, err
 		}
-		heads = append(heads, unseen)
+		c.heads = append(c.heads, unseen)
 	}
-	for _, h := range heads {
-		if h.version.deleted() && !c.mayHaveLost(h) {
+	for _, h := range c.heads {
+		if h.version.deleted() {
 			c.repeat(h, "")
 		} else {
 			c.replace(h, "")
-			found = true
 		}
 	}
-	return c, found, nil
+	return c, nil
 }
 
 func (r *Ruler) checkBlindDeletions(ctx context.Context, tenant string, now time.Time) error {

@@ -31,6 +31,8 @@ const (
 	intent version = 1 << hashBits
 
 	headPrefix, textPrefix = "group1:", "text1:"
+	// lostChanges begins the warnings of a reading of groups.
+	lostChanges = "changes of rule groups"
 )
 
 // Errors that a client can do something about. Any other may pass.
@@ -169,7 +171,7 @@ func (r *Ruler) readHeads(ctx context.Context, req query.Request, doubts *Doubts
 	if err != nil {
 		return nil, err
 	}
-	doubts.add("changes of rule groups", found.Gaps)
+	doubts.add(lostChanges, found.Gaps)
 	now, _ := r.View.Clock.Now()
 	var heads []head
 	for _, s := range found.Series {
@@ -210,7 +212,7 @@ func (r *Ruler) readTexts(ctx context.Context, heads []head, doubts *Doubts) ([]
 	if err != nil {
 		return nil, err
 	}
-	doubts.add("changes of rule groups", found.Gaps)
+	doubts.add(lostChanges, found.Gaps)
 	pieces := map[string]map[string]string{}
 	for _, s := range found.Series {
 		metric := rows.LabelValue(s.Labels, rows.MetricName)

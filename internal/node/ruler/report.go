@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -138,6 +139,13 @@ func (r *Ruler) Report(ctx context.Context, tenant string) ([]GroupState, Doubts
 			i, found := slices.BinarySearchFunc(heads, id, func(h head, id ID) int { return h.compare(id) })
 			return !found || heads[i].version.deleted()
 		})
+	}
+	if doubts.Refusal == nil && len(doubts.Warnings) == 0 { // a group keeps the warnings of its last reading, which may have ended
+		for _, state := range states {
+			for i, rule := range state.Rules {
+				state.Rules[i].Warnings = slices.DeleteFunc(rule.Warnings, func(w string) bool { return strings.HasPrefix(w, lostChanges) })
+			}
+		}
 	}
 	unknown, err := r.readGroups(ctx, slices.DeleteFunc(heads, func(h head) bool { return states[h.ID].Known }), &doubts)
 	if err != nil {

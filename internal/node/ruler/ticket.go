@@ -81,7 +81,7 @@ func (r *Ruler) FinishPut(ctx context.Context, tenant, namespace string, groups 
 
 // PrepareDelete is the first of two calls that do what Delete does.
 func (r *Ruler) PrepareDelete(ctx context.Context, id ID) (Ticket, error) {
-	c, _, err := r.planDelete(ctx, id)
+	c, err := r.planDelete(ctx, id)
 	if err != nil {
 		return Ticket{}, err
 	}
@@ -94,7 +94,12 @@ func (r *Ruler) PrepareDelete(ctx context.Context, id ID) (Ticket, error) {
 
 // FinishDelete is the second.
 func (r *Ruler) FinishDelete(ctx context.Context, id ID, t Ticket) error {
-	return r.finish(ctx, id, t, func(name string, v version) bool { return v.deleted() && (id.Name == "" || id.Name == name) })
+	c, err := r.beginDelete(ctx, id)
+	if err != nil {
+		return err
+	}
+	err = r.finish(ctx, id, t, func(name string, v version) bool { return v.deleted() && (id.Name == "" || id.Name == name) })
+	return cmp.Or(err, c.checkFound())
 }
 
 // finish makes versions of the intents in a namespace that have one of the ticket's times, and are of the change.

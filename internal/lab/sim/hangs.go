@@ -13,7 +13,10 @@ func (h *Host) HangCalls(selected func(simdisk.Op) bool) (cure func()) {
 	c.note("calls to the disk hang", h)
 	c.harm.failing |= h.bit()
 	h.Disk.SetHook(func(op simdisk.Op) error {
-		for selected(op) && h.Running() && !h.Process.Wait(context.Background(), cured, pollEvery) {
+		for selected(op) && h.Running() {
+			if h.Process.Wait(context.Background(), cured, pollEvery) {
+				break
+			}
 		}
 		return nil
 	})

@@ -37,6 +37,7 @@ var keeperBugs = []bug{
 	}},
 	{"H8: a former keeper leaves before its copy is made up", "TestH8AFormerKeeperStaysListedUntilItsCopyIsMadeUp", []edit{
 		{"node/keep/release.go", "return len(d.owed.Intersect(somewhere).Subtract(confirmed)) == 0", "return len(confirmed) >= 0"},
+		{"storage/store/custody.go", ".Union(d.missing().Clip(keys))", ""},
 	}},
 	{"H8: a node with unlisted rows stays unlisted", "TestH8AnOldDiskIsListedAndFillsAHole", []edit{
 		{"node/keep/release.go", "case len(r.unlisted(history, h.Keys)) > 0:", "case false:"},

@@ -1,8 +1,7 @@
-# Two doubts that the simulator could not explain (open)
+# Two doubts that the simulator could not explain (one explained)
 
 The simulator fails a run if a doubt names nodes whose faults do not account for it. Two runs have failed so. A doubt refuses answers, so at worst these are needless alarms.
 
-- **`TestSeeds`, seed 501227, at 677e7f37,** one of 2,000 fresh seeds. n3 restarted without a seal before n2 had recovered from losing data, which is rule 14's doubt.
-- **`TestSeedsWithRivalControls`, seed 4,** on a build with another change that was not kept. Control had lost its data, and could not tell n2's disk from an old copy.
-
-It is not known whether control raised them needlessly, or the simulator's account of the faults is too narrow. Any change to the code can change a seed's draws, so neither has a test.
+- **`TestSeeds`, seed 501227, at 677e7f37.** The doubt was right. The run has no seals, n2 was rolled back while n3 was down, and n3 restarted before n2 could be proven, which is rule 14's case.
+  The simulator noted unproven starts in a task of its own, and missed this one. It now also notes them as the start ends, and with that one line the seed passes at that commit.
+- **`TestSeedsWithRivalControls`, seed 4,** on a build with another change that was not kept. Control had lost its data, and could not tell n2's disk from an old copy. Without that build it cannot be replayed.

@@ -173,6 +173,7 @@ func (h *Host) run(ctx context.Context, current *Host) error {
 		}
 		sealed := h.sealedProofs(n)
 		current.founding = c.foundings
+		h.noteUnsealed(n, sealed) // the task below may first run when the node is proven
 		p.Go(func() {
 			// A node is most likely to vouch wrongly at the moment that its standing changes.
 			for changed := n.View.Changed(); ; changed = n.View.Changed() {

@@ -7,4 +7,4 @@
 - **Cost:** one optional field in the seal. A disk that is lost beside an older seal can show a hole over a write that was never saved. A start whose seal cannot be read takes 30 s longer.
 - **Test:** the stories of rule 7 in `failed_starts_test.go`. One fails the start at each of its writes in turn.
 
-An empty disk that registers with an empty control still drops its seal, since that may be a new cluster. A rebuild marks such a start, so it vouches for nothing alone.
+This first fix missed [a start beside an empty control](empty-start-drops-the-seal.md).

@@ -102,6 +102,24 @@ func TestRule7ASealThatCannotBeReadAtFirstIsNotOverwritten(t *testing.T) {
 	}
 }
 
+func TestRule7AStartOnEmptyDisksBesideAnEmptyControlKeepsWhatTheSealKnows(t *testing.T) {
+	play(t, func(s *story) {
+		s.putBackUnderSeals()
+		s.c.Kill()
+		backup, imageA, imageB := s.Control.Backup(), s.a.Disk.Durable(), s.b.Disk.Durable()
+		s.a.Disk.Wipe()
+		s.b.Disk.Wipe()
+		s.loseControl()
+		s.a.AwaitServing()
+		s.b.AwaitServing()
+		s.a.RollBack(imageA)
+		s.b.RollBack(imageB)
+		s.Control.Restore(backup)
+		s.c.Start()
+		s.requireAHole()
+	})
+}
+
 func TestRule7ATornSealStillAccuses(t *testing.T) {
 	play(t, func(s *story) {
 		s.putBackUnderSeals()

@@ -161,11 +161,16 @@ func (s *Session) Join(ctx context.Context) error {
 	}
 	s.View.endpoint.SetCluster(registered.Update.Cluster)
 	s.View.endpoint.RaiseVersion(registered.Update.Version)
+	if registered.Update.Cluster == 0 && req.SealCluster != 0 { // before its label is replaced
+		if err := s.persevere(ctx, "set the seal aside", func() error { return s.Store.SetMirrorAside(req.SealCluster) }); err != nil {
+			return err
+		}
+	}
 	if err := s.persevere(ctx, "label the disk and the bucket", func() error { return s.claim(ctx) }); err != nil {
 		return err
 	}
 	start := store.Start{Disk: req.NewDisk, Commits: registered.Commits, UseMirror: registered.UseMirror, Seal: registered.Seal}
-	start.Formed = len(registered.Update.Records) > 0
+	start.Formed, start.Cluster = len(registered.Update.Records) > 0, registered.Update.Cluster
 	for _, n := range registered.Update.Nodes {
 		if n.ID == s.Self.ID {
 			start.Seal.Reuses = n.Reuses

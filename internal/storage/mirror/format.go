@@ -131,8 +131,11 @@ type Contents struct {
 // Read returns the mirror in dir. It fails unless every byte is intact: unlike
 // a log, a mirror has no way to tell a torn tail from a lost acknowledgement.
 // With wal.ErrCorrupt it still returns the intact records, of which only the known writes can be believed.
-func Read(dir disk.Dir, rt sched.Runtime) (*Contents, error) {
-	file, err := wal.Scanner{Magic: Magic, Runtime: rt, Workers: workers}.Open(dir, FileName, 0)
+func Read(dir disk.Dir, rt sched.Runtime) (*Contents, error) { return ReadFile(dir, FileName, rt) }
+
+// ReadFile is Read for a mirror under another name.
+func ReadFile(dir disk.Dir, name string, rt sched.Runtime) (*Contents, error) {
+	file, err := wal.Scanner{Magic: Magic, Runtime: rt, Workers: workers}.Open(dir, name, 0)
 	if err != nil {
 		return nil, err
 	}

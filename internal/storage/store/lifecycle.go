@@ -23,7 +23,8 @@ type Start struct {
 	// UseMirror says that the mirror which Open found is of the node's latest start. Only then are its unpromised writes abandoned.
 	UseMirror bool
 	// Formed says that the cluster has formed. Any mirror of the node's own is then merged into known, however old or damaged.
-	Formed bool
+	Formed  bool
+	Cluster quorum.ClusterID
 	// Seal starts the new mirror.
 	Seal quorum.Seal
 	// Meta, if set, is stored as by SetMeta.
@@ -52,6 +53,10 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	if err := s.edit(&pendingEdit{Edit: s.startEdit(start)}); err != nil {
 		return err
 	}
+	merged, err := s.mergeAside(start)
+	if err != nil {
+		return err
+	}
 	deletesPending := s.boot.Behind(start.Commits) && slices.ContainsFunc(s.found.objects, isPart)
 	s.locked(func() { s.deletesPending = deletesPending })
 	if err := s.squareWithListing(ctx); err != nil {
@@ -63,6 +68,9 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	writer := mirror.NewWriter(s.cfg.Seal, s.rt, start.Seal, s.allKnown)
 	if err := writer.Rewrite(); err != nil {
 		return err
+	}
+	if merged && writer.Intact() {
+		_ = s.cfg.Seal.Remove(asideName(start.Cluster)) // merging it again does no harm
 	}
 	release := hold(s.mirroring)
 	s.mirror = writer

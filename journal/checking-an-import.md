@@ -24,9 +24,9 @@ A block is read three times: to check it, to find its labels and a digest of eac
 | dc5bc7ff | 4.8, 4.6, 5.2 |
 | 81b4eb74 | 2.7, 2.2, 2.6 |
 
-A run that resumes, or a dry run, first exports all that is recorded. Memory grows with the series of one range, by a few entries in maps, and not with their rows. It was not measured on a large block.
+A run that resumes, or a dry run, first exports all that is recorded. Memory grows with the series of the blocks that overlap, by a few entries in maps, and not with their rows. It was not measured on a large block.
 
 ## What it cannot see
 
 - A flipped bit in a block's external labels. Nothing else records them.
-- Two series that `--label` makes equal, if they differ in a label of their own and no range of blocks has both.
+- Two series that get the same labels in imports from different sources.

@@ -56,6 +56,32 @@ func TestAnImportGivesTheLabelsThatRemoteWriteWould(t *testing.T) {
 	require.Empty(t, f.countsOf("merged"))
 }
 
+func TestAnImportMixesNoSeriesOfBlocksThatOverlap(t *testing.T) {
+	f, dir, at := start(t, harness.Config{}, oneTenant), t.TempDir(), time.Now().Add(-time.Hour)
+	for i, site := range []string{"eu", "us"} {
+		amendMeta(f, writeBlock(t, dir, func(a storage.Appender) {
+			for _, side := range []time.Duration{-time.Second, time.Second} {
+				oneRowEach(f, at.Add(side*time.Duration(i+1)), "cluster", "logs")(a)
+			}
+		}), `{"labels": {"cluster": "`+site+`"}}`)
+	}
+	for range 2 {
+		require.Len(t, f.importBlocks(dir).Failures, 1)
+		require.Equal(t, map[string]int{`{__name__="m", cluster="logs"}`: 2}, f.countsOf("default"))
+	}
+}
+
+func TestAnImportJoinsASeriesThatBeginsAtAnothersStaleMarker(t *testing.T) {
+	f, at := start(t, harness.Config{}, oneTenant), time.Now().Add(-time.Hour)
+	report := f.importBlocks(writeBlock(t, t.TempDir(), func(a storage.Appender) {
+		oneRowEach(f, at.Add(-time.Second), "cluster", "")(a)
+		oneRowEach(f, at, "cluster", "prod")(a)
+		_, err := a.Append(0, labels.FromStrings("__name__", "m"), at.UnixMilli(), math.Float64frombits(value.StaleNaN))
+		f.must(err)
+	}), "--label=cluster=prod")
+	require.Equal(t, []int{1, 1}, []int{report.Imported, report.Joined})
+}
+
 func TestAnImportGivesEveryDirectoryAVerdict(t *testing.T) {
 	f, dir, from := start(t, harness.Config{}, oneTenant), t.TempDir(), time.Now().Add(-10*time.Hour)
 	for _, name := range []string{"", "alpha", "gone", "omega", "deeper/still"} {

@@ -128,16 +128,20 @@ func (r *run) judge(ctx context.Context, blocks string, err error) error {
 
 // importSpan sends a span's blocks, reads them back, and records the span if it is whole. It returns only the errors that end the import.
 func (r *run) importSpan(ctx context.Context, s *span, record io.Writer) error {
+	defer s.end()
 	if within, err := r.followHorizon(ctx, s); !within {
+		return r.judge(ctx, s.names(), err)
+	}
+	if err := s.recallNear(); err != nil {
 		return r.judge(ctx, s.names(), err)
 	}
 	stored, err := r.stored(ctx, s)
 	if err != nil {
 		return r.judge(ctx, s.names(), err)
 	}
-	sent, seen := map[*block]contents{}, origins{}
+	sent := map[*block]contents{}
 	for _, b := range s.blocks {
-		if want, err := r.importBlock(ctx, s, b, stored, seen); err == nil {
+		if want, err := r.importBlock(ctx, s, b, stored); err == nil {
 			sent[b] = want
 		} else if err := r.judge(ctx, b.name(), err); err != nil {
 			return err
@@ -182,12 +186,12 @@ func (r *run) followHorizon(ctx context.Context, s *span) (within bool, _ error)
 }
 
 // importBlock checks a block, and sends those of its rows that are not stored.
-func (r *run) importBlock(ctx context.Context, s *span, b *block, stored tally, seen origins) (want contents, _ error) {
+func (r *run) importBlock(ctx context.Context, s *span, b *block, stored tally) (want contents, _ error) {
 	err := b.read(ctx, r.Source, func(from *reader) (err error) {
 		if err := from.check(ctx); err != nil {
 			return err
 		}
-		if want, err = from.survey(ctx, s.times, seen); err != nil {
+		if want, err = from.survey(ctx, s); err != nil {
 			return err
 		}
 		held, err := r.held(ctx, s, from, want, stored)

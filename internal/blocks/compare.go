@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 )
 
@@ -23,11 +24,13 @@ func (r *run) stored(ctx context.Context, s *span) (found tally, _ error) {
 
 // held returns, by series, the ranges in which the cluster has every row of a block. The tallies settle that for a
 // series that is equal or absent. The others, which have live rows too or only some of the block's, are compared row by row.
-func (r *run) held(ctx context.Context, s *span, from *reader, want contents, stored tally) (map[seriesID][]interval, error) {
-	held, mixed := map[seriesID][]interval{}, map[seriesID]bool{}
+func (r *run) held(ctx context.Context, s *span, from *reader, want contents, stored tally) (map[storage.SeriesRef][]interval, error) {
+	held, mixed := map[storage.SeriesRef][]interval{}, map[seriesID]bool{}
 	for id, d := range want.tally {
 		if found, ok := stored[id]; found == d {
-			held[id] = []interval{{Mint: math.MinInt64, Maxt: math.MaxInt64}}
+			for _, o := range want.origins[id] {
+				held[o.ref] = []interval{{Mint: math.MinInt64, Maxt: math.MaxInt64}}
+			}
 		} else if ok {
 			mixed[id] = true
 		}
@@ -40,8 +43,8 @@ func (r *run) held(ctx context.Context, s *span, from *reader, want contents, st
 			return nil
 		}
 		slices.Sort(rows)
-		for _, ref := range want.refs[id] {
-			series, err := from.series(ref)
+		for _, o := range want.origins[id] {
+			series, err := from.series(o.ref)
 			if err != nil {
 				return err
 			}
@@ -49,7 +52,7 @@ func (r *run) held(ctx context.Context, s *span, from *reader, want contents, st
 			if err != nil {
 				return err
 			}
-			held[id] = append(held[id], runs...)
+			held[o.ref] = append(held[o.ref], runs...)
 		}
 		return nil
 	})
@@ -79,7 +82,7 @@ func (r *run) lacking(ctx context.Context, s *span, b *block, want contents, sto
 			return err
 		}
 		return from.eachSeries(ctx, func(series series) error {
-			return from.eachRow(series, s.times, held[idOf(series.labels)], func(chunkenc.ValueType, chunkenc.Iterator) error {
+			return from.eachRow(series, s.times, held[series.ref], func(chunkenc.ValueType, chunkenc.Iterator) error {
 				short++
 				return nil
 			})

@@ -52,28 +52,3 @@ func refuseMergedSources(blocks []*block) {
 		alike[key] = append(alike[key], b)
 	}
 }
-
-// origin is a series of a block, with the times of the rows that it gives.
-type origin struct {
-	own   seriesID
-	times interval
-}
-
-// origins has the series of some blocks that each series of the cluster is made of.
-type origins map[seriesID][]origin
-
-// admit refuses a series whose rows would be mixed with another's. One that only follows another, as after a change of
-// the scraper's labels, is joined to it.
-func (o origins) admit(s series, id seriesID, next origin) (joined bool, _ error) {
-	for _, earlier := range o[id] {
-		if earlier.own == next.own {
-			continue
-		}
-		if overlap(earlier.times, next.times) {
-			return false, fmt.Errorf("%.200s and another series of the same time would both become %.200s; use --label to keep them apart", s.own, s.labels)
-		}
-		joined = true
-	}
-	o[id] = append(o[id], next)
-	return joined, nil
-}

@@ -15,6 +15,7 @@ type span struct {
 	blocks []*block
 	// times are those that are imported.
 	times interval
+	neighbourhood
 }
 
 func (s *span) names() string {
@@ -81,12 +82,13 @@ func (r *run) spansOf(kept retention, blocks []*block) (spans []*span) {
 		switch times := b.times(); {
 		case b.err != nil:
 		case byRange[times] == nil:
-			byRange[times] = &span{kept, []*block{b}, interval{Mint: max(times.Mint, wanted.Mint), Maxt: min(times.Maxt, wanted.Maxt)}}
+			byRange[times] = &span{retention: kept, blocks: []*block{b}, times: interval{Mint: max(times.Mint, wanted.Mint), Maxt: min(times.Maxt, wanted.Maxt)}}
 			spans = append(spans, byRange[times])
 		default:
 			byRange[times].blocks = append(byRange[times].blocks, b)
 		}
 	}
+	introduce(spans)
 	return spans
 }
 
@@ -103,18 +105,18 @@ func (r *run) checkDoubtful(ctx context.Context, found []*block) error {
 // withoutImported drops the spans that an earlier run has recorded, if the cluster still has just the rows that it had then.
 // Nothing else would show that the cluster has been rolled back.
 func (r *run) withoutImported(ctx context.Context, spans []*span, record *record) ([]*span, error) {
-	err := inParallel(ctx, r.Concurrency, len(spans), func(ctx context.Context, i int) error {
+	err := inParallel(ctx, r.Concurrency, len(spans), func(reading context.Context, i int) error {
 		s := spans[i]
 		recorded, ok := record.done[r.keyOf(s)]
 		if !ok {
 			return nil
 		}
-		stored, err := r.stored(ctx, s)
+		stored, err := r.stored(reading, s)
 		if err == nil && proofOf(stored) == recorded {
-			r.note(func(report *Report) { report.pass(Earlier, s.blocks...) })
+			r.passOver(ctx, s)
 			spans[i] = nil
 		}
-		return fatal(ctx, err) // any other failure shows when the span is imported
+		return fatal(reading, err) // any other failure shows when the span is imported
 	})
 	return slices.DeleteFunc(spans, func(s *span) bool { return s == nil }), err
 }

@@ -30,7 +30,9 @@ func TestARepeatedChunkIsSoundAndCountsOnce(t *testing.T) {
 	require.NoError(t, b.read(t.Context(), r.Source, func(from *reader) error {
 		from.index = repeating{from.index}
 		require.NoError(t, from.check(t.Context()))
-		want, err := from.survey(t.Context(), b.times(), origins{})
+		whole := &span{times: b.times()}
+		introduce([]*span{whole})
+		want, err := from.survey(t.Context(), whole)
 		require.EqualValues(t, 900, want.total().rows)
 		return err
 	}))

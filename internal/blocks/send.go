@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
+	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"golang.org/x/sync/errgroup"
 )
@@ -22,7 +23,7 @@ const (
 
 // send saves the rows of a block that the cluster does not hold, and returns how many they are.
 // It goes on past those that the cluster rejects, and then fails with the first reason.
-func (r *run) send(ctx context.Context, s *span, from *reader, held map[seriesID][]interval) (sent int64, _ error) {
+func (r *run) send(ctx context.Context, s *span, from *reader, held map[storage.SeriesRef][]interval) (sent int64, _ error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requestsAtOnce)
 	var rejection error
@@ -46,7 +47,7 @@ func (r *run) send(ctx context.Context, s *span, from *reader, held map[seriesID
 	}
 	err := from.eachSeries(ctx, func(series series) error {
 		var begunIn *request
-		return from.eachRow(series, s.times, held[idOf(series.labels)], func(kind chunkenc.ValueType, it chunkenc.Iterator) error {
+		return from.eachRow(series, s.times, held[series.ref], func(kind chunkenc.ValueType, it chunkenc.Iterator) error {
 			if begunIn != next {
 				begunIn = next
 				next.series = append(next.series, writev2.TimeSeries{LabelsRefs: next.symbols.SymbolizeLabels(series.labels, nil)})

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
-	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/zeebo/xxh3"
 
@@ -93,33 +92,31 @@ func (t tally) total() (all digest) {
 // contents is what a block gives to an import.
 type contents struct {
 	tally
-	refs map[seriesID][]storage.SeriesRef
+	origins origins
 	// joined counts the series that continue another under the same labels.
 	joined int
 }
 
-// survey reads the rows within a range, and adds their series to those seen.
-func (r *reader) survey(ctx context.Context, within interval, seen origins) (contents, error) {
-	c := contents{tally: tally{}, refs: map[seriesID][]storage.SeriesRef{}}
-	err := r.eachSeries(ctx, func(s series) error {
+// survey reads the rows within a span's time, and has the span admit their series.
+func (r *reader) survey(ctx context.Context, in *span) (c contents, err error) {
+	c, server := contents{tally: tally{}, origins: origins{}}, idOf(r.labelling.source)
+	err = r.eachSeries(ctx, func(s series) error {
 		var d digest
 		times := interval{Mint: math.MaxInt64}
-		err := r.eachRow(s, within, nil, func(kind chunkenc.ValueType, it chunkenc.Iterator) error {
-			d = d.plus(digest{1, identifyRead(kind, it)})
-			times.Maxt = it.AtT()
-			times.Mint = min(times.Mint, times.Maxt)
+		err := r.eachRow(s, in.times, nil, func(kind chunkenc.ValueType, it chunkenc.Iterator) error {
+			t, row := it.AtT(), identifyRead(kind, it)
+			if d = d.plus(digest{1, row}); row != identify(t, value.StaleNaN, nil) {
+				times = interval{Mint: min(times.Mint, t), Maxt: t}
+			}
 			return nil
 		})
-		if err != nil || d.rows == 0 {
-			return err
-		}
-		id := idOf(s.labels)
-		c.tally[id], c.refs[id] = c.tally[id].plus(d), append(c.refs[id], s.ref)
-		joined, err := seen.admit(s, id, origin{idOf(s.own), times})
-		if joined {
-			c.joined++
+		if id := idOf(s.labels); d.rows > 0 {
+			c.tally[id], c.origins[id] = c.tally[id].plus(d), append(c.origins[id], origin{[2]seriesID{idOf(s.own), server}, s.ref, times})
 		}
 		return err
 	})
+	if err == nil {
+		c.joined, err = in.admit(r, c.origins)
+	}
 	return c, err
 }

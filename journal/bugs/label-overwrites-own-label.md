@@ -6,4 +6,4 @@
 - **Fix.** An external label is added only where it is missing. A block in which two series of one time would get the same labels fails before a row is sent, as do two servers' blocks that `--label` would make alike. A series that only follows another is joined to it, and counted in the report.
 - **Cost.** `--label replica=` no longer merges a pair's blocks. Series that 0.7.0 merged stay wrong.
 - **Test.** `TestAnImportGivesTheLabelsThatRemoteWriteWould` and `TestRandomBlocksImportExactly`.
-- **Not chosen.** Comparing every series with those of all the tenant's blocks needs memory for 90 days of churn. Series are compared among blocks of the same range, and external labels among all.
+- **Not chosen.** Comparing every series with those of all the tenant's blocks needs memory for 90 days of churn. At first series were compared only among blocks of the same range, which [was too little](merge-across-spans.md).

@@ -74,3 +74,17 @@ takes 7 s, from 0.2 s, in one run on a busy machine. Over pairs of native histog
 Rules 14 and 15 of the [guarantees](../docs/replication.md) refuse answers that used to be given on trust. Over the simulator's seeds 1 to 200,
 just before and after those rules, the queries served fell from 91.0% to 86.3%, and the writes from 92.9% to 90.9%. Doubts that were accepted or narrowed rose from 27 to 63.
 A seed's storm differs between commits, so the two runs met other faults. With storms that also put control's disks back, seeds 1 to 500 serve 81.0% of queries and 88.5% of writes.
+
+## The fixes of 0.7.1
+
+`stemma bench heal --fault kill --backlog 150 --before 10 --span 10`, on 32 idle cores, in three alternating runs. Each served every request while the node healed, and proved all 49,854,000 rows.
+The p99s rest on only 100 writes and 400 queries. The time of the heal itself was not kept.
+
+| Figure | dc5bc7ff | ab6a9ebe |
+|---|---|---|
+| The whole run, in seconds | 26.9, 26.2, 26.6 | 27.0, 26.2, 26.2 |
+| Thousand rows for a CPU-second | 840, 932, 879 | 898, 925, 846 |
+| p99 of writes while healing, in ms | 5.3, 3.3, 5.3 | 10.7, 5.0, 6.9 |
+| p99 of queries while healing, in ms | 4.2, 3.7, 4.2 | 6.7, 3.7, 5.2 |
+
+[Queries](paying-as-a-query-goes.md) and [imports](checking-an-import.md) have their own figures.

@@ -27,11 +27,11 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
-// oneRowEach fills a block with a series for each value of a label.
-func oneRowEach(f *fixture, at time.Time, label string, values ...string) func(storage.Appender) {
+// oneRowEach fills a block with a series for each value of the label cluster.
+func oneRowEach(f *fixture, at time.Time, values ...string) func(storage.Appender) {
 	return func(a storage.Appender) {
 		for i, v := range values {
-			_, err := a.Append(0, labels.FromStrings("__name__", "m", label, v), at.UnixMilli(), float64(i))
+			_, err := a.Append(0, labels.FromStrings("__name__", "m", "cluster", v), at.UnixMilli(), float64(i))
 			f.must(err)
 		}
 	}
@@ -40,7 +40,7 @@ func oneRowEach(f *fixture, at time.Time, label string, values ...string) func(s
 func TestAnImportGivesTheLabelsThatRemoteWriteWould(t *testing.T) {
 	f, dir, at := start(t, harness.Config{}, oneTenant), t.TempDir(), time.Now().Add(-time.Hour)
 	for _, replica := range []string{"a", "b"} {
-		amendMeta(f, writeBlock(t, dir, oneRowEach(f, at, "cluster", "orders", "")), `{"labels": {"__org_id__": "x", "__replica__": "`+replica+`"}}`)
+		amendMeta(f, writeBlock(t, dir, oneRowEach(f, at, "orders", "")), `{"labels": {"__org_id__": "x", "__replica__": "`+replica+`"}}`)
 	}
 	require.Equal(t, 2, f.importBlocks(dir, "--label=cluster=prod").Imported)
 	require.Equal(t, []string{
@@ -61,7 +61,7 @@ func TestAnImportMixesNoSeriesOfBlocksThatOverlap(t *testing.T) {
 	for i, site := range []string{"eu", "us"} {
 		amendMeta(f, writeBlock(t, dir, func(a storage.Appender) {
 			for _, side := range []time.Duration{-time.Second, time.Second} {
-				oneRowEach(f, at.Add(side*time.Duration(i+1)), "cluster", "logs")(a)
+				oneRowEach(f, at.Add(side*time.Duration(i+1)), "logs")(a)
 			}
 		}), `{"labels": {"cluster": "`+site+`"}}`)
 	}
@@ -74,8 +74,8 @@ func TestAnImportMixesNoSeriesOfBlocksThatOverlap(t *testing.T) {
 func TestAnImportJoinsASeriesThatBeginsAtAnothersStaleMarker(t *testing.T) {
 	f, at := start(t, harness.Config{}, oneTenant), time.Now().Add(-time.Hour)
 	report := f.importBlocks(writeBlock(t, t.TempDir(), func(a storage.Appender) {
-		oneRowEach(f, at.Add(-time.Second), "cluster", "")(a)
-		oneRowEach(f, at, "cluster", "prod")(a)
+		oneRowEach(f, at.Add(-time.Second), "")(a)
+		oneRowEach(f, at, "prod")(a)
 		_, err := a.Append(0, labels.FromStrings("__name__", "m"), at.UnixMilli(), math.Float64frombits(value.StaleNaN))
 		f.must(err)
 	}), "--label=cluster=prod")

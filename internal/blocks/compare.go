@@ -3,6 +3,7 @@ package blocks
 import (
 	"context"
 	"math"
+	"math/big"
 	"slices"
 
 	"github.com/prometheus/prometheus/storage"
@@ -22,14 +23,14 @@ func (r *run) stored(ctx context.Context, s *span) (found tally, _ error) {
 	return found, err
 }
 
-// held returns, by series, the ranges in which the cluster has every row of a block. The tallies settle that for a
+// held returns, by series, the rows of a block that the cluster has. The tallies settle that for a
 // series that is equal or absent. The others, which have live rows too or only some of the block's, are compared row by row.
-func (r *run) held(ctx context.Context, s *span, from *reader, want contents, stored tally) (map[storage.SeriesRef][]interval, error) {
-	held, mixed := map[storage.SeriesRef][]interval{}, map[seriesID]bool{}
+func (r *run) held(ctx context.Context, s *span, from *reader, want contents, stored tally) (map[storage.SeriesRef][]stretch, error) {
+	held, mixed := map[storage.SeriesRef][]stretch{}, map[seriesID]bool{}
 	for id, d := range want.tally {
 		if found, ok := stored[id]; found == d {
 			for _, o := range want.origins[id] {
-				held[o.ref] = []interval{{Mint: math.MinInt64, Maxt: math.MaxInt64}}
+				held[o.ref] = []stretch{{interval: interval{Mint: math.MinInt64, Maxt: math.MaxInt64}}}
 			}
 		} else if ok {
 			mixed[id] = true
@@ -48,30 +49,26 @@ func (r *run) held(ctx context.Context, s *span, from *reader, want contents, st
 			if err != nil {
 				return err
 			}
-			runs, err := from.runsAmong(series, times, rows)
+			found, err := from.among(series, times, rows)
 			if err != nil {
 				return err
 			}
-			held[o.ref] = append(held[o.ref], runs...)
+			held[o.ref] = append(held[o.ref], found)
 		}
 		return nil
 	})
 }
 
-// runsAmong returns the stretches of a series' rows that are all among some sorted rows.
-func (r *reader) runsAmong(s series, within interval, rows []rowID) (runs []interval, _ error) {
-	var inRun bool
-	err := r.eachRow(s, within, nil, func(kind chunkenc.ValueType, it chunkenc.Iterator) error {
-		_, found := slices.BinarySearch(rows, identifyRead(kind, it))
-		if t := it.AtT(); found && inRun {
-			runs[len(runs)-1].Maxt = t
-		} else if found {
-			runs = append(runs, interval{Mint: t, Maxt: t})
+// among picks those of a series' rows that are among some sorted rows.
+func (r *reader) among(s series, within interval, rows []rowID) (stretch, error) {
+	picked, next := stretch{interval: within, but: new(big.Int)}, 0
+	return picked, r.eachRow(s, within, nil, func(kind chunkenc.ValueType, it chunkenc.Iterator) error {
+		if _, found := slices.BinarySearch(rows, identifyRead(kind, it)); !found {
+			picked.but.SetBit(picked.but, next, 1)
 		}
-		inRun = found
+		next++
 		return nil
 	})
-	return runs, err
 }
 
 // lacking opens a block again, and counts its rows that the cluster does not have.

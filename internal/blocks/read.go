@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
-	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
@@ -16,11 +15,6 @@ import (
 	"github.com/prometheus/prometheus/tsdb/index"
 	"github.com/prometheus/prometheus/tsdb/tombstones"
 )
-
-// interval has a first and a last time.
-type interval = tombstones.Interval
-
-func overlap(a, b interval) bool { return max(a.Mint, b.Mint) <= min(a.Maxt, b.Maxt) }
 
 // reader reads a block's files.
 type reader struct {
@@ -37,7 +31,7 @@ type series struct {
 	// own are its labels in the block, and labels those in the cluster.
 	own, labels labels.Labels
 	chunks      []chunks.Meta
-	deleted     []interval
+	deleted     []stretch
 }
 
 // read opens the block for as long as use runs.
@@ -97,12 +91,15 @@ func (r *reader) series(ref storage.SeriesRef) (s series, err error) {
 	}
 	s.ref, s.own = ref, own.Labels()
 	s.labels = r.labelling.apply(s.own)
-	s.deleted, err = r.stones.Get(ref)
+	deleted, err := r.stones.Get(ref)
+	for _, times := range deleted {
+		s.deleted = append(s.deleted, stretch{interval: times})
+	}
 	return s, err
 }
 
 // eachRow visits a series' rows within a range, in order, but for those that are deleted or skipped. Of chunks that overlap, it visits each time once.
-func (r *reader) eachRow(s series, within interval, skipped []interval, visit func(chunkenc.ValueType, chunkenc.Iterator) error) error {
+func (r *reader) eachRow(s series, within interval, skipped []stretch, visit func(chunkenc.ValueType, chunkenc.Iterator) error) error {
 	var iterators []chunkenc.Iterator
 	for _, meta := range s.chunks {
 		if meta.OverlapsClosedInterval(within.Mint, within.Maxt) {
@@ -116,15 +113,10 @@ func (r *reader) eachRow(s series, within interval, skipped []interval, visit fu
 	if len(iterators) == 0 {
 		return nil
 	}
-	skipped = slices.Concat(skipped, s.deleted)
-	slices.SortFunc(skipped, func(a, b interval) int { return cmp.Compare(a.Mint, b.Mint) })
+	isDeleted, isSkipped := picker(s.deleted), picker(skipped)
 	it := storage.ChainSampleIteratorFromIterators(nil, iterators)
 	for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
-		t := it.AtT()
-		for len(skipped) > 0 && skipped[0].Maxt < t {
-			skipped = skipped[1:]
-		}
-		if !within.InBounds(t) || len(skipped) > 0 && skipped[0].InBounds(t) {
+		if t := it.AtT(); !within.InBounds(t) || isDeleted(t) || isSkipped(t) {
 			continue
 		}
 		if err := visit(kind, it); err != nil {

@@ -2,12 +2,14 @@ package blocks
 
 import (
 	"log/slog"
+	"math"
 	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/tsdb/chunks"
 	"github.com/stretchr/testify/require"
 )
@@ -34,6 +36,27 @@ func TestARepeatedChunkIsSoundAndCountsOnce(t *testing.T) {
 		introduce([]*span{whole})
 		want, err := from.survey(t.Context(), whole)
 		require.EqualValues(t, 900, want.total().rows)
+		require.NoError(t, err)
+		err = from.eachSeries(t.Context(), func(s series) error { return requireOneBitForEachRow(t, from, s) })
 		return err
 	}))
+}
+
+// requireOneBitForEachRow has the cluster hold every other row of a series whose values are its times.
+func requireOneBitForEachRow(t *testing.T, from *reader, s series) error {
+	var even []rowID
+	var odd, left []int64
+	for at := int64(0); at < 900; at += 2 {
+		even, odd = append(even, identify(at, math.Float64bits(float64(at)), nil)), append(odd, at+1)
+	}
+	slices.Sort(even)
+	held, err := from.among(s, from.times(), even)
+	require.NoError(t, err)
+	require.Equal(t, 900, held.but.BitLen())
+	err = from.eachRow(s, from.times(), []stretch{held, held}, func(_ chunkenc.ValueType, it chunkenc.Iterator) error {
+		left = append(left, it.AtT())
+		return nil
+	})
+	require.Equal(t, odd, left)
+	return err
 }

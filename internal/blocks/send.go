@@ -23,7 +23,7 @@ const (
 
 // send saves the rows of a block that the cluster does not hold, and returns how many they are.
 // It goes on past those that the cluster rejects, and then fails with the first reason.
-func (r *run) send(ctx context.Context, s *span, from *reader, held map[storage.SeriesRef][]interval) (sent int64, _ error) {
+func (r *run) send(ctx context.Context, s *span, from *reader, held map[storage.SeriesRef][]stretch) (sent int64, _ error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requestsAtOnce)
 	var rejection error

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/storage/store/commit"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
 // Pulse returns how the log has done since the last call.
@@ -15,7 +16,8 @@ func (s *Store) WriteFailure(age time.Duration, withBucket bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for source, t := range s.troubles {
-		if t.err != nil && s.rt.Uptime() < t.at+age && (withBucket || source != bucketTrouble) {
+		recent := s.rt.Uptime() < t.at+age || s.flushFailed && disk.Hung(t.err) // the next attempt may be hanging too
+		if t.err != nil && recent && (withBucket || source != bucketTrouble) {
 			return t.err
 		}
 	}

@@ -27,6 +27,7 @@ var (
 // RepeatedTerms returns what counted repetitions and Unicode classes add to an expression. A bad one has none.
 func RepeatedTerms(expr string) int {
 	terms := classTerms * (strings.Count(expr, `\p`) + strings.Count(expr, `\P`))
+	terms += foldedRunes(expr) / foldedPerTerm
 	if terms <= MaxRepeatedTerms && strings.Contains(expr, "{") {
 		if tree, err := syntax.Parse(expr, syntax.Perl); err == nil {
 			terms += max(0, spelledOut(tree)-len(expr))

@@ -70,6 +70,14 @@ func searchDepth(re *syntax.Regexp) (depth int) {
 // IsQuick reports whether the plain matcher judges any value of some length within QuickSteps.
 func (m Matcher) IsQuick(length int) bool { return m.shape == nil || length <= m.shape().quickBytes }
 
+// Terms returns the size of the expression, or 1 for a string or a list of them.
+func (m Matcher) Terms() int {
+	if m.shape == nil {
+		return 1
+	}
+	return m.shape().terms
+}
+
 // Matches judges a label's value. It calls pay only in a match that may be slow.
 func (m Matcher) Matches(value string, pay Pay) (bool, error) {
 	if m.IsQuick(len(value)) {

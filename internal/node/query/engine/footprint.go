@@ -46,6 +46,8 @@ type footprint struct {
 	made    map[string]float64
 	// informants has the series from which info may have taken labels. Their memory is in labels, and made only names them.
 	informants []*selected
+	// taken bounds that part of labels. Whatever may repeat a series' labels must clear it.
+	taken takenLabels
 	// loses, if set, tells the stored labels that may be gone. multiplied says that one stored series may have become several.
 	loses      func(name string) bool
 	multiplied bool
@@ -133,7 +135,7 @@ func (f footprint) packed(at steps, inputs ...footprint) footprint {
 
 // holding completes a footprint that has room for so many points. Its inputs are computed in order, and all held meanwhile.
 func (f footprint) holding(room float64, inputs []footprint) footprint {
-	f.held, f.peak = room*pointBytes+f.points*f.histogram+f.series*(heldSeriesBytes+f.labelBytes()), 0
+	f.held, f.peak = room*pointBytes+f.points*f.histogram+f.series*(heldSeriesBytes+f.labelBytes())-f.taken.excess(f.series), 0
 	var earlier float64
 	for _, in := range inputs {
 		f.peak, earlier = max(f.peak, earlier+in.peak), earlier+in.held
@@ -269,7 +271,7 @@ func (e *estimator) ofAggregation(expr *parser.AggregateExpr, at steps) footprin
 		}
 		f = f.losing(expr.Grouping, !expr.Without).making(literal(expr.Param), in.valueTextBytes())
 		f = f.floats()
-		f.series, f.multiplied = min(in.points, e.groups[expr]), true
+		f.series, f.multiplied, f.taken = min(in.points, e.groups[expr]), true, takenLabels{}
 	default:
 		if _, known := e.groups[expr]; !known {
 			e.groups[expr] = in.countGroups(expr)
@@ -337,6 +339,7 @@ func (e *estimator) ofOperator(expr *parser.BinaryExpr, at steps) footprint {
 	f = e.combine(f, other, expr, at)
 	switch {
 	case expr.Op == parser.LOR:
+		f.taken = takenLabels{}
 		f.labels = (f.series*f.labels + other.series*other.labels) / max(f.series+other.series, 1)
 		if f.informants == nil {
 			f.informants = other.informants
@@ -355,7 +358,7 @@ func (e *estimator) ofOperator(expr *parser.BinaryExpr, at steps) footprint {
 			e.splits[expr] = other.splits(expr.VectorMatching)
 		}
 		f.series = max(f.series+min(other.series, f.series), min(f.series*min(e.splits[expr], other.series), f.points))
-		f.multiplied = true
+		f.multiplied, f.taken = true, takenLabels{}
 		for _, name := range expr.VectorMatching.Include {
 			f = f.making(name, other.longest(name))
 		}

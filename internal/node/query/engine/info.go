@@ -22,6 +22,9 @@ import (
 // maxInfoTerms bounds a filter's expression for the metric name. The engine matches that itself, and nothing can stop it.
 const maxInfoTerms = 256
 
+// maxFilterTerms bounds a filter's other matchers together. The engine tries those for each series that has no info.
+const maxFilterTerms = 1024
+
 // identifying is the labels by which info finds a series' target.
 var identifying = []string{"instance", "job"}
 
@@ -52,10 +55,16 @@ func admitInfo(call *parser.Call) error {
 	if len(filter) == 0 {
 		call.Args = call.Args[:1]
 	}
+	terms := 0
 	for _, m := range filter {
-		if m.Name == rows.MetricName && !pattern.Guard(m).IsQuick(pattern.QuickSteps/maxInfoTerms) {
+		if m.Name != rows.MetricName {
+			terms += pattern.Guard(m).Terms()
+		} else if !pattern.Guard(m).IsQuick(pattern.QuickSteps / maxInfoTerms) {
 			return fmt.Errorf("info's expression for the metric name must be a list of names, or have at most %d terms and no nested wildcards", maxInfoTerms)
 		}
+	}
+	if terms > maxFilterTerms {
+		return fmt.Errorf("info's expressions for data labels must be lists of values, or have at most %d terms in all", maxFilterTerms)
 	}
 	return nil
 }
@@ -130,30 +139,62 @@ func (e *estimator) ofInfo(f footprint, call *parser.Call) footprint {
 		}
 	}
 	made, largest, versions := map[string]float64{}, map[string]float64{}, map[uint64]float64{}
+	largestData, data := map[string]float64{}, map[uint64]float64{}
 	var mostVersions float64
 	for _, found := range e.infoReads.found {
 		for i := range found.series {
-			set, bytes := found.series[i].labels, float64(matchBytes)
+			set, bytes, dataBytes := found.series[i].labels, float64(matchBytes), 0.0
 			set.Range(func(l labels.Label) {
 				if slices.Contains(identifying, l.Name) {
 					bytes += f.longest(l.Name)
 				} else if l.Name != rows.MetricName && (len(wanted) == 0 || slices.Contains(wanted, l.Name)) {
-					made[l.Name], bytes = 0, bytes+2*float64(len(l.Name)+len(l.Value)+2) // they are built again at each step
+					made[l.Name], dataBytes = 0, dataBytes+2*float64(len(l.Name)+len(l.Value)+2) // they are built again at each step
 				}
 			})
 			target, _ := set.HashForLabels(nil, identifying...)
 			versions[target]++
 			metric := set.Get(rows.MetricName)
 			largest[metric], mostVersions = max(largest[metric], bytes), max(mostVersions, versions[target])
+			largestData[metric], data[target] = max(largestData[metric], dataBytes), data[target]+dataBytes
 		}
 	}
-	for _, bytes := range largest {
-		f.labels += bytes
+	var each float64
+	for metric, bytes := range largest {
+		f.labels, each = f.labels+bytes+largestData[metric], each+largestData[metric]
+	}
+	more := f.series * mostVersions
+	f.taken = takenLabels{}
+	if len(versions) > 0 && f.hasStoredTargets() {
+		var allVersions float64
+		var target uint64
+		var buf []byte
+		for _, source := range f.sources {
+			for i := range source.series {
+				target, buf = source.series[i].labels.HashForLabels(buf, identifying...)
+				allVersions += versions[target]
+				f.taken.all += (versions[target] + 1) * min(data[target], each)
+			}
+		}
+		f.taken.each, more = each, min(more, allVersions)
 	}
 	maps.Copy(made, f.made)
 	f.made, f.informants = made, e.infoReads.found
-	f.series, f.multiplied = max(f.series, min(f.series*(mostVersions+1), f.points)), true
+	f.series, f.multiplied = max(f.series, min(f.series+more, f.points)), true
 	return f
+}
+
+// takenLabels bounds the memory of the labels that info added: for any one series, and for all together.
+type takenLabels struct{ each, all float64 }
+
+// excess returns how much too much it is to charge each of some series for the largest.
+func (t takenLabels) excess(series float64) float64 { return max(series*t.each-t.all, 0) }
+
+// hasStoredTargets reports whether each series that has a target has it from a stored series of its own.
+func (f footprint) hasStoredTargets() bool {
+	return !f.multiplied && !slices.ContainsFunc(identifying, func(name string) bool {
+		_, made := f.made[name]
+		return made || !f.keeps(name)
+	})
 }
 
 // ofInfoSelector is for the regular expression in which info lists the targets of its argument.

@@ -68,6 +68,7 @@ func (e *estimator) relabelling() (work float64) {
 func (f footprint) withQuantiles(call *parser.Call) footprint {
 	all := f.floats().making(literal(call.Args[1]), quantileTextBytes)
 	all.series, all.points, all.multiplied, all.overlapping = 0, 0, true, true
+	all.taken = takenLabels{}
 	for _, quantile := range call.Args[2:] {
 		series := f.series
 		if _, fixed := constant(quantile); !fixed {

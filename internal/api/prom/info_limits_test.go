@@ -1,0 +1,38 @@
+package prom
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
+	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
+)
+
+func TestTheWholeFilterOfInfoIsBounded(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, engine.Config{Experimental: true})
+	f.writeDeploy("", 0, true)
+	for _, filter := range []string{`a=~"` + strings.Repeat("(a?|b*)", 200) + `"`, strings.Repeat(`a=~"(a?|b*)",`, 200)} {
+		f.fails("query?time=0&query=info(up, {"+filter+"})", http.StatusBadRequest, "1024 terms")
+	}
+	f.answers(`query?time=0&query=info(up, {version=~"(`+strings.Repeat("other|", 1000)+`old)"})`, `"version":"old"`)
+}
+
+func TestInfoChargesEachSeriesForItsOwnTarget(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, engine.Config{Experimental: true, MemoryBytes: 4 << 20})
+	f.Write(minutely(labels.FromStrings("__name__", "target_info", "instance", "0", "a", strings.Repeat("x", 30_000)), 1))
+	for i := range 400 {
+		f.Write(minutely(labels.FromStrings("__name__", "up", "instance", fmt.Sprint(i), "pod", fmt.Sprint(i)), 1))
+	}
+	f.answers("query?time=0&query=sum by (a) (info(up))", `"399"`)
+	for _, repeating := range []string{
+		`info(label_replace(up, "instance", "0", "", ""))`,
+		`up * on () group_left (a) (info(up) and on (pod) up{pod="0"})`,
+		`last_over_time(count_values without () ("v", (info(up) and on (pod) up{pod="0"}) * time())[200s:1s])`,
+	} {
+		f.fails("query?time=200&query=count("+repeating+")", http.StatusUnprocessableEntity, "4.0 MiB in memory")
+	}
+}

@@ -53,7 +53,9 @@ func newFront(cfg api.Config) *front {
 	f := new(front)
 	cfg.Writer, cfg.Table = f, rows.NewSeriesTable(0)
 	cfg.Now = func() (time.Time, error) { return time.UnixMilli(now), f.timeDoubt }
-	cfg.Horizon = func() extent.Day { return horizon }
+	if cfg.Horizon == nil {
+		cfg.Horizon = func() extent.Day { return horizon }
+	}
 	f.handler = api.New(cfg)
 	return f
 }

@@ -46,11 +46,11 @@ func TestANodeThatReturnsToACongestedFleetDoesNotConnectToAll(t *testing.T) {
 		s.c.Isolate()
 		s.Await("it finds itself cut off", s.c.Node.Vitals.CutOff)
 		s.Sleep(2 * time.Second)
-		// A greeting is a ping in each of two lanes at once.
+		// A greeting is a ping in one lane and then in another. Other pings are a tick apart.
 		pinged, greeted := map[string]time.Time{}, 0
 		s.Intercept(func(p simnet.Packet) (time.Duration, bool) {
 			if calls(s.c, "vitals.ping")(p) {
-				if pinged[p.To].Equal(s.World.Now()) {
+				if s.World.Now().Sub(pinged[p.To]) < time.Second/2 {
 					greeted++
 				}
 				pinged[p.To] = s.World.Now()
@@ -86,6 +86,22 @@ func TestAZonesSeatsMoveNoFasterThanMovesFinish(t *testing.T) {
 		s.Net.Heal()
 		s.Less(mostMoves(0), shards*3/4)
 	}, manyShards, func(s *sim.Settings) { s.Policy.ShardsPerNode, s.Policy.JoinAbove = 24, 24 })
+}
+
+func TestManySilentPartnersAreSurveyedSeldom(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		var surveys int
+		s.drop(func(p simnet.Packet) bool {
+			if calls(s.c, "repair.survey")(p) {
+				surveys++
+			}
+			return p.From == s.c.Addr || p.To == s.c.Addr
+		})
+		s.Await("it surveys them", func() bool { return surveys > 0 })
+		s.Sleep(20 * time.Second)
+		s.Less(surveys, 97, "retries that begin at once make about 110")
+	}, nodes(24), func(s *sim.Settings) { s.Policy.ShardsPerNode, s.Tuning.SyncInterval = 6, 10*time.Second })
 }
 
 func TestPollingStatusLeavesACongestedFleetHalfItsTime(t *testing.T) {

@@ -1,13 +1,20 @@
 package vitals
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
-// aloneAfter is how long control must have been silent before a node can find itself cut off. A heartbeat takes up to 4 s.
-const aloneAfter = 10 * time.Second
+const (
+	// aloneAfter is how long control must have been silent before a node can find itself cut off. A heartbeat takes up to 4 s.
+	aloneAfter = 10 * time.Second
+	// aloneAmong is how many nodes must be silent too. In a large fleet, all that some node watches are in one zone.
+	aloneAmong = 24
+)
 
 var (
 	errCutOff     = errors.New("the node is unreachable: it reaches neither control nor any node that it watches")
@@ -38,9 +45,30 @@ func (m *Monitor) Alone() error {
 }
 
 func (m *Monitor) alone() bool {
-	return len(m.peers) > 0 && !slices.ContainsFunc(m.peers, func(p *peer) bool {
-		return !p.isSilent() && (p.watched || p.answered > 0 && p.missed == 0)
-	})
+	tried := append(slices.DeleteFunc(slices.Clone(m.peers), func(p *peer) bool { return !p.watched }), m.scouts...)
+	return len(tried) > 0 && len(tried) >= min(m.nodes-1, aloneAmong) &&
+		!slices.ContainsFunc(tried, func(p *peer) bool { return !p.isSilent() }) && !slices.ContainsFunc(m.peers, (*peer).answers)
+}
+
+// scout pings the nodes that come after the watched ones, while none of those answers. The caller holds m.mu.
+func (m *Monitor) scout(ctx context.Context, others []*quorum.Node, round int) {
+	before := m.scouts
+	m.scouts = nil
+	if len(others) <= maxWatched || len(m.witnesses()) > 0 || !slices.ContainsFunc(m.peers, (*peer).isSilent) {
+		return
+	}
+	further := others[maxWatched:min(len(others), aloneAmong)]
+	for i, n := range further {
+		p := &peer{node: *n}
+		if i < len(before) && before[i].node == *n {
+			p = before[i]
+		}
+		m.scouts = append(m.scouts, p)
+		if undecided := !p.isSilent() && !p.answers(); !p.calling && (undecided || i == round%len(further)) {
+			p.calling = true
+			m.rt.Go(func() { m.call(ctx, p) })
+		}
+	}
 }
 
 // stranded reports whether the node is cut off, alone or with its zone. The caller holds m.mu.

@@ -35,7 +35,7 @@ func (m *Monitor) State() health.State {
 	if m.disk.hasFailed(m.rt.Uptime()) {
 		return health.Failed
 	}
-	if m.stranded() {
+	if m.stranded() || m.alone() {
 		return health.Unreachable
 	}
 	return m.ownVerdict().State

@@ -51,6 +51,8 @@ func (p *peer) isSilent() bool { return p.missed >= silentAfter }
 
 func (p *peer) isNewlySilent() bool { return p.isSilent() && p.missed < oldNewsAfter }
 
+func (p *peer) answers() bool { return p.answered > 0 && p.missed == 0 }
+
 func (p *peer) isKnown() bool { return p.answered > 0 || p.isSilent() }
 
 // checkPeers pings the watched node whose turn it is, and the nodes that are in doubt. In a congested fleet, where all are, those take turns too.
@@ -106,6 +108,7 @@ func (m *Monitor) checkPeers(ctx context.Context, round int) {
 			m.rt.Go(func() { m.call(ctx, p) })
 		}
 	}
+	m.scout(ctx, others, round)
 }
 
 // ring remembers the order in which nodes are watched, since sorting a large fleet at every tick would be most of an idle node's work.

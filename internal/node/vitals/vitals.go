@@ -64,6 +64,8 @@ type Monitor struct {
 	peers []*peer
 	// peersWell says that none of them was in doubt, or late, at the last tick.
 	peersWell bool
+	// scouts has those that are called only because no watched one answers.
+	scouts []*peer
 	// nodes counts those of the cluster.
 	nodes int
 	// verdicts are control's, as of the uptime toldAt.

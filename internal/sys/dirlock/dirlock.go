@@ -32,8 +32,8 @@ func Acquire(dir string) (release func(), err error) {
 		return nil, err
 	}
 	path := filepath.Join(dir, pidFile)
-	// The file cannot be written if its inode is corrupt or the disk stays full, and the lock does not rest on it.
-	if err := writePid(dir); err != nil && !disk.BadInode(err) && !disk.Full(err) {
+	// The file cannot be written if its inode or sector is bad or the disk stays full, and the lock does not rest on it.
+	if err := writePid(dir); err != nil && !disk.BadInode(err) && !disk.Full(err) && !errors.Is(err, unix.EIO) {
 		unlock()
 		return nil, err
 	}

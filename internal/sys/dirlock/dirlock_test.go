@@ -29,7 +29,7 @@ func TestOneHolderAtATime(t *testing.T) {
 func TestAPidFileWithACorruptInodeDoesNotStopAStart(t *testing.T) {
 	defer func() { writeFile = os.WriteFile }()
 	dir := t.TempDir()
-	for errno, starts := range map[syscall.Errno]bool{syscall.EUCLEAN: true, syscall.EBADMSG: true, syscall.EACCES: false} {
+	for errno, starts := range map[syscall.Errno]bool{syscall.EUCLEAN: true, syscall.EBADMSG: true, syscall.EIO: true, syscall.EACCES: false} {
 		writeFile = func(path string, _ []byte, _ fs.FileMode) error {
 			return &fs.PathError{Op: "open", Path: path, Err: errno}
 		}

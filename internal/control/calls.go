@@ -117,6 +117,7 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 			d.latest = t.latest(&d.state)
 		}
 		d.witness(id, p.commits)
+		d.heedLodged(reg)
 		t.compare(&d.state, id, false)
 		before := d.nodes[id]
 		if err := d.register(reg, p.live(now)); err != nil {

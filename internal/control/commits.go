@@ -28,6 +28,21 @@ type CommitCount struct {
 	Commits uint64
 }
 
+// LodgedCount is a count that a start left with its partners, because it could not reach control.
+type LodgedCount struct {
+	Node                             quorum.NodeID
+	Disk, Generation, Start, Commits uint64
+}
+
+// heedLodged holds a registration to a count that was lodged since the node's last one. Unlike
+// witness it only accuses: hearsay does not show that this tenure has heard the start run (rule 7).
+func (d *draft) heedLodged(reg *Registration) {
+	entry, l := d.nodes[reg.Node.ID], reg.Lodged
+	if entry != nil && l.Disk == reg.Disk && l.Generation == d.Generation && l.Start >= entry.Start && l.Commits > max(entry.Commits, reg.Commits) {
+		d.editNode(reg.Node.ID).Commits = l.Commits
+	}
+}
+
 // count ignores a start that it cannot admit, whose heartbeat is told why.
 func (t *term) count(_ context.Context, c *CommitCount) (*Empty, error) {
 	s := t.state.Load()

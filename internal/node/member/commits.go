@@ -14,17 +14,16 @@ const countGap = 500 * time.Millisecond
 // count tells control how many commits the disk has made, soon after each. Control can
 // recognise an old copy of the disk only by a higher count, and heartbeats are seconds apart.
 func (s *Session) count(ctx context.Context) {
-	var told uint64
 	for ctx.Err() == nil {
 		grown := s.Store.Changes()
 		report := &control.CommitCount{Identity: s.identity(), Commits: s.Store.Commits()}
-		if report.Commits == told {
+		if report.Commits == s.counted.Load() {
 			s.rt.Wait(ctx, grown, sched.Forever)
 			continue
 		}
 		began, gap := s.rt.Uptime(), countGap
 		if _, err := ask(ctx, s, control.Count, report, callTimeout); err == nil {
-			told = report.Commits
+			s.counted.Store(report.Commits)
 		}
 		if s.rt.Uptime()-began > countGap { // control is behind, and needs its time for heartbeats, which have the count too
 			gap = s.View.endpoint.Stretch(gap)

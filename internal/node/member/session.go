@@ -74,6 +74,8 @@ type Session struct {
 	toldBy atomic.Uint64
 	// beats counts heartbeats, and answers those that control has answered.
 	beats, answers atomic.Uint64
+	// counted is the last count of commits that control has taken.
+	counted atomic.Uint64
 	// heavy and shelvesHeard are what the last heartbeat was told. Only heartbeats use them.
 	heavy        placement.Heavy
 	shelvesHeard uint64
@@ -111,6 +113,7 @@ func NewSession(cfg SessionConfig) *Session {
 	control.Hello.Handle(cfg.View.endpoint, s.serveHello)
 	control.Inquire.Handle(cfg.View.endpoint, s.serveInquire)
 	tellTenure.Handle(cfg.View.endpoint, s.serveTenure)
+	serveLodgedCounts(cfg.View.endpoint)
 	return s
 }
 
@@ -146,6 +149,9 @@ func (s *Session) Join(ctx context.Context) error {
 	defer cancel()
 	var registered *control.Registered
 	err := s.persevere(stopping, "register", func() (err error) {
+		if (boot.Mirror == nil || boot.Adrift) && req.Lodged.Commits == 0 && !req.Insists {
+			req.Lodged = s.collectLodged(ctx)
+		}
 		req.Nonce, req.Clock = s.nonce, s.rt.Now().UnixMilli()
 		registered, err = ask(ctx, s, control.Register, req, callTimeout)
 		if errors.Is(err, control.ErrOvertaken) {
@@ -212,7 +218,7 @@ func (s *Session) Run(ctx context.Context) error {
 	tasks := sched.NewGroup(s.rt)
 	for _, task := range []func(context.Context){
 		s.beat, s.count, s.route, s.propose, s.remember, s.rememberShelves, s.mirror, s.meet, s.overhear, s.watchBucket,
-		s.rememberTenants, s.announce, s.lookAround,
+		s.rememberTenants, s.announce, s.lookAround, s.lodge,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}
@@ -237,11 +243,12 @@ func (s *Session) Leave(ctx context.Context) error {
 	if err != nil || !registered {
 		return err
 	}
-	ctx, cancel := s.rt.WithTimeout(ctx, farewellTimeout)
+	leaving, cancel := s.rt.WithTimeout(ctx, farewellTimeout)
 	defer cancel()
 	farewell := &control.Farewell{Identity: s.identity(), Commits: s.Store.Commits(), Digest: digest}
-	if _, err := ask(ctx, s, control.Leave, farewell, farewellTimeout/2); err != nil {
+	if _, err := ask(leaving, s, control.Leave, farewell, farewellTimeout/2); err != nil {
 		s.Log.Warn("could not tell control of the clean stop", "error", err)
+		s.lodgeOnce(ctx)
 	}
 	return nil
 }

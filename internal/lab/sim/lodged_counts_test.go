@@ -1,0 +1,58 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+)
+
+// saveWithoutControl has a and b save a write while c is down, and returns how to put both back to before it.
+func (s *story) saveWithoutControl() (putBack func()) {
+	s.c.Kill()
+	imageA, imageB := s.a.Disk.Durable(), s.b.Disk.Durable()
+	s.save(s.a)
+	return func() {
+		s.a.RollBack(imageA)
+		s.b.RollBack(imageB)
+		s.a.PowerCut()
+		s.b.PowerCut()
+	}
+}
+
+func TestRule9PartnersNoticeTwoRollbacksToATimeWhenControlWasDown(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*story){
+		"killed":  func(s *story) { s.Sleep(3 * time.Second) },
+		"stopped": func(s *story) { s.a.Stop(); s.b.Stop() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.save(s.a)
+				s.Sleep(time.Minute)
+				s.Control.Kill()
+				putBack := s.saveWithoutControl()
+				end(s)
+				putBack()
+				s.Control.Start()
+				s.startAll(s.a, s.b, s.c)
+				s.Sleep(time.Minute)
+				s.refused(s.Hosts...)
+			}, nodes(6), manyShards)
+		})
+	}
+}
+
+func TestRule9PartnersAccuseNoIntactDisk(t *testing.T) {
+	play(t, func(s *story) {
+		for range 2 {
+			s.Sleep(time.Minute)
+			s.Control.Kill()
+			s.saveWithoutControl()
+			s.Sleep(3 * time.Second)
+			s.a.PowerCut()
+			s.b.PowerCut()
+			s.Control.Start()
+			s.startAll(s.a, s.b, s.c)
+			s.unaided()
+		}
+	}, nodes(6), manyShards)
+}

@@ -1,0 +1,124 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// A node whose count of commits does not reach control lodges it with a few partners, which keep it in memory.
+// Its next start collects it and shows it to control, so a disk from that time is known to be old (rule 9).
+
+const (
+	// lodgeAfter is how long control has to take a count.
+	lodgeAfter = time.Second
+	// A count goes to lodgings of the node's first maxLodgings partners. A start asks all of those.
+	lodgings, maxLodgings = 3, 8
+	// lodgeTimeout bounds those calls, which a start and a stop wait for.
+	lodgeTimeout = 500 * time.Millisecond
+)
+
+var (
+	lodgeCount   = rpc.NewMethod[control.LodgedCount, control.Empty]("member.lodge")
+	collectCount = rpc.NewMethod[quorum.NodeID, control.LodgedCount]("member.lodged")
+)
+
+// lodgedCounts is the latest count that each other node has lodged here.
+type lodgedCounts struct {
+	mu sync.Mutex
+	of map[quorum.NodeID]control.LodgedCount
+}
+
+func serveLodgedCounts(endpoint *rpc.Endpoint) {
+	l := &lodgedCounts{of: map[quorum.NodeID]control.LodgedCount{}}
+	lodgeCount.Handle(endpoint, l.take)
+	collectCount.Handle(endpoint, l.give)
+}
+
+func (l *lodgedCounts) take(_ context.Context, count *control.LodgedCount) (*control.Empty, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if compareCounts(*count, l.of[count.Node]) > 0 {
+		l.of[count.Node] = *count
+	}
+	return &control.Empty{}, nil
+}
+
+func (l *lodgedCounts) give(_ context.Context, id *quorum.NodeID) (*control.LodgedCount, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return new(l.of[*id]), nil
+}
+
+func compareCounts(a, b control.LodgedCount) int {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Start, b.Start), cmp.Compare(a.Commits, b.Commits))
+}
+
+// lodge gives partners the counts that control has not taken.
+func (s *Session) lodge(ctx context.Context) {
+	var lodged uint64
+	for ctx.Err() == nil {
+		grown, commits := s.Store.Changes(), s.Store.Commits()
+		if commits <= max(lodged, s.counted.Load()) {
+			s.rt.Wait(ctx, grown, sched.Forever)
+		} else if sched.Sleep(ctx, s.rt, s.View.endpoint.Stretch(lodgeAfter)) && commits > s.counted.Load() {
+			lodged = s.lodgeOnce(ctx)
+		}
+	}
+}
+
+// lodgeOnce returns the count that it has lodged, or 0 if that should be tried again.
+func (s *Session) lodgeOnce(ctx context.Context) uint64 {
+	ctx, cancel := s.rt.WithTimeout(ctx, s.View.endpoint.Stretch(lodgeTimeout))
+	defer cancel()
+	t := s.testimony()
+	count := &control.LodgedCount{Node: t.Node, Disk: t.Disk, Generation: t.Generation, Start: t.Start, Commits: t.Commits}
+	var partners, suspects []quorum.Node
+	for _, n := range s.firstPartners(t) {
+		if !s.View.Suspect(n.ID) {
+			partners = append(partners, n)
+		} else if !s.View.endpoint.Unreachable(n.ID) {
+			suspects = append(suspects, n)
+		}
+	}
+	partners = append(partners, suspects...)
+	took := make([]bool, min(len(partners), lodgings))
+	_ = sched.Each(s.rt, len(took), lodgings, func(i int) error {
+		_, err := lodgeCount.Call(ctx, s.View.endpoint, rpc.Address(partners[i]), count)
+		took[i] = err == nil
+		return nil
+	})
+	if len(took) == 0 || slices.Contains(took, false) {
+		return 0
+	}
+	return count.Commits
+}
+
+// collectLodged returns the latest count that an earlier start has lodged with the partners that answer.
+func (s *Session) collectLodged(ctx context.Context) control.LodgedCount {
+	ctx, cancel := s.rt.WithTimeout(ctx, lodgeTimeout)
+	defer cancel()
+	partners := s.firstPartners(&s.remembered)
+	counts := make([]control.LodgedCount, maxLodgings)
+	_ = sched.Each(s.rt, len(partners), maxLodgings, func(i int) error {
+		if count, err := collectCount.Call(ctx, s.View.endpoint, rpc.Address(partners[i]), &s.Self.ID); err == nil {
+			counts[i] = *count
+		}
+		return nil
+	})
+	return slices.MaxFunc(counts, compareCounts)
+}
+
+// firstPartners returns the partners whose ids follow this node's.
+func (s *Session) firstPartners(t *control.Testimony) []quorum.Node {
+	partners := slices.DeleteFunc(slices.Clone(t.Nodes), func(n quorum.Node) bool { return n.ID == s.Self.ID || n.Forgotten })
+	at := max(slices.IndexFunc(partners, func(n quorum.Node) bool { return n.ID > s.Self.ID }), 0)
+	return slices.Concat(partners[at:], partners[:at])[:min(len(partners), maxLodgings)]
+}

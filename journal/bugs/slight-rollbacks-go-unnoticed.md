@@ -1,0 +1,34 @@
+# Two members that were put back to a time when control was down vouched for too few rows (narrowed)
+
+- **Found by:** a review of the promises.
+- **Showed as:** short answers, with no doubt. The blind spot was as long as control's outage.
+- **Cause:** only control witnessed a disk's count of commits.
+- **Fix:** a count that control has not taken within a second goes to three partners, as does the last one at a clean stop. A start with no seal asks them, and registers with the highest.
+  Control treats it as a count of its own, except that it never proves a seal.
+- **Cost:** three small calls a second from each node that commits while control is away. A start with no seal waits up to 0.5 s for a silent partner. Two new methods and one optional field, which 0.7.0 ignores.
+- **Tests:** `TestRule9PartnersNoticeTwoRollbacksToATimeWhenControlWasDown`, `TestRule9PartnersAccuseNoIntactDisk`.
+
+## What no design can notice
+
+In a cluster of three, let control and the third member be down while two members save a write. Only their two disks and two seals change. Put the disks back and reboot both machines.
+Every byte of the site is then what it would be had the write never been sent, and the power been cut. A design must do the same in both cases, and has three choices:
+
+| Choice | Breaks |
+|---|---|
+| Refuse the write | Two of three replicas save a write |
+| Raise a doubt | A power cut with intact disks needs no operator |
+| Answer | Two disks that were put back together give a short answer |
+
+The last needs four faults at once, two of them an operator's restores, so it stays. `TestKnownTwoRollbacksToATimeWhenControlWasDownAreNoticed` shows it.
+
+## What was left out
+
+| Option | Why not |
+|---|---|
+| Partners store the counts | It would cover a restart of all three. Each store is a commit, which has to be lodged in turn. Nor can a start wait for a witness that is down, so after a site's restart it would be a race |
+| Witness each commit before its acknowledgement | It would close the last seconds, but makes every write wait for a third machine |
+
+## A commit after hearing one partner
+
+The same review noted that a member on an old disk may commit after merging from one partner. A commit is an fsync of a new write, which an old disk does as well as any, and it says nothing of earlier writes.
+Vouching needs both partners, and so does a commit by a member that is known to have lost data. The models `vouching` and `starts` check both rules.

@@ -1,0 +1,24 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+)
+
+// frozenAfter is the silence after which systemd restarts a node. No proxy can tell its requests from slow ones.
+const frozenAfter = time.Minute
+
+// showLife starts systemd's watchdog and feeds it until the process exits. Without systemd it returns.
+func showLife(log *slog.Logger) {
+	message := fmt.Sprintf("WATCHDOG_USEC=%d\n%s", frozenAfter.Microseconds(), daemon.SdNotifyWatchdog)
+	for ; ; time.Sleep(frozenAfter / 12) {
+		if sent, err := daemon.SdNotify(false, message); err != nil {
+			log.Warn("cannot reach systemd", "error", err)
+		} else if !sent {
+			return
+		}
+	}
+}

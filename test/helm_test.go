@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,16 +55,37 @@ type probe struct {
 	Get struct{ Path, Scheme string } `yaml:"httpGet"`
 }
 
-// The test stands in for Kubernetes: each pod gets a loopback address in place of its name, and directories in place of its volumes.
-func TestTheHelmChartsCommandsFormACluster(t *testing.T) {
-	ctx, dir := parallel(t), t.TempDir()
+// renderChart returns the chart's objects and its notes.
+func renderChart(t *testing.T) (objects []manifest, notes string) {
 	var release struct {
 		Manifest string
 		Info     struct{ Notes string }
 	}
-	require.NoError(t, json.Unmarshal([]byte(succeed(t, exec.CommandContext(ctx, "helm", "install", "metrics", "../deploy/helm", "--dry-run=client",
+	require.NoError(t, json.Unmarshal([]byte(succeed(t, exec.CommandContext(t.Context(), "helm", "install", "metrics", "../deploy/helm", "--dry-run=client",
 		"--namespace=ns", "--output=json", "--set=image=stemma,credentialsSecret=secret,zones={a,b,c},node.perZone=2",
 		"--set-json=limits.default.query_samples=20000000"))), &release))
+	for decoder := yaml.NewDecoder(strings.NewReader(release.Manifest)); ; {
+		var m manifest
+		err := decoder.Decode(&m)
+		if errors.Is(err, io.EOF) {
+			return objects, release.Info.Notes
+		}
+		require.NoError(t, err)
+		objects = append(objects, m)
+	}
+}
+
+// chartsReadinessProbe returns the path that decides whether a node is in the clients' Service.
+func chartsReadinessProbe(t *testing.T) string {
+	objects, _ := renderChart(t)
+	nodes := slices.IndexFunc(objects, func(m manifest) bool { return m.Metadata.Name == "metrics-node-a" })
+	return objects[nodes].Spec.Template.Spec.Containers[0].Readiness.Get.Path
+}
+
+// The test stands in for Kubernetes: each pod gets a loopback address in place of its name, and directories in place of its volumes.
+func TestTheHelmChartsCommandsFormACluster(t *testing.T) {
+	ctx, dir := parallel(t), t.TempDir()
+	objects, notes := renderChart(t)
 	secrets, limits := filepath.Join(dir, "secrets"), t.TempDir()
 	seals, err := os.MkdirTemp("/dev/shm", "stemma-helm-")
 	require.NoError(t, err)
@@ -75,13 +97,7 @@ func TestTheHelmChartsCommandsFormACluster(t *testing.T) {
 	}
 	var pods []pod
 	places := []string{"/credentials/", secrets + "/node/", "/limits/", limits + "/"}
-	for decoder := yaml.NewDecoder(strings.NewReader(release.Manifest)); ; {
-		var m manifest
-		err := decoder.Decode(&m)
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		require.NoError(t, err)
+	for _, m := range objects {
 		for name, text := range m.Data {
 			require.NoError(t, os.WriteFile(filepath.Join(limits, name), []byte(text), 0o600))
 		}
@@ -111,7 +127,7 @@ func TestTheHelmChartsCommandsFormACluster(t *testing.T) {
 		require.NoError(t, cmd.Start())
 		t.Cleanup(func() { _ = cmd.Wait() }) // ctx kills it
 	}
-	step := regexp.MustCompile(`exec (\S+) -- /stemma (.*)`).FindStringSubmatch(release.Info.Notes)
+	step := regexp.MustCompile(`exec (\S+) -- /stemma (.*)`).FindStringSubmatch(notes)
 	require.Equal(t, pods[0].name, step[1])
 	succeed(t, in(pods[0], strings.Fields(step[2])...))
 

@@ -44,6 +44,7 @@ func silenceable(t *testing.T, bucket string) (proxied string, silence func() (m
 
 func TestANodeRestartsAndTakesWritesWhileS3IsAway(t *testing.T) {
 	bucket, silence := silenceable(t, s3test.Start(t))
+	inService := chartsReadinessProbe(t)
 	t.Run("under load", func(t *testing.T) {
 		f := start(t, harness.Config{Bucket: bucket, NodeFlags: []string{forgetLog}}, uneven)
 		f.write(20)
@@ -60,6 +61,9 @@ func TestANodeRestartsAndTakesWritesWhileS3IsAway(t *testing.T) {
 					return nil
 				}
 				return err
+			}))
+			f.must(harness.Await(f.ctx, n.ID+" to be in the chart's Service", 10*time.Millisecond, func(ctx context.Context) error {
+				return n.Admin.Request(ctx, http.MethodGet, inService)
 			}))
 		}
 		mend := silence()
@@ -96,5 +100,27 @@ func TestANodeRestartsAndTakesWritesWhileS3IsAway(t *testing.T) {
 		f.must(f.victim.AwaitReady(f.ctx))
 		f.must(f.peers[0].AwaitReady(f.ctx))
 		f.must(f.Prove(f.ctx, f.d, f.victim))
+
+		// One that has lost rows holds up evictions all the same.
+		refill := func() {
+			f.must(f.victim.Start())
+			f.must(harness.Await(f.ctx, "it to wait for its rows", 10*time.Millisecond, func(ctx context.Context) error {
+				err := f.victim.Admin.Request(ctx, http.MethodGet, inService)
+				require.Error(t, err, "it is in the Service")
+				if strings.Contains(err.Error(), "not restored yet") {
+					return nil
+				}
+				return err
+			}))
+			f.must(f.victim.Kill(f.ctx))
+		}
+		f.converge()
+		for _, n := range f.Nodes {
+			f.must(n.Kill(f.ctx))
+		}
+		f.must(f.victim.Wipe(f.ctx))
+		refill()
+		defer silence()()
+		refill()
 	})
 }

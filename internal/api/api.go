@@ -57,7 +57,8 @@ type Config struct {
 	// AwaitStart holds a write for a moment, if the node has just started and the three above have no answers yet.
 	AwaitStart func(context.Context)
 	// Serving returns why a load balancer should avoid the node, and Ready why a rollout should wait for it, or nil.
-	Serving, Ready func() error
+	// ReadyButForS3 leaves out an S3 that is away.
+	Serving, Ready, ReadyButForS3 func() error
 	// Overloaded returns why the node has no memory for more rows, or nil.
 	Overloaded func() error
 	// Admitter, if set, gives each write its turn before it is parsed.
@@ -143,7 +144,7 @@ func New(cfg Config) http.Handler {
 	route(s.allow(seesTenants, cfg.Admin), "GET /metrics/tenants")
 	route(Probe("healthy", cfg.Healthy), "GET /-/healthy", "GET /health")
 	route(Probe("serving", cfg.Serving), "GET /-/serving")
-	route(Probe("ready", cfg.Ready), "GET /-/ready", "GET /ready")
+	route(http.HandlerFunc(s.ready), "GET /-/ready", "GET /ready")
 	return mux
 }
 
@@ -168,6 +169,9 @@ func (cfg Config) withDefaults() Config {
 	}
 	if cfg.Ready == nil {
 		cfg.Ready = func() error { return nil }
+	}
+	if cfg.ReadyButForS3 == nil {
+		cfg.ReadyButForS3 = cfg.Ready
 	}
 	if cfg.Overloaded == nil {
 		cfg.Overloaded = func() error { return nil }
@@ -201,6 +205,14 @@ func Probe(state string, check func() error) http.Handler {
 		}
 		fmt.Fprintf(w, "Stemma is %s.\n", state)
 	})
+}
+
+func (s *server) ready(w http.ResponseWriter, r *http.Request) {
+	check := s.Ready
+	if r.URL.Query().Get("exclude") == "s3" {
+		check = s.ReadyButForS3
+	}
+	Probe("ready", check).ServeHTTP(w, r)
 }
 
 // limitsStatus shows a tenant its limits, and the metrics that fill them.

@@ -46,6 +46,15 @@ func (n *Node) Unready() error {
 	return cmp.Or(n.Vitals.Unready(), n.Vitals.Alone())
 }
 
+// UnreadyButForS3 is Unready, but does not wait for an S3 that is away, as it may be for every node at once.
+// It is for Kubernetes, where one probe decides both who gets requests and who may be evicted.
+func (n *Node) UnreadyButForS3() error {
+	if disk := n.Session.Disk(); disk.Check == member.Unlisted && disk.Loss != member.LostRows {
+		return n.NotServing()
+	}
+	return n.Unready()
+}
+
 func (n *Node) refilling() bool { return n.Session.Disk().Loss != member.NoLoss }
 
 func (n *Node) unsampled() bool { return n.Session.Disk().Check != member.Sampled }

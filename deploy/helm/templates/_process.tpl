@@ -102,8 +102,9 @@ spec:
             httpGet: {path: /-/healthy, port: https, scheme: HTTPS}
             timeoutSeconds: 5
             failureThreshold: 6
+          # The clients' Service follows this too, and must have nodes while S3 is away.
           readinessProbe:
-            httpGet: {path: /-/ready, port: https, scheme: HTTPS}
+            httpGet: {path: "/-/ready{{ if $isNode }}?exclude=s3{{ end }}", port: https, scheme: HTTPS}
             periodSeconds: 5
             timeoutSeconds: 5
           resources: {{ toJson $own.resources }}

@@ -30,7 +30,7 @@ func newNode(i int) placement.Node {
 }
 
 func newFleet(nodes int) *fleet {
-	f := &fleet{Fleet: placement.Fleet{Rested: time.Hour, Stalled: time.Hour, Window: placement.MaxWindow, Arrivals: placement.MaxWindow}}
+	f := &fleet{Fleet: placement.Fleet{Rested: time.Hour, Stalled: time.Hour, Window: placement.MaxWindow}}
 	var founders []quorum.Node
 	for i := range nodes {
 		f.Nodes = append(f.Nodes, newNode(i))
@@ -107,6 +107,7 @@ func (f *fleet) settle(t *testing.T) (all []placement.Step) {
 		}
 		steps := f.plan()
 		if len(steps) == 0 {
+			f.Arrivals = 0 // they fade before the next event
 			return all
 		}
 		for _, step := range steps {
@@ -134,6 +135,7 @@ func (f *fleet) take(t *testing.T, step placement.Step) {
 		require.Nil(t, s.Member(step.Move.Joining))
 		*s.Member(step.Move.Leaving) = quorum.Member{Node: step.Move.Joining, For: step.Move.For}
 		f.movedBytes += s.Bytes
+		f.Arrivals++
 	case placement.Keep:
 		s.Member(step.Move.Joining).For = ""
 	case placement.Abandon:

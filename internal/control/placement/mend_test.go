@@ -133,20 +133,42 @@ func TestZoneOutageGetsStandInsButNoRebalancing(t *testing.T) {
 	}
 }
 
-// zoneBack returns a fleet whose zone has just come back, and has stand-ins in all its seats.
+// rounds finishes the moves of one plan after another, and returns how many each had.
+func (f *fleet) rounds(t *testing.T) (moves []int) {
+	for steps := f.plan(); len(steps) > 0; steps = f.plan() {
+		for _, step := range steps {
+			f.take(t, step)
+		}
+		moves = append(moves, len(steps))
+	}
+	return moves
+}
+
+func (f *fleet) silenceZone(quiet time.Duration) {
+	for i := 0; i < len(f.Nodes); i += 3 {
+		f.silence(f.Nodes[i].ID, quiet)
+	}
+}
+
+// doubling is how a seat of each of 720 shards moves in a fleet in which none has lately.
+var doubling = []int{32, 64, 128, 256, 240}
+
+// zoneBack returns a fleet whose zone has come back just as the last of its seats got a stand-in.
 func zoneBack(t *testing.T) *fleet {
 	f := newFleet(90)
-	for _, quiet := range []time.Duration{time.Minute, 0} {
-		f.settle(t)
-		for i := 0; i < len(f.Nodes); i += 3 {
-			f.silence(f.Nodes[i].ID, quiet)
-		}
-		if f.Window = 16; quiet > 0 {
-			require.Len(t, f.plan(), len(f.Shards), "stand-ins cannot wait")
-		}
-	}
+	f.settle(t)
+	f.silenceZone(time.Minute)
+	f.Window = 16
+	require.Equal(t, doubling, f.rounds(t), "stand-ins wait for each other, but not for the window")
+	f.silenceZone(0)
 	f.Window = placement.MaxWindow
 	return f
+}
+
+func TestAZoneThatReturnsLaterMovesBackInDoublingRounds(t *testing.T) {
+	f := zoneBack(t)
+	f.Arrivals = placement.FadeArrivals(f.Arrivals, time.Minute)
+	require.Equal(t, doubling, f.rounds(t))
 }
 
 func TestZoneMovesBackAtOnceUnlessMovesTimeOut(t *testing.T) {

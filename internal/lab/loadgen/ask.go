@@ -78,8 +78,7 @@ func (d *Driver) ask(ctx context.Context, j job[question]) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), d.Timeout)
 	defer cancel()
 	var result []Series
-	req.Meant = d.Client.Reads.Next()
-	req.URL, req.Err = d.Client.Reads.tryFrom(req.Meant, func(base string) (err error) {
+	req.URL, req.Err = d.Client.Reads.try(func(base string) (err error) {
 		result, err = d.Client.Query(ctx, base, q.tenant, expr, w.StepStart(q.to)-1)
 		return err
 	})

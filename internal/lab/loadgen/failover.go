@@ -61,15 +61,13 @@ func (c *Client) checkServing(ctx context.Context, base string, timeout time.Dur
 	})
 }
 
-// Caught reports whether a request failed on a URL, or had to pass one over, that could not be reached while it was under way.
+// Caught reports whether a request failed on a URL that could not be reached while it was under way.
 func (o *Outages) Caught(r Request) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	during := func(out outage) bool { return out.from.Before(r.Due.Add(r.Took)) && out.to.After(r.Due) }
-	if r.Err != nil {
-		return slices.ContainsFunc(o.silent[r.URL], during)
-	}
-	return r.Meant != r.URL && slices.ContainsFunc(o.silent[r.Meant], during)
+	return r.Err != nil && slices.ContainsFunc(o.silent[r.URL], func(out outage) bool {
+		return out.from.Before(r.Due.Add(r.Took)) && out.to.After(r.Due)
+	})
 }
 
 // URLs returns how many have had an outage.

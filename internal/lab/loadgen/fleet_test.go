@@ -92,7 +92,6 @@ func TestClientsFailOverFromASilentNodeAndReturn(t *testing.T) {
 	silent.Store(true)
 	require.Eventually(t, func() bool { return !uses(lost) }, time.Minute, time.Millisecond)
 	assert.True(t, outages.Caught(caught))
-	assert.True(t, outages.Caught(loadgen.Request{Due: caught.Due, Took: time.Hour, Meant: lost, URL: sound}), "it waited for a connection")
 	caught.Due = time.Now().Add(time.Hour)
 	assert.False(t, outages.Caught(caught), "a failure at another time is the store's")
 	silent.Store(false)

@@ -13,8 +13,6 @@ type Request struct {
 	Late time.Duration // the part of that before it left
 	URL  string        // of the first attempt
 	Rows int           // saved by a write
-	// Meant is the URL whose turn it was. It differs from URL if it took no connection.
-	Meant string
 	// Largest says that it was the largest tenant's.
 	Largest bool
 	Err     error // of the first attempt; nil means served whole

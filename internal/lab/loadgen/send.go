@@ -131,11 +131,11 @@ func (d *Driver) write(ctx context.Context, j job[Batch]) error {
 	d.Ledger.Sent(j.item)
 	req := j.wait(d.Strict)
 	req.Largest = tenant == d.Workload.Tenant(0)
-	req.Meant = d.Client.Writes.Next()
+	first := d.Client.Writes.Next()
 	if d.Sticky {
-		req.Meant = d.Client.Writes.of(j.item.Group)
+		first = d.Client.Writes.of(j.item.Group)
 	}
-	req.URL, req.Err = d.Client.Writes.tryFrom(req.Meant, attempt)
+	req.URL, req.Err = d.Client.Writes.tryFrom(first, attempt)
 	if req.Err == nil {
 		defer buffers.Put(buf) // after a failure, net/http may still be reading it
 	}

@@ -232,7 +232,7 @@ func (s *server) save(q *request) error {
 		return err
 	}
 	defer q.endTurn()
-	if err := s.write(q.writeContext(), batch); err != nil {
+	if err := s.writeByDays(q, batch); err != nil {
 		q.quota.ReturnRows(q.Context(), batch.Len())
 		return unavailable("the rows may not be saved, and can safely be sent again: %v", err)
 	}
@@ -248,9 +248,6 @@ func (s *server) save(q *request) error {
 }
 
 func (s *server) write(ctx context.Context, batch *rows.Batch) error {
-	if batch.Len() == 0 {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
 	return s.Writer.Write(ctx, batch)

@@ -1,0 +1,56 @@
+package api
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+)
+
+// daysAtOnce is the most days that are saved within one timeout. Each is a write of its own, however few rows it has.
+const daysAtOnce = 256
+
+// writeByDays writes a batch one span of days after another. The first has had its turn and its checks, and each other has its own.
+func (s *server) writeByDays(q *request, batch *rows.Batch) error {
+	for i, span := range cutByDays(batch) {
+		if i > 0 {
+			q.endTurn()
+			if err := s.insistOnTurn(q, span.Len()); err != nil {
+				return err
+			}
+			if err := cmp.Or(s.checkRevoked(q.Request), s.checkBatch(q, span)); err != nil {
+				return err
+			}
+		}
+		if err := s.write(q.writeContext(), span); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// cutByDays returns the rows in spans of daysAtOnce, the oldest first.
+func cutByDays(batch *rows.Batch) (spans []*rows.Batch) {
+	if batch.Len() == 0 {
+		return nil
+	}
+	minT, maxT := batch.Bounds()
+	spanOf := func(t int64) extent.Day { return (extent.DayOf(t) - extent.DayOf(minT)) / daysAtOnce }
+	if spanOf(maxT) == 0 {
+		return []*rows.Batch{batch}
+	}
+	bySpan := map[extent.Day]*rows.Batch{}
+	for i, t := range batch.Times {
+		at := spanOf(t)
+		if bySpan[at] == nil {
+			bySpan[at] = rows.NewBatch(0)
+		}
+		bySpan[at].Add(batch.Series[i], t, batch.Values[i], batch.Extra(i))
+	}
+	for _, at := range slices.Sorted(maps.Keys(bySpan)) {
+		spans = append(spans, bySpan[at])
+	}
+	return spans
+}

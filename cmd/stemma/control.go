@@ -111,7 +111,8 @@ func (c *controlCmd) Run(ctx context.Context) error {
 	}
 	metrics := processMetrics(credentials)
 	controller := control.New(control.Config{
-		Runtime: sched.Real, Endpoint: endpoint, KV: store, Voting: store.Ready, Addr: addr, Peers: c.Control, Log: log, Metrics: metrics,
+		Runtime: sched.Real, Endpoint: endpoint, KV: store, Voting: store.Ready, Leading: store.Leading,
+		Addr: addr, Peers: c.Control, Log: log, Metrics: metrics,
 		Retention: time.Duration(c.Retention), ShortenRetention: c.ShortenRetention, Rehearsal: rehearsal,
 		Policy: placement.Policy{
 			StandInAfter: time.Duration(c.StandInAfter), ZoneWait: time.Duration(c.ZoneWait),

@@ -38,6 +38,8 @@ type Config struct {
 	KV       KV
 	// Voting, if set, says why this process has no vote in the KV.
 	Voting func() error
+	// Leading, if set, reports whether a quorum has lately borne out this process's lead. It must not wait, even for a hung disk.
+	Leading func() bool
 	// Addr is what KV.Leader returns when this process should be active.
 	Addr string
 	// Peers has the address of every control process, which nodes are told.
@@ -74,7 +76,12 @@ func New(cfg Config) *Controller {
 	cfg.PurgeAfter = cmp.Or(cfg.PurgeAfter, calendar.DefaultPurgeAfter)
 	cfg.Policy = cfg.Policy.WithDefaults()
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	c := &Controller{cfg: cfg, metrics: newMetrics(cfg.Metrics), wake: sched.NewSignal()}
+	if cfg.Leading == nil {
+		cfg.Leading = func() bool { return cfg.KV.Leader() == cfg.Addr }
+	}
+	c := &Controller{cfg: cfg, wake: sched.NewSignal()}
+	// A term outlasts the lead by as long as its last commit takes to fail, though it answers no call meanwhile.
+	c.metrics = newMetrics(cfg.Metrics, func() bool { return c.Active() && cfg.Leading() })
 	serve(c, Register, (*term).register)
 	serve(c, Beat, (*term).beat)
 	serve(c, Count, (*term).count)
@@ -173,7 +180,6 @@ func (c *Controller) lead(ctx context.Context) error {
 		c.cfg.Log.Warn(Unformed)
 	}
 	c.active.Store(t)
-	c.metrics.active.Set(1)
 	err = t.run(ctx)
 	c.active.Store(nil)
 	c.metrics.reset()

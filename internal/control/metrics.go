@@ -6,19 +6,26 @@ import (
 )
 
 type metrics struct {
-	active, quiet, cramped, shards, shelves, standIns prometheus.Gauge
-	steps                                             *prometheus.CounterVec
-	evictions                                         prometheus.Counter
-	commitSeconds                                     prometheus.Histogram
+	quiet, cramped, shards, shelves, standIns prometheus.Gauge
+	steps                                     *prometheus.CounterVec
+	evictions                                 prometheus.Counter
+	commitSeconds                             prometheus.Histogram
 }
 
-func newMetrics(reg prometheus.Registerer) *metrics {
+func newMetrics(reg prometheus.Registerer, active func() bool) *metrics {
 	with := promauto.With(reg)
 	gauge := func(name, help string) prometheus.Gauge {
 		return with.NewGauge(prometheus.GaugeOpts{Name: "stemma_control_" + name, Help: help})
 	}
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "stemma_control_active", Help: "1 on the control process that is active. The other gauges are 0 elsewhere.",
+	}, func() float64 {
+		if active() {
+			return 1
+		}
+		return 0
+	})
 	return &metrics{
-		active:   gauge("active", "1 on the control process that is active. The other gauges are 0 elsewhere."),
 		quiet:    gauge("quiet_nodes", "Nodes that have been quiet for long enough to get a stand-in."),
 		cramped:  gauge("cramped_nodes", "Live nodes with too little free space to be given seats."),
 		shards:   gauge("shards", "Shards in the cluster."),
@@ -38,7 +45,7 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 }
 
 func (m *metrics) reset() {
-	for _, g := range []prometheus.Gauge{m.active, m.quiet, m.cramped, m.shards, m.shelves, m.standIns} {
+	for _, g := range []prometheus.Gauge{m.quiet, m.cramped, m.shards, m.shelves, m.standIns} {
 		g.Set(0)
 	}
 }

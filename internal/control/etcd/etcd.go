@@ -217,6 +217,12 @@ func (s *Store) Leader() string {
 	return ""
 }
 
+// Leading reports whether this process leads a quorum. Unlike Leader, it takes none of etcd's locks.
+func (s *Store) Leading() bool {
+	m := s.member.Load()
+	return m != nil && m.leads() && m.confirmedWithin(confirmedFor)
+}
+
 // Founding implements control.KV.
 func (s *Store) Founding() uint64 {
 	if m := s.member.Load(); m != nil {

@@ -175,7 +175,7 @@ func (s *Store) recheckStrays() {
 // after a loose cable. They may be the last copies, so this cannot wait for a scrub.
 func (s *Store) runRechecker(ctx context.Context) {
 	var pause sched.Backoff
-	for sched.Sleep(ctx, s.rt, pause.Next(retryInterval, lastRecheck)) {
+	for s.awaitRecheck(ctx, &pause) {
 		parts := s.pinParts(func(p *Part) bool { return p.Quarantined && p.damage.Cause == Unreadable })
 		for _, p := range parts {
 			_, _, _ = s.verifyFile(ctx, p.file) // it is tried again after the pause
@@ -190,6 +190,17 @@ func (s *Store) runRechecker(ctx context.Context) {
 			pause = 0
 		}
 	}
+}
+
+// awaitRecheck waits out the next pause. A new fault starts the pauses again, since an old one may have made them long for good.
+func (s *Store) awaitRecheck(ctx context.Context, pause *sched.Backoff) bool {
+	if rest := pause.Next(retryInterval, lastRecheck) - retryInterval; rest > 0 {
+		s.rt.Wait(ctx, s.wakeRechecker, 0) // the last round's own
+		if s.rt.Wait(ctx, s.wakeRechecker, rest) {
+			*pause = 0
+		}
+	}
+	return sched.Sleep(ctx, s.rt, retryInterval)
 }
 
 // inspection is what a file holds. If err is set, nothing has been learnt.

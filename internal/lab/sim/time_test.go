@@ -3,11 +3,13 @@ package sim_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
@@ -325,8 +327,12 @@ func playDoubtUnderASlowClock(t *testing.T, late time.Duration) {
 			Tenant: s.Series[0].Tenant, MinTime: now.Add(-5 * time.Minute).UnixMilli(), MaxTime: now.UnixMilli(),
 		}))
 		s.NoError(s.Accept(s.c, admin.AcceptRequest{All: true}))
-		losses := s.Table().At(s.Series[0].Key).Losses // the doubt's, after that of any hole which the seals have shown
-		s.WithinDuration(now.Add(10*time.Minute), time.UnixMilli(losses[len(losses)-1].MaxTime), time.Minute)
+		// The seals may have shown a hole too, which has its write's own times.
+		doubts := slices.DeleteFunc(slices.Clone(s.Table().At(s.Series[0].Key).Losses), func(l quorum.Loss) bool { return !l.Extent.IsEmpty() })
+		s.NotEmpty(doubts)
+		for _, l := range doubts {
+			s.WithinDuration(now.Add(10*time.Minute), time.UnixMilli(l.MaxTime), time.Minute)
+		}
 	}, nodes(4), oneControl)
 }
 

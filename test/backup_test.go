@@ -235,6 +235,7 @@ func backUpASiteThatIsPutBack(t *testing.T, at string) {
 	newest := ask[place.Summary](f, "backup", "create", at)
 	require.Zero(t, newest.Copied)
 	require.Equal(t, 2, ask[place.Expired](f, "backup", "expire", at, "--keep=1").Superseded)
+	refuse(t, f.operator("backup", "expire", at, "--keep=1", "--superseded"), "may have the only copy")
 	require.Len(t, ask[place.Backups](f, "backup", "verify", at).Backups, 3)
 
 	other := f.another(3)
@@ -246,7 +247,8 @@ func backUpASiteThatIsPutBack(t *testing.T, at string) {
 		succeed(t, into.operator("restore", at, "--backup", string(before.ID)))
 		into.requireRows(map[string]int{"purged": 2, "other": 2})
 	}
-	require.Equal(t, []place.ID{before.ID, after.ID}, ask[place.Expired](f, "backup", "expire", at, "--keep=1", "--superseded").Backups)
+	succeed(t, f.operator("backup", "create", at))
+	require.Equal(t, []place.ID{before.ID, after.ID, newest.ID}, ask[place.Expired](f, "backup", "expire", at, "--keep=1", "--superseded").Backups)
 	require.Len(t, ask[place.Backups](f, "backup", "verify", at).Backups, 1)
 }
 

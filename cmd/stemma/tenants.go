@@ -92,6 +92,8 @@ func (c *repeatPurgeCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
 	if err != nil {
 		return err
 	}
+	progress("The place knows the tenant's purges up to %s. If it was purged again after that, also run `delete --now` and `reopen` before you restore.",
+		as.AsOf.Format(time.RFC3339))
 	return tenants.call(func(client *admin.Client) (admin.Tenants, error) {
 		return client.RepeatPurge(ctx, c.Name, as, c.DryRun)
 	})

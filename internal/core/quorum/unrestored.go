@@ -15,6 +15,8 @@ type Unrestored struct {
 	Keys    extent.Ranges `cbor:"3,keyasint"`
 	// Writes are the missing ones under the source's ids, if they are known. They are of the day of the loss's MinTime.
 	Writes extent.Extent `cbor:"4,keyasint,omitzero"`
+	// Unaccepted says that the backup is partial or damaged here: no operator has given the rows up.
+	Unaccepted bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Restore is whose rows a restore gives.
@@ -117,6 +119,7 @@ func JoinMarks(marks []Loss) Loss {
 		all.MinTime, all.MaxTime = min(all.MinTime, mark.MinTime), max(all.MaxTime, mark.MaxTime)
 		all.At, all.Settled = max(all.At, mark.At), all.Settled && mark.Settled
 		u.Keys, writes[i] = u.Keys.Union(mark.Unrestored.Keys), mark.Unrestored.Writes
+		u.Unaccepted = u.Unaccepted || mark.Unrestored.Unaccepted
 		named = named && !writes[i].IsEmpty() && extent.DayOf(mark.MinTime) == extent.DayOf(marks[0].MinTime)
 	}
 	if u.Writes = (extent.Extent{}); named {
@@ -153,7 +156,7 @@ func (r *Record) Coarsen() {
 }
 
 func (u *Unrestored) equal(o *Unrestored) bool {
-	return u.Restore == o.Restore && u.Pending == o.Pending && slices.Equal(u.Keys, o.Keys) && u.Writes.Equal(o.Writes)
+	return u.Restore == o.Restore && u.Pending == o.Pending && u.Unaccepted == o.Unaccepted && slices.Equal(u.Keys, o.Keys) && u.Writes.Equal(o.Writes)
 }
 
 // SameMarks reports whether two records mark the same rows.

@@ -103,8 +103,12 @@ func mayHideChanges(rec *quorum.Record) error {
 		return errors.New("the shard that stores the limits is in doubt; see `stemma holes`")
 	}
 	for _, l := range rec.Losses {
-		if l.IsMark() && l.Unrestored.Pending && l.CoversLasting() && l.Unrestored.Touches(rows.ClusterTenant, extent.Ranges{settingKeys}) {
+		switch {
+		case !l.IsMark() || !l.CoversLasting() || !l.Unrestored.Touches(rows.ClusterTenant, extent.Ranges{settingKeys}):
+		case l.Unrestored.Pending:
 			return errors.New("the limits are being restored; see `stemma holes`")
+		case l.Unrestored.Unaccepted && !l.Settled:
+			return errors.New("the limits were restored from a backup that may lack changes of them; check them, and run `stemma holes settle`")
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
@@ -95,8 +96,11 @@ func (b local) List(context.Context) ([]disk.Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A process may have died between a rename and its sync.
-	return slices.DeleteFunc(entries, isUpload), b.dir.Sync()
+	// A process may have died between a rename and its sync. A file system such as squashfs has neither.
+	if err := b.dir.Sync(); err != nil && !errors.Is(err, syscall.EINVAL) {
+		return nil, err
+	}
+	return slices.DeleteFunc(entries, isUpload), nil
 }
 
 type localUpload struct {

@@ -95,6 +95,9 @@ func (p Place) expireSuperseded(ctx context.Context, l *listing, all []Summary, 
 		if err == nil && why == "" {
 			why, err = p.hasOverrunRows(ctx, old, newest)
 		}
+		if err == nil && why == "" {
+			why, err = p.hasUnrestoredRows(ctx, l, h, newest)
+		}
 		if err != nil {
 			return err
 		} else if why != "" {

@@ -42,6 +42,8 @@ type listing struct {
 	names, clusters []string
 	// backups are those that have not expired, finished or not.
 	backups []ID
+	// headless is the newest finished backup, if its manifest is gone. The one before it must not pass for the newest.
+	headless ID
 	// histories are all of the place's, sorted. floors has for each the backup before which all of it has expired.
 	histories []History
 	floors    map[History]ID
@@ -58,6 +60,7 @@ func (p Place) list(ctx context.Context) (*listing, error) {
 		return nil, err
 	}
 	l := &listing{sizes: make(map[string]int64, len(entries)), unknown: map[string]error{}, floors: map[History]ID{}}
+	var lastDone ID
 	for _, e := range entries {
 		l.names, l.sizes[e.Name] = append(l.names, e.Name), e.Size
 		if e.Err != nil {
@@ -80,6 +83,13 @@ func (p Place) list(ctx context.Context) (*listing, error) {
 				l.backups = append(l.backups, id)
 			}
 		}
+		if id, ok := idIn(e.Name, doneSuffix); ok {
+			lastDone = id
+		}
+	}
+	if lastDone != "" && !slices.ContainsFunc(l.backups, func(id ID) bool { return id >= lastDone && l.finished(id) }) {
+		l.headless, l.backups = lastDone, append(l.backups, lastDone)
+		slices.Sort(l.backups)
 	}
 	l.backups = slices.DeleteFunc(slices.Compact(l.backups), func(id ID) bool { return id < l.floors[id.History()] })
 	slices.Sort(l.histories)
@@ -93,7 +103,7 @@ func (l *listing) has(name string) bool {
 
 // finished goes by a file that is added, since a copy of the place may miss a deletion. Release 0.7.0 and earlier added none.
 func (l *listing) finished(id ID) bool {
-	return l.has(string(id)+manifestSuffix) && (l.has(string(id)+doneSuffix) || !l.has(string(id)+begunSuffix))
+	return id == l.headless || l.has(string(id)+manifestSuffix) && (l.has(string(id)+doneSuffix) || !l.has(string(id)+begunSuffix))
 }
 
 // fault says what a listing shows to be wrong with a file, if anything.

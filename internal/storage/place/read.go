@@ -29,6 +29,9 @@ var errUnreadable = errors.New("it cannot be read")
 // manifest reads a backup's manifest. One that cannot be had is damaged, unless it is gone or of a later version.
 func (p Place) manifest(ctx context.Context, l *listing, id ID) (*Manifest, error) {
 	name := string(id) + manifestSuffix
+	if id == l.headless {
+		return nil, fmt.Errorf("%s: %w: it is missing; to give that backup up, delete %s too", name, ErrDamaged, string(id)+doneSuffix)
+	}
 	m, err := p.readManifest(ctx, l, name)
 	for attempt := 1; attempt < readAttempts && err != nil && !errors.Is(err, fs.ErrNotExist); attempt++ {
 		// That shows whether the place answers at all. And a backup that an expiry has overtaken writes its manifest again, in another size.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -34,7 +35,7 @@ func (p Place) Overrun(ctx context.Context, m *Manifest, now Lines) (tenants []s
 	for _, c := range m.Purges {
 		first, deleted := m.Deletions.last(c)
 		last, deletedHere := now.Deletions.last(Cut{c.Tenant, max(purged.of(c.Tenant), 0)})
-		if !deleted || !deletedHere || last <= first || slices.Contains(now.Deletions[c.Tenant], first) {
+		if rows.IsAnnex(c.Tenant) || !deleted || !deletedHere || last <= first || slices.Contains(now.Deletions[c.Tenant], first) {
 			continue
 		}
 		annex := rows.AnnexOf(c.Tenant)
@@ -97,6 +98,8 @@ func (p Place) hasOverrunRows(ctx context.Context, old *listing, newest *Manifes
 type Reopening struct {
 	Cluster           string
 	Floor, AnnexFloor int64
+	// AsOf is when that backup began. A rollback leaves no trace of a purge after it.
+	AsOf time.Time
 }
 
 // Reopening returns the latest that any history records of a tenant.
@@ -113,7 +116,7 @@ func (p Place) Reopening(ctx context.Context, tenant string) (found Reopening, e
 		purges := tableOf(m.Purges)
 		if floor := purges.of(tenant); floor > found.Floor {
 			if _, ok := m.Deletions.last(Cut{tenant, floor}); ok {
-				found = Reopening{m.Cluster.String(), floor, max(purges.of(rows.AnnexOf(tenant)), 0)}
+				found = Reopening{m.Cluster.String(), floor, max(purges.of(rows.AnnexOf(tenant)), 0), m.began()}
 			}
 		}
 	}

@@ -43,6 +43,9 @@ func (r *restoration) newMarker() *marker {
 		restore: quorum.Restore{Source: r.manifest.Cluster, Backup: string(r.manifest.ID), Tenant: r.req.Tenant, Deleted: r.req.IncludeDeleted},
 		minTime: max(r.req.MinTime, max(r.manifest.Horizon, r.target.PurgeLine).Start()), maxTime: r.req.MaxTime, liftedAt: r.rt.Uptime(),
 	}
+	if len(r.sources) > 1 && !r.sameCluster() {
+		m.restore.Backup += "+" // it has more rows than that backup alone, and so sorts after it
+	}
 	m.shown = max(m.minTime, r.target.Horizon.Start())
 	return m
 }
@@ -164,7 +167,7 @@ func (r *restoration) markGap(ctx context.Context, m *marker, gap place.Gap) (er
 		return nil
 	}
 	day := extent.DayOf(gap.MinTime)
-	u := quorum.Unrestored{Keys: extent.Ranges{gap.Keys}.Intersect(extent.Ranges{r.selection(day).keys()})}
+	u := quorum.Unrestored{Keys: extent.Ranges{gap.Keys}.Intersect(extent.Ranges{r.selection(day).keys()}), Unaccepted: !gap.Accepted}
 	if !gap.Writes.IsEmpty() {
 		ofDay := slices.DeleteFunc(slices.Clone(r.manifest.Files), func(f place.File) bool { return f.Day != day })
 		missing := gap.Writes.Subtract(place.ExtentOf(ofDay))
@@ -212,7 +215,7 @@ func (r *restoration) endDay(ctx context.Context, d dayPlan, damaged []place.Fil
 	if err != nil {
 		return err
 	}
-	u := quorum.Unrestored{Keys: keys, Writes: lost.ClipTo(keys)}
+	u := quorum.Unrestored{Keys: keys, Writes: lost.ClipTo(keys), Unaccepted: true}
 	due := false
 	r.locked(func() {
 		m.lacking = append(m.lacking, m.mark(u, minTime, maxTime, fmt.Sprintf("backup %s is damaged", r.manifest.ID))...)

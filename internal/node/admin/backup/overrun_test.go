@@ -5,7 +5,10 @@ import (
 	"math"
 	"testing"
 
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
@@ -107,5 +110,23 @@ func TestADeletionThatAnEarlierControlMayHaveRepeatedCostsNoLastCopy(t *testing.
 		source.mustBackUp()
 		s.ErrorContains(s.expireSuperseded(), "the only copy")
 		s.Equal(2, s.filesWith("acme"))
+	})
+}
+
+func TestASecondDeletionErasesTheGroupsThatWereLoadedSinceTheFirst(t *testing.T) {
+	play(t, func(s *scene) {
+		source := annexed{s.newCluster(firstDay, extent.LastingDay), "acme"}
+		source.outline.Version = compat.V7
+		var histories []place.History
+		for i, floors := range [][]int64{{firstFloor}, {firstFloor, laterFloor}} {
+			source.reopenAt(floors...)
+			groups := place.Cut{Tenant: rows.AnnexOf("acme"), Before: extent.LastingDay.Start() - 5 + 10*int64(i)} // its one row is between the two
+			source.outline.Purges = append(source.outline.Purges, groups)
+			made, err := backup.Create(context.Background(), source, s.place, func(int64) {})
+			s.NoError(err)
+			histories = append(histories, made.ID.History())
+		}
+		s.Equal(histories[0], histories[1])
+		source.mustRestore("")
 	})
 }

@@ -1,0 +1,111 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
+)
+
+// inANewHistory returns a site that has lost two days by being put back past a purge, and its one backup since.
+func (s *scene) inANewHistory(floor int64) (site *cluster, newest string) {
+	site = s.newCluster(threeDays...)
+	site.purge("acme", floor)
+	site.mustBackUp()
+	site.putBack()
+	site.saved = threeDays[:1]
+	return site, site.mustBackUp()
+}
+
+func TestASupersededHistoryStaysUntilWhatARollbackTookIsRestored(t *testing.T) {
+	play(t, func(s *scene) {
+		site, _ := s.inANewHistory((firstDay + 2).Start())
+		s.ErrorContains(s.expireSuperseded(), "the only copy")
+		site.mustRestore("")
+		s.Equal(threeDays, site.rows["other"])
+
+		site.saved = threeDays
+		site.mustBackUp()
+		s.NoError(s.expireSuperseded())
+		left, err := s.place.List(context.Background())
+		s.NoError(err)
+		s.Len(left.Backups, 1)
+	})
+}
+
+func TestASupersededHistoryDoesNotStayForPurgedRows(t *testing.T) {
+	play(t, func(s *scene) {
+		site, _ := s.inANewHistory((firstDay + 3).Start())
+		site.purge("other", (firstDay + 3).Start())
+		site.mustBackUp()
+		s.NoError(s.expireSuperseded())
+		s.Zero(s.filesWith("other"))
+	})
+}
+
+func TestOneHistoryLiftsNoMarkOfARestoreOfSeveral(t *testing.T) {
+	play(t, func(s *scene) {
+		_, newest := s.inANewHistory((firstDay + 2).Start())
+		target := s.newCluster()
+		target.onGive = func(extent.Day) error { return errors.New("interrupted") }
+		_, err := target.restore("", "")
+		s.Error(err)
+
+		target.onGive = nil
+		target.mustRestore(newest)
+		s.Subset(target.marked("other"), threeDays[1:])
+		target.mustRestore("")
+		s.Equal(threeDays, target.rows["other"])
+		s.Empty(target.record.Losses)
+	})
+}
+
+func TestTheNewestBackupIsDamagedWithoutItsManifest(t *testing.T) {
+	play(t, func(s *scene) {
+		ctx, source := context.Background(), s.newCluster(threeDays...)
+		before := source.mustBackUp()
+		source.purge("acme", (firstDay + 3).Start())
+		s.NoError(s.place.Bucket.Delete(ctx, source.mustBackUp()+".backup"))
+
+		verified, err := s.place.Verify(ctx, "")
+		s.NoError(err)
+		s.Equal(place.Damaged, verified.Backups[len(verified.Backups)-1].State)
+		_, err = s.newCluster().restore("", "")
+		s.ErrorContains(err, "is damaged")
+		_, err = s.newCluster().restore(before, "")
+		s.ErrorContains(err, "--include-deleted")
+
+		source.mustBackUp()
+		s.NoError(s.expireToOne())
+		s.Equal(map[string][]extent.Day{"other": threeDays}, s.allRowsOf(""))
+	})
+}
+
+func TestAPlaceOnAFileSystemWithNoSyncIsRestored(t *testing.T) {
+	play(t, func(s *scene) {
+		id := s.newCluster(threeDays...).mustBackUp()
+		s.disk.SetHook(func(op simdisk.Op) error {
+			if op.Kind == simdisk.SyncDir {
+				return syscall.EINVAL
+			}
+			return nil
+		})
+		s.Equal(everyRow, s.allRowsOf(id))
+	})
+}
+
+func TestTheMarksOfAPartialBackupSayThatNobodyAcceptedThem(t *testing.T) {
+	for _, accepted := range []bool{false, true} {
+		play(t, func(s *scene) {
+			source, target := s.newCluster(firstDay), s.newCluster()
+			source.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Accepted: accepted}}}
+			target.mustRestore(source.mustBackUp())
+			s.Equal(!accepted, target.record.Losses[0].Unrestored.Unaccepted)
+		})
+	}
+}

@@ -1,0 +1,47 @@
+package place
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+)
+
+// A site that is put back forgets its later writes, so its next backup lacks them and lists no gap.
+
+// hasUnrestoredRows says why a superseded history must stay, if a restore would take rows from it that nobody has purged.
+func (p Place) hasUnrestoredRows(ctx context.Context, l *listing, h History, newest *Manifest) (why string, err error) {
+	if lastDay, _ := l.of(h).lastDay(); newest.PurgeLine == nil || *newest.PurgeLine > lastDay {
+		return "", nil
+	}
+	// If the history's newest manifest is damaged, its files still tell.
+	others, _, err := p.Beyond(ctx, newest)
+	i := slices.IndexFunc(others, func(m *Manifest) bool { return m.ID.History() == h })
+	if err != nil || i < 0 {
+		return "", err
+	}
+	last := others[i]
+	purged := tableOf(slices.Concat(last.Purges, newest.Purges))
+	if !slices.ContainsFunc(last.Files, func(f File) bool { return p.mayHaveUnpurgedRows(ctx, f, purged) }) {
+		return "", nil
+	}
+	return fmt.Sprintf("a superseded history stays, since its backup %s may have the only copy of rows which backup %s lacks, as after a rollback. "+
+		"Restore them and create a backup, or else it stays for one retention", last.ID, newest.ID), nil
+}
+
+// mayHaveUnpurgedRows reports whether a file has such rows of a tenant on the keys of its extent, or cannot be read.
+func (p Place) mayHaveUnpurgedRows(ctx context.Context, f File, purged cutTable) (has bool) {
+	keys := f.Extent.Keys()
+	err := p.Peek(ctx, f, func(r *part.Reader) (err error) {
+		for _, tenant := range r.Footer().Tenants {
+			if !has && err == nil && keys.Overlaps(rows.TenantRange(tenant)) {
+				has, err = r.HasRows(tenant, purged.of(tenant), math.MaxInt64)
+			}
+		}
+		return err
+	})
+	return has || err != nil
+}

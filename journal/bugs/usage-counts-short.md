@@ -5,8 +5,5 @@
 - **Cause.** One member of each shard counted the rows that it held. Nothing asked whether it lacked any, or whether there was a hole. `/metrics/tenants` uses the same count.
 - **Fix.** The member first polls its partners, as a backup does, and waits up to 250 ms for writes in flight. It refuses if it lacks a write that may have recent rows, or if a doubt or an accepted loss reaches into the last 20 minutes.
   The next member then counts. If all refuse, one counts what it has, and the list has a warning.
-- **Cost.** One poll for each shard that is counted. A member refuses all its shards together, so three members that each lag on another shard give a needless warning. A node of 0.6.0 still counts without the check.
+- **Cost.** One poll for each shard that is counted. A member refuses all its shards together, so three members that each lag on another shard give a needless warning. Beside a node of 0.6.0, [more was needed](usage-short-beside-an-old-node.md).
 - **Tests.** `TestUsageIsCountedByAMemberThatHasEveryRow`, with a planted bug, and `TestUsageWarnsWhileItsRowsAreLost`.
-
-During an upgrade, a node of 0.6.0 once listed 142 of a tenant's 144 series with no warning, beside a node with damaged parts. That fits this bug:
-0.6.0 does not ask for a whole count, so it stays exposed until it is upgraded. The run was not repeated.

@@ -52,10 +52,9 @@ func (p *planner) lightPairs() (pairs []pair) {
 				c.moves++
 			}
 		}
-		lasting := len(c.low.Doubts) + len(c.low.Losses) + len(c.high.Doubts) + len(c.high.Losses)
 		// A rate may fall, but a shard with too many bytes would be cut and joined for ever, whatever JoinedShare allows.
 		bytes, _ := p.heavy.Times(c.low.Plus(c.high.Load))
-		if c.size <= p.JoinedShare && bytes < 1 && lasting == 0 {
+		if c.size <= p.JoinedShare && bytes < 1 && !c.low.MarksAnswers() && !c.high.MarksAnswers() {
 			pairs = append(pairs, c)
 		}
 	}

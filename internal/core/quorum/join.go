@@ -2,12 +2,17 @@ package quorum
 
 import "slices"
 
-// Joinable reports whether a record has three ordinary members and nothing else, as a join requires.
+// MarksAnswers reports whether the record has a doubt, or any loss but a settled one of rule groups and limits, which stays for good.
+func (r *Record) MarksAnswers() bool {
+	return len(r.Doubts) > 0 || slices.ContainsFunc(r.Losses, func(l Loss) bool { return len(l.Warns()) > 0 })
+}
+
+// Joinable reports whether a record has three ordinary members, no other holder and no mark on answers, as a join requires.
 func (r *Record) Joinable() bool {
 	unusual := func(m Member) bool {
 		return m != Member{Node: m.Node, Since: m.Since, Fence: m.Fence, Earlier: m.Earlier}
 	}
-	return r.Move == nil && len(r.Former)+len(r.Doubts)+len(r.Losses) == 0 && !slices.ContainsFunc(r.Members[:], unusual)
+	return r.Move == nil && len(r.Former) == 0 && !r.MarksAnswers() && !slices.ContainsFunc(r.Members[:], unusual)
 }
 
 // Join returns one record, with no epoch, for two joinable neighbours that have the same members.
@@ -32,6 +37,15 @@ func Join(low, high *Record) *Record {
 			m.Earlier = &Proof{Keys: high.Keys, Since: h.Since}
 		}
 		joined.Members[seat] = m
+	}
+	for _, l := range slices.Concat(low.Losses, high.Losses) {
+		if l.isDoubt() {
+			joined.Outlast([]Loss{l})
+		} else if l.IsMark() {
+			joined.Mark(l)
+		} else {
+			joined.Losses = append(joined.Losses, l)
+		}
 	}
 	return joined
 }

@@ -58,3 +58,24 @@ func TestARecordThatAJoinRetiredStaysRetired(t *testing.T) {
 	table := quorum.Table{}.Adopt(low, high, joined, child, high) // the last is a message that was delayed
 	require.True(t, table.At(high.Keys.First).IsHint())
 }
+
+func TestAJoinKeepsTheSettledLossesOfGroupsAndLimits(t *testing.T) {
+	low, high := halves()
+	lasting := func(at int64) quorum.Loss {
+		return quorum.Loss{MinTime: quorum.Lasting.MinTime, MaxTime: quorum.Lasting.MaxTime, At: at, Settled: true}
+	}
+	mark := lasting(7)
+	mark.Unrestored = &quorum.Unrestored{Keys: extent.Ranges{extent.All}}
+	low.Losses, high.Losses = []quorum.Loss{lasting(5), mark}, []quorum.Loss{lasting(9), mark}
+	joined := quorum.Join(low, high)
+	require.NotNil(t, joined)
+	require.Len(t, joined.Losses, 2)
+	require.EqualValues(t, 9, joined.Losses[0].At, "later changes must go above both")
+	require.EqualValues(t, 7, joined.Losses[1].At)
+	require.False(t, joined.MarksAnswers())
+
+	high.Losses[0].Settled = false
+	require.Nil(t, quorum.Join(low, high), "the warning would spread")
+	high.Losses[0] = quorum.Loss{MaxTime: 1, Settled: true}
+	require.Nil(t, quorum.Join(low, high), "its rows have not expired")
+}

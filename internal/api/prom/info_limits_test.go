@@ -36,3 +36,34 @@ func TestInfoChargesEachSeriesForItsOwnTarget(t *testing.T) {
 		f.fails("query?time=200&query=count("+repeating+")", http.StatusUnprocessableEntity, "4.0 MiB in memory")
 	}
 }
+
+func TestInfoPaysForCompilingItsListOfTargets(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, engine.Config{Experimental: true, MemoryBytes: 4 << 20})
+	f.Write(minutely(labels.FromStrings("__name__", "up", "job", "j"), 1))
+	withTarget := func(length int) string {
+		return `query?time=0&query=count(info(label_replace(up, "instance", "` + strings.Repeat(".", length) + `", "", "")))`
+	}
+	f.answers(withTarget(10_000), `"1"`)
+	f.fails(withTarget(30_000), http.StatusUnprocessableEntity, "4.0 MiB in memory") // compiling it takes 7 MB
+}
+
+func TestOneLongLabelIsNotChargedForEverySeries(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 4 << 20})
+	long := strings.Repeat("x", 30_000)
+	f.Write(minutely(labels.FromStrings("__name__", "up", "pod", "long", "sql", long), 1))
+	for i := range 400 {
+		f.Write(minutely(labels.FromStrings("__name__", "up", "pod", fmt.Sprint(i), "sql", "x"), 1))
+	}
+	const copied = `label_replace(up, "a", "$1", "sql", "(.*)")`
+	for _, once := range []string{copied, `label_join(` + copied + `, "b", "-", "a", "sql")`, `label_replace(` + copied + `, "a", "$1", "a", "(.*)")`} {
+		f.answers("query?time=0&query=sum("+once+")", `"401"`)
+	}
+	for _, repeating := range []string{
+		`label_replace(` + copied + `, "a", "` + long + `", "", "")`,
+		`up * on () group_left (a) (` + copied + ` and on (pod) up{pod="long"})`,
+		copied + ` * on () group_left (a) (` + copied + ` and on (pod) up{pod="long"})`,
+		`last_over_time(count_values without () ("v", (` + copied + ` and on (pod) up{pod="long"}) * time())[200s:1s])`,
+	} {
+		f.fails("query?time=200&query=count("+repeating+")", http.StatusUnprocessableEntity, "4.0 MiB in memory")
+	}
+}

@@ -46,7 +46,7 @@ type footprint struct {
 	made    map[string]float64
 	// informants has the series from which info may have taken labels. Their memory is in labels, and made only names them.
 	informants []*selected
-	// taken bounds that part of labels. Whatever may repeat a series' labels must clear it.
+	// taken bounds that part of labels, and those that are made. Whatever may repeat a series' labels must clear it.
 	taken takenLabels
 	// loses, if set, tells the stored labels that may be gone. multiplied says that one stored series may have become several.
 	loses      func(name string) bool
@@ -135,7 +135,7 @@ func (f footprint) packed(at steps, inputs ...footprint) footprint {
 
 // holding completes a footprint that has room for so many points. Its inputs are computed in order, and all held meanwhile.
 func (f footprint) holding(room float64, inputs []footprint) footprint {
-	f.held, f.peak = room*pointBytes+f.points*f.histogram+f.series*(heldSeriesBytes+f.labelBytes())-f.taken.excess(f.series), 0
+	f.held, f.peak = room*pointBytes+f.points*f.histogram+f.series*heldSeriesBytes+f.allLabelBytes(), 0
 	var earlier float64
 	for _, in := range inputs {
 		f.peak, earlier = max(f.peak, earlier+in.peak), earlier+in.held

@@ -25,6 +25,9 @@ const maxInfoTerms = 256
 // maxFilterTerms bounds a filter's other matchers together. The engine tries those for each series that has no info.
 const maxFilterTerms = 1024
 
+// compilingGrowth is the memory that compiling a long list takes, as a multiple of what it keeps.
+const compilingGrowth = 4
+
 // identifying is the labels by which info finds a series' target.
 var identifying = []string{"instance", "job"}
 
@@ -183,8 +186,13 @@ func (e *estimator) ofInfo(f footprint, call *parser.Call) footprint {
 	return f
 }
 
-// takenLabels bounds the memory of the labels that info added: for any one series, and for all together.
-type takenLabels struct{ each, all float64 }
+// takenLabels bounds new labels over all series, so that one long value is not charged for each.
+type takenLabels struct {
+	// each and all are the memory of those that info added: for any one series, and for all together.
+	each, all float64
+	// totals has the length of all the values together, for some labels that are made.
+	totals map[string]float64
+}
 
 // excess returns how much too much it is to charge each of some series for the largest.
 func (t takenLabels) excess(series float64) float64 { return max(series*t.each-t.all, 0) }
@@ -201,8 +209,9 @@ func (f footprint) hasStoredTargets() bool {
 func ofInfoSelector(in footprint) footprint {
 	var terms float64
 	for _, name := range identifying {
-		terms += min(in.series, in.countGroups(&parser.AggregateExpr{Grouping: []string{name}})) * (in.longest(name) + 1)
+		values := min(in.series, in.countGroups(&parser.AggregateExpr{Grouping: []string{name}}))
+		terms += values + min(values*in.longest(name), in.totalLength(name))
 	}
 	bytes := terms * scan.TermBytes
-	return footprint{held: bytes, peak: bytes}
+	return footprint{held: bytes, peak: compilingGrowth * bytes}
 }

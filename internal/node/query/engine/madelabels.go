@@ -2,6 +2,7 @@ package engine
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -39,19 +40,19 @@ func absentOf(call *parser.Call, at steps) footprint {
 // ofRelabelling is for label_replace and label_join. It also notes their work.
 func (e *estimator) ofRelabelling(in footprint, call *parser.Call, at steps) footprint {
 	f, matching := in.relabelled(call), footprint{}
-	work := (float64(len(call.Args))*(in.labelBytes()+copiedPerStep) + f.labelBytes()) / copiedPerStep
+	work := (float64(len(call.Args))*(in.allLabelBytes()+in.series*copiedPerStep) + f.allLabelBytes()) / copiedPerStep
 	if nameOf(call) == "label_replace" {
 		if re := e.patterns[literal(call.Args[4])]; re != nil {
-			work += float64(re.Steps(0))*(in.longest(literal(call.Args[3]))+1) + float64(len(literal(call.Args[2])))
+			work += float64(re.Steps(0))*(in.totalLength(literal(call.Args[3]))+in.series) + in.series*float64(len(literal(call.Args[2])))
 			matching.held = float64(re.MatchBytes())
 		}
 	}
-	e.relabellings[call] = max(e.relabellings[call], in.series*work)
+	e.relabellings[call] = max(e.relabellings[call], work)
 	if nameOf(call) != call.Func.Name {
-		matching.held += in.series * (heldSeriesBytes + in.labelBytes()) // it remembers the series that it has seen
+		matching.held += in.series*heldSeriesBytes + in.allLabelBytes() // it remembers the series that it has seen
 		return f.roomy(at, in, matching)
 	}
-	added := f.series * (heldSeriesBytes + f.labelBytes()) // the points stay where they are
+	added := f.series*heldSeriesBytes + f.allLabelBytes() // the points stay where they are
 	f.held, f.peak = f.held+added, max(f.peak, f.held+added+matching.held)
 	return f
 }
@@ -82,12 +83,12 @@ func (f footprint) withQuantiles(call *parser.Call) footprint {
 // valueTextBytes bounds the label that count_values makes of one of f's values.
 func (f footprint) valueTextBytes() float64 { return floatTextBytes + histogramTextGrowth*f.largest }
 
-// labelBytes returns the memory of the labels of one series.
-func (f footprint) labelBytes() float64 {
-	bytes := f.labels
+// allLabelBytes returns the memory of the labels of all the series.
+func (f footprint) allLabelBytes() float64 {
+	bytes := f.series*f.labels - f.taken.excess(f.series)
 	for name, length := range f.made {
 		if length > 0 {
-			bytes += 2 * (float64(len(name)) + length) // once more while it is built
+			bytes += 2 * (f.series*float64(len(name)) + min(f.series*length, f.totalLength(name))) // once more while it is built
 		}
 	}
 	return bytes
@@ -97,44 +98,75 @@ func (f footprint) labelBytes() float64 {
 func (f footprint) longest(name string) float64 {
 	length := f.made[name]
 	for _, source := range slices.Concat(f.sources, f.informants) {
-		length = max(length, float64(source.longest(name)))
+		length = max(length, source.lengthsOf(name).longest)
 	}
 	return length
 }
 
-func (s *selected) longest(name string) int {
-	length, known := s.longestValues[name]
+// totalLength bounds the length of a label's values in all the series together.
+func (f footprint) totalLength(name string) float64 {
+	total, known := f.taken.totals[name]
+	if _, made := f.made[name]; !made && !f.multiplied {
+		for _, source := range f.sources {
+			total += source.lengthsOf(name).total
+		}
+	} else if !known {
+		total = math.Inf(1)
+	}
+	return min(total, f.series*f.longest(name))
+}
+
+// valueLengths are those of one label in some series.
+type valueLengths struct{ longest, total float64 }
+
+func (s *selected) lengthsOf(name string) valueLengths {
+	lengths, known := s.lengths[name]
 	if known {
-		return length
+		return lengths
 	}
 	for i := range s.series {
-		length = max(length, len(s.series[i].labels.Get(name)))
+		length := float64(len(s.series[i].labels.Get(name)))
+		lengths = valueLengths{max(lengths.longest, length), lengths.total + length}
 	}
-	if s.longestValues == nil {
-		s.longestValues = map[string]int{}
+	if s.lengths == nil {
+		s.lengths = map[string]valueLengths{}
 	}
-	s.longestValues[name] = length
-	return length
+	s.lengths[name] = lengths
+	return lengths
 }
 
 // making returns f with a label that may be new.
 func (f footprint) making(name string, length float64) footprint {
-	made := map[string]float64{}
-	maps.Copy(made, f.made)
-	made[name], f.made = max(made[name], length), made
+	f.made, f.taken.totals = with(f.made, name, max(f.made[name], length)), with(f.taken.totals, name, math.Inf(1))
 	return f
+}
+
+// with returns a copy of a map with one value set.
+func with(old map[string]float64, name string, value float64) map[string]float64 {
+	all := map[string]float64{}
+	maps.Copy(all, old)
+	all[name] = value
+	return all
 }
 
 func (f footprint) relabelled(call *parser.Call) footprint {
 	text := func(i int) string { return literal(call.Args[i]) }
+	name, length := text(1), 0.0
+	total := f.totalLength(name) // a series may keep the value that it has
+	add := func(fixed, source string, copies int) {
+		length += float64(len(fixed)) + float64(copies)*f.longest(source)
+		total += f.series*float64(len(fixed)) + float64(copies)*f.totalLength(source)
+	}
 	if nameOf(call) == "label_replace" {
-		return f.making(text(1), float64(len(text(2)))+float64(strings.Count(text(2), "$"))*f.longest(text(3)))
+		add(text(2), text(3), strings.Count(text(2), "$"))
+	} else {
+		for i := 3; i < len(call.Args); i++ {
+			add(text(2), text(i), 1)
+		}
 	}
-	var length float64
-	for i := 3; i < len(call.Args); i++ {
-		length += f.longest(text(i)) + float64(len(text(2)))
-	}
-	return f.making(text(1), length)
+	f = f.making(name, length)
+	f.taken.totals[name] = total
+	return f
 }
 
 // literal returns the text of an expression that is a string.

@@ -50,8 +50,8 @@ type selected struct {
 	paired bool
 	// computed says that they are a result that was computed first.
 	computed bool
-	// longestValues has the length of the longest value of each label that was asked about.
-	longestValues map[string]int
+	// lengths has those of each label that was asked about.
+	lengths map[string]valueLengths
 }
 
 // Select implements storage.Querier.

@@ -107,14 +107,16 @@ func (l *ledger) writesIn(keys extent.Range) []write {
 
 // ledger is the truth that the cluster is judged against.
 type ledger struct {
-	byShard map[extent.Range]*shardWrites
-	series  []*history
-	byName  map[seriesName]*history
-	rows    []*Row
-	writes  []write
-	byID    map[extent.WriteID]int
-	fates   map[string]*fate
-	audited audited
+	// withLimits says that nodes make rows of limits, which Limits checks.
+	withLimits bool
+	byShard    map[extent.Range]*shardWrites
+	series     []*history
+	byName     map[seriesName]*history
+	rows       []*Row
+	writes     []write
+	byID       map[extent.WriteID]int
+	fates      map[string]*fate
+	audited    audited
 }
 
 func newLedger() *ledger {
@@ -164,7 +166,7 @@ func (l *ledger) observe(w rows.Write) error {
 	seen := write{id: w.ID, keys: w.Keys, day: w.Day}
 	batch := w.Batch.Unpack()
 	for i, s := range batch.Series {
-		if rows.OwnerOf(s.Tenant()) == rows.ClusterTenant { // a node makes the rows of limits itself, and Limits checks them
+		if l.withLimits && s.Tenant() == rows.AnnexOf(rows.ClusterTenant) {
 			l.enter(s.Series(), sampleAt(&batch.Samples, i))
 		}
 		r, err := l.find(s.Series(), sampleAt(&batch.Samples, i))

@@ -22,6 +22,7 @@ type Limits struct {
 
 // StartLimits has each start of a node follow the limits, from now on.
 func (c *Cluster) StartLimits() *Limits {
+	c.ledger.withLimits = true
 	following := map[*node.Node]bool{}
 	c.main.Go(func() {
 		for sched.Sleep(context.Background(), c.main, 100*time.Millisecond) {

@@ -43,7 +43,7 @@ This is not built. Two ways were considered.
 | Drop a dead text in a merge | Replicas that hold the same writes would have different rows, which `verify` must call damage. A text can also lie in another shard than the head that says it is dead. |
 | Save the live groups again, and raise the annex's floor past the rest | A change that is confirmed between the reading and the new floor would be purged, so a deleted group could come back. It takes a first step that fences such changes, as a new field of the tenant's rule that must survive rebuilds and restores of control. |
 
-The second is the one to build. Until then the cost is disk space, and a head that grows by two rows with each change.
+The second is the one to build. Until then the cost is disk space, and a head that grows by three rows with each change.
 
 ## What went wrong
 

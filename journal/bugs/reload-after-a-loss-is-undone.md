@@ -6,5 +6,4 @@
 - **Fix:** a change goes above the time at which any loss that covers the tenant's groups was recorded. A deletion is then stored even if no group is found, and one of a namespace gets a head of its own.
 - **Cost:** one more version of each group after a loss. The first deletion of an unknown name then gets a 202, and not a 404. A node of 0.7.0 ignores a namespace's head.
 - **Test:** `TestALostChangeThatIsRestoredUndoesNoLaterOne`.
-- **Not chosen:** a new version for every load, which grows without end under a job that loads each minute. So where no loss is recorded, as when an older backup is restored and later a newer one, an unchanged load in between does not outrank the newer one's changes.
-  That is open, as `unchanged-load-after-a-rollback`. Renewing a version after two members have restarted would cover it. But the ruler takes a new version for a new group, just when an outage's recordings are owed and its alerts must wait.
+- **Not chosen:** a new version for every load, which grows without end under a job that loads each minute. Where no loss is recorded, [a renewal](unchanged-load-after-a-rollback.md) does the same work.

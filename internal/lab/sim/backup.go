@@ -140,14 +140,14 @@ func (o operatorVia) Mark(_ context.Context, req *control.MarkRequest) (*salvage
 func (h *Host) Backups() backup.Cluster { return operatorVia{h} }
 
 // CopySite restarts the site, and takes a cold copy of every disk meanwhile. The result puts them all back,
-// which undoes the operator's orders about tenants. No row may be written in between.
+// which undoes the operator's orders about tenants, and the changes of rule groups. No other row may be written in between.
 func (c *Cluster) CopySite() (putBack func()) {
 	images, fates := make([]*simdisk.Disk, len(c.Hosts)), map[string]fate{}
 	for i, h := range c.Hosts {
 		h.Kill()
 		images[i] = h.Disk.Durable()
 	}
-	records := c.Control.Backup()
+	records, copied := c.Control.Backup(), len(c.ledger.rows)
 	for tenant, f := range c.ledger.fates {
 		fates[tenant] = fate{slices.Clone(f.orders), f.purgeable}
 	}
@@ -160,6 +160,11 @@ func (c *Cluster) CopySite() (putBack func()) {
 		}
 		for tenant, f := range fates {
 			*c.ledger.fates[tenant] = f
+		}
+		for _, r := range c.ledger.rows[copied:] {
+			if rows.IsAnnex(r.series.Tenant) {
+				r.saved, r.tripled = never, false
+			}
 		}
 		c.Control.Restore(records)
 		for _, h := range c.Hosts {

@@ -12,7 +12,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
-	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
 func TestKnownOldVersionsOfAGroupAreErased(t *testing.T) {
@@ -29,26 +28,5 @@ func TestKnownOldVersionsOfAGroupAreErased(t *testing.T) {
 				return err
 			}))
 		}, purgeInAMinute)
-	})
-}
-
-func TestKnownAnUnchangedLoadOutranksWhatARollbackHid(t *testing.T) {
-	bug.Fails(t, "unchanged-load-after-a-rollback", "one/g hidden", func(t *testing.T) {
-		playLibrary(t, func(l library) {
-			l.put("one", "g", "wanted")
-			l.Converge()
-			at, putBack := l.NewPlace(), l.CopySite()
-			l.Converge()
-			l.put("one", "g", "hidden")
-			l.backUp(l.a, at, place.Whole)
-			putBack()
-			for _, h := range l.Hosts {
-				h.AwaitServing()
-			}
-			l.Sleep(10 * time.Second)
-			l.put("one", "g", "wanted")
-			l.restore(l.a, at)
-			l.has("one/g wanted")
-		})
 	})
 }

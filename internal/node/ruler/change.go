@@ -36,6 +36,9 @@ type change struct {
 	lostUntil int64
 	// unsettled says that no operator has checked the groups since.
 	unsettled bool
+	// started is when this node started, and madeHere what the cluster notes of its versions.
+	started  int64
+	madeHere string
 	// heads are those that it follows.
 	heads []head
 	// first has the texts, the intents and what is only saved again. updates has the new versions, which are sent once that is saved.
@@ -55,6 +58,7 @@ func (r *Ruler) beginChange(ctx context.Context, id ID) (*change, error) {
 	c := &change{annex: rule.Name, heads: heads, first: rows.NewBatch(0), updates: rows.NewBatch(0)}
 	c.lostUntil, c.unsettled = r.lastLoss(id.Tenant)
 	c.now, _ = r.View.Clock.Now() // one that is in doubt has passed, and so will do
+	c.started, c.madeHere = c.now.Add(r.leases.began-r.rt.Uptime()).UnixMilli(), r.madeHere()
 	c.dated = max(extent.LastingTime(c.now.UnixMilli()), rule.Floor)
 	if c.lostUntil >= extent.LastingDay.Start() {
 		return nil, errors.New("changes of rule groups may have been lost, and control has yet to learn the time of that")
@@ -77,10 +81,10 @@ func (r *Ruler) lastLoss(tenant string) (until int64, unsettled bool) {
 }
 
 // mayHaveLost reports whether a later change of a head may have been lost with its intent. A restore or a salvage can bring it back.
-func (c *change) mayHaveLost(h head) bool { return h.version.time() <= c.lostUntil }
+func (c *change) mayHaveLost(h head) bool { return h.last.time() <= c.lostUntil }
 
 // mayBeOutranked reports whether a later change than the head's may yet turn up.
-func (c *change) mayBeOutranked(h head) bool { return h.top > h.version || c.mayHaveLost(h) }
+func (c *change) mayBeOutranked(h head) bool { return h.top > h.last || c.mayHaveLost(h) }
 
 func (c *change) addText(h head, text string) {
 	for piece := 0; text != ""; piece++ {
@@ -95,10 +99,10 @@ func (c *change) addText(h head, text string) {
 }
 
 // replace makes a text the group's, or with none deletes the group. No announced or lost version is above the new one.
-func (c *change) replace(h head, text string) {
+func (c *change) replace(h head, text string, notes ...string) {
 	switch {
 	case text != "":
-		h.version = h.top.next(c.now, hashOf(text))
+		h.version, notes = h.top.next(c.now, hashOf(text)), append(notes, c.madeHere)
 	case h.top.deleted() && h.top.time() > c.lostUntil: // so deletions that never end do not grow the head
 		h.version = h.top
 	default:
@@ -106,6 +110,9 @@ func (c *change) replace(h head, text string) {
 	}
 	h.dated = c.dated
 	c.first.Add(h.series(), h.dated, uint64(h.version|intent), "")
+	for _, note := range notes {
+		c.first.Add(h.series(), h.dated, uint64(h.version.note(note)), "")
+	}
 	c.addText(h, text)
 	c.updates.Add(h.series(), h.dated, uint64(h.version), "")
 }
@@ -113,12 +120,18 @@ func (c *change) replace(h head, text string) {
 // repeat confirms a group as it was read. Its rows are saved again, since they may be from a change that failed.
 // It takes a new version only to outrank a later change that the reading has not met.
 func (c *change) repeat(h head, text string) {
-	if c.mayBeOutranked(h) {
-		c.replace(h, text)
-		return
+	switch {
+	case c.mayBeOutranked(h) && text == "":
+		c.replace(h, "")
+	case c.mayBeOutranked(h):
+		c.replace(h, text, renewal)
+	case c.mayBePutBack(h) && text != "":
+		c.replace(h, text, renewal, uncounted)
+	default:
+		h.version = h.last
+		c.addText(h, text)
+		c.first.Add(h.series(), h.dated, uint64(h.version), "")
 	}
-	c.addText(h, text)
-	c.first.Add(h.series(), h.dated, uint64(h.version), "")
 }
 
 // save saves some of a change's batches, in order.

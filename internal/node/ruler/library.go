@@ -90,9 +90,12 @@ type head struct {
 	ID
 	key     extent.Key
 	version version
-	// dated is the time of its row.
+	// last is the version's latest renewal, or else the version, and dated is the time of that row.
+	last  version
 	dated int64
-	// top is the highest version that has been announced. If that is not its version, a change that failed may yet turn up.
+	// native says that this cluster made last.
+	native bool
+	// top is the highest version that has been announced. If that is not last, a change that failed may yet turn up.
 	top version
 	// recent counts the texts that the group was given in the last day, with those of changes that did not end.
 	recent int
@@ -108,29 +111,34 @@ func idOf(s query.Series) ID {
 }
 
 // headOf reads a head's series, less its rows from before a time. With only intents it has version 0, which is a deletion.
-func headOf(s query.Series, from int64, now time.Time) head {
-	h := head{ID: idOf(s), key: s.Key}
-	var versions, recent []version
-	for i, dated := range s.Times {
-		if dated < from {
-			continue
-		}
-		v := version(s.Values[i])
-		if !v.deleted() && v.isRecent(now) {
-			recent = append(recent, v&^intent)
-		}
-		if h.top = max(h.top, v&^intent); v&intent != 0 {
-			continue
-		}
-		if versions = append(versions, v); v > h.version {
-			h.version, h.dated = v, dated
+func (r *Ruler) headOf(s query.Series, from int64, now time.Time) head {
+	h, dates := head{ID: idOf(s), key: s.Key}, map[version]int64{}
+	for i, dated := range slices.Backward(s.Times) {
+		if dated >= from {
+			dates[version(s.Values[i])] = dated
 		}
 	}
-	slices.Sort(recent)
-	h.recent = len(slices.Compact(recent))
-	slices.Sort(versions)
-	slices.Reverse(versions)
-	copy(h.former[:], slices.Compact(versions)[min(1, len(versions)):])
+	has := func(row version) bool { return dates[row] != 0 }
+	var announced []version
+	for row := range dates {
+		if !row.isNote() {
+			announced = append(announced, row&^intent)
+		}
+	}
+	slices.Sort(announced)
+	for _, v := range slices.Compact(announced) {
+		if h.top = v; !v.deleted() && v.isRecent(now) && !has(v.note(uncounted)) {
+			h.recent++
+		}
+		if !has(v) {
+			continue
+		}
+		if h.last, h.dated = v, dates[v]; v.hash() != h.version.hash() || !has(v.note(renewal)) {
+			copy(h.former[1:], h.former[:])
+			h.former[0], h.version = h.version, v
+		}
+	}
+	h.native = has(h.last.note(r.madeHere()))
 	return h
 }
 
@@ -176,7 +184,7 @@ func (r *Ruler) readHeads(ctx context.Context, req query.Request, doubts *Doubts
 	var heads []head
 	for _, s := range found.Series {
 		annex := rows.AnnexOf(rows.LabelValue(s.Labels, "tenant"))
-		if h := headOf(s, r.View.Tenant(annex).From(), now); h.top != 0 {
+		if h := r.headOf(s, r.View.Tenant(annex).From(), now); h.top != 0 {
 			heads = append(heads, h)
 		}
 	}
@@ -191,8 +199,8 @@ func underNamespaces(heads []head) []head {
 		case h.Name == "":
 			all = *h
 		case h.namespace() == all.ID:
-			if h.top = max(h.top, all.top); h.version < all.version {
-				h.version, h.dated = all.version, all.dated
+			if h.top = max(h.top, all.top); h.last < all.version {
+				h.version, h.last, h.dated = all.version, all.version, all.dated
 			}
 		}
 	}

@@ -131,6 +131,6 @@ func (r *Ruler) refresh(ctx context.Context, s *shard, keys extent.Range, now ba
 // latestOf returns the highest version of each group, in order.
 func latestOf(a, b []head) []head {
 	heads := slices.Concat(a, b)
-	slices.SortFunc(heads, func(a, b head) int { return cmp.Or(a.compare(b.ID), cmp.Compare(b.version, a.version)) })
+	slices.SortFunc(heads, func(a, b head) int { return cmp.Or(a.compare(b.ID), cmp.Compare(b.last, a.last)) })
 	return slices.CompactFunc(heads, func(a, b head) bool { return a.ID == b.ID })
 }

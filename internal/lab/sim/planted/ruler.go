@@ -55,7 +55,7 @@ var rulerBugs = []bug{
 		{"node/ruler/ending.go", "if !e.continued && e.T", "if e.T"},
 	}},
 	{"ruler: loading the same group again leaves it below a failed change", "TestAConfirmedChangeOutranksOneThatFailedBeforeIt", []edit{
-		{"node/ruler/change.go", "return h.top > h.version || ", "return "},
+		{"node/ruler/change.go", "return h.top > h.last || ", "return "},
 	}},
 	{"ruler: an unfinished restore counts as an accepted loss", "TestRuleGroupsAreRefusedWhileARestoreMayYetChangeThem", []edit{
 		{"node/ruler/library.go", "if !gap.Final() {", "if !gap.Accepted {"},
@@ -89,13 +89,13 @@ var rulerBugs = []bug{
 		{"node/query/marks.go", "range doubt.Covers() {", "range doubt.Covers()[:1] {"},
 	}},
 	{"ruler: a load after a loss stays below the lost change", "TestALostChangeThatIsRestoredUndoesNoLaterOne", []edit{
-		{"node/ruler/change.go", "return h.version.time() <= c.lostUntil", "return false"},
+		{"node/ruler/change.go", "return h.last.time() <= c.lostUntil", "return false"},
 	}},
 	{"ruler: a group counts as current at the version that was listed", "TestAChangeThatIsListedBeforeItIsSavedTakesEffect", []edit{
 		{"node/ruler/group.go", "g.confirmed = g.stored.version", "g.confirmed = listed"},
 	}},
 	{"ruler: a second call takes a new version", "TestAnAbandonedChangeOfGroupsOrLimitsUndoesNoLaterOne", []edit{
-		{"node/ruler/ticket.go", "h.dated, uint64(h.version)", "h.dated, uint64(headOf(s, 0, r.rt.Now()).top.next(r.rt.Now(), h.version.hash()))"},
+		{"node/ruler/ticket.go", "h.dated, uint64(h.version)", "h.dated, uint64(r.headOf(s, 0, r.rt.Now()).top.next(r.rt.Now(), h.version.hash()))"},
 	}},
 	{"limits: a change is not announced", "TestAnAbandonedChangeOfGroupsOrLimitsUndoesNoLaterOne", []edit{
 		{"node/quota/settings.go", "s.save(ctx, version, []string{Defaults}", "s.save(ctx, 1, []string{Defaults}"},

@@ -1,0 +1,32 @@
+package ruler
+
+import (
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+)
+
+// A site that was put back, or restored from an older backup, has no trace of the changes that a later restore may bring. To outrank
+// those, an unchanged load gives the same text a new version, which is a renewal. Evaluators see none, since nothing has changed for them.
+
+const (
+	// renewal notes that a version has the text of the one before it.
+	renewal = "renewal"
+	// uncounted notes that the tenant did not cause a version, so that its limit on changes leaves it out.
+	uncounted = "uncounted"
+	// noteBits keeps a note's time within January 1970.
+	noteBits = 50
+)
+
+// madeHere notes that this cluster made a version.
+func (r *Ruler) madeHere() string { return fmt.Sprintf("%016x", uint64(r.Endpoint.Cluster())) }
+
+// note returns the row of a head that says something of a version. It is an intent that lies below every version.
+func (v version) note(text string) version {
+	return version(xxh3.HashStringSeed(text, uint64(v))%(1<<noteBits)) | intent
+}
+
+func (v version) isNote() bool { return v&intent != 0 && v>>noteBits == 0 }
+
+// mayBePutBack reports whether a head may be an old copy. Putting a site back restarts every node.
+func (c *change) mayBePutBack(h head) bool { return !h.native || h.last.time() < c.started }

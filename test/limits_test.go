@@ -53,14 +53,21 @@ type oversize struct {
 // TestTenTimesEachLimitLeavesANodeServing sends one real node input far past each
 // limit of docs/limits.md and docs/querying.md, while it serves a checked load.
 func TestTenTimesEachLimitLeavesANodeServing(t *testing.T) {
-	// Garbage may fill half of the budget, so that half is below the cap. The collector's own limit is not.
-	const budget, writeMemory, queryMemory, memoryCap = "1280MiB", "512MiB", "64MiB", 1 << 30
+	// By default garbage may fill half of the budget, so the cap says something only if the budget or the garbage is bounded.
+	t.Run("with the default budget, and no more garbage than live memory", func(t *testing.T) { sendTenTimesEachLimit(t, "GOGC=100") })
+	t.Run("with a budget near the cap", func(t *testing.T) { sendTenTimesEachLimit(t, "STEMMA_MEMORY_BYTES=1280MiB") })
+}
+
+func sendTenTimesEachLimit(t *testing.T, setting string) {
+	const writeMemory, queryMemory, memoryCap = "512MiB", "64MiB", 1 << 30
 	path := filepath.Join(t.TempDir(), "limits.yml")
 	require.NoError(t, os.WriteFile(path, []byte(oneLimitEach), 0o600))
 	f := start(t, harness.Config{NodeFlags: []string{
-		"--limits=" + path, "--memory-bytes=" + budget, "--write-memory-bytes=" + writeMemory, "--query-memory-bytes=" + queryMemory,
+		"--limits=" + path, "--write-memory-bytes=" + writeMemory, "--query-memory-bytes=" + queryMemory,
 	}}, loadgen.Config{Series: 600})
 	n := f.Nodes[0]
+	f.must(n.RestartWith(f.ctx, setting))
+	f.converge()
 	f.d.Client.Use(n.URL)
 	for name, count := range map[string]int{"rows_per_second": 1000, "query_samples": 1000, "query_series": 1000, "wide": 4000} {
 		status, text := f.send(n, oversize{tenant: name, path: "/api/v1/write", body: manySeries(t, count)})

@@ -34,9 +34,7 @@ func TestBehindNginxAnImportEndsWhenItsNodeFreezes(t *testing.T) {
 	f.must(err)
 	defer systemd.Close()
 	n := f.Nodes[0]
-	f.must(n.Stop(f.ctx))
-	n.Command = append([]string{"env", "NOTIFY_SOCKET=" + socket}, n.Command...)
-	f.must(n.Run(f.ctx))
+	f.must(n.RestartWith(f.ctx, "NOTIFY_SOCKET="+socket))
 	patience := 30 * time.Second
 	for range 3 {
 		message := make([]byte, 100)

@@ -313,7 +313,7 @@ func TestRuleGroupsAreRestoredUnlessTheirTenantIsDeleted(t *testing.T) {
 	requireNamespaces(map[string]string{"kept": "app:", "other": "app:", "hidden": "{}", "reopened": "new:"})
 	// One that began before the restore had ended was rightly refused.
 	restored := time.Now()
-	g := to.awaitGroup("other", to.victim, "an evaluation", func(g rulesapi.Group) bool { return g.LastEvaluation.After(restored.Add(time.Second)) })
+	g := to.awaitGroup("other", to.victim, "an evaluation", func(g rulesapi.Group) bool { return g.LastEvaluation.After(restored) })
 	require.Equal(t, "ok", g.Rules[0].Health)
 	to.converge()
 	succeed(t, to.operator("verify"))

@@ -83,6 +83,15 @@ func (n *Node) Run(ctx context.Context) error {
 	return n.AwaitReady(ctx)
 }
 
+// RestartWith stops the node, and runs it with one more variable, given as NAME=VALUE.
+func (n *Node) RestartWith(ctx context.Context, variable string) error {
+	if err := n.Stop(ctx); err != nil {
+		return err
+	}
+	n.Command = append([]string{"env", variable}, n.Command...)
+	return n.Run(ctx)
+}
+
 // Settle has the node flush, and merge all that it has, whatever its partners lack.
 func (n *Node) Settle(ctx context.Context) error { return n.flushThen(ctx, n.ForceCompact) }
 

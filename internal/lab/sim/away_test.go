@@ -62,6 +62,7 @@ func TestTwoKeepersConvergeWhileTheThirdStaysAway(t *testing.T) {
 		if !s.shelf().Keeps(s.y.ID) { // a wiped node's shelves are dealt to its whole zone
 			second = s.b
 		}
+		s.True(s.shelf().Keeps(second.ID) && s.shelf().Keeps(s.z.ID))
 		s.NotEmpty(closedRows(second))
 		s.Equal(closedRows(s.z), closedRows(second))
 	})

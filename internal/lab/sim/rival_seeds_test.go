@@ -19,7 +19,7 @@ import (
 // must go by the last command for its tenant that succeeded, or by one that failed after it.
 func TestSeedsWithRivalRules(t *testing.T) {
 	count := *seedCount
-	if count == steadySeeds || testing.Short() {
+	if count == steadySeeds {
 		count /= 10
 	}
 	for i := range uint64(max(count, 1)) {

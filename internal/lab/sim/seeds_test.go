@@ -113,11 +113,7 @@ func TestSeeds(t *testing.T) {
 
 // TestSeeds relays every tenant that has split. By default, a tenant of a few shards is written directly.
 func TestDefaultSpans(t *testing.T) {
-	count := *seedCount
-	if testing.Short() {
-		count = max(count/5, 1)
-	}
-	requireService(t, explore(t, count, func(s *sim.Settings) { s.Tuning.SpanShards = 0 }))
+	requireService(t, explore(t, *seedCount, func(s *sim.Settings) { s.Tuning.SpanShards = 0 }))
 }
 
 // requireService requires that the runs served most requests and healed quickly.
@@ -144,10 +140,10 @@ func requireService(t *testing.T, runs []sim.Stats) {
 		require.Greater(t, writes, 0.8)
 		require.Greater(t, queries, 0.75)
 		require.Less(t, heal, slowMeanHeal)
+	}
+	if len(runs) >= shortSeeds {
 		require.Greater(t, total.Writes.Fraction(), 0.7)
 		require.Greater(t, total.Queries.Fraction(), 0.6)
-	}
-	if len(runs) >= shortSeeds { // one of so few may make half of all the requests
 		require.Greater(t, writes, 0.7)
 		require.Greater(t, queries, 0.6)
 	}

@@ -396,7 +396,7 @@ func TestUsageCountsEachRowAndSeriesOnceAndEveryCopysBytes(t *testing.T) {
 // TestSeedsWithDeletions is TestSeeds with an operator who deletes a tenant, and undoes that, during every storm.
 func TestSeedsWithDeletions(t *testing.T) {
 	count := *seedCount
-	if count == steadySeeds || testing.Short() {
+	if count == steadySeeds {
 		count /= 5
 	}
 	explore(t, count,

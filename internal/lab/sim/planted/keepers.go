@@ -35,8 +35,10 @@ var keeperBugs = []bug{
 	{"H7: the members' copies release a closed day", "TestH7TheMembersCopiesReleaseNoClosedDay", []edit{
 		{"node/repair/release.go", "if c.Held = f.confirmed(c.Day); f.history.Closed(c.Day) {", "if c.Held = c.Known.Extent; false {"},
 	}},
-	{"H8: a former keeper leaves before its copy is made up", "TestH8AFormerKeeperStaysListedUntilItsCopyIsMadeUp", []edit{
+	{"H8: a former keeper leaves before its copy is made up", "TestH8AWipedFormerKeeperStaysListedUntilItsCopyIsMadeUp", []edit{
 		{"node/keep/release.go", "return len(d.owed.Intersect(somewhere).Subtract(confirmed)) == 0", "return len(confirmed) >= 0"},
+	}},
+	{"H8: a former keeper leaves while its files are missing", "TestH8AFormerKeeperWhoseMissingFilesAreTheLastCopyStaysListed", []edit{
 		{"storage/store/custody.go", ".Union(d.missing().Clip(keys))", ""},
 	}},
 	{"H8: a node with unlisted rows stays unlisted", "TestH8AnOldDiskIsListedAndFillsAHole", []edit{

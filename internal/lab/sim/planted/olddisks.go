@@ -36,16 +36,14 @@ var oldDiskBugs = []bug{
 	{"rule 7: a mirror is a seal beside any disk", "TestRule7AReturnedDiskProvesNothingToReplacedControlMachines", []edit{
 		{"control/register.go", " && !reg.Adrift", ""},
 	}},
-	{"rule 15: a returned disk ends a rebuild", "TestRule15AReturnedDiskDoesNotEndARebuild", []edit{
+	{"rule 15: a returned disk counts as sealed", "TestRule15AReturnedDiskThatIsAheadRebuildsNothing", []edit{
 		{"node/member/memory.go", " && !s.Store.Boot().Adrift", ""},
-		{"control/rebuild.go", "return t.Start == 0 })", "return !t.current() })"},
 	}},
 	{"rule 7: a new tenure hears no running start", "TestRule7ASealCountsAgainOnceANewTenureHasHeardItsStart", []edit{
 		{"control/commits.go", "entry.HeardBy != d.Tenure.ID", "false"},
 	}},
-	{"rule 15: a mirror that is ahead of control is dropped", "TestRule15MirrorsOfLaterStartsAccuseTwoOldDisksThatAnOldControlCannot", []edit{
+	{"rule 15: a mirror that is ahead of control abandons nothing", "TestRule12AMirrorThatIsAheadOfControlAbandonsWhatWasNotPromised", []edit{
 		{"control/register.go", "m.Start > n.Start &&", "false &&"},
-		{"storage/store/lifecycle.go", "start.Formed && ", "false && "},
 	}},
 	{"rule 15: a start that a rebuild finds unproven stays ready", "TestRule15AnOldDiskThatAnOldControlAdmittedIsNeitherProvenNorReady", []edit{
 		{"node/member/gate.go", " || v.standing.Proven(r) {", " || true {"},

@@ -62,11 +62,7 @@ type draft struct {
 // draft writes a part. The caller must commit or abort its upload.
 func (j *job) draft(ctx context.Context, id lineage.PartID, fill filler) (*draft, error) {
 	f := j.track(id)
-	var upload bucket.Upload
-	err := j.store.changeBucket(func() (err error) {
-		upload, err = j.store.cfg.Bucket.Create(ctx, f.name())
-		return err
-	})
+	upload, err := j.store.createObject(ctx, f.name())
 	if err != nil {
 		if errors.Is(err, bucket.ErrAway) { // or a long outage would leave thousands of names to delete
 			j.store.locked(func() { j.store.untrack(f) })

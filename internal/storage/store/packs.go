@@ -29,7 +29,7 @@ type packDraft struct {
 // newPack begins a pack of about so many bytes.
 func (s *Store) newPack(ctx context.Context, bytes int64) (*packDraft, error) {
 	id := pack.Of(max(s.newID(), pack.Slots))
-	upload, err := s.cfg.Bucket.Create(ctx, id.Name())
+	upload, err := s.createObject(ctx, id.Name())
 	if err != nil {
 		s.noteDisk(bucketTrouble, err)
 		return nil, fmt.Errorf("create pack: %w", err)

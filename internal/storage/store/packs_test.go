@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -212,5 +213,21 @@ func TestJunkOverAPacksMarksDeletesNoPart(t *testing.T) {
 		n.scrub()
 		n.checkWhole()
 		require.Equal(t, file, n.disk.Bytes("bucket", name))
+	})
+}
+
+func TestTheCreationOfAPackIsTimed(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		source, n := w.withParts(6), w.started(store.Config{})
+		var stalled time.Duration
+		n.disk.SetHook(func(op simdisk.Op) error {
+			if op.Kind == simdisk.Create && strings.Contains(op.Name, pack.Suffix) {
+				w.sleep(time.Minute)
+				stalled = n.Stalled()
+			}
+			return nil
+		})
+		require.NoError(t, n.fetchTogether(source))
+		require.GreaterOrEqual(t, stalled, time.Minute)
 	})
 }

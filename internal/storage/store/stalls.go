@@ -1,9 +1,12 @@
 package store
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 )
 
 // changes has the uptimes at which the changes to the index and the bucket that are under way began. None of them can be given up.
@@ -43,4 +46,12 @@ func (s *Store) changeBucket(change func() error) error {
 		defer s.beginChange()()
 	}
 	return change()
+}
+
+func (s *Store) createObject(ctx context.Context, name string) (upload bucket.Upload, err error) {
+	err = s.changeBucket(func() (err error) {
+		upload, err = s.cfg.Bucket.Create(ctx, name)
+		return err
+	})
+	return upload, err
 }

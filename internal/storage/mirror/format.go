@@ -135,13 +135,13 @@ func Read(dir disk.Dir, rt sched.Runtime) (*Contents, error) { return ReadFile(d
 
 // ReadFile is Read for a mirror under another name.
 func ReadFile(dir disk.Dir, name string, rt sched.Runtime) (*Contents, error) {
-	file, err := wal.Scanner{Magic: Magic, Runtime: rt, Workers: workers}.Open(dir, name, 0)
+	file, err := wal.Scanner{Magic: Magic, Runtime: rt, Workers: workers, NoTail: true}.Open(dir, name, 0)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	var damage error
-	if len(file.Damage) > 0 || file.End != file.Size {
+	if len(file.Damage) > 0 {
 		damage = fmt.Errorf("mirror: %w", errors.Join(wal.ErrCorrupt, file.Unreadable))
 	}
 	var c Contents

@@ -28,6 +28,8 @@ const (
 
 	// slackBytes is how far a mirror may outgrow twice its first size before it is written afresh.
 	slackBytes = 256 << 10
+	// saltedBytes is how far into a mirror each update repeats the salt, so that the loss of its first page spares the rest.
+	saltedBytes = 8 << 10
 	// retryUpdates is how many updates pass before a removed mirror is tried again.
 	retryUpdates = 1000
 )
@@ -137,10 +139,17 @@ func (w *Writer) update(records [][]byte) error {
 	if w.file == nil || w.file.Size() > w.limit {
 		return w.rewrite(records)
 	}
+	return w.append(records)
+}
+
+func (w *Writer) append(records [][]byte) error {
 	for _, record := range records {
 		if _, err := w.file.Add(record, nil); err != nil {
 			return w.remove(err)
 		}
+	}
+	if len(records) > 0 && w.file.Size() < saltedBytes {
+		w.file.AddSalt()
 	}
 	if err := w.file.Write(); err != nil {
 		return w.remove(err)
@@ -158,7 +167,8 @@ func (w *Writer) rewrite(more [][]byte) (err error) {
 		return w.remove(err)
 	}
 	w.absent, w.limit = false, 2*w.file.Size()+slackBytes
-	return nil
+	w.file.AddSalt()
+	return w.append(nil)
 }
 
 // remove gives up a mirror that cause kept from being updated.

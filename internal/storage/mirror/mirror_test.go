@@ -159,6 +159,33 @@ func TestAnyFlipVoidsTheMirror(t *testing.T) {
 	}
 }
 
+func TestAMirrorThatHasLostItsFirstBytesStillShowsTheLaterWrites(t *testing.T) {
+	for _, c := range []struct{ commits, lostBytes int }{{0, wal.HeaderBytes}, {50, 4096}, {1000, 4096}} {
+		o := start(t, 1)
+		for range c.commits {
+			require.NoError(t, o.commit())
+		}
+		data := o.disk.Bytes("", mirror.FileName)
+		clear(data[:c.lostBytes])
+		o.disk.Put("", mirror.FileName, data)
+		found, err := read(o.disk)
+		require.ErrorIs(t, err, wal.ErrCorrupt)
+		require.Len(t, found.Days, 1)
+		require.True(t, found.Days[0].Known.Extent.IDs().Has(extent.WriteID{Stream: 1, Seq: o.count}))
+	}
+}
+
+func TestAFlipInAMirrorHidesNoLaterWrite(t *testing.T) {
+	o := start(t, 1)
+	for range 50 {
+		require.NoError(t, o.commit())
+	}
+	o.disk.Flip("", mirror.FileName, 1000)
+	found, err := read(o.disk)
+	require.ErrorIs(t, err, wal.ErrCorrupt)
+	require.GreaterOrEqual(t, found.Days[0].Known.Extent.IDs().Count(), int64(o.count-1))
+}
+
 // FuzzRead gives Read any record under a good checksum.
 func FuzzRead(f *testing.F) {
 	known, err := writes(1, 3)[0].Known.MarshalBinary()

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
+	"syscall"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
@@ -17,7 +19,7 @@ func asideName(cluster quorum.ClusterID) string { return fmt.Sprint(mirror.FileN
 
 // SetMirrorAside keeps the mirror for a later start in the cluster that it is of. It may only be called before Begin.
 func (s *Store) SetMirrorAside(cluster quorum.ClusterID) error {
-	if len(s.found.mirror) == 0 {
+	if len(s.found.mirror) == 0 && !s.found.mirrorUnread {
 		return nil
 	}
 	if err := s.cfg.Seal.Rename(mirror.FileName, asideName(cluster)); !errors.Is(err, fs.ErrNotExist) {
@@ -26,21 +28,47 @@ func (s *Store) SetMirrorAside(cluster quorum.ClusterID) error {
 	return nil
 }
 
-// mergeAside durably adds to known what a mirror that was set aside has, and reports whether it has read all of one.
-func (s *Store) mergeAside(start Start) (read bool, err error) {
+// mayYetBeRead reports whether the failure to read a mirror says nothing of its bytes.
+func mayYetBeRead(err error) bool {
+	_, ofKernel := errors.AsType[syscall.Errno](err)
+	return ofKernel && !errors.Is(err, fs.ErrNotExist)
+}
+
+// keepUnreadMirror sets a mirror that this start could not read aside for a later one.
+func (s *Store) keepUnreadMirror(cluster quorum.ClusterID) {
+	if !s.found.mirrorUnread {
+		return
+	}
+	s.found.mirrorUnread = false
+	if err := s.cfg.Seal.Rename(mirror.FileName, fmt.Sprintf("%s.%x", asideName(cluster), s.rt.Uint64())); mayYetBeRead(err) {
+		s.cfg.Log.Warn("the mirror can be neither read nor kept", "err", err)
+	}
+}
+
+// mergeAside durably adds to known what the mirrors that were set aside have, and names those that have no more to give.
+func (s *Store) mergeAside(start Start) (merged []string, err error) {
 	if s.cfg.Seal == nil || !start.Formed {
-		return false, nil
+		return nil, nil
 	}
-	aside, damage := mirror.ReadFile(s.cfg.Seal, asideName(start.Cluster), s.rt)
-	if aside == nil {
-		return false, nil
-	}
-	if aside.Seal.Reuses >= start.Seal.Reuses {
-		edit := new(index.Edit)
+	entries, _ := s.cfg.Seal.List() // the next start looks again
+	edit := new(index.Edit)
+	for _, e := range entries {
+		if !strings.HasPrefix(e.Name+".", asideName(start.Cluster)+".") {
+			continue
+		}
+		aside, err := mirror.ReadFile(s.cfg.Seal, e.Name, s.rt)
+		if !mayYetBeRead(err) {
+			merged = append(merged, e.Name)
+		}
+		if aside == nil || aside.Seal.Reuses < start.Seal.Reuses {
+			continue
+		}
 		for _, m := range aside.Days {
 			edit.Days = append(edit.Days, index.Day{Day: m.Day, Known: &m.Known})
 		}
-		err = s.edit(&pendingEdit{Edit: edit})
 	}
-	return damage == nil, err
+	if len(edit.Days) == 0 {
+		return merged, nil
+	}
+	return merged, s.edit(&pendingEdit{Edit: edit})
 }

@@ -64,13 +64,16 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	}
 	if s.cfg.Seal != nil {
 		s.anchor(&start.Seal)
+		s.keepUnreadMirror(start.Cluster)
 	}
 	writer := mirror.NewWriter(s.cfg.Seal, s.rt, start.Seal, s.allKnown)
 	if err := writer.Rewrite(); err != nil {
 		return err
 	}
-	if merged && writer.Intact() {
-		_ = s.cfg.Seal.Remove(asideName(start.Cluster)) // merging it again does no harm
+	if writer.Intact() {
+		for _, name := range merged {
+			_ = s.cfg.Seal.Remove(name) // merging it again does no harm
+		}
 	}
 	release := hold(s.mirroring)
 	s.mirror = writer

@@ -10,7 +10,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
@@ -51,12 +50,14 @@ type found struct {
 	unlisted   error        // why there is none
 	mirror     []mirror.Day
 	mirrorSeal quorum.Seal // unlike Boot.Mirror, also that of a damaged one
-	scanned    []*segment.Scanned
-	replay     []replayJob      // parallel to scanned
-	retired    []index.Segment  // the segments that the index no longer lists, oldest first
-	removed    map[fileKey]bool // parts that the index once listed
-	timeless   timeless
-	leftovers  []string // files of Config.Dir that nothing needs
+	// mirrorUnread says that some of the mirror may be intact, and could not be read.
+	mirrorUnread bool
+	scanned      []*segment.Scanned
+	replay       []replayJob      // parallel to scanned
+	retired      []index.Segment  // the segments that the index no longer lists, oldest first
+	removed      map[fileKey]bool // parts that the index once listed
+	timeless     timeless
+	leftovers    []string // files of Config.Dir that nothing needs
 }
 
 // Open reads the index, verifies the unflushed log and lists the bucket. It
@@ -129,7 +130,7 @@ func (s *Store) readMirror(ctx context.Context) error {
 	var contents *mirror.Contents
 	err := s.whileUnreadable(ctx, func() (unreadable, err error) {
 		contents, err = mirror.Read(s.cfg.Seal, s.rt)
-		if _, ofKernel := errors.AsType[syscall.Errno](err); ofKernel && !errors.Is(err, fs.ErrNotExist) {
+		if s.found.mirrorUnread = mayYetBeRead(err); s.found.mirrorUnread {
 			unreadable = err
 		}
 		return unreadable, err

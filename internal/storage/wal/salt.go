@@ -20,6 +20,11 @@ func appendSyncPoint(buf []byte, salt uint64, offset, durable int64) []byte {
 	return appendRecord(buf, salt, offset, durable, nil, le.AppendUint64(nil, salt))
 }
 
+// AddSalt buffers a sync point, for a file that is written without commits.
+func (w *Writer) AddSalt() {
+	w.pending = appendSyncPoint(w.pending, w.salt, w.written+int64(len(w.pending)), w.durable)
+}
+
 // findSalt returns the salt of the file's last sync point. Any earlier one could be an image inside a payload.
 func (c *Contents) findSalt() (salt uint64, found bool) {
 	var window []byte

@@ -61,6 +61,8 @@ type Scanner struct {
 	Runtime sched.Runtime
 	// Workers is how many stripes of a file are scanned at once.
 	Workers int
+	// NoTail says that the file is never synced, so that intact records count wherever they are.
+	NoTail bool
 }
 
 // ErrUnreadable means that a file is there, but the disk cannot open or read it. It may be intact.
@@ -156,6 +158,9 @@ func (s Scanner) Scan(file disk.File, length int64) (*Contents, error) {
 	found := slices.Concat(byStripe...)
 	for _, r := range found {
 		durable = max(durable, r.durable)
+	}
+	if s.NoTail {
+		durable = max(durable, size)
 	}
 	c.classify(found, durable)
 	if c.End > durable {

@@ -155,7 +155,16 @@ func (u *upkeep) takeSeats(ctx context.Context, s *state, steps []placement.Step
 // that the steps will set to it, or each would begin at the whole fleet's rate.
 func (u *upkeep) shareBulk(s *state, copying map[quorum.NodeID]int64) {
 	filling := len(copying)
-	for _, id := range u.keepers.filling {
+	others := slices.Clone(u.keepers.filling)
+	for _, r := range s.table {
+		for _, m := range r.Members {
+			if m.For != "" { // a stand-in decides by itself when to begin
+				others = append(others, m.Node)
+			}
+		}
+	}
+	slices.Sort(others)
+	for _, id := range slices.Compact(others) {
 		if _, counted := copying[id]; !counted {
 			filling++
 		}

@@ -32,7 +32,7 @@ func (f *Fetcher) Run(ctx context.Context, wanters ...Wanter) {
 
 // dispatch starts all that may start, and returns how soon to look again if nothing changes.
 func (f *Fetcher) dispatch(ctx context.Context, tasks *sched.Group) time.Duration {
-	room := f.store.Room()
+	room := f.store.RepairRoom()
 	now, bulk := f.rt.Uptime(), f.view.Bulk()
 	toAsk, toCopy := Bulk, Bulk
 	if bulk.Braked || !f.roomForBulk.Load() {

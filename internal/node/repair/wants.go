@@ -12,8 +12,12 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
-// firstAnswerWait is how long Wants waits for partners that have not answered yet.
-const firstAnswerWait = 25 * time.Millisecond
+const (
+	// firstAnswerWait is how long Wants waits for partners that have not answered yet.
+	firstAnswerWait = 25 * time.Millisecond
+	// maxDeferral is how long a stand-in leaves the older rows to the node that it awaits. That outlasts most reboots.
+	maxDeferral = 5 * time.Minute
+)
 
 // lag is the state of a shard that has wants.
 type lag struct {
@@ -24,6 +28,8 @@ type lag struct {
 	unheld bool
 	// deferred says that it only stands in, and lacks nothing but what it leaves to the node that it awaits.
 	deferred bool
+	// deferralEnds is the uptime from which a stand-in defers only while the brake is on. It is 0 until it first defers.
+	deferralEnds time.Duration
 }
 
 // copyOf is a partner's last answer, and how far it can be relied on.
@@ -88,9 +94,11 @@ func (r *Repairer) Wants(ctx context.Context) []fetch.Want {
 		}
 		r.mu.Lock()
 		copies := r.copies(rec)
-		supplied := r.isSupplied(rec)
+		supplied, deferralEnds := r.isSupplied(rec), r.lagging[rec.Keys].deferralEnds
 		r.mu.Unlock()
-		why := lapses{refilling, r.returned(rec), r.view.Bulk().Paused(), supplied}
+		bulk := r.view.Bulk()
+		overdue := deferralEnds > 0 && r.rt.Uptime() >= deferralEnds && !bulk.Braked
+		why := lapses{refilling, r.returned(rec), bulk.Paused(), supplied, overdue}
 		wants, l := wantsOf(rec, self, r.openCells(rec.Keys), copies, max(r.view.PurgeLine(), r.view.History().Open), why)
 		if lags[rec.Keys] = l; len(wants) > 0 {
 			all, still = append(all, wants...), append(still, rec.Keys)
@@ -119,6 +127,9 @@ func (r *Repairer) noteLags(mine []*quorum.Record, examined map[extent.Range]lag
 		default:
 			l.since = r.rt.Uptime()
 		}
+		if l.deferralEnds = old.deferralEnds; l.deferred && l.deferralEnds == 0 {
+			l.deferralEnds = r.rt.Uptime() + maxDeferral
+		}
 		if l.wants > 0 && rec.Member(r.view.Self()) != nil {
 			lagging[rec.Keys] = l
 		}
@@ -139,6 +150,8 @@ type lapses struct {
 	rebuilding bool
 	// supplied says that it follows the shard, and so misses no new write.
 	supplied bool
+	// overdue says that it stands in, and has waited long enough for the node that has the older rows.
+	overdue bool
 }
 
 // wantsOf compares a node's cells with its partners', from a day on.
@@ -189,7 +202,7 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 		if !atRisk.IsEmpty() {
 			w.Urgency = fetch.OneCopy
 		}
-		if w.Extent.IsEmpty() && seat != nil && seat.For == "" { // a stand-in defers it altogether
+		if w.Extent.IsEmpty() && seat != nil && (seat.For == "" || why.overdue && !isPresent(seat.For, copies)) {
 			w.Extent, w.Urgency = history, fetch.Bulk
 		}
 		if !w.Extent.IsEmpty() {
@@ -199,6 +212,10 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 	seat := rec.Member(self)
 	l.deferred = seat != nil && seat.For != "" && len(wants) == 0
 	return wants, l
+}
+
+func isPresent(node quorum.NodeID, copies []copyOf) bool {
+	return slices.ContainsFunc(copies, func(c copyOf) bool { return c.node == node && c.reliance == present })
 }
 
 // allPresent reports whether every other holder has answered, so that copies shows all there are.

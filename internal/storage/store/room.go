@@ -11,10 +11,10 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// As a disk fills, work stops in this order: merges and fetches, commits, flushes, and edits of the
-// index. The last two draw on a reserve, because they are how a node starts, drains and frees room.
+// As a disk fills, work stops in this order: merges and moves, commits and repairs, flushes, and edits
+// of the index. The last two draw on a reserve, because they are how a node starts, drains and frees room.
 const (
-	// backgroundFloorPercent of a disk is left for commits and flushes.
+	// backgroundFloorPercent of a disk is left for commits, repairs and flushes.
 	backgroundFloorPercent = 2
 	// flushFloorShare is the fraction of Config.ReserveBytes, by its denominator, that flushes leave to the index.
 	flushFloorShare = 4
@@ -58,7 +58,12 @@ func (r *reserve) countIn(entries []disk.Entry) {
 }
 
 // Room returns how many more bytes of parts background work may write.
-func (s *Store) Room() int64 {
+func (s *Store) Room() int64 { return s.roomAbove(backgroundFloorPercent) }
+
+// RepairRoom is Room for rows that are short of a copy. Had the node not missed them, they would have taken the writes' room too.
+func (s *Store) RepairRoom() int64 { return s.roomAbove(0) }
+
+func (s *Store) roomAbove(floorPercent int64) int64 {
 	if s.cfg.RemoteBucket {
 		return math.MaxInt64
 	}
@@ -71,7 +76,7 @@ func (s *Store) Room() int64 {
 	if err != nil {
 		return 0
 	}
-	return max(free-total*backgroundFloorPercent/100, 0)
+	return max(free-total*floorPercent/100, 0)
 }
 
 func (s *Store) reserves() []*reserve { return slices.Compact([]*reserve{s.reserve, s.partsReserve}) }

@@ -154,4 +154,4 @@ Those pauses are now 16 times as long, up to 2 s. In one run with that, the wors
 - A request needs all its shards, so the tenant saves little until the last piece has two members with time to spare.
 - Placement sees the rows that were committed, not those that were refused, so it underestimates the tenant at first.
 - The intake is of a fixed size. A node whose writes take two seconds coordinates at most about 256 KiB a second for each core, for one tenant of other nodes' routers.
-- In the large run, status once said that control was down. The cause was not found.
+- In the large run, status once said that control was down. [Three causes](status-says-control-is-down.md) were found later.

@@ -8,6 +8,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
+// failureLifetime is how long a failure is expected to repeat.
+const failureLifetime = 3 * time.Second
+
 // cache keeps the last answer to a question, and asks again in the background, so that
 // whoever polls for it neither multiplies the question nor waits long for a silent process.
 type cache[T any] struct {
@@ -35,7 +38,7 @@ func (c *cache[T]) get() (*T, error) {
 	return c.answer, c.err
 }
 
-// getRecent is get, but for an answer that is older than maxAge. It calls await for a newer one, and fails if none comes.
+// getRecent is get, but for an answer that is older than maxAge, or before the first. It calls await for a newer one, and fails if none comes.
 func (c *cache[T]) getRecent(maxAge time.Duration, await func()) (*T, error) {
 	if c.olderThan(maxAge) {
 		if await(); c.olderThan(maxAge) {
@@ -48,7 +51,7 @@ func (c *cache[T]) getRecent(maxAge time.Duration, await func()) (*T, error) {
 func (c *cache[T]) olderThan(age time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.answer != nil && c.rt.Uptime()-c.answeredAt > age
+	return c.answeredAt == 0 || c.answer != nil && c.rt.Uptime()-c.answeredAt > age
 }
 
 func (c *cache[T]) expire() {
@@ -58,7 +61,7 @@ func (c *cache[T]) expire() {
 }
 
 // refresh asks again if the last answer is old. The function that it returns
-// waits up to patience for the new answer, unless the last call failed.
+// waits up to patience for the new answer, unless a call has just failed.
 func (c *cache[T]) refresh() (await func(ctx context.Context, patience time.Duration)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -66,7 +69,7 @@ func (c *cache[T]) refresh() (await func(ctx context.Context, patience time.Dura
 		c.asking = make(chan struct{})
 		c.rt.Go(c.renew)
 	}
-	asking, failed := c.asking, c.err != nil
+	asking, failed := c.asking, c.err != nil && c.rt.Uptime()-c.answeredAt < failureLifetime
 	return func(ctx context.Context, patience time.Duration) {
 		if asking != nil && !failed {
 			c.rt.Wait(ctx, asking, patience)

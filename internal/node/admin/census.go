@@ -404,7 +404,7 @@ func (a *Admin) askControl(ctx context.Context) (*control.Overview, error) {
 	ctx, cancel := a.cfg.Runtime.WithTimeout(ctx, overviewTimeout)
 	defer cancel()
 	formed := a.cfg.View.Table().Complete()
-	o, err := member.CallControl(ctx, a.cfg.Session, control.GetOverview, &control.Empty{})
+	o, err := a.cfg.Session.Overview(ctx)
 	if err == nil && formed && !o.Formed && !o.Rebuilding {
 		o.Rebuilding, o.Obstacle = true, "it has lost its records, and has yet to hear from a node"
 	}

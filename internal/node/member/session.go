@@ -310,8 +310,13 @@ func (s *Session) hopeless(err error) bool {
 }
 
 // ask makes one call to control, trying each process once. If all fail, it returns the active one's error, if that answered.
-func ask[Req, Reply any](ctx context.Context, s *Session, m rpc.Method[Req, Reply], req *Req, timeout time.Duration) (reply *Reply, err error) {
-	addrs, first := s.controlsToTry(), int(s.preferred.Load())
+func ask[Req, Reply any](ctx context.Context, s *Session, m rpc.Method[Req, Reply], req *Req, timeout time.Duration) (*Reply, error) {
+	return askFrom(ctx, s, int(s.preferred.Load()), m, req, timeout)
+}
+
+// askFrom is ask, beginning with the process at index first.
+func askFrom[Req, Reply any](ctx context.Context, s *Session, first int, m rpc.Method[Req, Reply], req *Req, timeout time.Duration) (reply *Reply, err error) {
+	addrs := s.controlsToTry()
 	var failure error
 	for i := range addrs {
 		at := (first + i) % len(addrs)

@@ -5,3 +5,8 @@ The simulator fails a run if a doubt names nodes whose faults do not account for
 - **`TestSeeds`, seed 501227, at 677e7f37.** The doubt was right. The run has no seals, n2 was rolled back while n3 was down, and n3 restarted before n2 could be proven, which is rule 14's case.
   The simulator noted unproven starts in a task of its own, and missed this one. It now also notes them as the start ends, and with that one line the seed passes at that commit.
 - **`TestSeedsWithRivalControls`, seed 4,** on a build with another change that was not kept. Control had lost its data, and could not tell n2's disk from an old copy. Without that build it cannot be replayed.
+
+## Control restored twice
+
+0.7.0 listed needless doubts after two restores of control with a node cut off, and kept no steps. About 800 simulated runs of that raised none. They varied the cluster (3 to 5 nodes), which node was cut off and when,
+which backup was used each time, the pauses (0.5 s to a minute), and restarts before and between the restores.

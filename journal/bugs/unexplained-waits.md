@@ -31,3 +31,13 @@ The causes are inferences. The original runs kept too little to check them.
 So seats came to rest at once, and shelves only nearly. Flushes and merges change the sizes by which shelves are weighed long after the load, which would explain the waves. That was not traced.
 
 The observations were of larger fleets or longer runs, which were not repeated. No test fails for them.
+
+## Three more, from the runs on 408 nodes
+
+These were only reviewed, since [that fleet](../fleet-on-many-machines.md) took many machines.
+
+| Seen | Verdict |
+|---|---|
+| No `three_copies`, though no byte was on two copies | The first needs a count by a member at each shard's present epoch. The second adds up only the shortages that were reported. So a report that is late, or from before a move, gives just this. Reports took 6 s then, and seats were about to move. It errs on the safe side, and status gives it as a reason. |
+| Two fifths of a zone fetched under half as much as the rest | Not traced. Shelves are dealt whole, and about 220 of them among 136 nodes would give 85 nodes two and the others one. The count was not kept, but a run with 304 kept 110 busy. It costs only speed. |
+| The proof by wiping was not finished | Two machines in different zones had been lost for good, so their shards were rightly refused. The repeat passed all 102 samples. |

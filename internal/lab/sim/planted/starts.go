@@ -6,10 +6,13 @@ var startBugs = []bug{
 		{"storage/store/lifecycle.go", "start.Formed && ", "false && "},
 	}},
 	{"rule 7: a seal is read only once", "TestRule7ASealThatCannotBeReadAtFirstIsNotOverwritten", []edit{
-		{"storage/store/open.go", "; ofKernel && ", "; false && ofKernel && "},
+		{"storage/store/open.go", "; s.found.mirrorUnread {", "; false {"},
 	}},
 	{"rule 15: a sealed disk ends a rebuild", "TestRule15ASealedNodeThatHasRunElsewhereDoesNotEndARebuild", []edit{
 		{"control/rebuild.go", "return t.Start == 0 })", "return !t.current() })"},
+	}},
+	{"rule 15: running bystanders end a rebuild", "TestRule15RunningBystandersDoNotEndARebuild", []edit{
+		{"control/rebuild.go", "return len(ts.unsettled(v)) == 0", "return len(ts.unsettled(v)) == 0 || len(ts.running()) >= len(v.nodes)-2 && len(ts.absent(v)) == 1"},
 	}},
 	{"hangs: one hung file fails the reads of all", "TestAPartThatHangsWhileItIsFetchedHarmsNoOther", []edit{
 		{"sys/disk/waiter.go", "if w.hung[name] > 0 {\n\t\terr = errHung", "if w.allHung > 0 {\n\t\terr = errHung"},

@@ -51,8 +51,9 @@ type head struct {
 	Successor *Tenure `cbor:"15,keyasint,omitempty"`
 	// Resumed counts the tenures that began without a founding of the KV, once a Successor had gone.
 	Resumed uint64 `cbor:"60,keyasint,omitempty"`
-	// MovedBy is the ID of the last tenure that took other addresses.
-	MovedBy uint64 `cbor:"61,keyasint,omitempty"`
+	// MovedBy is the ID of the last tenure that took other addresses. Unfollowed says that no node has followed control since.
+	MovedBy    uint64 `cbor:"61,keyasint,omitempty"`
+	Unfollowed bool   `cbor:"62,keyasint,omitempty"`
 	// Ordered is the version of the Orders. DrainOnReturn has the draining nodes for which a rebuild had no entry.
 	Ordered       quorum.Epoch    `cbor:"16,keyasint,omitempty"`
 	DrainOnReturn []quorum.NodeID `cbor:"17,keyasint,omitempty"`

@@ -123,6 +123,7 @@ func (d *draft) beginTenure(id uint64, addrs []string) error {
 	}
 	if !slices.Equal(next.Addrs, last.Addrs) {
 		d.Tenure, d.Serial, d.MovedBy = next.after(last, moveGap), d.Serial+moveGap, id
+		d.Unfollowed = len(d.table) > 0
 	} else if id != last.ID {
 		d.Tenure = next.after(last, 1)
 	}
@@ -140,7 +141,7 @@ func (d *draft) beginTenure(id uint64, addrs []string) error {
 // this one its addresses, most of which were o's: control was then restored from a backup, and o's other machines are no quorum.
 func (s *state) movedTo(o Tenure) bool {
 	shared := slices.DeleteFunc(slices.Clone(o.Addrs), func(addr string) bool { return !slices.Contains(s.Tenure.Addrs, addr) })
-	restored := s.MovedBy == s.Tenure.ID && !o.knows(s.Tenure.ID) && 2*len(shared) > len(o.Addrs)
+	restored := (s.MovedBy == s.Tenure.ID || s.Unfollowed) && !o.knows(s.MovedBy) && 2*len(shared) > len(o.Addrs)
 	return s.Tenure.movedTo(o) && !restored
 }
 
@@ -151,11 +152,14 @@ func (s *state) rivalled(id Identity) bool {
 
 // contest settles which of two tenures goes on. This one does if it only began from old copies of control's disks.
 func (t *term) contest(ctx context.Context, id Identity) error {
-	if !t.state.Load().rivalled(id) {
+	first := func(s *state) bool { return s.Unfollowed && id.Tenure.ID == s.Tenure.ID }
+	if s := t.state.Load(); !s.rivalled(id) && !first(s) {
 		return nil
 	}
 	s, err := t.transact(ctx, func(d *draft) error {
 		switch {
+		case first(&d.state):
+			d.Unfollowed = false
 		case !d.rivalled(id):
 		case d.movedTo(id.Tenure), id.Start > 0 && d.Tenure.endedBy(id.Tenure):
 			d.Successor = &id.Tenure

@@ -14,6 +14,8 @@ That would widen [control-yields-to-old-machines](control-yields-to-old-machines
 
 **Fix.** That rule, but only for the very tenure that took other addresses, and only against one that does not know it. Old machines that restart have not moved, so they still stand down.
 
-**Cost.** One number in control's head. A restored control that restarts before any node has reached it still stands down.
+That left out a restored control which restarts before any node has reached it. So the rule also holds for later tenures, until a node has followed one.
 
-**Test.** `TestControlIsRestoredFromBeforeAnotherMachineWasReplaced`.
+**Cost.** A number and a flag in control's head, and one commit after control takes other addresses.
+
+**Tests.** `TestControlIsRestoredFromBeforeAnotherMachineWasReplaced` and `TestARestoredControlRestartsBeforeAnyNodeReachesIt`.

@@ -1,8 +1,11 @@
 package sim_test
 
 import (
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 )
 
 // restoreControlOnANewMachine starts control from a backup, with one machine replaced. between happens after the backup.
@@ -27,4 +30,55 @@ func TestControlIsRestoredWhileAMachineIsReplaced(t *testing.T) {
 
 func TestControlIsRestoredFromBeforeAnotherMachineWasReplaced(t *testing.T) {
 	play(t, func(s *story) { s.restoreControlOnANewMachine(func() { s.ReplaceControl(2) }) })
+}
+
+func TestARestoredControlRestartsBeforeAnyNodeReachesIt(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		backup := s.Control.Backup()
+		s.ReplaceControl(2)
+		for range 4 {
+			s.Sleep(20 * time.Second)
+			s.Control.Kill()
+			s.Control.Start()
+		}
+		s.Sleep(20 * time.Second)
+		lift := s.drop(func(p simnet.Packet) bool { return strings.HasPrefix(p.Method, "control.") })
+		s.Control.Restore(backup)
+		s.ReplaceControl(1)
+		s.Sleep(5 * time.Second)
+		s.Control.Kill()
+		s.Control.Start()
+		s.Sleep(5 * time.Second)
+		lift()
+		s.Sleep(time.Minute)
+		s.True(s.Control.Active(), "the only control has stood down")
+		s.save(s.a)
+		s.NoError(s.QueryAll(s.b, false))
+	})
+}
+
+func TestAControlThatHasResumedGoesBackToARelease070(t *testing.T) {
+	play(t, func(s *story) {
+		old := s.ReplaceTwoControlsInPlace()
+		s.part(old, s.Hosts...)
+		s.Sleep(30 * time.Second)
+		founded := s.b.Node.View.Tenure().ID
+		old.Kill()
+		old.Start()
+		s.startBesideTheOldMachines(old)
+		s.NotEqual(founded, s.b.Node.View.Tenure().ID)
+		s.save(s.b)
+
+		s.Control.TakeOverUnder(founded, s.b.Node.View.Tenure().ID)
+		s.Sleep(30 * time.Second)
+		for _, h := range s.Hosts {
+			s.Equal(founded, h.Node.View.Tenure().ID)
+		}
+		s.c.Kill()
+		s.Await("c has a stand-in", func() bool { return s.recordAt(s.b).Member(s.c.ID) == nil })
+		s.save(s.b)
+		s.NoError(s.QueryAll(s.b, false))
+		s.c.Start()
+	}, nodes(6))
 }

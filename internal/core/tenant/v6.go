@@ -31,3 +31,8 @@ func (r *Rule) OverhearingV6(peers *Rule) *Rule {
 	}
 	return peers
 }
+
+// ForkedV6 returns the rule to go by if its table is of a branch that control has left. Any tenant may have been deleted on the other.
+func (r *Rule) ForkedV6() *Rule {
+	return r.Suspended().claiming(&Rule{Deletion: &Deletion{Stage: InGrace}})
+}

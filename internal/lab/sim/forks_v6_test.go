@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
 // In these stories the tenants' rules fork while the cluster is at version 6, whose tables have no history.
@@ -111,4 +112,30 @@ func TestBeforeTheFinishANodeWithAFailedCommandHidesNothingUnmarked(t *testing.T
 			}, patientControl, beforeTheFinish)
 		})
 	}
+}
+
+func TestBeforeTheFinishANodeWithAFailedCommandMissesNoDeletion(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.Sleep(time.Minute)
+		backup := s.Control.Backup()
+		liftA, liftB := s.deafen(s.a), s.deafen(s.b)
+		for range 8 {
+			s.failRetention(sim.Namesake)
+		}
+		s.cut(s.c, s.a, s.b)
+		s.keepFromControl(s.c)
+		s.Control.Restore(backup)
+		liftA()
+		liftB()
+		s.Sleep(10 * time.Second)
+		s.NoError(s.DeleteTenant(hide))
+		s.Less(s.a.Node.View.ToldTenants().Version, s.c.Node.View.ToldTenants().Version)
+		s.Net.Heal()
+		s.Sleep(5 * time.Second)
+		s.ErrorContains(s.Query(s.c, query.Request{Tenant: sim.Doomed, MaxTime: s.World.Now().UnixMilli()}), "unconfirmed")
+		s.heal()
+		s.Sleep(time.Minute)
+		s.NoError(s.DeleteTenant(undo))
+		s.whole(s.Hosts...)
+	}, patientControl, beforeTheFinish)
 }

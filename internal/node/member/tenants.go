@@ -55,7 +55,7 @@ func (v *View) Tenant(name string) *tenant.Rule {
 	rule := newest.Of(name)
 	switch {
 	case !newest.Stamped() && v.tenancy.eras.forked():
-		return rule.Suspended()
+		return rule.ForkedV6()
 	case !newest.Stamped():
 		return told.Of(name).OverhearingV6(rule)
 	case told.Has(rule.Commanded()):

@@ -81,7 +81,7 @@ func (a *Admin) Run(ctx context.Context, job Job, node quorum.NodeID) (Done, err
 	return *done, nil
 }
 
-func (a *Admin) serveJob(ctx context.Context, job *Job) (done *Done, err error) {
+func (a *Admin) doJob(ctx context.Context, job *Job) (done *Done, err error) {
 	if !a.cfg.View.Active() {
 		return nil, errors.New("the node is still starting, or is stopping")
 	}

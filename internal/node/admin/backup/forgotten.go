@@ -44,15 +44,20 @@ func (r *restoration) markForgotten(ctx context.Context) error {
 	if r.target.Lost == nil {
 		return nil
 	}
-	m := r.newMarker()
+	m, why := r.newMarker(), fmt.Sprintf("backup %s lists their loss", r.manifest.ID)
 	for _, gap := range r.manifest.Gaps {
 		if !gap.IsAcceptedLoss() {
 			continue
 		}
 		u := quorum.Unrestored{Keys: keysOf(gap.Writes, gap.Keys)}
 		for _, p := range r.timesOf(gap, math.MinInt64) {
-			for _, mark := range m.mark(u, p.MinTime, p.MaxTime, fmt.Sprintf("backup %s lists their loss", r.manifest.ID)) {
-				m.lacking = append(m.lacking, clipped([]quorum.Loss{mark}, r.unrecorded(gap, mark))...)
+			for _, mark := range m.mark(u, p.MinTime, p.MaxTime, why) {
+				marks := []quorum.Loss{mark}
+				// All doubts cover the same times of rule groups and limits, so only those of the rows tell this one from another.
+				if gap.Writes.IsEmpty() && !gap.Settled && !mark.IsLasting() && r.manifest.ID.MayHaveLasting() {
+					marks = append(marks, m.mark(u, quorum.Lasting.MinTime, quorum.Lasting.MaxTime, why)...)
+				}
+				m.lacking = append(m.lacking, clipped(marks, r.unrecorded(gap, mark))...)
 			}
 		}
 	}

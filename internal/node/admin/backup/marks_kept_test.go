@@ -47,3 +47,15 @@ func TestASiteThatWasPutBackLearnsOfItsLossesFromTheBackup(t *testing.T) {
 		s.True(slices.ContainsFunc(site.record.Losses, quorum.Loss.Unsettled))
 	})
 }
+
+func TestAnOlderDoubtDoesNotStandForOneThatASiteHasForgotten(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newCluster(threeDays...)
+		gap := query.Gap{Shard: extent.All, MaxTime: (firstDay + 1).End(), Cause: "an operator accepted their loss", Accepted: true}
+		site.doubts = []query.Lack{{Gap: gap}}
+		id, all := site.mustBackUp(), extent.Ranges{extent.All}
+		site.outline.Lost = &[]backup.Region{{Keys: all, Times: extent.Period{MaxTime: firstDay.End()}}, {Keys: all, Times: quorum.Lasting}}
+		site.mustRestore(id)
+		s.True(slices.ContainsFunc(site.record.Losses, quorum.Loss.Unsettled))
+	})
+}

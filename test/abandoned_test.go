@@ -1,6 +1,8 @@
 package test
 
 import (
+	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -43,4 +45,29 @@ func TestARequestThatArrivesLateUndoesNoLaterCommand(t *testing.T) {
 	listed, err := f.peers[0].Admin.Tenants(f.ctx, names...)
 	f.must(err)
 	require.Equal(t, "2d", listed.Tenants[0].Retention)
+}
+
+func TestAOneCallClientThatHangsUpOnAFrozenNodeChangesNothing(t *testing.T) {
+	f := start(t, harness.Config{}, uneven)
+	f.write(1)
+	f.must(f.victim.Pause())
+	for path, body := range map[string]string{
+		"/admin/v1/tenants/retention?tenant=acme&retention=1d":  "",
+		"/admin/v1/tenants/limits?tenant=acme&active_series=77": "",
+		"/prometheus/config/v1/rules/ns":                        "name: late\nrules: [{record: a, expr: vector(1)}]",
+	} {
+		req, err := http.NewRequestWithContext(f.ctx, http.MethodPost, f.victim.URL+path, strings.NewReader(body))
+		f.must(err)
+		req.Header.Set("X-Scope-OrgID", "acme")
+		conn, err := new(net.Dialer).DialContext(f.ctx, "tcp", req.Host)
+		f.must(err)
+		f.must(errors.Join(req.Write(conn), conn.Close()))
+	}
+	f.must(f.victim.Resume())
+	time.Sleep(2 * time.Second)
+	for path, change := range map[string]string{"/admin/v1/tenants?tenant=acme": `"1d"`, "/admin/v1/tenants/limits": "77", "/prometheus/config/v1/rules": "late"} {
+		status, text := f.as("acme", f.peers[0], path, "")
+		require.Equal(t, http.StatusOK, status, text)
+		require.NotContains(t, text, change)
+	}
 }

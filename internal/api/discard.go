@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/api/prom"
+	"github.com/corvane-telemetry/stemma/internal/sys/hangup"
 )
 
 // A server that closes a connection with part of a body unread resets it. The sender then sees a broken connection in
@@ -26,7 +26,7 @@ func discardBody(w http.ResponseWriter, r *http.Request) {
 	if r.ContentLength == 0 || readsToEnd(w, r) {
 		return
 	}
-	if c, ok := prom.Socket(r.Context()).(*headConn); ok {
+	if c, ok := hangup.Socket(r.Context()).(*headConn); ok {
 		c.Linger(discardTimeout)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/api/prom"
+	"github.com/corvane-telemetry/stemma/internal/sys/hangup"
 	"github.com/corvane-telemetry/stemma/internal/sys/linger"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -97,7 +98,7 @@ func (c *headConn) leaveTiers() {
 
 // holdingLongHead returns a request's connection if that has a place in a tier.
 func holdingLongHead(r *http.Request) *headConn {
-	c, ok := prom.Socket(r.Context()).(*headConn)
+	c, ok := hangup.Socket(r.Context()).(*headConn)
 	if !ok || r.ProtoMajor != 1 {
 		return nil
 	}
@@ -134,7 +135,7 @@ func ConnState(conn net.Conn, state http.ConnState) {
 
 // beginServing takes over a request whose head the server has accepted.
 func beginServing(r *http.Request) {
-	if c, ok := prom.Socket(r.Context()).(*headConn); ok {
+	if c, ok := hangup.Socket(r.Context()).(*headConn); ok {
 		c.Linger(0)
 	}
 }
@@ -153,7 +154,7 @@ func acceptHead(r *http.Request) *statusError {
 	if len(r.RequestURI) > headTiers[len(headTiers)-1].pastBytes {
 		return fail(http.StatusRequestEntityTooLarge, "the request exceeds the limit of %d bytes", prom.MaxRequestBytes)
 	}
-	if c, ok := prom.Socket(r.Context()).(*headConn); ok {
+	if c, ok := hangup.Socket(r.Context()).(*headConn); ok {
 		c.leaveTiers()
 	}
 	return nil

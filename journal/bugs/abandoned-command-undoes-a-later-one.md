@@ -8,5 +8,5 @@
   A command that changes nothing takes an epoch too, as does a restore that finds its marks in place, and an undo that finds no deletion. A request whose effect already holds succeeds, so a duplicate is no conflict.
 - **Rejected.** Sending the ids of `--all`: a lost zone can have more holes than a request has parameters.
 - **Cost.** One more call to a node and to control for each command. A command fails, and must be repeated, if control is rebuilt or moves the tenant's horizon between the two calls.
-- **Left.** For a client that makes one call, the node reads the basis on arrival. That covers a delay in the node or behind it, but not one before it. Nodes of 0.7.0 behave as they did.
+- **Left.** A client that makes one call has [less protection](one-call-clients.md). Nodes of 0.7.0 behave as they did.
 - **Tests.** `TestNoAbandonedCommandUndoesALaterOne` and the other stories of `abandoned_test.go`, with five planted bugs, and `TestARequestThatArrivesLateUndoesNoLaterCommand`.

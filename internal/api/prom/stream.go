@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/hangup"
 )
 
 // endBytes is how much of a record is held back. Without them, a line is not JSON, and a frame is shorter than it says.
@@ -77,7 +79,7 @@ func (s *recordStream) send(text []byte) error {
 
 // resetOnClose sets whether the kernel resets the connection when it is closed, if the protocol needs that.
 func (s *recordStream) resetOnClose(reset bool) {
-	socket, ok := Socket(s.r.Context()).(interface{ SetLinger(seconds int) error })
+	socket, ok := hangup.Socket(s.r.Context()).(interface{ SetLinger(seconds int) error })
 	if !ok || s.r.ProtoAtLeast(1, 1) {
 		return
 	}
@@ -88,11 +90,9 @@ func (s *recordStream) resetOnClose(reset bool) {
 	_ = socket.SetLinger(lingerSeconds) // fails only if the connection has gone
 }
 
-type socketKey struct{}
-
 // ConnContext is for the field of that name in an http.Server. It lets an export reach its socket.
 func ConnContext(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, socketKey{}, BeneathTLS(conn))
+	return hangup.WithSocket(ctx, BeneathTLS(conn))
 }
 
 // BeneathTLS returns the connection that carries conn, which may be conn itself.
@@ -100,11 +100,5 @@ func BeneathTLS(conn net.Conn) net.Conn {
 	if secure, ok := conn.(*tls.Conn); ok {
 		return secure.NetConn()
 	}
-	return conn
-}
-
-// Socket returns the connection that ConnContext has put in a request's context, beneath any TLS, or nil.
-func Socket(ctx context.Context) net.Conn {
-	conn, _ := ctx.Value(socketKey{}).(net.Conn)
 	return conn
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/hangup"
 )
 
 // A request can wait in a frozen node long after the operator has given it up. So a command takes two calls. The first
@@ -72,13 +74,15 @@ func checkAll(ctx context.Context, ids []string) error {
 	return nil
 }
 
-// routeCommand serves both calls of a command. For a client that makes only the second, the node makes the first.
+// routeCommand serves both calls of a command. For a client that makes only the second, the node makes the first,
+// and then goes on only if the client still waits.
 func routeCommand(mux *http.ServeMux, path string, prepare func(context.Context, *form) (Basis, error), serve func(context.Context, *form) (any, error)) {
 	routePrepare(mux, path, prepare)
 	mux.Handle("POST "+Prefix+path, serveJSON(func(ctx context.Context, f *form) (any, error) {
 		basis := Basis(optional(f, "basis", func(text string) (uint64, error) { return strconv.ParseUint(text, 10, 64) }))
 		if !f.Form.Has("basis") {
 			basis, f.err = prepare(ctx, f)
+			f.err = cmp.Or(f.err, hangup.Check(ctx))
 		}
 		if f.err != nil {
 			return nil, f.err

@@ -16,6 +16,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
+	"github.com/corvane-telemetry/stemma/internal/sys/hangup"
 )
 
 const (
@@ -139,6 +140,9 @@ func (r *Ruler) save(ctx context.Context, c *change, batches ...*rows.Batch) err
 	for _, batch := range batches {
 		if batch.Len() == 0 {
 			continue
+		}
+		if err := hangup.Check(ctx); err != nil { // its client may have made another change since
+			return err
 		}
 		if err := r.Writer.Write(ctx, batch); err != nil {
 			return fmt.Errorf("the change may not be saved, and can safely be sent again: %w", err)

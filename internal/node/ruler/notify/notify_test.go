@@ -91,3 +91,14 @@ func TestEachAlertmanagerGetsItsOwnLogin(t *testing.T) {
 	}, "/am-dr", "/am").Notify("shop", "up", firing(0, 1))
 	require.ElementsMatch(t, []string{"/am at /am/api/v2/alerts", "/am-dr at /am-dr/api/v2/alerts"}, []string{<-got, <-got})
 }
+
+func TestALongExpressionMakesNoLargeRequest(t *testing.T) {
+	var arrived atomic.Int64
+	notifierFor(t, func(_ http.ResponseWriter, r *http.Request) {
+		assert.Less(t, r.ContentLength, int64(512<<10))
+		var batch []any
+		assert.NoError(t, json.NewDecoder(r.Body).Decode(&batch))
+		arrived.Add(int64(len(batch)))
+	}, "").Notify("shop", strings.Repeat("x", 100_000), firing(0, 50))
+	require.Eventually(t, func() bool { return arrived.Load() == 50 }, time.Minute, 10*time.Millisecond)
+}

@@ -65,7 +65,8 @@ func (q *queue) forget(w *waiting) {
 }
 
 func (q *queue) take() (batch []*notifier.Alert) {
-	for left := q.own - batchBytes; len(batch) < batchAlerts && len(q.order) > 0 && q.own > left; q.order = q.order[1:] {
+	for size := int64(0); len(batch) < batchAlerts && len(q.order) > 0 && size < batchBytes; q.order = q.order[1:] {
+		size += q.order[0].bytes + int64(len(q.order[0].GeneratorURL)) // a request repeats the link
 		batch = append(batch, q.order[0].Alert)
 		q.forget(q.order[0])
 		q.order[0] = nil

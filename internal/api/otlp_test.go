@@ -171,3 +171,29 @@ func TestEveryRefusalOfOTLPIsAStatus(t *testing.T) {
 		require.NotEmpty(t, reason.GetMessage(), code)
 	}
 }
+
+func TestAnEmptyKeyInOTLPHidesNoField(t *testing.T) {
+	body := fmt.Appendf(nil, `{"":1,"resourceMetrics":[{"scopeMetrics":[{"metrics":[
+		{"name":"ratio","gauge":{"dataPoints":[{"asDouble":1,"timeUnixNano":"%d"}]}}]}]}]}`, now*1e6)
+	f := newFront(api.Config{})
+	requireReply(t, f.post("/otlp/v1/metrics", body, "Content-Type", "application/json"), http.StatusOK)
+	require.Equal(t, []rowstest.Row{row(now, "ratio")}, f.saved)
+}
+
+func TestStreamsThatDifferOnlyInATypeShareNoSeries(t *testing.T) {
+	request, f := pmetric.NewMetrics(), newFront(api.Config{})
+	scope := newScope(request)
+	plain := addGauge(scope, "calls", "code", "200")
+	plain.SetIntValue(1)
+	numbered := addGauge(scope, "calls")
+	numbered.Attributes().PutInt("code", 200)
+	numbered.SetIntValue(2)
+	sum := scope.Metrics().AppendEmpty()
+	sum.SetName("calls")
+	sum.SetEmptySum().SetAggregationTemporality(pmetric.AggregationTemporalityCumulative)
+	summed := sum.Sum().DataPoints().AppendEmpty()
+	plain.CopyTo(summed)
+	summed.SetIntValue(3)
+	f.postOTLP(t, request)
+	require.Equal(t, []rowstest.Row{row(now, "calls", "code", "200")}, f.saved)
+}

@@ -41,6 +41,16 @@ func (s stream) andAttributes(sorted []labels.Label) stream {
 	return s
 }
 
+// andTypes tells the number 200 from the text "200", in whatever order the attributes are.
+func (s stream) andTypes(attributes pcommon.Map) stream {
+	for key, value := range attributes.All() {
+		if kind := value.Type(); kind != pcommon.ValueTypeStr && kind != pcommon.ValueTypeEmpty {
+			s += stream(kind).and(key)
+		}
+	}
+	return s
+}
+
 func namingOf(resource pcommon.Resource) naming {
 	has := func(key string) bool {
 		value, ok := resource.Attributes().Get(key)

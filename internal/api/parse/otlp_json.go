@@ -29,7 +29,8 @@ func respell(text []byte) []byte {
 		name, value := fields.View(text[key[0]:key[1]]), text[at:]
 		switch {
 		case key[0] < copied:
-		case value[0] == 'n': // a null is a field that is not set, so it gets a name that the decoder skips
+		// A null is a field that is not set, and the decoder takes an empty key for the object's end. Both get a name that it skips.
+		case value[0] == 'n' || name == "":
 			replace(key[0], key[1], []byte("x"))
 		case value[0] == '"' && spells(name, "bytes_value"):
 			if encoded, _, _ := bytes.Cut(value[1:], []byte(`"`)); !bytes.Contains(encoded, []byte(`\`)) {

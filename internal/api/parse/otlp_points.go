@@ -66,7 +66,7 @@ func addPoints[P point](
 	if err == nil {
 		t.addMetricMetadata(name, m)
 	}
-	ofMetric := t.ofScope.and(m.Name(), m.Unit())
+	ofMetric := t.ofScope.and(m.Name(), m.Unit(), m.Type().String())
 	var add func(p P, mayWait bool)
 	add = func(p P, mayWait bool) {
 		if t.err = cmp.Or(t.err, t.ctx.Err()); t.err != nil {
@@ -89,7 +89,7 @@ func addPoints[P point](
 // readAttributes makes p the current point, and reports whether one of its attributes only repeats a label of its source.
 func (t *translator) readAttributes(ofMetric stream, p point) (repeats bool) {
 	sent := sortedAttributes(t.attributes[:0], p.Attributes())
-	t.ofPoint = ofMetric.andAttributes(sent)
+	t.ofPoint = ofMetric.andAttributes(sent).andTypes(p.Attributes())
 	t.attributes = t.toLabels(sent, "")
 	t.mergeLabels()
 	return len(t.merged) < len(t.source)+len(t.attributes)

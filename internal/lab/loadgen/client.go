@@ -196,6 +196,7 @@ func (c *Client) Export(ctx context.Context, base, tenant, selector string, minT
 			if bytes.HasPrefix(lines.Bytes(), []byte(`{"error":`)) {
 				return fmt.Errorf("the export failed partway: %.500s", lines.Bytes())
 			}
+			clear(s.Values) // a null leaves what was there
 			s = Series{Times: s.Times[:0], Values: s.Values[:0]}
 			if err := jsoniter.Unmarshal(lines.Bytes(), &s); err != nil || len(s.Times) != len(s.Values) {
 				return errors.Join(lines.Err(), fmt.Errorf("unreadable line in an export: %.200s", lines.Bytes()))

@@ -1,8 +1,10 @@
 package notify_test
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -101,4 +103,29 @@ func TestALongExpressionMakesNoLargeRequest(t *testing.T) {
 		arrived.Add(int64(len(batch)))
 	}, "").Notify("shop", strings.Repeat("x", 100_000), firing(0, 50))
 	require.Eventually(t, func() bool { return arrived.Load() == 50 }, time.Minute, 10*time.Millisecond)
+}
+
+func TestARedirectDeliversTheAlertsOrIsAFailure(t *testing.T) {
+	for _, code := range []int{http.StatusMovedPermanently, http.StatusFound, http.StatusPermanentRedirect} {
+		var arrived atomic.Int64
+		n := notifierFor(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/new" {
+				http.Redirect(w, r, "/new", code)
+			} else if r.ContentLength > 0 {
+				arrived.Add(1)
+			}
+		}, "")
+		logged, log := io.Pipe()
+		n.Log = slog.New(slog.NewTextHandler(log, nil))
+		n.Notify("shop", "up", firing(0, 1))
+		if code == http.StatusPermanentRedirect {
+			require.Eventually(t, func() bool { return arrived.Load() == 1 }, time.Minute, 10*time.Millisecond)
+			continue
+		}
+		silence := time.AfterFunc(20*time.Second, func() { _ = log.Close() })
+		line, err := bufio.NewReader(logged).ReadString('\n')
+		silence.Stop()
+		require.NoError(t, err, "the loss is not reported")
+		require.Contains(t, line, http.StatusText(code))
+	}
 }

@@ -80,6 +80,20 @@ func (s *Shares) NewHalves(all int) *Places {
 	return p
 }
 
+// NewHalvesWithSpares is NewHalves with as many places again, each for a tenant that holds no other.
+// So two tenants that keep their halves for long do not hold up a third.
+func (s *Shares) NewHalvesWithSpares(all int) *Places {
+	p := s.NewHalves(all)
+	halves := p.rule
+	p.rule = func(standing Standing, own, counted int) verdict {
+		if own == 0 && counted < 2*all {
+			return granted
+		}
+		return halves(standing, own, counted)
+	}
+	return p
+}
+
 // NewSingle returns one place.
 func (s *Shares) NewSingle() *Places { return s.NewPlaces(1, Most{Alone: 1, Light: 1, Heavy: 1}) }
 

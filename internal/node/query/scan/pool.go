@@ -26,7 +26,7 @@ var errBusy = errors.New("too many reads at once")
 
 // pool shares a node's processors and memory among its scans. A quarter of the processors
 // is never lent, so that writes and small queries do not queue behind a large one.
-// While several tenants are present, each may have half of the places.
+// While several tenants are present, each may have half of the places, and one that has none gets a spare.
 type pool struct {
 	rt           sched.Runtime
 	large, small *pace.Places
@@ -45,7 +45,7 @@ type pool struct {
 
 func newPool(rt sched.Runtime, shares *pace.Shares, workers int, class *memory.Class) *pool {
 	c := &pool{rt: rt, places: max(minScans, scansPerWorker*workers), budget: newBudget(rt, class), byTenant: map[string]int{}}
-	c.large, c.small = shares.NewHalves(largeScans), shares.NewHalves(c.places)
+	c.large, c.small = shares.NewHalves(largeScans), shares.NewHalvesWithSpares(c.places)
 	c.long = shares.NewSingle()
 	c.idle.Store(int32(workers - 1 - workers/4))
 	return c

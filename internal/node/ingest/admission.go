@@ -107,6 +107,7 @@ func (r *Router) await(ctx context.Context, t *ticket, mayWait bool) error {
 	if t.door, _ = r.door.TakeWithin(ctx, t.tenant, patience); !t.door.Held() {
 		return ErrOverShare
 	}
+	a.window.narrowed.Store(r.cfg.Store.ReadsAwaitReplay())
 	in := a.enter(t, r.rt.Uptime(), mayWait)
 	if !in && t.admitted != nil {
 		r.rt.Wait(ctx, t.admitted, max(deadline-r.rt.Uptime(), 0))

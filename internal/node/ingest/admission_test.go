@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched/schedtest"
 )
 
@@ -23,7 +24,7 @@ type door struct {
 func atDoor(t *testing.T, test func(door)) {
 	synctest.Test(t, func(t *testing.T) {
 		counter := prometheus.NewCounter(prometheus.CounterOpts{Name: "unused"})
-		r := &Router{admission: newAdmission(), shed: counter, givenUp: counter}
+		r := &Router{cfg: Config{Store: new(store.Store)}, admission: newAdmission(), shed: counter, givenUp: counter}
 		r.rt = schedtest.InBubble()
 		test(door{r, t})
 	})

@@ -3,6 +3,7 @@ package ingest
 import (
 	"container/list"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/latency"
@@ -26,6 +27,8 @@ const (
 	requestRows = 32
 	// fewRequests under way are no queue, however slow they are, as while many shards move.
 	fewRequests = 24
+	// narrowRequests are under way while the window is narrowed.
+	narrowRequests = 4
 	// stuckAfter is the age at which a request that a later one has overtaken no longer takes room.
 	stuckAfter = 2 * windowTime
 )
@@ -56,6 +59,8 @@ type window struct {
 	// carried is the most cost under way with which a request has lately taken no longer than alone, and carriedAt when that was saved.
 	carried   int
 	carriedAt time.Duration
+	// narrowed says that reads wait for the node to replay its log, each step of which would queue behind a whole window.
+	narrowed atomic.Bool
 }
 
 func (t *ticket) cost() int { return t.rows + requestRows }
@@ -92,6 +97,9 @@ func (w *window) proven(now time.Duration) float64 {
 // hasRoom reports whether a request of a tenant may begin.
 func (w *window) hasRoom(tenant string, now time.Duration) bool {
 	w.age(now)
+	if w.narrowed.Load() {
+		return w.tickets.Len() < narrowRequests
+	}
 	size := w.saved * w.stretch()
 	if w.isSlow() {
 		size = max(min(size, w.ceiling), w.proven(now))

@@ -81,12 +81,15 @@ func (s *Store) cut(chosen func(*dayHead) bool) {
 }
 
 // flushContext labels a flush. One runs at a time, so it is as urgent as any that waits for it,
-// and once memory is short it is about to block writes.
+// and once memory is short it is about to block writes. When half of the rest has gone too, it stops giving way to them.
 func (s *Store) flushContext(ctx context.Context) context.Context {
-	return s.cfg.Budget.ForChanging(ctx, func() pace.Class {
+	var nearlyFull atomic.Bool
+	return s.cfg.Budget.ForAwaited(ctx, func() pace.Class {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.headBytes >= s.shortBytes() {
+		short := s.shortBytes()
+		nearlyFull.Store(s.headBytes >= short+(s.cfg.MaxHeadBytes-short)/2)
+		if s.headBytes >= short {
 			return pace.Blocking
 		}
 		class := pace.Flush
@@ -94,7 +97,7 @@ func (s *Store) flushContext(ctx context.Context) context.Context {
 			class = min(class, waiting)
 		}
 		return class
-	})
+	}, nearlyFull.Load)
 }
 
 // runIndexer moves queued batches into their heads' columns, where they take

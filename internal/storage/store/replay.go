@@ -63,7 +63,7 @@ func (s *Store) counts(e *segment.Entry) bool {
 // replay decodes the planned writes into heads. It also learns the labels of
 // flushed writes, so that the segments can serve wants.
 func (s *Store) replay(ctx context.Context, jobs []replayJob) {
-	ctx = s.cfg.Budget.ForChanging(ctx, s.replayClass)
+	ctx = s.cfg.Budget.ForAwaited(ctx, s.replayClass, s.replayIsAwaited)
 	failures := sched.Each(s.rt, len(jobs), s.cfg.Workers, func(i int) error { return s.replaySegment(ctx, jobs[i]) })
 	if ctx.Err() != nil {
 		return
@@ -197,15 +197,16 @@ func (s *Store) addWave(ctx context.Context, seg *logSegment, wave []replayed) {
 	}
 }
 
-// replayClass makes replay as urgent as a flush, until a query or a peer waits for it.
+// replayClass makes replay as urgent as a flush, until it is awaited.
 func (s *Store) replayClass() pace.Class {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.replayWaiting > 0 {
+	if s.replayIsAwaited() {
 		return pace.Blocking
 	}
 	return pace.Flush
 }
+
+// replayIsAwaited reports whether a query or a peer waits for replay.
+func (s *Store) replayIsAwaited() bool { return s.replayWaiting.Load() > 0 }
 
 // Replayed reports whether every held write in the keys and days can be read.
 func (s *Store) Replayed(keys extent.Range, from, to extent.Day) bool {
@@ -224,8 +225,8 @@ func (s *Store) awaitReplay(ctx context.Context, keys extent.Range, from, to ext
 
 // await waits for something that replay brings about, unless the store closes first.
 func (s *Store) await(ctx context.Context, done func() bool) error {
-	s.locked(func() { s.replayWaiting++ })
-	defer s.locked(func() { s.replayWaiting-- })
+	s.replayWaiting.Add(1)
+	defer s.replayWaiting.Add(-1)
 	var stopped bool
 	err := s.drained.Until(ctx, s.rt, func() bool {
 		s.locked(func() { stopped = s.state != running })

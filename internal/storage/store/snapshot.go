@@ -43,11 +43,16 @@ func (s *Store) Snapshot(keys extent.Range, from, to extent.Day) *Snapshot {
 	s.cfg.Budget.Queried()
 	if !s.Replayed(keys, from, to) {
 		ctx, cancel := s.rt.WithTimeout(context.Background(), replayPatience)
+		s.readsWaiting.Add(1)
 		_ = s.awaitReplay(ctx, keys, from, to)
+		s.readsWaiting.Add(-1)
 		cancel()
 	}
 	return s.snapshot(keys, from, to, true)
 }
+
+// ReadsAwaitReplay reports whether a Snapshot is waiting for the log.
+func (s *Store) ReadsAwaitReplay() bool { return s.readsWaiting.Load() > 0 }
 
 // SnapshotParts is Snapshot without the heads. It neither waits for replay nor hurries it.
 func (s *Store) SnapshotParts(keys extent.Range, from, to extent.Day) *Snapshot {

@@ -143,8 +143,9 @@ type Store struct {
 	// flushesWaiting has the class of each call that waits for a flush, and replayWaiting counts those that need replay.
 	flushesWaiting []pace.Class
 	// restDue is the uptime until which more pieces of heads are expected.
-	restDue       time.Duration
-	replayWaiting int
+	restDue time.Duration
+	// replayWaiting counts all that wait for replay, and readsWaiting the snapshots among them.
+	replayWaiting, readsWaiting atomic.Int64
 }
 
 type state uint8

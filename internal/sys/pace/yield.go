@@ -20,11 +20,26 @@ var patience = [classes]time.Duration{
 // A call usually costs a tenth of a microsecond. Compute, Write and ReaderAt begin with one.
 func Yield(ctx context.Context) {
 	if l := labelOf(ctx); l != nil {
-		l.Yield(Class(l.lastClass.Load()))
+		l.giveWay(Class(l.lastClass.Load()))
 	}
 }
 
-// Yield is the same for work that has no context.
+// ForAwaited is ForChanging for work that requests may have to wait for. While awaited says so, it gives way to nothing:
+// beside thousands of requests, each slice would wait for all of them. It calls awaited at every Yield.
+func (b *Budget) ForAwaited(ctx context.Context, class func() Class, awaited func() bool) context.Context {
+	if ctx = b.ForChanging(ctx, class); b != nil {
+		labelOf(ctx).awaited = awaited
+	}
+	return ctx
+}
+
+func (l *label) giveWay(class Class) {
+	if l.awaited == nil || !l.awaited() {
+		l.Yield(class)
+	}
+}
+
+// Yield is the function of that name, for work that has no context.
 func (b *Budget) Yield(class Class) {
 	if b != nil && b.givesWay(class) {
 		b.cfg.Runtime.GiveWay(patience[class])
@@ -50,7 +65,7 @@ func (b *Budget) givesWay(class Class) bool {
 func (l *label) beginStep() Class {
 	class := l.class()
 	l.lastClass.Store(uint32(class))
-	l.Yield(class)
+	l.giveWay(class)
 	return class
 }
 

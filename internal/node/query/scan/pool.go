@@ -36,6 +36,7 @@ type pool struct {
 	places int
 	idle   atomic.Int32
 	budget *memory.Queue
+	claims *claims
 
 	mu sync.Mutex
 	// scans counts those that run or wait. No entry of byTenant is 0.
@@ -46,7 +47,7 @@ type pool struct {
 func newPool(rt sched.Runtime, shares *pace.Shares, workers int, class *memory.Class) *pool {
 	c := &pool{rt: rt, places: max(minScans, scansPerWorker*workers), budget: newBudget(rt, class), byTenant: map[string]int{}}
 	c.large, c.small = shares.NewHalves(largeScans), shares.NewHalvesWithSpares(c.places)
-	c.long = shares.NewSingle()
+	c.long, c.claims = shares.NewSingle(), newClaims(shares)
 	c.idle.Store(int32(workers - 1 - workers/4))
 	return c
 }

@@ -14,10 +14,12 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched/schedtest"
 )
 
+const scanBytes = 1 << 30
+
 func TestTwoTenantsDoNotKeepEveryScanFromTheOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		rt := schedtest.InBubble()
-		scans := newPool(rt, pace.NewShares(rt, 2), 2, (*memory.Pool)(nil).Class("scans", 1<<30))
+		scans := newPool(rt, pace.NewShares(rt, 2), 2, (*memory.Pool)(nil).Class("scans", scanBytes))
 		admitted := func(tenant string) (count int) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 			defer cancel()
@@ -33,5 +35,33 @@ func TestTwoTenantsDoNotKeepEveryScanFromTheOthers(t *testing.T) {
 			require.Equal(t, 1, admitted(strconv.Itoa(i)))
 		}
 		require.Zero(t, admitted("past the spares"))
+	})
+}
+
+func TestATenantsScansLeaveMemoryForTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rt := schedtest.InBubble()
+		scans := newPool(rt, pace.NewShares(rt, 2), 2, (*memory.Pool)(nil).Class("scans", scanBytes))
+		var releases []func()
+		reserved := func(tenant string, bytes int64) (count int) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			defer cancel()
+			for ; ; count++ {
+				release, err := scans.reserve(ctx, tenant, bytes)
+				if err != nil {
+					return count
+				}
+				releases = append(releases, release)
+			}
+		}
+		require.Equal(t, 4, reserved("first", scanBytes/8))
+		require.Equal(t, 2, reserved("second", scanBytes/8))
+		require.Equal(t, 1, reserved("third", scanBytes/8))
+		require.Equal(t, 8, reserved("first", scanBytes/smallShare))
+		for _, release := range releases {
+			release()
+		}
+		require.Empty(t, scans.claims.byTenant)
+		require.Equal(t, 1, reserved("first", 2*scanBytes), "one scan may have any size")
 	})
 }

@@ -53,10 +53,11 @@ func (sc *scan) sweep(ctx context.Context, keys extent.Range) *Page {
 	if sc.borrowed != nil {
 		bytes += sc.borrowed.lentBytes
 	}
-	if sc.pool.budget.Wait(ctx, bytes) != nil {
+	release, err := sc.pool.reserve(ctx, sc.place.tenant, bytes)
+	if err != nil {
 		return &Page{}
 	}
-	defer sc.pool.budget.Release(bytes)
+	defer release()
 	sc.eachSource(func(src *source) {
 		if len(src.blocks) == 0 || sc.abandoned(ctx) {
 			return

@@ -144,7 +144,7 @@ The collapse of that first attempt needs no patch, because a tenant that is alon
 | 1 | 1.1 M | Heads filled, and writes got a 503. A flush of half a million series took 21 to 40 s. |
 | 1, on release 0.6.0 | 0.4 M | Writes got a 503 too. |
 
-These are single runs on shared cores. The flush probably gets too little of the processor beside requests that will only be refused. This is not mended.
+These are single runs on shared cores. The flush probably gets too little of the processor beside requests that will only be refused. That [was so, and is mended](bugs/bulk-load-starves-its-flush.md).
 
 ## What it cost
 

@@ -48,6 +48,11 @@ func (s *Store) Append(writes []rows.Write) *Commit {
 
 func (s *Store) headsFull() bool { return s.pipeline.Bytes()+s.headBytes >= s.cfg.MaxHeadBytes }
 
+// noteFullness follows every change of headBytes.
+func (s *Store) noteFullness() {
+	s.nearlyFull.Store(s.headBytes >= s.cfg.MaxHeadBytes-s.cfg.MaxHeadBytes/4)
+}
+
 // HeadsFull reports whether writes are refused until a flush has made room.
 func (s *Store) HeadsFull() (full bool) {
 	s.locked(func() { full = s.headsFull() })
@@ -167,6 +172,7 @@ func (s *Store) addToHead(segment uint64, e *segment.Entry, batch *rows.Packed) 
 
 	bytes := batch.Bytes()
 	s.headBytes, s.unindexedBytes = s.headBytes+bytes, s.unindexedBytes+bytes
+	s.noteFullness()
 	share := s.cfg.MaxHeadBytes / 8
 	if s.unindexedBytes >= min(indexBytes, share, max(share/indexGrowth, leastIndexBytes)) {
 		s.wakeIndexer.Notify()

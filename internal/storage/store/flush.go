@@ -81,15 +81,12 @@ func (s *Store) cut(chosen func(*dayHead) bool) {
 }
 
 // flushContext labels a flush. One runs at a time, so it is as urgent as any that waits for it,
-// and once memory is short it is about to block writes. When half of the rest has gone too, it stops giving way to them.
+// and once memory is short it is about to block writes. Once the heads are nearly full, it stops giving way to them.
 func (s *Store) flushContext(ctx context.Context) context.Context {
-	var nearlyFull atomic.Bool
 	return s.cfg.Budget.ForAwaited(ctx, func() pace.Class {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		short := s.shortBytes()
-		nearlyFull.Store(s.headBytes >= short+(s.cfg.MaxHeadBytes-short)/2)
-		if s.headBytes >= short {
+		if s.headBytes >= s.shortBytes() {
 			return pace.Blocking
 		}
 		class := pace.Flush
@@ -97,7 +94,7 @@ func (s *Store) flushContext(ctx context.Context) context.Context {
 			class = min(class, waiting)
 		}
 		return class
-	}, nearlyFull.Load)
+	}, s.nearlyFull.Load)
 }
 
 // runIndexer moves queued batches into their heads' columns, where they take
@@ -115,7 +112,11 @@ func (s *Store) runIndexer(ctx context.Context) {
 			heads, backlog, s.unindexedBytes = s.allHeads(), int(s.unindexedBytes/indexBytes), 0
 		})
 		_ = sched.Each(s.rt, len(heads), s.cfg.Budget.IndexingWidth(backlog), func(i int) error {
-			heads[i].Tidy(func() { s.cfg.Budget.Yield(class) })
+			heads[i].Tidy(func() {
+				if !s.nearlyFull.Load() { // a flush begins only once they are recounted
+					s.cfg.Budget.Yield(class)
+				}
+			})
 			return nil
 		})
 		s.locked(s.recountHeads)
@@ -149,6 +150,7 @@ func (s *Store) recountHeads() {
 			s.wakeFlusher.Notify()
 		}
 	}
+	s.noteFullness()
 	if s.headBytes >= s.cfg.MaxHeadBytes/2 {
 		s.wakeFlusher.Notify()
 	}

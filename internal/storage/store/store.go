@@ -146,6 +146,8 @@ type Store struct {
 	restDue time.Duration
 	// replayWaiting counts all that wait for replay, and readsWaiting the snapshots among them.
 	replayWaiting, readsWaiting atomic.Int64
+	// nearlyFull says that writes will soon be refused unless a flush ends.
+	nearlyFull atomic.Bool
 }
 
 type state uint8

@@ -14,14 +14,17 @@ import (
 
 // selector is one of a query's.
 type selector struct {
-	matchers []*labels.Matcher
-	guarded  pattern.Selector
+	// matchers are not compiled, since that can take thousands of times the memory of their text.
+	matchers []labels.Matcher
+	// query is the same for all the selectors of one query.
+	query *byte
 	// reach is how far back from the query's time it looks, in milliseconds, beside the lookback.
 	reach int64
 }
 
 func selectorsOf(expr parser.Expr) (selectors []selector) {
 	const always = math.MaxInt64 / 2
+	query := new(byte)
 	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
 		vector, ok := node.(*parser.VectorSelector)
 		if !ok {
@@ -36,7 +39,10 @@ func selectorsOf(expr parser.Expr) (selectors []selector) {
 				back, unknown = back+n.Range+n.OriginalOffset, unknown || n.Timestamp != nil || n.RangeExpr != nil || n.OriginalOffsetExpr != nil
 			}
 		}
-		s := selector{vector.LabelMatchers, pattern.GuardAll(vector.LabelMatchers), back.Milliseconds()}
+		s := selector{query: query, reach: back.Milliseconds()}
+		for _, m := range vector.LabelMatchers {
+			s.matchers = append(s.matchers, labels.Matcher{Type: m.Type, Name: m.Name, Value: m.Value})
+		}
 		if unknown {
 			s.reach = always
 		}
@@ -47,13 +53,33 @@ func selectorsOf(expr parser.Expr) (selectors []selector) {
 }
 
 func (s selector) hasName() bool {
-	return slices.ContainsFunc(s.matchers, func(m *labels.Matcher) bool {
+	return slices.ContainsFunc(s.matchers, func(m labels.Matcher) bool {
 		return m.Name == rows.MetricName && (m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp)
 	})
 }
 
 // matching runs a tenant's matchers in its turn. Once that has been stopped, everything counts as a match.
-type matching struct{ pay pattern.Pay }
+type matching struct {
+	pay  pattern.Pay
+	last *compiledMatchers
+}
+
+// compiledMatchers has those of one query at a time.
+type compiledMatchers struct {
+	query *byte
+	all   map[*labels.Matcher]pattern.Selector
+}
+
+func (c *compiledMatchers) of(s selector, i int) pattern.Selector {
+	if c.query != s.query {
+		*c = compiledMatchers{s.query, map[*labels.Matcher]pattern.Selector{}}
+	}
+	m := &s.matchers[i]
+	if c.all[m] == nil {
+		c.all[m] = pattern.Selector{pattern.Guard(labels.MustNewMatcher(m.Type, m.Name, m.Value))} // the parser has compiled it before
+	}
+	return c.all[m]
+}
 
 func (g *group) match(ctx context.Context, f func(matching)) {
 	turn := g.r.Shares.Turn(g.Tenant)
@@ -62,20 +88,30 @@ func (g *group) match(ctx context.Context, f func(matching)) {
 	f(matching{func(int) error {
 		turn.Yield(ctx)
 		return ctx.Err()
-	}})
+	}, new(compiledMatchers)})
 }
 
-func (m matching) holds(s pattern.Selector, valueOf func(string) string) bool {
+// holds reports whether one of a selector's matchers takes a value.
+func (m matching) holds(s selector, i int, value string) bool {
 	if m.pay(0) != nil {
 		return true
 	}
-	matches, err := s.Matches(valueOf, m.pay)
+	matches, err := m.last.of(s, i).Matches(func(string) string { return value }, m.pay)
 	return matches || err != nil
+}
+
+func (m matching) allHold(s selector, set labels.Labels) bool {
+	for i := range slices.Backward(s.matchers) { // the parser puts the metric's name last
+		if !m.holds(s, i, set.Get(s.matchers[i].Name)) {
+			return false
+		}
+	}
+	return true
 }
 
 // mayRead reports whether a selector may match a series that a rule writes.
 func (m matching) mayRead(s selector, o output) bool {
-	for i, matcher := range s.matchers {
+	for i, matcher := range slices.Backward(s.matchers) {
 		values := o.metrics
 		if matcher.Name != rows.MetricName {
 			value, fixed := o.fixed[matcher.Name]
@@ -83,7 +119,7 @@ func (m matching) mayRead(s selector, o output) bool {
 				continue
 			}
 		}
-		if !slices.ContainsFunc(values, func(value string) bool { return m.holds(s.guarded[i:i+1], func(string) string { return value }) }) {
+		if !slices.ContainsFunc(values, func(value string) bool { return m.holds(s, i, value) }) {
 			return false
 		}
 	}
@@ -104,7 +140,7 @@ func (m matching) reach(selectors []selector, o output) (reach int64, reads bool
 func (m matching) selects(r *rule, sets ...seriesSet) bool {
 	for _, set := range sets {
 		for _, key := range set.keys() {
-			if slices.ContainsFunc(r.selectors, func(s selector) bool { return m.holds(s.guarded, set[key].Get) }) {
+			if slices.ContainsFunc(r.selectors, func(s selector) bool { return m.allHold(s, set[key]) }) {
 				return true
 			}
 		}

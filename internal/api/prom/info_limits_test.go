@@ -18,6 +18,10 @@ func TestTheWholeFilterOfInfoIsBounded(t *testing.T) {
 	for _, filter := range []string{`a=~"` + strings.Repeat("(a?|b*)", 200) + `"`, strings.Repeat(`a=~"(a?|b*)",`, 200)} {
 		f.fails("query?time=0&query=info(up, {"+filter+"})", http.StatusBadRequest, "1024 terms")
 	}
+	for _, choices := range []string{`a.|b.|`, `a[xy]|b[xy]|`, `a\\d|b\\d|`, `^a|b$|`} {
+		f.fails(`query?time=0&query=info(up, {a=~"`+strings.Repeat(choices, 300)+`"})`, http.StatusBadRequest, "1024 terms")
+	}
+	f.answers(`query?time=0&query=info(up, {version=~"^(`+strings.Repeat(`v1\\.2|`, 1000)+`old)$"})`, `"version":"old"`)
 	f.answers(`query?time=0&query=info(up, {version=~"(`+strings.Repeat("other|", 1000)+`old)"})`, `"version":"old"`)
 }
 

@@ -6,6 +6,7 @@ import (
 	"regexp/syntax"
 	"strings"
 	"sync"
+	"unicode"
 
 	"github.com/prometheus/prometheus/model/labels"
 )
@@ -38,6 +39,16 @@ func Guard(m *labels.Matcher) Matcher {
 
 // isList reports whether an expression is at most one choice among words, so that no value takes it long.
 func isList(expr string) bool {
+	expr = strings.TrimSuffix(strings.TrimPrefix(expr, "^"), "$")
+	for i := 0; i < len(expr); i++ {
+		if expr[i] == '\\' {
+			if i++; i < len(expr) && unicode.IsLetter(rune(expr[i])) {
+				return false
+			}
+		} else if strings.IndexByte(".[^$", expr[i]) >= 0 {
+			return false
+		}
+	}
 	return !strings.ContainsAny(expr, "*+?{") && strings.Count(expr, "(") <= 1
 }
 

@@ -218,7 +218,9 @@ func (s *server) post(w http.ResponseWriter, r *http.Request) error {
 		prepare: func() (ruler.Ticket, error) {
 			return s.ruler.PreparePut(ctx, id.Tenant, id.Namespace, file.Groups, most)
 		},
-		finish: func(t ruler.Ticket) error { return s.ruler.FinishPut(ctx, id.Tenant, id.Namespace, file.Groups, t) },
+		finish: func(t ruler.Ticket) error {
+			return s.ruler.FinishPut(ctx, id.Tenant, id.Namespace, file.Groups, most, t)
+		},
 	}.serve(w, r)
 }
 

@@ -141,8 +141,8 @@ func TestAnAbandonedChangeOfGroupsOrLimitsUndoesNoLaterOne(t *testing.T) {
 				want = later
 			}
 			l.do(func(ctx context.Context, r *ruler.Ruler) error {
-				l.Error(r.FinishPut(ctx, sim.Ruled, "one", groupOf("g", "unannounced"), ticket))
-				return r.FinishPut(ctx, sim.Ruled, "one", groupOf("g", "slow"), ticket)
+				l.Error(r.FinishPut(ctx, sim.Ruled, "one", groupOf("g", "unannounced"), 5, ticket))
+				return r.FinishPut(ctx, sim.Ruled, "one", groupOf("g", "slow"), 5, ticket)
 			})
 			l.has("one/g " + want)
 		}
@@ -166,6 +166,22 @@ func TestAnAbandonedChangeOfGroupsOrLimitsUndoesNoLaterOne(t *testing.T) {
 		l.NoError(limits.Set(l.b))
 		l.NoError(late())
 		l.NoError(limits.Check(l.c))
+	})
+}
+
+func TestTicketsDoNotPassTheLimitOnGroups(t *testing.T) {
+	playLibrary(t, func(l library) {
+		l.do(func(ctx context.Context, r *ruler.Ruler) error {
+			g := groupOf("g", "up")
+			first, err := r.PreparePut(ctx, sim.Ruled, "one", g, 1)
+			l.NoError(err)
+			second, err := r.PreparePut(ctx, sim.Ruled, "two", g, 1)
+			l.NoError(r.FinishPut(ctx, sim.Ruled, "one", g, 1, first))
+			l.NoError(r.FinishPut(ctx, sim.Ruled, "one", g, 1, first), "a repeat adds nothing")
+			l.ErrorIs(r.FinishPut(ctx, sim.Ruled, "two", g, 1, second), ruler.ErrTooManyGroups)
+			return err
+		})
+		l.has("one/g up")
 	})
 }
 

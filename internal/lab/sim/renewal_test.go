@@ -18,7 +18,7 @@ func (l library) putInTwoCalls(expr string) (versions int) {
 		if versions = ticket.Groups; err != nil || versions == 0 {
 			return err
 		}
-		return r.FinishPut(ctx, sim.Ruled, "one", groupOf("g", expr), ticket)
+		return r.FinishPut(ctx, sim.Ruled, "one", groupOf("g", expr), 1, ticket)
 	})
 	return versions
 }

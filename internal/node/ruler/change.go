@@ -177,12 +177,13 @@ func (r *Ruler) planPut(ctx context.Context, tenant, namespace string, groups []
 	if err != nil {
 		return nil, err
 	}
-	var live, recent, added, changed int
+	if err := checkRoom(c.heads, namespace, groups, maxGroups); err != nil {
+		return nil, err
+	}
+	var recent, changed int
 	latest := map[ID]head{}
 	for _, h := range c.heads {
-		if latest[h.ID], recent = h, recent+h.recent; !h.version.deleted() {
-			live++
-		}
+		latest[h.ID], recent = h, recent+h.recent
 	}
 	texts, olds := make([]string, len(groups)), make([]head, len(groups))
 	for i, g := range groups {
@@ -197,9 +198,6 @@ func (r *Ruler) planPut(ctx context.Context, tenant, namespace string, groups []
 		return nil, err
 	}
 	for i, h := range olds {
-		if h.version.deleted() {
-			added++
-		}
 		if texts[i] == oldTexts[i] {
 			c.repeat(h, texts[i])
 		} else {
@@ -207,13 +205,29 @@ func (r *Ruler) planPut(ctx context.Context, tenant, namespace string, groups []
 			changed++
 		}
 	}
-	switch most, stored := changesPerGroup*maxGroups, c.updates.Len(); {
-	case added > 0 && live+added > maxGroups:
-		return nil, fmt.Errorf("%w: the tenant would have %d, over the limit rule_groups=%d", ErrTooManyGroups, live+added, maxGroups)
-	case changed > 0 && recent+changed > most, stored > 0 && recent+stored > 2*most: // a text that is stored again has room beyond the limit
+	most, stored := changesPerGroup*maxGroups, c.updates.Len()
+	if changed > 0 && recent+changed > most || stored > 0 && recent+stored > 2*most { // a text that is stored again has room beyond the limit
 		return nil, fmt.Errorf("%w: the limit is %d in a day, which is %d times rule_groups", ErrTooManyChanges, most, changesPerGroup)
 	}
 	return c, nil
+}
+
+// checkRoom refuses a load that adds groups beyond the limit, given all the tenant's heads.
+func checkRoom(heads []head, namespace string, groups []rulefile.Group, maxGroups int) error {
+	all := map[ID]bool{}
+	for _, h := range heads {
+		if !h.version.deleted() {
+			all[ID{Namespace: h.Namespace, Name: h.Name}] = true
+		}
+	}
+	live := len(all)
+	for _, g := range groups {
+		all[ID{Namespace: namespace, Name: string(g.Name)}] = true
+	}
+	if len(all) > max(live, maxGroups) {
+		return fmt.Errorf("%w: the tenant would have %d, over the limit rule_groups=%d", ErrTooManyGroups, len(all), maxGroups)
+	}
+	return nil
 }
 
 // Delete removes a group, or all those of a namespace if the ID names none.

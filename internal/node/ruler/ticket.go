@@ -66,8 +66,12 @@ func (r *Ruler) PreparePut(ctx context.Context, tenant, namespace string, groups
 	return r.announce(ctx, c)
 }
 
-// FinishPut is the second.
-func (r *Ruler) FinishPut(ctx context.Context, tenant, namespace string, groups []rulefile.Group, t Ticket) error {
+// FinishPut is the second. Other groups may have taken the room since the first.
+func (r *Ruler) FinishPut(ctx context.Context, tenant, namespace string, groups []rulefile.Group, maxGroups int, t Ticket) error {
+	heads, err := r.headsOf(ctx, ID{Tenant: tenant}, new(Doubts))
+	if err = cmp.Or(err, checkRoom(heads, namespace, groups, maxGroups)); err != nil {
+		return err
+	}
 	hashes := map[string]uint64{}
 	for _, g := range groups {
 		text, err := textOf(g)

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/api"
@@ -43,7 +45,19 @@ func (f *fixture) tellers(n *harness.Node, filter string) (paths []string) {
 		if strings.HasSuffix(path, "/rules") { // where match[] selects by the rules' own labels
 			query = ""
 		}
-		if _, text := f.as("default", n, path+"?"+query+filter, ""); secret.MatchString(text) {
+		_, text := f.as("default", n, path+"?"+query+filter, "")
+		if strings.HasSuffix(path, "/read") {
+			for _, form := range []prompb.ReadRequest_ResponseType{prompb.ReadRequest_SAMPLES, prompb.ReadRequest_STREAMED_XOR_CHUNKS} {
+				_, reply := f.as("default", n, path+"?"+filter, readRequest(f.t, "__name__", ".+", form))
+				if plain, err := snappy.Decode(nil, []byte(reply)); err == nil {
+					reply = string(plain)
+				}
+				if secret.MatchString(strings.ReplaceAll(reply, "wait_seconds", `"wait_seconds`)) {
+					paths = append(paths, path+" "+form.String())
+				}
+			}
+		}
+		if secret.MatchString(text) {
 			paths = append(paths, path)
 		}
 	}
@@ -80,6 +94,7 @@ func TestNoRouteShowsWhatAFilterOrADeletionHides(t *testing.T) {
 	f.awaitPhrase("/api/v1/status/limits", "wait_seconds_bucket")
 	require.Subset(t, f.tellers(f.Nodes[0], ""), []string{
 		rulesapi.Prefix, "/api/v1/status/limits", "/api/v1/query", "/api/v1/metadata", "/api/v1/query_exemplars", "/prometheus/api/v1/rules",
+		"/api/v1/read SAMPLES", "/api/v1/read STREAMED_XOR_CHUNKS",
 	})
 	require.Empty(t, f.tellers(f.Nodes[0], "&extra_label=team=blue"))
 	require.Empty(t, f.tellers(f.Nodes[0], "&extra_filters[]=up"))

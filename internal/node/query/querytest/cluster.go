@@ -33,6 +33,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -68,6 +69,7 @@ type Cluster struct {
 
 // Node is one node, and its query.View.
 type Node struct {
+	Shares   *pace.Shares
 	Disk     *simdisk.Disk
 	Store    *store.Store
 	Table    *rows.SeriesTable
@@ -122,11 +124,12 @@ func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 			Closed: func(extent.Day) bool { return n.closing.Load() },
 			Owned:  func(extent.Day) extent.Ranges { return extent.Ranges{extent.All} },
 		})
+		n.Shares = pace.NewShares(rt, max(options.Workers, 1))
 		n.Reader = query.New(query.Config{
 			Runtime: rt, Endpoint: n.Endpoint, View: n, Store: n.Store, Index: index, Metrics: n.Metrics,
 			AskControl: func(context.Context, tenant.Rules) (*tenant.News, error) { return nil, nil },
 			PageBytes:  options.PageBytes,
-			Limits:     scan.Limits{PageRows: options.PageRows, Workers: options.Workers, ScanBytes: options.ScanBytes},
+			Limits:     scan.Limits{PageRows: options.PageRows, Workers: options.Workers, ScanBytes: options.ScanBytes, Shares: n.Shares},
 		})
 		c.Nodes = append(c.Nodes, n)
 	}

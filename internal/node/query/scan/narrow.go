@@ -56,8 +56,8 @@ func (sc *scan) read(ctx context.Context, keys extent.Range) *Page {
 		// The keys say as much as the other matchers, barring collisions.
 		matchers := slices.DeleteFunc(slices.Clone(sc.sel.Matchers), func(m *labels.Matcher) bool { return !narrows(m) })
 		sc.findFiles(ctx)
-		sc.narrow(ctx, func(s *search, from *labelindex.Reader) ([]labelfile.Entry, error) {
-			return s.File().Search(from, labelfile.Selector{Tenant: sc.sel.Tenant, Matchers: matchers, Within: s.keys, Err: ctx.Err}, sc.allowed.take)
+		sc.narrow(ctx, func(s *search, from *searcher) ([]labelfile.Entry, error) {
+			return s.File().Search(from, labelfile.Selector{Tenant: sc.sel.Tenant, Matchers: matchers, Within: s.keys, Err: from.pausing(ctx)}, sc.allowed.take)
 		})
 		sc.declineIfCold(ctx)
 	}
@@ -162,16 +162,18 @@ func (sc *scan) earliest() int64 {
 }
 
 // narrow runs find for each search, and has the indexed sources read only at the keys that were found for them.
-func (sc *scan) narrow(ctx context.Context, find func(*search, *labelindex.Reader) ([]labelfile.Entry, error)) {
+func (sc *scan) narrow(ctx context.Context, find func(*search, *searcher) ([]labelfile.Entry, error)) {
 	const filesPerTask = 32 // of one day, which are usually in memory
 	_ = sched.Each(sc.rt, len(sc.searches), min(openWidth, sc.days+len(sc.searches)/filesPerTask), func(i int) error {
 		s := sc.searches[i]
 		if s.failed = s.failed || sc.abandoned(ctx); s.failed {
 			return nil
 		}
-		from := s.Reader()
+		file := s.Reader()
+		from := &searcher{file, sc.cfg.Shares.Turn(sc.sel.Tenant)}
+		defer from.turn.End()
 		found, err := find(s, from)
-		from.Close(err)
+		file.Close(err)
 		slices.SortFunc(found, func(a, b labelfile.Entry) int { return a.Key.Compare(b.Key) })
 		s.found, s.failed = slices.CompactFunc(found, func(a, b labelfile.Entry) bool { return a.Key == b.Key }), err != nil
 		return nil

@@ -7,7 +7,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
-	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
 )
 
 // moreWitnesses are read for a word whose first has no row in range, before all are.
@@ -17,13 +16,13 @@ const moreWitnesses = 16
 // Where that series has no row in range, it reads more of those with the word, and in the end all.
 func (sc *scan) readWords(ctx context.Context, keys extent.Range) *Page {
 	sc.findFiles(ctx)
-	sc.narrow(ctx, func(s *search, from *labelindex.Reader) ([]labelfile.Entry, error) {
+	sc.narrow(ctx, func(s *search, from *searcher) ([]labelfile.Entry, error) {
 		return nil, sc.takeSettled(ctx, s, from)
 	})
 	var p *Page
 	for _, most := range []int{1, moreWitnesses, math.MaxInt} {
 		done := slices.DeleteFunc(slices.Clone(sc.sources), func(src *source) bool { return p == nil || src.indexed })
-		sc.narrow(ctx, func(s *search, from *labelindex.Reader) ([]labelfile.Entry, error) {
+		sc.narrow(ctx, func(s *search, from *searcher) ([]labelfile.Entry, error) {
 			return sc.witnesses(ctx, s, from, most)
 		})
 		for _, src := range done { // which have been read whole
@@ -55,7 +54,7 @@ func (sc *scan) hasWitnesses() bool {
 
 // takeSettled takes the words of every section that answers for itself. That is one of a whole file, whose rows
 // are all in the time range, and all still held here: a write that was dropped leaves its labels in the file.
-func (sc *scan) takeSettled(ctx context.Context, s *search, from *labelindex.Reader) error {
+func (sc *scan) takeSettled(ctx context.Context, s *search, from *searcher) error {
 	file := s.File()
 	exact := file.Delta == nil && sc.store.Held(s.keys.Hull(), s.day, s.day).On(s.day).Contains(file.Extent.ClipTo(s.keys))
 	for _, section := range file.Sections {
@@ -65,7 +64,7 @@ func (sc *scan) takeSettled(ctx context.Context, s *search, from *labelindex.Rea
 		case !exact || section.MinTime < sc.sel.MinTime || sc.sel.MaxTime < section.MaxTime:
 			s.unsettled = append(s.unsettled, section)
 		default:
-			if err := file.Words(from, section, sc.wording(ctx, s), sc.takeWord); err != nil {
+			if err := file.Words(from, section, sc.wording(ctx, s, from), sc.takeWord); err != nil {
 				return err
 			}
 		}
@@ -73,8 +72,8 @@ func (sc *scan) takeSettled(ctx context.Context, s *search, from *labelindex.Rea
 	return nil
 }
 
-func (sc *scan) wording(ctx context.Context, s *search) labelfile.Wording {
-	sel := labelfile.Selector{Tenant: sc.sel.Tenant, Matchers: sc.sel.Matchers, Within: s.keys, Err: ctx.Err}
+func (sc *scan) wording(ctx context.Context, s *search, from *searcher) labelfile.Wording {
+	sel := labelfile.Selector{Tenant: sc.sel.Tenant, Matchers: sc.sel.Matchers, Within: s.keys, Err: from.pausing(ctx)}
 	return labelfile.Wording{Selector: sel, Name: sc.sel.Label, Found: sc.foundWords.has}
 }
 
@@ -88,8 +87,8 @@ func (sc *scan) takeWord(word string) bool {
 }
 
 // witnesses returns up to most series of each unsettled section for each word that is not found yet. If most is 1, one of the whole file is enough.
-func (sc *scan) witnesses(ctx context.Context, s *search, from *labelindex.Reader, most int) (entries []labelfile.Entry, err error) {
-	w, seen := sc.wording(ctx, s), map[string]bool{}
+func (sc *scan) witnesses(ctx context.Context, s *search, from *searcher, most int) (entries []labelfile.Entry, err error) {
+	w, seen := sc.wording(ctx, s, from), map[string]bool{}
 	w.Found = func(word string) bool { return seen[word] || sc.foundWords.has(word) }
 	see := func(word []byte) {
 		if most == 1 && len(s.unsettled) > 1 {

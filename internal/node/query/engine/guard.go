@@ -60,6 +60,8 @@ func (c *Call) admitSubqueries(stmt *parser.EvalStmt) (err error) {
 		step := cmp.Or(subquery.Step, defaultSubqueryStep).Milliseconds()
 		if step < 1 {
 			err = badQuery(errors.New("a subquery's step must be at least 1ms"))
+		} else if at := subquery.Timestamp; at != nil && engineMillis(time.UnixMilli(*at)) != *at { // its steps' times would wrap around
+			err = badQuery(errors.New("a subquery's @ must lie between the years 1678 and 2262"))
 		} else if steps += span / float64(step); steps > MaxSubquerySteps {
 			err = tooLarge(fmt.Sprintf("%d subquery steps", MaxSubquerySteps))
 		}

@@ -75,8 +75,9 @@ func New(cfg Config) *Engine {
 		cfg.Shares = pace.NewShares(sched.Real, runtime.GOMAXPROCS(0))
 	}
 	cfg.Log, cfg.SlowAfter = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), cmp.Or(cfg.SlowAfter, DefaultSlowAfter)
+	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, DefaultMemoryBytes)
 	return &Engine{
-		cfg: cfg, usage: newUsage(cfg.Memory, cmp.Or(cfg.MemoryBytes, DefaultMemoryBytes), cfg.Metrics), places: newPlaces(cfg.Shares),
+		cfg: cfg, usage: newUsage(cfg.Memory, cfg.MemoryBytes, cfg.Metrics), places: newPlaces(cfg.Shares, cfg.MemoryBytes),
 		conflicts: newConflictCounter(cfg.Metrics), slowLines: rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond),
 		options: promql.EngineOpts{
 			Timeout:                  maxTimeout,

@@ -13,15 +13,20 @@ import (
 const (
 	// lightQueries is how many queries a light tenant may run at once beside others. They mostly wait for peers or storage.
 	lightQueries = 32
+	// unchargedBytes is what a running query may take without being charged: its stacks, and the compiled terms that are free.
+	unchargedBytes = 512 << 10
+	// assuredQueries is how many a tenant may run while the node has as many as that allows.
+	assuredQueries = 4
 	// maxPlaceWait is how long a query waits for its tenant's earlier ones.
 	maxPlaceWait = 10 * time.Second
 )
 
 // newPlaces returns the places of running queries. Those of a heavy tenant are just enough to keep its share of
 // the processors busy. Its other queries wait where they hold nothing, on this node or on any replica.
-func newPlaces(shares *pace.Shares) *pace.Places {
+func newPlaces(shares *pace.Shares, memoryBytes int64) *pace.Places {
 	few := 2 * shares.Room()
-	return shares.NewPlaces(math.MaxInt, pace.Most{pace.Alone: math.MaxInt, pace.Light: max(lightQueries, few), pace.Heavy: few})
+	all := max(int(memoryBytes/unchargedBytes), 4*lightQueries)
+	return shares.NewAssured(all, assuredQueries, pace.Most{pace.Alone: math.MaxInt, pace.Light: max(lightQueries, few), pace.Heavy: few})
 }
 
 // awaitPlace waits until the call may run. Its life has begun.

@@ -16,6 +16,8 @@ const (
 	uncounted = "uncounted"
 	// noteBits keeps a note's time within January 1970.
 	noteBits = 50
+	// clockMillis allows for nodes that differ on the time. No site is changed, put back and started again within that.
+	clockMillis = 100
 )
 
 // madeHere notes that this cluster made a version.
@@ -29,4 +31,4 @@ func (v version) note(text string) version {
 func (v version) isNote() bool { return v&intent != 0 && v>>noteBits == 0 }
 
 // mayBePutBack reports whether a head may be an old copy. Putting a site back restarts every node.
-func (c *change) mayBePutBack(h head) bool { return !h.native || h.last.time() < c.started }
+func (c *change) mayBePutBack(h head) bool { return !h.native || h.last.time() < c.started-clockMillis }

@@ -24,7 +24,7 @@ const (
 func (a *Admin) routeBackup(mux *http.ServeMux) {
 	mux.Handle("POST "+outlinePath, serveStep(a.outline, "Confirm"))
 	mux.Handle("POST "+surveyPath, serveStep(a.Backups.Survey))
-	mux.Handle("POST "+readPath, inTurn(a.cfg.Budget.NewTurns(), a.Backups.Read))
+	mux.Handle("POST "+readPath, inTurn(a.cfg.Budget.NewTurns(), a.Backups.Answer))
 	mux.Handle("POST "+announcePath, serveStep(a.Backups.Announce, "By"))
 	mux.Handle("POST "+markPath, serveStep(a.Backups.Mark))
 	routePrepare(mux, markCommand, a.prepareControl)
@@ -41,13 +41,16 @@ func (a *Admin) outline(ctx context.Context, req *backup.Inquiry) (*backup.Outli
 
 // Backups returns the node's end of a backup and of a restore. If that node stops answering, another takes its place.
 func (c *Client) Backups() backup.Cluster {
-	r := remoteServer{new(detour)}
+	r := remoteServer{new(detour), c}
 	r.via.Store(c)
 	return r
 }
 
 // remoteServer is the backup.Cluster at the other end of a client.
-type remoteServer struct{ *detour }
+type remoteServer struct {
+	*detour
+	client *Client
+}
 
 func (r remoteServer) Outline(ctx context.Context, req *backup.Inquiry) (*backup.Outline, error) {
 	outline, err := stepAround[backup.Outline](ctx, r.detour, outlinePath, &backup.Inquiry{Confirm: req.Confirm, Release: compat.Release})
@@ -62,7 +65,9 @@ func (r remoteServer) Survey(ctx context.Context, h *backup.Holdings) (*query.Ne
 }
 
 func (r remoteServer) Read(ctx context.Context, need *query.Need) (*backup.Slices, error) {
-	return stepAround[backup.Slices](ctx, r.detour, readPath, need)
+	return backup.ReadInPieces(ctx, func(ctx context.Context, req *backup.Reading) (*backup.Slices, error) {
+		return stepAround[backup.Slices](ctx, r.detour, readPath, req)
+	}, need, r.client.longBytes())
 }
 
 func (r remoteServer) Compare(ctx context.Context, inv *salvage.Inventory) (*salvage.Shortfall, error) {
@@ -70,7 +75,9 @@ func (r remoteServer) Compare(ctx context.Context, inv *salvage.Inventory) (*sal
 }
 
 func (r remoteServer) Give(ctx context.Context, rows *salvage.Rows) (*salvage.Empty, error) {
-	return stepAround[salvage.Empty](ctx, r.detour, givePath, rows)
+	return r.client.give(ctx, rows, func(ctx context.Context, rows *salvage.Rows) (*salvage.Empty, error) {
+		return stepAround[salvage.Empty](ctx, r.detour, givePath, rows)
+	})
 }
 
 func (r remoteServer) Announce(ctx context.Context, inv *salvage.Inventory) (*salvage.Empty, error) {

@@ -25,6 +25,9 @@ const maxErrorBytes = 64 << 10
 
 // Client calls one node's admin API. A refusal is an *Error. It is safe for concurrent use.
 type Client struct {
+	// LongBytes is the size from which a block goes in pieces. Only tests set it.
+	LongBytes int64
+
 	base  string
 	token string
 	http  *http.Client
@@ -41,11 +44,11 @@ func NewClient(addr, token string, tlsConfig *tls.Config) *Client {
 		addr = "http://" + addr
 	}
 	transport := &http.Transport{TLSClientConfig: tlsConfig, IdleConnTimeout: 30 * time.Second, MaxIdleConnsPerHost: 64}
-	return &Client{strings.TrimSuffix(addr, "/"), token, &http.Client{Transport: transport}}
+	return &Client{0, strings.TrimSuffix(addr, "/"), token, &http.Client{Transport: transport}}
 }
 
 // At returns a client with the same credentials for the node at another URL.
-func (c *Client) At(url string) *Client { return &Client{url, c.token, c.http} }
+func (c *Client) At(url string) *Client { return &Client{c.LongBytes, url, c.token, c.http} }
 
 // Metrics returns the node's own counters and gauges, each summed over its labels.
 func (c *Client) Metrics(ctx context.Context) (map[string]float64, error) {

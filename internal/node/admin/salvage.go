@@ -46,7 +46,9 @@ func (r remoteReceiver) Compare(ctx context.Context, inv *salvage.Inventory) (*s
 }
 
 func (r remoteReceiver) Give(ctx context.Context, rows *salvage.Rows) (*salvage.Empty, error) {
-	return takeWatchedStep[salvage.Empty](ctx, r.client, givePath, rows)
+	return r.client.give(ctx, rows, func(ctx context.Context, rows *salvage.Rows) (*salvage.Empty, error) {
+		return takeWatchedStep[salvage.Empty](ctx, r.client, givePath, rows)
+	})
 }
 
 func (r remoteReceiver) Settle(ctx context.Context, k *salvage.Knowledge) (*salvage.Outcome, error) {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,10 +17,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -131,12 +132,18 @@ func TestABlockOfOver4GiBIsSentToANodeWithTheMemoryForIt(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestKnownABlockOfAnySizeCanBeSent(t *testing.T) {
-	block := unbacked(t, 32<<30)
-	known.Fails(t, "block-over-4-gib", "over the limit", func(t *testing.T) {
-		_, err := encodeStep(&salvage.Rows{Payload: rpc.Payload{Bytes: block}})
-		require.NoError(t, err)
+func TestABlockOfAnySizeCanBeSent(t *testing.T) {
+	const size = 32 << 30
+	rows := &salvage.Rows{Payload: rpc.Payload{Bytes: unbacked(t, size)}}
+	rows.Part.Blocks = part.Blocks{{Size: size}}
+	small, sent := pace.New(pace.Config{Runtime: sched.Real, MemoryBytes: 64 << 20}), 0
+	_, err := new(Client).give(t.Context(), rows, func(_ context.Context, piece *salvage.Rows) (*salvage.Empty, error) {
+		sent += len(piece.Bytes)
+		_, err := encodeStep(piece)
+		return nil, errors.Join(err, small.CheckBody(int64(len(piece.Bytes))))
 	})
+	require.NoError(t, err)
+	require.Equal(t, size, sent)
 }
 
 // frozen is a node that takes requests and answers none.

@@ -30,11 +30,10 @@ const (
 	baseTimeout       = 30 * time.Second
 	minBytesPerSecond = 1 << 20
 	listTimeout       = 5 * time.Minute
-
-	// maxPutBytes is S3's limit on an object sent in one request. One request
-	// is atomic, and a crash leaves no half-made upload to pay for.
-	maxPutBytes = 5 << 30
 )
+
+// maxPutBytes is S3's limit on an object sent in one request, after which a crash leaves no half-made upload to pay for. Tests lower it.
+var maxPutBytes int64 = 5 << 30
 
 // ErrArchived is S3's one lasting refusal of an object that it has. As with a disk's, that copy does not count.
 var ErrArchived = fmt.Errorf("the object has been moved to an archive: %w", syscall.ENOMEDIUM)
@@ -248,9 +247,6 @@ func (u *s3Upload) Commit() error {
 	if err != nil {
 		return err
 	}
-	if body.Size() > maxPutBytes {
-		return fmt.Errorf("object %s has %d bytes, and S3 takes at most %d: %w", u.name, body.Size(), int64(maxPutBytes), syscall.EFBIG)
-	}
 	done, err := pace.Request(u.ctx, body.Size())
 	if err != nil {
 		return err
@@ -260,8 +256,14 @@ func (u *s3Upload) Commit() error {
 	defer cancel()
 	// The server checks the body against its MD5 before it acknowledges, which
 	// makes a signature over the body needless.
-	stored, err := u.bucket.client.PutObject(ctx, u.bucket.bucket, u.bucket.prefix+u.name, body, body.Size(), u.md5Base64(), "",
-		minio.PutObjectOptions{DisableContentSha256: true})
+	b, options := u.bucket, minio.PutObjectOptions{DisableContentSha256: true}
+	var stored minio.UploadInfo
+	if body.Size() <= maxPutBytes {
+		stored, err = b.client.PutObject(ctx, b.bucket, b.prefix+u.name, body, body.Size(), u.md5Base64(), "", options)
+	} else {
+		options.SendContentMd5 = true
+		stored, err = b.client.Client.PutObject(ctx, b.bucket, b.prefix+u.name, body, body.Size(), options) // in several requests
+	}
 	if err == nil && stored.ETag == "" {
 		err = errors.New("the reply has no ETag, so it is not from S3: " + checkEndpoint)
 	}

@@ -38,6 +38,16 @@ func TestSeaweedFS(t *testing.T) {
 		require.NoError(t, sched.Each(sched.Real, objects, 8, func(i int) error { return put(t, b, fmt.Sprint(i), []byte(content)) }))
 		require.Len(t, list(t, b), objects)
 	})
+	t.Run("an object that is too large for one request", func(t *testing.T) {
+		defer func(usual int64) { *bucket.MaxPutBytes = usual }(*bucket.MaxPutBytes)
+		*bucket.MaxPutBytes = 1 << 20
+		const size = 40 << 20
+		b := open(t, url, "n3")
+		require.NoError(t, put(t, b, "long", append(make([]byte, size), content...)))
+		end, err := get(t, b, "long", size, len(content))
+		require.NoError(t, err)
+		require.EqualValues(t, content, end)
+	})
 	t.Run("a missing bucket is not a missing object", func(t *testing.T) {
 		b := open(t, strings.Replace(url, "s3://", "s3://no-", 1), "n0")
 		_, err := get(t, b, "a", 0, 1)

@@ -18,8 +18,8 @@ const (
 	minSlots, maxSlots = 2, 16
 	// turnLapse is how long a turn waits for another process, which may have been paused or killed.
 	turnLapse = 10 * time.Second
-	// anyNodeBytes is the size below which a node takes a body whatever its memory.
-	anyNodeBytes = 4 << 30
+	// AnyNodeBytes is the size below which a node takes a body whatever its memory.
+	AnyNodeBytes = 4 << 30
 )
 
 // Turns bounds the large bodies that a node holds for backups, restores and salvages. Each waits for a turn before it comes.
@@ -40,7 +40,7 @@ func (b *Budget) NewTurns() *Turns {
 
 // CheckBody refuses a block that the node has too little memory to hold.
 func (b *Budget) CheckBody(bytes int64) error {
-	if most := b.cfg.MemoryBytes; bytes >= anyNodeBytes && most > 0 && bytes > most {
+	if most := b.cfg.MemoryBytes; bytes >= AnyNodeBytes && most > 0 && bytes > most {
 		return fmt.Errorf("a block of %d bytes is over this node's limit, which is a quarter of its --memory-bytes", bytes)
 	}
 	return nil

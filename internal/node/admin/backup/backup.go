@@ -100,6 +100,8 @@ type Slices struct {
 	Slices      []place.Slice
 	// Withheld, from a holder, replaces the rest if so many bytes are more than the caller has room for.
 	Withheld int64
+	// Long, if set, replaces the bytes of the one slice.
+	Long *Piece `cbor:",omitempty"`
 	// Purges are those that the holder knows may have erased rows of the slices.
 	Purges []place.Cut
 }

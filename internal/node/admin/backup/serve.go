@@ -45,6 +45,8 @@ var read = rpc.NewMethod[readRequest, Slices]("backup.read").On(rpc.Bulk)
 type readRequest struct {
 	Need *query.Need
 	Room int64
+	// LongBytes is that of a Reading.
+	LongBytes int64 `cbor:",omitempty"`
 }
 
 // Server is a node's end of a backup and of a restore, both as the node that the operator calls and as a holder.
@@ -65,6 +67,7 @@ func NewServer(peers ask.Peers, receiver *salvage.Receiver, reader *query.Reader
 	s.reading = sched.NewSemaphore(peers.Runtime, readsAtOnce)
 	s.laggards.until = map[quorum.NodeID]time.Duration{}
 	read.Handle(peers.Endpoint, s.serveRead)
+	readPiece.Handle(peers.Endpoint, s.servePiece)
 	return s
 }
 
@@ -136,6 +139,10 @@ func (s *Server) Survey(ctx context.Context, h *Holdings) (*query.Needs, error) 
 
 // Read implements Cluster.
 func (s *Server) Read(ctx context.Context, need *query.Need) (*Slices, error) {
+	return s.read(ctx, &Reading{Need: *need})
+}
+
+func (s *Server) read(ctx context.Context, need *Reading) (*Slices, error) {
 	if need.Extent.IsEmpty() {
 		return nil, errNoWrite
 	}
@@ -167,7 +174,7 @@ func (s *Server) Read(ctx context.Context, need *query.Need) (*Slices, error) {
 }
 
 // readWhileWell is readFrom, but ends with errUnwell if the holder is found unwell, or lags. A node with a hung disk still answers pings.
-func (s *Server) readWhileWell(ctx context.Context, holder quorum.NodeID, need *query.Need) (*Slices, error) {
+func (s *Server) readWhileWell(ctx context.Context, holder quorum.NodeID, need *Reading) (*Slices, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	unwell, watcher := false, sched.NewGroup(s.peers.Runtime)
 	watcher.Go(func() {
@@ -190,9 +197,9 @@ func (s *Server) readWhileWell(ctx context.Context, holder quorum.NodeID, need *
 }
 
 // readFrom makes room for a long block before it comes.
-func (s *Server) readFrom(ctx context.Context, holder quorum.NodeID, need *query.Need) (*Slices, error) {
+func (s *Server) readFrom(ctx context.Context, holder quorum.NodeID, need *Reading) (*Slices, error) {
 	for room := int64(pace.SlotBytes); ; {
-		reply, err := ask.Long(ctx, s.peers, read, holder, &readRequest{need, room})
+		reply, err := ask.Long(ctx, s.peers, read, holder, &readRequest{&need.Need, room, need.LongBytes})
 		if err != nil || reply.Withheld <= room {
 			return reply, err
 		}
@@ -217,10 +224,10 @@ func (s *Server) serveRead(ctx context.Context, req *readRequest) (*Slices, erro
 		return nil, err
 	}
 	defer s.reading.Release()
-	return s.readOwn(s.budget.For(ctx, pace.Balance), req.Need, req.Room)
+	return s.readOwn(s.budget.For(ctx, pace.Balance), req.Need, req.Room, req.LongBytes)
 }
 
-func (s *Server) readOwn(ctx context.Context, need *query.Need, room int64) (*Slices, error) {
+func (s *Server) readOwn(ctx context.Context, need *query.Need, room, longBytes int64) (*Slices, error) {
 	terms := store.Terms{MaxBytes: sliceBytes}
 	offer, err := s.store.Offer(ctx, need.Day, need.Extent, terms)
 	if err == nil && len(offer.Parts) == 0 && !offer.Unflushed.IsEmpty() {
@@ -234,7 +241,12 @@ func (s *Server) readOwn(ctx context.Context, need *query.Need, room int64) (*Sl
 	var size int64
 	for i, p := range offer.Parts {
 		offer.Parts[i].Blocks = salvage.FirstRun(p.Blocks) // the next offer has the rest
-		size += part.Bytes(offer.Parts[i].Blocks)
+		if p = offer.Parts[i]; salvage.GoesInPieces(p.Blocks, longBytes) {
+			long := &Piece{Holder: s.peers.View.Self(), Day: need.Day, Part: p.Info.ID, Block: p.Blocks[0]}
+			slice, _ := sliceOf(need, p)
+			return &Slices{Slices: []place.Slice{slice}, Long: long, Purges: s.purgesIn(need)}, nil
+		}
+		size += part.Bytes(p.Blocks)
 	}
 	if err := s.budget.CheckBody(size); err != nil {
 		return nil, err
@@ -266,11 +278,16 @@ func (s *Server) purgesIn(need *query.Need) (purges []place.Cut) {
 	return purges
 }
 
+// sliceOf returns an offered part's blocks as a slice of the needed keys, and those keys.
+func sliceOf(need *query.Need, p store.OfferedPart) (place.Slice, extent.Range) {
+	keys, _ := need.Extent.Hull().Intersect(part.KeysOf(p.Blocks))
+	return place.Slice{Day: need.Day, Extent: p.Info.Extent.Clip(keys), Tenants: p.Tenants, Blocks: p.Blocks}, keys
+}
+
 // readSlice puts an offered part's blocks at the start of buf, less the rows that plainly are not needed.
 // A part does not say which rows came from which write, but those of the needed writes lie in the need's periods.
 func (s *Server) readSlice(ctx context.Context, need *query.Need, p store.OfferedPart, buf []byte) (_ place.Slice, err error) {
-	keys, _ := need.Extent.Hull().Intersect(part.KeysOf(p.Blocks))
-	slice := place.Slice{Day: need.Day, Extent: p.Info.Extent.Clip(keys), Tenants: p.Tenants, Blocks: p.Blocks}
+	slice, keys := sliceOf(need, p)
 	sieve := &store.Sieve{Part: p.Info.ID, Keys: keys}
 	switch {
 	case p.Info.Rows > 0 && !need.Extent.Contains(slice.Extent) && need.Periods.ShareOf(p.Info.MinTime, p.Info.MaxTime) <= maxSiftedShare:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync/atomic"
 
@@ -32,6 +33,7 @@ type Receiver struct {
 	budget   *pace.Budget
 	turns    turns
 	laggards laggards
+	arrivals arrivals
 }
 
 // NewReceiver returns a Receiver that already answers those of other nodes.
@@ -192,8 +194,7 @@ func (r *Receiver) Give(ctx context.Context, rows *Rows) (*Empty, error) {
 
 func (r *Receiver) give(ctx context.Context, rows *Rows) (*Empty, error) {
 	blocks := rows.Part.Blocks
-	misfit := func(b part.Block) bool { return b.Size <= 0 || b.Size > int64(len(rows.Bytes)) }
-	if len(blocks) == 0 || slices.ContainsFunc(blocks, misfit) || part.Bytes(blocks) != int64(len(rows.Bytes)) {
+	if !rows.isSound() {
 		return nil, errors.New("the bytes that were sent are not those of the blocks listed")
 	}
 	shares, err := r.shares(rows.Part.Info.Day, rows.Part.Info.Extent.Clip(part.KeysOf(blocks)).Keys())
@@ -212,6 +213,9 @@ func (r *Receiver) give(ctx context.Context, rows *Rows) (*Empty, error) {
 
 // within returns the blocks that overlap keys.
 func (rows Rows) within(keys extent.Range) *Rows {
+	if rows.Within = keys; rows.Piece != nil {
+		return &rows
+	}
 	blocks := rows.Part.Blocks
 	first := slices.IndexFunc(blocks, func(b part.Block) bool { return b.Keys.Overlaps(keys) })
 	first = max(first, 0) // blocks with a gap between them, which the owner refuses
@@ -220,26 +224,32 @@ func (rows Rows) within(keys extent.Range) *Rows {
 		end++
 	}
 	rows.Part.Blocks, rows.Bytes = blocks[first:end], rows.Bytes[part.Bytes(blocks[:first]):part.Bytes(blocks[:end])]
-	rows.Within = keys
 	return &rows
 }
 
 func (r *Receiver) serveInstall(ctx context.Context, rows *Rows) (*Shortfall, error) {
 	defer r.turns.use(rows.Turn)()
 	keys := rows.Part.Info.Extent.Clip(rows.Within).Keys()
-	return r.asOwner(rows.By, rows.Part.Info.Day, keys, func() (*Shortfall, error) { return &Shortfall{}, r.install(ctx, rows) })
+	return r.asOwner(rows.By, rows.Part.Info.Day, keys, func() (*Shortfall, error) {
+		if rows.Piece != nil {
+			return &Shortfall{}, r.arrivals.take(ctx, r.peers.Runtime, rows, r.install)
+		}
+		return &Shortfall{}, r.install(ctx, rows, func(yield func([]byte, error) bool) { yield(rows.Bytes, nil) })
+	})
 }
 
-func (r *Receiver) install(ctx context.Context, rows *Rows) error {
+// rawBytes yields those of some rows' blocks.
+type rawBytes = iter.Seq2[[]byte, error]
+
+func (r *Receiver) install(ctx context.Context, rows *Rows, raw rawBytes) error {
 	offer := store.Offer{Parts: []store.OfferedPart{rows.Part}, Chain: rows.Chain, Times: rows.Times, Trusted: rows.Trusted}
 	origin, err := offer.Origin()
 	if err != nil {
 		return err
 	}
-	if r.store.Room() < int64(len(rows.Bytes)) {
+	if r.store.Room() < part.Bytes(rows.Part.Blocks) {
 		return store.ErrNoRoom
 	}
-	raw := func(yield func([]byte, error) bool) { yield(rows.Bytes, nil) }
 	slice := store.Slice{Source: rows.Part, Raw: raw, Origin: origin, Within: rows.Within}
 	if rows.Restoring {
 		ctx = r.budget.For(ctx, pace.Balance)

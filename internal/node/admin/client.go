@@ -18,6 +18,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/redirect"
 )
 
 // maxErrorBytes is how much of a failed reply is read.
@@ -44,7 +45,7 @@ func NewClient(addr, token string, tlsConfig *tls.Config) *Client {
 		addr = "http://" + addr
 	}
 	transport := &http.Transport{TLSClientConfig: tlsConfig, IdleConnTimeout: 30 * time.Second, MaxIdleConnsPerHost: 64}
-	return &Client{0, strings.TrimSuffix(addr, "/"), token, &http.Client{Transport: transport}}
+	return &Client{base: strings.TrimSuffix(addr, "/"), token: token, http: &http.Client{Transport: transport, CheckRedirect: redirect.KeepMethod}}
 }
 
 // At returns a client with the same credentials for the node at another URL.
@@ -268,7 +269,9 @@ func (c *Client) do(req *http.Request) (*http.Response, error) {
 	defer resp.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes)) // what arrived is still worth showing
 	failure := &Error{Code: resp.StatusCode}
-	if json.Unmarshal(text, failure) != nil || failure.Message == "" {
+	if to := resp.Header.Get("Location"); to != "" {
+		failure.Message = fmt.Sprintf("%s: the server redirects to %.200q; give that scheme and host as --addr", resp.Status, to)
+	} else if json.Unmarshal(text, failure) != nil || failure.Message == "" {
 		failure.Message = resp.Status + ": " + strings.TrimSpace(string(text))
 	}
 	return nil, failure

@@ -25,6 +25,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/sys/redirect"
 )
 
 const (
@@ -74,7 +75,7 @@ func New(cfg Config) *Notifier {
 	factory := promauto.With(cfg.Metrics)
 	n := &Notifier{
 		Config: cfg, logLines: rate.NewLimiter(rate.Every(10*time.Second), 1),
-		client: &http.Client{CheckRedirect: followWithBody, Transport: &http.Transport{
+		client: &http.Client{CheckRedirect: redirect.KeepMethod, Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: 2 * time.Minute,
 		}},
 		requests: factory.NewCounterVec(counter("notifications", "Requests with alerts, by Alertmanager."), []string{"alertmanager"}),
@@ -217,15 +218,6 @@ func (n *Notifier) post(q *queue, body []byte) (again bool, _ error) {
 		return false, nil
 	}
 	return resp.StatusCode/100 == 5 || resp.StatusCode == http.StatusTooManyRequests, fmt.Errorf("%s: %s", resp.Status, bytes.TrimSpace(text))
-}
-
-// followWithBody follows no redirect that would turn the request into a GET, which succeeds and delivers nothing.
-func followWithBody(next *http.Request, earlier []*http.Request) error {
-	const most = 10
-	if next.Method != http.MethodPost || len(earlier) >= most {
-		return http.ErrUseLastResponse
-	}
-	return nil
 }
 
 // Run waits until ctx ends, and then gives the queues a moment to empty.

@@ -8,6 +8,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 
 [`bugs`](bugs) has a page for each bug that has been worked on since d3e39d4: who found it, how it showed, its cause, the fix, its cost and its test.
 [What the records admitted](what-the-records-admitted.md) gives the end of each fault that these pages had left standing, or that was only suspected.
+[Contradictions in the manual](contradictions-in-the-manual.md) gives a verdict on each that a review of 0.7.0 found.
 
 | Area | Decision |
 |---|---|

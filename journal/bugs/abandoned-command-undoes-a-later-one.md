@@ -10,3 +10,18 @@
 - **Cost.** One more call to a node and to control for each command. A command fails, and must be repeated, if control is rebuilt or moves the tenant's horizon between the two calls.
 - **Left.** A client that makes one call has [less protection](one-call-clients.md). Nodes of 0.7.0 behave as they did.
 - **Tests.** `TestNoAbandonedCommandUndoesALaterOne` and the other stories of `abandoned_test.go`, with five planted bugs, and `TestARequestThatArrivesLateUndoesNoLaterCommand`.
+
+## Every site
+
+| A late request for | Verdict | Test |
+|---|---|---|
+| `tenants delete`, `retention` and the rest | Fixed. The node's loop that fetched a fresh basis is gone. | `TestNoAbandonedCommandUndoesALaterOne` |
+| `drain` and `throttle` | Fixed | The same |
+| `forget` | Fixed | `TestAnAbandonedForgetSparesANodeThatHasComeBack` |
+| `holes accept --all` and `dismiss --all` | Fixed | `TestAnAbandonedCommandForAllSettlesNoLaterDoubt` |
+| `restore --abandon` | Fixed | `TestAnAbandonedEndOfARestoreLiftsNoLaterMarks` |
+| Rule groups and `tenants limits` | Fixed. The first call saves an intent. | `TestAnAbandonedChangeOfGroupsOrLimitsUndoesNoLaterOne` |
+| A purge that is repeated after a rollback | [Fixed](repeated-purge-erases-reopened-rows.md) | `TestARepeatedPurgeSparesTheRowsAfterItsFloor` |
+| Any of them, from a client that makes one call | [Fixed as far as it can be](one-call-clients.md) | `TestAOneCallCommandIsDroppedIfItsClientHasGone` |
+
+On real processes, late requests for tenants, a drain, limits and a group also changed nothing across a rebuild and a rollback of control. A late drain did undo an undo that a control of 0.7.0 had confirmed, since that release records none that changes nothing.

@@ -1,0 +1,12 @@
+# What a rollback leaves no trace of
+
+Reviews of the manual and the code raised these. In each, two histories leave the same bytes everywhere, so no design can act on the difference.
+
+| Case | The history with the same bytes | What Stemma does |
+|---|---|---|
+| An `intact` backup lacks a tenant. Release 0.6.0 erased it from the place's files after a purge, the site was put back, the manifest with the purge was lost, and the next backup used those files. | The tenant had no rows in those writes. That release's files name no purges. | It calls no such backup `whole`, says why in `backup list`, and uses none of its files in a new backup. Exiting 1 would fail every restore of an earlier release's backup. |
+| A tenant's command succeeded, and is lost. That takes control's disks, and the loss or rollback of every node that had stored it, which is two members of most shards. | The command was never given. | The rebuilt control marks every rule as unconfirmed, and purges nothing until an operator decides. |
+| Between a rollback and `repeat-purge`, the purged tenant's rule groups run, and their recordings lie above the floor. | The tenant was never purged. | The groups end with `repeat-purge`. What they recorded stays. |
+| A site that was put back lacks the rows of a backup's damaged block, and its answers are not marked. | Until a restore, those rows were never written. | A rollback of everything is outside the model. The restore names the damage, and exits 1. |
+
+A backup that is made while a deletion is unconfirmed has no cut for it, so a restore into another cluster gives that tenant. That is meant: the last command may have been an undo, and the backup is partial.

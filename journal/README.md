@@ -116,6 +116,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Checking the promises from outside](promises.md) |
 | | [A gate of fifteen minutes](gate.md) |
 | | [Running the new tests on the release](tests-against-the-release.md) |
+| | [Sites that a review named in reads](reviewed-sites-of-reads.md) |
 | | [What slow and failing seeds showed](slow-seeds.md) |
 | | [Working while S3 is away](s3-away.md) |
 | | [Testing an upgrade from an archive](released-data.md) |

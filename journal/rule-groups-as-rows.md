@@ -43,7 +43,13 @@ This is not built. Two ways were considered.
 | Drop a dead text in a merge | Replicas that hold the same writes would have different rows, which `verify` must call damage. A text can also lie in another shard than the head that says it is dead. |
 | Save the live groups again, and raise the annex's floor past the rest | A change that is confirmed between the reading and the new floor would be purged, so a deleted group could come back. It takes a first step that fences such changes, as a new field of the tenant's rule that must survive rebuilds and restores of control. |
 
-The second is the one to build. Until then the cost is disk space, and a head that grows by three rows with each change.
+The second is the one to build, and it needs a new cluster version. Raising the existing floor to a day ago, with no fence, was worked through and is unsafe:
+
+- A node of 0.7.0 confirms an unchanged load by saving rows under their first date. If those are of a failed change that the reading missed, the new floor purges a confirmed load.
+- A backup records a raised floor as a purge. A restore then leaves out every change below it, including those that a loss or a rollback took and that the reading never saw.
+  Telling the two floors apart is a new field, whose absence loses groups.
+
+Until then the cost is disk space, and a head that grows by three rows with each change.
 
 ## What went wrong
 

@@ -1,0 +1,35 @@
+# Sites that a review named in groups, limits, queries and caches
+
+A review of 0.7.0 named places that share a cause with known bugs, without running them. These are their verdicts.
+
+## A doubt must cover the lasting day
+
+| Site | Verdict |
+|---|---|
+| Marks were joined by their hull | Fixed: [that day's are joined apart](bugs/restore-hides-lost-groups.md). |
+| Under a doubt, no file of an annex was a last copy | [Fixed](bugs/expire-deletes-last-copy-of-groups.md). |
+| `verify` took no doubt to reach that day | Fixed: it asks `Covers`, as queries do. No test is of that call. |
+| Deleting a lost group stored nothing | [Fixed](bugs/reload-after-a-loss-is-undone.md). |
+
+## Work that nobody has priced
+
+| Site | Verdict |
+|---|---|
+| The labels that `info` adds; `info` selects after the query is admitted | Fixed: [it pays when it selects](bugs/label-join-over-info-memory.md), and [for its list of targets](bugs/info-over-a-huge-label-memory.md). |
+| `info`'s filter was read as a selector | [Fixed](bugs/info-reads-every-series.md). |
+| `count_values` makes long labels | [Fixed](bugs/label-join-of-absent-memory.md). |
+| The matchers of `/api/v1/rules` had no context or turn | Fixed: they go through `pattern.Guard`, and pay as they go. |
+| Nor had those by which a rule finds what it reads | Fixed likewise. They are [not kept compiled](bugs/group-of-regexps-passes-memory.md). |
+
+## A copy was checked only for what was added
+
+| Site | Verdict |
+|---|---|
+| An outer result was told what was owed, and not what was read | Sound, since [a reused step has only rows that are owed](bugs/cache-keeps-a-vanished-write.md). |
+| The cache's key lacked the release | Fixed with the same bug. |
+| Two empty members passed for a reading of the limits | [Fixed](bugs/restart-forgets-raised-limit.md). |
+
+## One difference that stays
+
+With a window such as `[300.0005]` under an `@`, an instant query and the same step of a graph can differ in the sixth digit. Prometheus's engine rounds the half millisecond by the
+sign of the distance from its first step. Each answer is the one that Prometheus gives, so making them agree would make one differ from it.

@@ -49,8 +49,7 @@ func (p *planner) whyAbandon(s *shard) string {
 		return "a staying member is down"
 	}
 	// One that cannot store the record cannot let the joiner in, and writes would wait for as long as the move does.
-	broken := func(n *node) bool { return n != leaver && n.Live && (n.DiskFails || !n.Health.Works()) }
-	if leaver.Live && !leaver.DiskFails && slices.ContainsFunc(s.members[:], broken) {
+	if leaver.Live && !leaver.DiskFails && s.isHampered(leaver) {
 		return "a staying member cannot work"
 	}
 	if slowed || !leaver.Live || !leaver.Health.Works() {
@@ -121,7 +120,7 @@ func (p *planner) moveAllBack() {
 // moveBack returns a seat to the node that it was kept for, unless that stands in for another member.
 func (p *planner) moveBack(s *shard, seat int) {
 	if owner := p.byID[s.Members[seat].For]; owner != nil && owner.Works() && !owner.Draining && p.mayLeave(s, seat) &&
-		s.Member(owner.ID) == nil && (!s.members[seat].Works() || (p.hasRoom(1) && p.mayRush())) {
+		s.Member(owner.ID) == nil && (!s.members[seat].Works() || (p.hasRoom(1) && p.mayRush(s, seat))) {
 		p.beginPaced(s, seat, owner, "", "the member is back", returnSpread)
 	}
 }
@@ -130,7 +129,7 @@ func (p *planner) moveBack(s *shard, seat int) {
 func (p *planner) cover(s *shard, seat int) {
 	away := s.members[seat]
 	gone := away.Quiet >= p.patience(away) || away.Forgotten || p.cannotWait(s, away)
-	if (!gone && !away.Evicted) || (!gone && p.waitsItsTurn(s, away)) || !p.mayLeave(s, seat) || !p.mayRush() {
+	if (!gone && !away.Evicted) || (!gone && p.waitsItsTurn(s, away)) || !p.mayLeave(s, seat) || !p.mayRush(s, seat) {
 		return
 	}
 	standsFor, why := s.Members[seat].For, "the member is quiet"

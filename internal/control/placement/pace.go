@@ -67,7 +67,7 @@ func (p *pacer) charge(s *shard, spread time.Duration) time.Duration {
 // beginPaced is begin for a move that the pacer has admitted.
 func (p *planner) beginPaced(s *shard, seat int, to *node, standsFor quorum.NodeID, why string, spread time.Duration) {
 	p.begin(s, seat, to, standsFor, why)
-	p.rushing++
+	p.countRush(s, s.members[seat])
 	p.steps[len(p.steps)-1].Cost = p.pace.charge(s, spread)
 }
 

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -21,8 +20,7 @@ const (
 // stuck says, for each node with seats that should leave it and cannot, why not.
 func Plan(f Fleet, policy Policy) (steps []Step, stuck map[quorum.NodeID]string) {
 	p := newPlanner(f, policy)
-	// The busiest go first, since the most requests depend on them.
-	for _, s := range slices.SortedStableFunc(slices.Values(p.shards), func(a, b *shard) int { return cmp.Compare(b.Steady, a.Steady) }) {
+	for _, s := range slices.SortedStableFunc(slices.Values(p.shards), byUrgency) {
 		p.mend(s)
 	}
 	p.moveAllBack()
@@ -68,9 +66,9 @@ type planner struct {
 	stalled        time.Duration
 	steps          []Step
 	splits         int
-	// rushing counts those of the moves that are to or from a stand-in.
-	rushing  int
-	arrivals float64
+	// rushing counts those of the moves that are to or from a stand-in, and hampered those of them beside a member that cannot work.
+	rushing, hampered int
+	arrivals          float64
 }
 
 type node struct {
@@ -139,7 +137,7 @@ func (p *planner) count(s *shard) {
 	if s.Move != nil {
 		p.shift(s, p.byID[s.Move.Leaving], p.byID[s.Move.Joining])
 		if s.Move.For != "" || s.Awaits(s.Move.Joining) {
-			p.rushing++
+			p.countRush(s, p.byID[s.Move.Leaving])
 		}
 	}
 }

@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -19,11 +21,33 @@ func FadeArrivals(arrivals float64, passed time.Duration) float64 {
 	return arrivals * math.Exp(-passed.Seconds()/arrivalSpan.Seconds())
 }
 
-// mayRush reports whether another seat may begin to move to a stand-in, or back from one.
-func (p *planner) mayRush() bool {
-	if p.rushing >= max(leastRush, len(p.nodes)/nodesPerRush)+int(p.arrivals) {
+// mayRush reports whether a seat may begin to move to a stand-in, or back from one.
+// Hampered moves may never finish, so they hold up only each other.
+func (p *planner) mayRush(s *shard, seat int) bool {
+	ahead := p.rushing
+	if !s.isHampered(s.members[seat]) {
+		ahead -= p.hampered
+	}
+	if ahead >= max(leastRush, len(p.nodes)/nodesPerRush)+int(p.arrivals) {
 		p.pace.held = true
 		return false
 	}
 	return p.pace.admits()
+}
+
+func (p *planner) countRush(s *shard, leaver *node) {
+	if p.rushing++; s.isHampered(leaver) {
+		p.hampered++
+	}
+}
+
+// isHampered reports whether a member that would stay in a move cannot work.
+func (s *shard) isHampered(leaver *node) bool {
+	return slices.ContainsFunc(s.members[:], func(n *node) bool { return n != leaver && n.Live && (n.DiskFails || !n.Health.Works()) })
+}
+
+// byUrgency puts the busiest shards first, since the most requests depend on them. Those whose
+// last move was abandoned go last, or moves that fail for an unknown reason could keep the whole rush.
+func byUrgency(a, b *shard) int {
+	return cmp.Or(cmp.Compare(min(len(a.Failed), 1), min(len(b.Failed), 1)), cmp.Compare(b.Steady, a.Steady))
 }

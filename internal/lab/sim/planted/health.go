@@ -40,6 +40,6 @@ var healthBugs = []bug{
 		{"node/vitals/peers.go", "every := m.cfg.Endpoint.Congestion()", "every := 1"},
 	}},
 	{"congestion: a zone's seats all move at once", "TestAZonesSeatsMoveNoFasterThanMovesFinish", []edit{
-		{"control/placement/rush.go", "if p.rushing >=", "if false && p.rushing >="},
+		{"control/placement/rush.go", "if ahead >=", "if false && ahead >="},
 	}},
 }

@@ -34,6 +34,9 @@ Pledging the rows themselves would leave no gap, but would send every recording 
 Prometheus restores `for` from its `ALERTS_FOR_STATE` rows, but only after two evaluations, and with a grace period that moves the alert's time. Copying the state between members would have been a second replication.
 A new evaluator instead reads the group's own `ALERTS` and `ALERTS_FOR_STATE` rows at its slots before it evaluates anything. It repeats the rule's last queries for the alerts' text, and for the wait of `keep_firing_for`.
 
+Rows proved too little: an alert is sent even if its rows are refused, and a node may die between saving a marker and sending the resolution. Each evaluation therefore also gives the other members a
+[note](../docs/formats/alerts.md) with the rule's alerts, which they save. Nothing waits for a note, and later rows overrule it, so it needs no quorum.
+
 ### Whose a row is
 
 Rows name no group, and a label that did would differ from Prometheus. Trusting only the rule's repeated answer would disown a series whenever late rows have changed that answer, and leave it without its marker.

@@ -68,7 +68,7 @@ func (c *rulerFlags) newRuler(f front, reads *engine.Engine, writes api.Config) 
 	writes.WriteMemoryBytes = c.rulerBytes
 	n, notifier, recorder := f.node, notify.New(alerts), api.NewRecorder(writes)
 	r := ruler.New(ruler.Config{
-		Runtime: sched.Reusing, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Reader: n.Reader, Writer: n.Router, Shares: n.Budget.Shares,
+		Runtime: sched.Reusing, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Reader: n.Reader, Writer: n.Router, Shares: n.Budget.Shares, Dir: n.Dir,
 		Query: func(ctx context.Context, tenant, text string, at time.Time) (promql.Vector, []string, error) {
 			samples, warnings, err := reads.Instant(ctx, tenant, text, at)
 			return samples, warnings, refusedIf(err, engine.MayPass, engine.OverLimit)

@@ -121,6 +121,7 @@ type Tuning struct {
 
 // Node is one storage node. Its Endpoint is the handler of its peer port.
 type Node struct {
+	Dir       disk.Dir
 	Endpoint  *rpc.Endpoint
 	Table     *rows.SeriesTable
 	Memory    *memory.Pool
@@ -161,7 +162,7 @@ type Node struct {
 // Open reads the node's disk and builds the node. It writes nothing and serves nobody until Start.
 func Open(ctx context.Context, cfg Config) (*Node, error) {
 	rt, log := cfg.Runtime, cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	n := &Node{rt: rt, tasks: sched.NewGroup(rt), failed: make(chan struct{}), Table: rows.NewSeriesTable(cfg.SeriesBytes)}
+	n := &Node{Dir: cfg.Dir, rt: rt, tasks: sched.NewGroup(rt), failed: make(chan struct{}), Table: rows.NewSeriesTable(cfg.SeriesBytes)}
 	n.onRestored, n.Memory = cfg.OnRestored, memory.NewPool(rt, cfg.PoolBytes)
 	if disk.Together(cfg.Dir, cfg.BucketDir) {
 		cfg.BucketDir = nil

@@ -121,7 +121,7 @@ func (c *Cluster) StartRulers(adapt ...func(*Host, *ruler.Config)) *Rulers {
 func (r *Rulers) attach(h *Host, n *node.Node) {
 	p, w := h.Process, ledgerWriter{r, n}
 	cfg := ruler.Config{
-		Runtime: p, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Reader: n.Reader, Writer: w, Shares: n.Budget.Shares,
+		Runtime: p, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Reader: n.Reader, Writer: w, Shares: n.Budget.Shares, Dir: n.Dir,
 		Record: w.record, RecordState: w.record, Notify: r.receive, Log: r.c.logger(h.Addr),
 		Query: func(ctx context.Context, _, text string, at time.Time) (promql.Vector, []string, error) {
 			return r.query(ctx, p, n, text, at)

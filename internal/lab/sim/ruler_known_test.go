@@ -7,24 +7,6 @@ import (
 	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 )
 
-func TestKnownARestartOfAllMembersKeepsTheTextOfAKeptAlert(t *testing.T) {
-	bug.Fails(t, "whole-restart-forgets-alert-text", "the alert's text has changed", func(t *testing.T) {
-		playQueried(t, func(q *queried) {
-			q.gauge("beat", 1)
-			q.load(`{name: g, interval: 5s, rules: [{alert: Silent, expr: time() - timestamp(beat) > 10, keep_firing_for: 10m, annotations: {text: '{{ $value }}'}}]}`)
-			stopped := q.World.Now()
-			q.delivered = func() time.Time { return stopped }
-			q.Sleep(25 * time.Second)
-			q.delivered = q.World.Now
-			q.Sleep(15 * time.Second)
-			before := q.stateOf("g").Rules[0].Alerts[0]
-			q.down(0, q.Hosts...)
-			q.Sleep(takeover)
-			q.Equal(before.Annotations, q.stateOf("g").Rules[0].Alerts[0].Annotations, "the alert's text has changed")
-		})
-	})
-}
-
 func TestKnownATakeoverEndsASeriesThatAnotherGroupMayHaveRecorded(t *testing.T) {
 	bug.Fails(t, "rival-series-not-ended", "the series is still current", func(t *testing.T) {
 		playQueried(t, func(q *queried) {

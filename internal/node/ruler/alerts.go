@@ -180,6 +180,7 @@ func (p *pass) evaluateAlerts(ctx context.Context, i int, samples promql.Vector)
 		p.locked(func() { a.forgetResolved() }) // or they would never make room
 		return nil, err
 	}
+	p.unnoted = append(p.unnoted, r)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	samples, err = a.state.Eval(ctx, p.stored.Offset(), time.UnixMilli(p.slot).UTC(), answer(samples), noURL, p.stored.Limit)

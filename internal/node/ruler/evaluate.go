@@ -31,6 +31,8 @@ type pass struct {
 	results []result
 	// waiting has the rules whose rows have yet to be saved, and whose alerts to be sent.
 	waiting []int
+	// unnoted has the rules whose alerts have moved on since their last note.
+	unnoted []*rule
 }
 
 // result is what a pass has made of one rule.

@@ -293,6 +293,7 @@ func (g *group) adopt(ctx context.Context, stored Stored) error {
 	if err != nil {
 		return err
 	}
+	g.nameNotes(rules)
 	g.match(ctx, func(m matching) { m.link(rules) })
 	if err := cmp.Or(ctx.Err(), g.r.memory.change(g.Tenant, &g.heldBytes, compiledBytes(stored.Group))); err != nil {
 		return err

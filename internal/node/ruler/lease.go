@@ -39,8 +39,7 @@ type progress struct {
 	Wait  catchUp `cbor:"3,keyasint,omitzero"`
 	Fills int64   `cbor:"4,keyasint,omitempty"`
 	// Finished is the last slot whose evaluation came to every rule.
-	Finished int64       `cbor:"5,keyasint,omitempty"`
-	Alerts   []alertNote `cbor:"6,keyasint,omitempty"`
+	Finished int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // votes are those that a node has given one partner, at an uptime.
@@ -125,11 +124,8 @@ func (r *Ruler) claimsFor(n quorum.NodeID) (_ *claims, groups []*group) {
 	}
 	slices.SortFunc(groups, func(a, b *group) int { return a.key.Compare(b.key) })
 	asked := &claims{Run: r.leases.run, Serial: r.leases.serial}
-	room := maxCallNotes
 	for _, g := range groups {
-		p := r.leases.progress[g.key].progress
-		p.Alerts = p.Alerts[:min(len(p.Alerts), room)]
-		asked.Groups, room = append(asked.Groups, claim{g.key, p}), room-len(p.Alerts)
+		asked.Groups = append(asked.Groups, claim{g.key, r.leases.progress[g.key].progress})
 	}
 	return asked, groups
 }
@@ -219,7 +215,7 @@ func (g *group) progress() progress {
 
 // noteProgress leaves the group's for its next claim, and for reports.
 func (g *group) noteProgress() {
-	p := progress{Evaluated: g.evaluated, Settled: g.done + g.interval(), Wait: g.wait, Finished: g.finished, Alerts: g.alertNotes()}
+	p := progress{Evaluated: g.evaluated, Settled: g.done + g.interval(), Wait: g.wait, Finished: g.finished}
 	if len(g.debts) > 0 {
 		p.Settled = g.debts[0].slot
 		for _, r := range g.rules {

@@ -1,54 +1,132 @@
 package ruler
 
 import (
-	"cmp"
+	"context"
+	"fmt"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/rules"
+	"github.com/zeebo/xxh3"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/alertnote"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// A repeated query may be refused, and late rows change its answer. So an evaluator's progress also tells of its alerts.
+// An alert's rows have no text and name no rule, and it is sent even if they cannot be saved. So after each evaluation of a rule,
+// all members of the group's shard get a note with its alerts. The next evaluator goes by the latest note, and by any later rows.
 
-// maxGroupNotes bounds the notes of one group, and maxCallNotes those in one call's claims.
-const maxGroupNotes, maxCallNotes = 256, 8192
+var notesMethod = rpc.NewMethod[noting, []alertnote.Note]("ruler.notes").On(rpc.Rows)
 
-// alertNote is what the rows lack of an alert.
-type alertNote struct {
-	// ID is a hash of its rule and its labels.
-	ID              uint64  `cbor:"1,keyasint"`
-	Value           float64 `cbor:"2,keyasint"`
-	KeepFiringSince int64   `cbor:"3,keyasint,omitempty"`
+// noting is a call that gives notes, or asks for those on some rules of a tenant.
+type noting struct {
+	Given  []alertnote.Note `cbor:"1,keyasint,omitempty"`
+	Tenant string           `cbor:"2,keyasint,omitempty"`
+	Wanted []uint64         `cbor:"3,keyasint,omitempty"`
 }
 
-func (r *rule) noteID(set labels.Labels) uint64 { return r.hash() ^ r.hashOf(set) }
+func (r *Ruler) serveNotes(_ context.Context, req *noting) (*[]alertnote.Note, error) {
+	r.notes.add(req.Given)
+	var found []alertnote.Note
+	for _, rule := range req.Wanted {
+		if n := r.notes.get(req.Tenant, rule); n.Slot != 0 {
+			found = append(found, n)
+		}
+	}
+	return &found, nil
+}
 
-func byID(a, b alertNote) int { return cmp.Compare(a.ID, b.ID) }
+// nameNotes gives each rule its noteID, which passes to the rule that inherits its state.
+func (g *group) nameNotes(all []*rule) {
+	namesakes := map[string]int{}
+	for _, r := range all {
+		r.noteID = xxh3.HashString(fmt.Sprint(g.metric(), r.identity, namesakes[r.identity]))
+		namesakes[r.identity]++
+	}
+}
 
-// alertNotes returns the group's, in order. If there are too many, those that keep_firing_for holds come first, since no later answer has them.
-func (g *group) alertNotes() (notes []alertNote) {
+// leaveNotes makes those of the rules that the pass has evaluated since the last call. It does not wait for the other members.
+func (p *pass) leaveNotes() {
+	var notes []alertnote.Note
+	for _, r := range p.unnoted {
+		packed, err := alertnote.Pack(r.alerting.all())
+		if err == nil && len(packed)+len(p.r.notes.get(p.Tenant, r.noteID).Alerts) > 0 {
+			notes = append(notes, alertnote.Note{
+				Tenant: p.Tenant, Rule: r.noteID, Version: uint64(p.stored.version), Slot: p.slot, Until: p.slot + p.schedule().recalledFor(), Alerts: packed,
+			})
+		}
+	}
+	if p.unnoted = nil; len(notes) > 0 && p.leased() {
+		p.r.notes.add(notes)
+		p.r.tasks.Go(func() { p.exchangeNotes(p.outer, &noting{Given: notes}) })
+	}
+}
+
+// fetchNotes asks the other members for theirs, since this node may have been away.
+func (g *group) fetchNotes(ctx context.Context) {
+	req := &noting{Tenant: g.Tenant}
 	for _, r := range g.rules {
-		if r.alerting == nil {
-			continue
+		if r.alerting != nil {
+			req.Wanted = append(req.Wanted, r.noteID)
 		}
-		doubted := map[uint64]bool{}
-		for _, a := range r.alerting.doubted {
-			doubted[a.Labels.Hash()] = true
-		}
-		r.alerting.state.ForEachActiveAlert(func(a *rules.Alert) {
-			if a.State != rules.StateInactive && !doubted[a.Labels.Hash()] {
-				notes = append(notes, alertNote{r.noteID(a.Labels), a.Value, millis(a.KeepFiringSince)})
-			}
-		})
 	}
-	slices.SortFunc(notes, func(a, b alertNote) int { return cmp.Or(cmp.Compare(b.KeepFiringSince, a.KeepFiringSince), byID(a, b)) })
-	return slices.SortedFunc(slices.Values(notes[:min(len(notes), maxGroupNotes)]), byID)
+	if len(req.Wanted) > 0 {
+		g.exchangeNotes(ctx, req)
+	}
 }
 
-// noteOf returns the note on a rule's alert, given its labels or either of its series.
-func (p progress) noteOf(r *rule, set labels.Labels) (alertNote, bool) {
-	if i, found := slices.BinarySearchFunc(p.Alerts, alertNote{ID: r.noteID(set)}, byID); found {
-		return p.Alerts[i], true
+func (g *group) exchangeNotes(ctx context.Context, req *noting) {
+	var partners []quorum.NodeID
+	g.r.locked(func() {
+		partners = slices.DeleteFunc(slices.Clone(g.lease.voters), func(n quorum.NodeID) bool { return !g.r.answers(g.r.peers[n]) })
+	})
+	ctx, cancel := g.r.rt.WithTimeout(ctx, tick)
+	defer cancel()
+	_ = sched.Each(g.r.rt, len(partners), len(partners), func(i int) error {
+		if found, err := notesMethod.Call(ctx, g.r.Endpoint, g.r.View.Addr(partners[i]), req); err == nil {
+			g.r.notes.add(*found)
+		}
+		return nil
+	})
+}
+
+// noteOn returns the latest note on a rule, or the zero note. One from before the group was deleted does not count.
+func (g *group) noteOn(r *rule, t *trace) alertnote.Note {
+	n := g.r.notes.get(g.Tenant, r.noteID)
+	for _, v := range append([]version{g.stored.version}, g.stored.former[:]...) {
+		if v.deleted() {
+			break
+		}
+		if v == version(n.Version) && (t.endless || isCurrent(n, t.now)) {
+			return n
+		}
 	}
-	return alertNote{}, false
+	return alertnote.Note{}
+}
+
+// lastNoted returns the slot of the latest note on any of the group's rules, or 0.
+func (g *group) lastNoted(t *trace) (slot int64) {
+	for _, r := range g.rules {
+		slot = max(slot, g.noteOn(r, t).Slot)
+	}
+	return slot
+}
+
+// notedAlerts are those of a note, by the hashes of their labels.
+type notedAlerts struct {
+	slot   int64
+	byHash map[uint64]*rules.Alert
+}
+
+func alertsOf(n alertnote.Note) notedAlerts {
+	alerts, err := alertnote.Unpack(n.Alerts)
+	if err != nil {
+		return notedAlerts{}
+	}
+	noted := notedAlerts{n.Slot, make(map[uint64]*rules.Alert, len(alerts))}
+	for _, a := range alerts {
+		noted.byHash[a.Labels.Hash()] = a
+	}
+	return noted
 }

@@ -35,8 +35,11 @@ func (g *group) recall(ctx context.Context) error {
 		return err
 	}
 	unsure := cmp.Or(doubt, t.Refusal)
+	if unsure == nil || !g.hasState {
+		g.fetchNotes(ctx)
+	}
 	// Memory is better than rows if no other node has had the group. A hole or a doubt then does not stop it.
-	if g.evaluated != 0 && g.evaluated <= now && known.Evaluated <= g.evaluated && t.latest <= g.rowTime(g.evaluated) && doubt == nil && !t.away && (unsure == nil || g.leased()) {
+	if g.evaluated != 0 && g.evaluated <= now && max(known.Evaluated, g.lastNoted(t)) <= g.evaluated && t.latest <= g.rowTime(g.evaluated) && doubt == nil && !t.away && (unsure == nil || g.leased()) {
 		g.noteOutage(now, g.evaluated, changed, known)
 		return nil
 	}
@@ -87,7 +90,6 @@ func (g *group) recall(ctx context.Context) error {
 type recollection struct {
 	*group
 	trace *trace
-	told  progress
 	// others are the tenant's groups, if listed says that they could be read.
 	others []outline
 	listed bool
@@ -95,7 +97,7 @@ type recollection struct {
 }
 
 func (g *group) recollect(ctx context.Context, t *trace) (*recollection, context.CancelFunc) {
-	c := &recollection{group: g, trace: t, told: g.progress()}
+	c := &recollection{group: g, trace: t}
 	if t.latest != 0 && !t.away {
 		others, err := g.r.outlinesOf(ctx, g.Tenant)
 		c.others, c.listed = others, err == nil
@@ -112,6 +114,7 @@ type ownRows struct {
 	*recollection
 	rule   *rule
 	rivals rivals
+	noted  notedAlerts
 	// ends are its own, the latest first. doubted has the live ones that are not known to be.
 	ends, doubted []end
 	answers       map[int64]*pastAnswer
@@ -131,7 +134,7 @@ func (a *pastAnswer) has(hash uint64) (found bool) {
 }
 
 func (c *recollection) of(r *rule) *ownRows {
-	o := &ownRows{recollection: c, rule: r, rivals: c.rivalsOf(r, c.others, c.listed), answers: map[int64]*pastAnswer{}}
+	o := &ownRows{recollection: c, rule: r, rivals: c.rivalsOf(r, c.others, c.listed), noted: alertsOf(c.noteOn(r, c.trace)), answers: map[int64]*pastAnswer{}}
 	ends, verdicts := c.trace.byRule[r].ends, map[uint64]bool{}
 	slices.SortStableFunc(ends, func(a, b end) int { return cmp.Compare(b.slot, a.slot) })
 	for _, e := range ends {
@@ -139,8 +142,8 @@ func (c *recollection) of(r *rule) *ownRows {
 		if !own {
 			hash := r.hashOf(e.Metric)
 			if _, judged := verdicts[hash]; !judged {
-				_, noted := c.told.noteOf(r, e.Metric)
-				verdicts[hash] = noted || o.answerAt(e.T).has(hash)
+				noted := o.noted.byHash[hash]
+				verdicts[hash] = (noted != nil && (noted.ResolvedAt.IsZero() || e.slot <= o.noted.slot)) || o.answerAt(e.T).has(hash)
 			}
 			own = verdicts[hash]
 		}
@@ -158,6 +161,10 @@ func (r *rule) hashOf(set labels.Labels) uint64 {
 	if r.alerting == nil {
 		return set.Hash()
 	}
+	return alertHash(set)
+}
+
+func alertHash(set labels.Labels) uint64 {
 	return labels.NewBuilder(set).Del(rows.MetricName, stateLabel).Labels().Hash()
 }
 

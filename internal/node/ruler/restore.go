@@ -1,8 +1,10 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -14,7 +16,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
-// restoreAlerts gives an alerting rule the alerts that its rows show. Those that may be another's stay only if the rule's next answer has them.
+// restoreAlerts gives an alerting rule the alerts that its note and its later rows show. Those that may be another's stay only if the rule's next answer has them.
 func (o *ownRows) restoreAlerts(ctx context.Context) {
 	firing := map[uint64]int64{}
 	for _, e := range slices.Concat(o.ends, o.doubted) {
@@ -23,6 +25,7 @@ func (o *ownRows) restoreAlerts(ctx context.Context) {
 		}
 	}
 	var alerts, doubted []*rules.Alert
+	unseen := maps.Clone(o.noted.byHash)
 	valueless := o.expansionAt(o.trace.now)
 	valueless.unable = errors.New("the rule has not been evaluated since its group changed hands")
 	for i, e := range slices.Concat(o.ends, o.doubted) {
@@ -30,12 +33,16 @@ func (o *ownRows) restoreAlerts(ctx context.Context) {
 		if e.Metric.Get(rows.MetricName) != alertsSinceMetric || e.slot < max(o.slot(), o.trace.deletedUntil) {
 			continue
 		}
-		a := o.alertOf(e, firing[o.rule.hashOf(e.Metric)] == e.T)
-		if o.describeAsTold(ctx, a, e, valueless) {
+		hash, own := alertHash(e.Metric), i < len(o.ends)
+		noted := o.noted.byHash[hash]
+		if e.slot < o.noted.slot || (e.slot == o.noted.slot && (noted != nil || !own)) {
+			continue
+		}
+		a := o.alertOf(e, firing[hash] == e.T)
+		if delete(unseen, hash); o.describeSince(noted, a, e.T) {
 			alerts = append(alerts, a)
 			continue
 		}
-		own := i < len(o.ends)
 		if !own {
 			// With no answer to go by, it had better fire than lapse.
 			if doubted = append(doubted, a); o.answerAt(e.T) != nil {
@@ -48,6 +55,7 @@ func (o *ownRows) restoreAlerts(ctx context.Context) {
 		}
 		alerts = append(alerts, a)
 	}
+	alerts = append(alerts, o.carryOver(unseen)...)
 	o.locked(func() {
 		o.rule.alerting.restore(alerts)
 		o.rule.alerting.doubted = doubted
@@ -79,21 +87,34 @@ func (o *ownRows) alertOf(e end, firing bool) *rules.Alert {
 	return a
 }
 
-// describeAsTold is describe, corrected by the last evaluator's note. Templates that cannot make their queries are expanded by offline.
-func (o *ownRows) describeAsTold(ctx context.Context, a *rules.Alert, e end, offline *expansion) bool {
-	described := o.describe(a, e.T)
-	note, noted := o.told.noteOf(o.rule, a.Labels)
-	agrees := math.Float64bits(note.Value) == math.Float64bits(a.Value) && note.KeepFiringSince == millis(a.KeepFiringSince)
-	if !noted || (described && (agrees || o.told.Finished < e.slot)) {
+// carryOver returns the noted alerts that have no later value. One that later rows show to have ended is resolved, since that may not have been sent.
+func (o *ownRows) carryOver(noted map[uint64]*rules.Alert) (alerts []*rules.Alert) {
+	for hash, a := range noted {
+		ended := o.trace.byRule[o.rule].marked[hash]
+		if ended <= o.noted.slot {
+			ended = o.slot()
+		}
+		if ended > o.noted.slot && a.State == rules.StateFiring {
+			a.State, a.ResolvedAt = rules.StateInactive, time.UnixMilli(ended).UTC()
+		}
+		if ended <= o.noted.slot || a.State != rules.StatePending {
+			alerts = append(alerts, a)
+		}
+	}
+	return alerts
+}
+
+// describeSince is describe for an alert that an earlier note may have, which is then the better source unless a later answer has the alert.
+func (o *ownRows) describeSince(noted, a *rules.Alert, last int64) bool {
+	described := o.describe(a, last)
+	if noted == nil || noted.ActiveAt.Unix() != a.ActiveAt.Unix() {
 		return described
 	}
-	online := o.expansionAt(e.slot)
-	if a.Value, a.KeepFiringSince = note.Value, (time.Time{}); note.KeepFiringSince != 0 {
-		a.KeepFiringSince, online = time.UnixMilli(note.KeepFiringSince).UTC(), o.expansionAt(note.KeepFiringSince-o.interval())
+	if a.ActiveAt = noted.ActiveAt; noted.State == rules.StateFiring {
+		a.State, a.FiredAt = noted.State, noted.FiredAt
 	}
-	sample := promql.Sample{Metric: a.Labels, F: a.Value}
-	if a.Annotations = online.annotations(o.ctx, o.rule.alerting, sample); online.err != nil {
-		a.Annotations = offline.annotations(ctx, o.rule.alerting, sample)
+	if !described || cmp.Or(millis(a.KeepFiringSince), math.MaxInt64) <= o.noted.slot {
+		a.Value, a.Annotations, a.KeepFiringSince = noted.Value, noted.Annotations, noted.KeepFiringSince
 	}
 	return true
 }

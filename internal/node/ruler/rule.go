@@ -23,6 +23,8 @@ type rule struct {
 	labels labels.Labels
 	// identity is the same in the rule that takes its place when the group changes.
 	identity string
+	// noteID names it in notes.
+	noteID uint64
 	output
 	selectors []selector
 	// reads has the earlier rules whose series it may select, and readsAhead the others, itself included. readsAlerts says that it names their metrics.

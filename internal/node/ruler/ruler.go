@@ -2,7 +2,7 @@
 //
 // A group is rows of its tenant's annex (library.go). The members of the shard that has those rows each read them (watch.go), and
 // choose which of them evaluates it (owners.go, lease.go). That node runs a task for the group (group.go), which first recalls from the
-// tenant's rows what earlier evaluators have done (recall.go). It then evaluates the rules (evaluate.go, alerts.go), saves their rows
+// tenant's rows and from notes what earlier evaluators have done (recall.go, notes.go). It then evaluates the rules (evaluate.go, alerts.go), saves their rows
 // (save.go, pledge.go), and makes up recordings that were missed (debts.go, makeup.go). Any node reports the outcome (report.go).
 package ruler
 
@@ -24,8 +24,10 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/alertnote"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -53,6 +55,8 @@ type Config struct {
 		Write(context.Context, *rows.Batch) error
 	}
 	Shares *pace.Shares
+	// Dir is the node's, for its notes on alerts.
+	Dir disk.Dir
 
 	// Query evaluates PromQL at an instant. Its answer is whole, but for the accepted losses among its warnings.
 	Query func(ctx context.Context, tenant, text string, at time.Time) (_ promql.Vector, warnings []string, _ error)
@@ -80,6 +84,7 @@ type Ruler struct {
 	loading, makingUp *pace.Places
 	evaluating        *pace.Places
 	memory            *holdings
+	notes             *notebook
 	metrics           metrics
 	// replan asks for the groups to be dealt again without waiting for the next tick.
 	replan sched.Signal
@@ -116,10 +121,12 @@ func New(cfg Config) *Ruler {
 		},
 	}
 	r.evaluating = cfg.Shares.NewPlaces(maxEvaluating, pace.Most{pace.Alone: maxEvaluating / 2, pace.Light: maxEvaluating / 4, pace.Heavy: maxEvaluating / 8})
+	r.notes = &notebook{memory: r.memory, byRule: map[uint64]alertnote.Note{}}
 	r.metrics = newMetrics(r)
 	r.resumed.Store(!r.Store.Known(extent.All, extent.LastingDay, extent.LastingDay).On(extent.LastingDay).IsEmpty())
 	offerMethod.Handle(cfg.Endpoint, r.serveOffer)
 	pledgeMethod.Handle(cfg.Endpoint, r.servePledge)
+	notesMethod.Handle(cfg.Endpoint, r.serveNotes)
 	reportMethod.Handle(cfg.Endpoint, r.serveReport)
 	return r
 }
@@ -134,6 +141,9 @@ func (r *Ruler) Enabled() error {
 
 // Run evaluates the node's groups until ctx ends. While its shards have none, it only looks at the store once a second.
 func (r *Ruler) Run(ctx context.Context) {
+	saved := sched.NewSignal()
+	r.rt.Go(func() { r.loadNotes(); r.keepNotes(ctx); saved.Notify() })
+	defer r.rt.Wait(context.WithoutCancel(ctx), saved, time.Second) // a disk that hangs must not keep the node from stopping
 	r.tasks.Go(func() { r.deal(ctx) })
 	r.tasks.Join(func() { r.watch(ctx) })
 }

@@ -36,6 +36,7 @@ func (p *pass) makePledges() {
 
 // save saves the rows of the waiting rules, and sends their alerts.
 func (p *pass) save() {
+	p.leaveNotes()
 	p.makePledges()
 	// A rule whose rows were rejected has a write of its own, so that the others do not share its error.
 	writes := make([][]int, 2)

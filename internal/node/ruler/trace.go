@@ -19,9 +19,9 @@ import (
 // recallSpan is how far back a node looks for a group's rows, unless two intervals are longer.
 const recallSpan = time.Hour
 
-func (s schedule) recalledFrom(now int64) int64 {
-	return now - max(recallSpan.Milliseconds(), 2*s.interval)
-}
+func (s schedule) recalledFor() int64 { return max(recallSpan.Milliseconds(), 2*s.interval) }
+
+func (s schedule) recalledFrom(now int64) int64 { return now - s.recalledFor() }
 
 // epoch is the schedule of a version of a group, and the time of that version.
 type epoch struct {
@@ -57,6 +57,8 @@ type trace struct {
 type ruleTrace struct {
 	times map[int64]bool
 	ends  []end
+	// marked has the last slot at which each alert has ended, by its hash.
+	marked map[uint64]int64
 }
 
 // end is a row after which its series has none at the next slot, not even a marker.
@@ -132,7 +134,7 @@ func (g *group) readTrace(ctx context.Context, t *trace, of []*rule) error {
 	var recorded, alerted []string
 	byName := map[string][]*rule{}
 	for _, r := range of {
-		if t.byRule[r], byName[r.name] = (&ruleTrace{times: map[int64]bool{}}), append(byName[r.name], r); r.recording != nil {
+		if t.byRule[r], byName[r.name] = (&ruleTrace{times: map[int64]bool{}, marked: map[uint64]int64{}}), append(byName[r.name], r); r.recording != nil {
 			recorded = append(recorded, r.name)
 		} else {
 			alerted = append(alerted, r.name)
@@ -213,7 +215,9 @@ func (t *tracing) take(s query.Series) {
 			t.last.irregular, t.last.continued = t.last.continued, false
 			t.times[at], t.latest = true, max(t.latest, at)
 			for _, owner := range t.owners {
-				owner.times[at] = true
+				if owner.times[at] = true; stale && t.last.Metric.Get(rows.MetricName) == alertsSinceMetric {
+					owner.marked[alertHash(t.last.Metric)] = t.last.slot
+				}
 			}
 		case !stale:
 			t.last.continued = true

@@ -66,9 +66,11 @@ var rulerBugs = []bug{
 	{"ruler: a group resolves a rival's alert", "TestAGroupResolvesOnlyItsOwnAlerts", []edit{
 		{"node/ruler/recall.go", " && !o.rivals.mayWrite(e.Metric, e.T)", ""},
 	}},
-	{"ruler: a takeover changes an alert's text", "TestATakeoverKeepsTheWaitAndTheTextOfAnAlertThatIsKeptFiring", []edit{
+	{"ruler: a takeover changes an alert's text", "TestWithNoNotesATakeoverFindsTheWaitAndTheTextOfAKeptAlert", []edit{
 		{"node/ruler/restore.go", "kept > 0 && a.State", "false && a.State"},
-		{"node/ruler/restore.go", "if !noted || (", "if true || !noted || ("},
+	}},
+	{"ruler: a takeover asks nobody for notes", "TestAMemberThatWasWipedGetsTheTextsOfManyKeptAlerts", []edit{
+		{"node/ruler/recall.go", "g.fetchNotes(ctx)", ""},
 	}},
 	{"ruler: a made-up series does not end with the gap", "TestMadeUpRecordingsHaveTheirStaleMarkers", []edit{
 		{"node/ruler/makeup.go", "len(unknown) > 0 && next <=", "false && next <="},

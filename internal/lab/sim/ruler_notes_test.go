@@ -1,0 +1,158 @@
+package sim_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	promrules "github.com/prometheus/prometheus/rules"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/alertnote"
+)
+
+// loseNotes keeps each node's notes from the others, as if those ran 0.7.0.
+func (q *queried) loseNotes() {
+	for _, h := range q.Hosts {
+		q.drop(calls(h, "ruler.notes"))
+	}
+}
+
+func TestAnAlertWhoseRowsWereNeverSavedIsResolvedAfterATakeover(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		set := q.gauge("errors", 0)
+		q.load(`{name: g, interval: 5s, rules: [{alert: Errors, expr: errors > 0}]}`)
+		q.Sleep(20 * time.Second)
+		q.refuseWrites()
+		set(1)
+		q.Sleep(10 * time.Second)
+		q.NotEmpty(q.sentAs(promrules.StateFiring))
+		q.evaluatorOf("g").Kill()
+		set(0)
+		q.onRecord = nil
+		q.Sleep(takeover)
+		q.NotEmpty(q.sentAs(promrules.StateInactive))
+	})
+}
+
+func TestAnAlertWhoseEndWasSavedAndNotSentIsResolvedAfterATakeover(t *testing.T) {
+	for name, lastNoteIsLost := range map[string]bool{"by its note": false, "by its marker": true} {
+		t.Run(name, func(t *testing.T) {
+			playQueried(t, func(q *queried) {
+				set := q.gauge("errors", 1)
+				q.load(`{name: g, interval: 5s, rules: [{alert: Errors, expr: errors > 0}]}`)
+				q.Sleep(20 * time.Second)
+				lost, ended := q.evaluatorOf("g"), int64(0)
+				if set(0); lastNoteIsLost {
+					q.loseNotes()
+				}
+				q.onRecord = func(_ context.Context, _ *sim.Host, samples promql.Vector) error {
+					if samples[0].F != 1 { // its write is stored, and never confirmed
+						q.onRecord, ended = nil, samples[0].T
+						q.drop(func(p simnet.Packet) bool { return p.To == lost.Addr })
+					}
+					return nil
+				}
+				q.Sleep(7 * time.Second)
+				lost.Kill()
+				q.Empty(q.sentAs(promrules.StateInactive))
+				q.Sleep(takeover)
+				q.Equal(ended, q.notices[len(q.notices)-1].ResolvedAt.UnixMilli())
+			})
+		})
+	}
+}
+
+// keepSilentAlerts has some alerts fire for want of rows which then arrive, so that only keep_firing_for holds them.
+func (q *queried) keepSilentAlerts(count int) {
+	for i := range count {
+		q.gauge(fmt.Sprintf(`beat{i="%d"}`, i), 1)
+	}
+	q.load(`{name: g, interval: 5s, rules: [{alert: Silent, expr: time() - timestamp(beat) > 10, keep_firing_for: 10m, annotations: {text: '{{ $value }}'}}]}`)
+	stopped := q.World.Now()
+	q.delivered = func() time.Time { return stopped }
+	q.Sleep(25 * time.Second)
+	q.delivered = q.World.Now
+	q.Sleep(15 * time.Second)
+	q.Len(q.stateOf("g").Rules[0].Alerts, count)
+}
+
+func TestARestartOfAllMembersKeepsTheTextOfAKeptAlert(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.keepSilentAlerts(1)
+		before := q.stateOf("g").Rules[0].Alerts
+		q.down(0, q.Hosts...)
+		q.Sleep(takeover)
+		q.Equal(before, q.stateOf("g").Rules[0].Alerts)
+	})
+}
+
+func TestAMemberThatWasWipedGetsTheTextsOfManyKeptAlerts(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.keepSilentAlerts(300)
+		before, lost := q.stateOf("g").Rules[0].Alerts, q.evaluatorOf("g")
+		lost.Kill()
+		lost.Wipe()
+		q.down(15*time.Second, lost)
+		q.Sleep(takeover)
+		q.Equal(lost, q.evaluatorOf("g"))
+		q.Equal(before, q.stateOf("g").Rules[0].Alerts)
+	})
+}
+
+func TestWithNoNotesATakeoverFindsTheWaitAndTheTextOfAKeptAlert(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		set := q.gauge("errors", 0)
+		q.loseNotes()
+		q.load(`{name: g, interval: 5s, rules: [{alert: Errors, expr: errors > 0, keep_firing_for: 2m, annotations: {count: '{{ $value }}'}}]}`)
+		for _, v := range []float64{0, 7, 0} {
+			set(v)
+			q.Sleep(20 * time.Second)
+		}
+		before := q.stateOf("g").Rules[0].Alerts
+		q.Len(before, 1)
+		q.evaluatorOf("g").Kill()
+		q.Sleep(takeover)
+		q.Equal(before, q.stateOf("g").Rules[0].Alerts)
+	})
+}
+
+func TestAlertsThatALimitHasDroppedDoNotReturnWithATakeover(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		sets := []func(float64){q.gauge(`up{i="a"}`, 1), q.gauge(`up{i="b"}`, 1)}
+		mend := q.gauge(`up{i="old"}`, 0)
+		q.load(`{name: g, interval: 1m, limit: 1, rules: [{alert: Down, expr: up == 0}]}`)
+		q.Await("it fires", func() bool { return len(q.notices) > 0 })
+		for _, set := range sets {
+			set(0)
+		}
+		mend(1)
+		for q.stateOf("g").Rules[0].Error == "" {
+			q.Sleep(time.Second)
+		}
+		q.Sleep(3 * time.Second)
+		q.notices = nil
+		q.evaluatorOf("g").Kill()
+		q.Sleep(takeover)
+		q.Empty(q.notices)
+		q.Empty(q.stateOf("g").Rules[0].Alerts)
+	})
+}
+
+func TestAPurgeErasesTheNotesOnATenantsAlerts(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.load(`{name: g, interval: 5s, rules: [{alert: One, expr: vector(1)}]}`)
+		q.Sleep(20 * time.Second)
+		q.Contains(string(q.a.Disk.Bytes(sim.DataDir, alertnote.FileName)), sim.Ruled)
+		q.ForgetChanges()
+		q.NoError(q.DeleteTenant(admin.DeleteRequest{Name: sim.Ruled, Now: true}))
+		q.Sleep(takeover)
+		for _, h := range q.Hosts {
+			q.NotContains(string(h.Disk.Bytes(sim.DataDir, alertnote.FileName)), sim.Ruled)
+		}
+	}, purgeInAMinute)
+}

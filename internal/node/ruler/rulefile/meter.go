@@ -3,6 +3,7 @@ package rulefile
 import (
 	"errors"
 	"fmt"
+	"math"
 	"reflect"
 	"regexp"
 	"strings"
@@ -78,15 +79,28 @@ func (m *meter) printing(render func(...any) string) func(...any) (string, error
 	}
 }
 
-// wideVerb finds a width or a precision of 1,000 or more, or one that is an argument.
-var wideVerb = regexp.MustCompile(`%[-+# 0-9.\[\]]*(\*|[1-9][0-9]{3})`)
+// wideVerb finds a width or a precision of 1,000 or more, and starVerb one that is an argument.
+var wideVerb, starVerb = regexp.MustCompile(`%[-+# 0-9.*\[\]]*[1-9][0-9]{3}`), regexp.MustCompile(`%[-+# 0-9.\[\]]*\*`)
+
+// widest returns the most that a star in a format can take from some arguments. Package fmt takes only integers up to a million.
+func widest(args []any) (most int) {
+	for _, arg := range args {
+		if v := reflect.ValueOf(arg); v.CanInt() || v.CanUint() {
+			if n := math.Abs(v.Convert(reflect.TypeFor[float64]()).Float()); n <= 1e6 {
+				most = max(most, int(n))
+			}
+		}
+	}
+	return most
+}
 
 func (m *meter) printf(format string, args ...any) (string, error) {
-	if wideVerb.MatchString(strings.ReplaceAll(format, "%%", "")) {
+	padding := len(starVerb.FindAllStringIndex(format, -1)) * widest(args)
+	if wideVerb.MatchString(strings.ReplaceAll(format, "%%", "")) || padding > MaxExpansionBytes/4 {
 		return "", ErrTooCostly
 	}
 	// An index such as %[1]s prints one argument again.
-	if err := errors.Join(m.spend(len(format)), m.weigh(reflect.ValueOf(args), 1+strings.Count(format, "]"))); err != nil {
+	if err := errors.Join(m.spend(len(format)), m.weigh(reflect.ValueOf(args), (1+padding/1000)*(1+strings.Count(format, "]")))); err != nil {
 		return "", err
 	}
 	return fmt.Sprintf(format, args...), nil

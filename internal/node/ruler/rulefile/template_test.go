@@ -36,6 +36,7 @@ func expand(t *testing.T, text string) (string, error) {
 func TestTemplatesGiveWhatPrometheusDoes(t *testing.T) {
 	for _, text := range []string{
 		"plain }} text",
+		`{{ printf "%.*f" 2 $value }} {{ printf "%*d|%-*s|" 8 50000 6 $labels.job }} {{ printf "%[2]*.[3]*[1]f" $value 12 1 }}`,
 		`{{ $labels.job }} on {{ .Labels.instance | stripPort | stripDomain }}{{ $labels.absent }}: {{ $value }}`,
 		`{{ $value | humanize }} {{ printf "%8.2f%%" $value }} {{ $value | printf "%.0f" }} {{ humanizeDuration 90 }} {{ (toTime 5).Year }} {{ toTime 5 }}`,
 		"a {\n{{- $labels.job -}}  \n} {{/* nothing */}}\"b\"",
@@ -69,6 +70,9 @@ func TestACostlyTemplateIsStoppedEarly(t *testing.T) {
 		`{{ $x := args 1 }}{{ range 60 }}{{ $x = args $x $x }}{{ end }}{{ $y := printf "%v" $x }}`,
 		`{{ printf "` + strings.Repeat("%999999[1]d", 1000) + `" 1 }}`,
 		`{{ printf "%*d" 999999 1 }}`,
+		`{{ printf "` + strings.Repeat("%[1]*[1]d", 1000) + `" -200000 }}`,
+		`{{ printf "` + strings.Repeat("%[1]*.999999[1]d", 900) + `" 1 }}`,
+		`{{ range 1000 }}{{ $x := printf "%*d" 200000 1 }}{{ end }}`,
 		large + `{{ printf "` + strings.Repeat("%[1]s", 2000) + `" $x }}`,
 		large + `{{ reReplaceAll "0123456789abcdef0" $x $x }}`,
 		large + `{{ match "(.{1,30}){1,30}x" $x }}`,

@@ -50,29 +50,6 @@ func (f *fixture) awaitGroup(name string, via *harness.Node, what string, reache
 
 func evaluated(g rulesapi.Group) bool { return !g.LastEvaluation.IsZero() }
 
-// awaitEvaluators waits until each of three nodes evaluates some of a tenant's groups. Before that, a group may change hands in
-// the middle of its first evaluation. It loads groups that record nothing, and that are listed last.
-func (f *fixture) awaitEvaluators(name string) {
-	f.t.Helper()
-	groups := make([]string, 12)
-	for i := range groups {
-		groups[i] = fmt.Sprintf("{name: g%d, interval: 1s, rules: [{alert: Never, expr: vector(0) > 0}]}", i)
-	}
-	succeed(f.t, f.operator("rules", "load", "--tenant", name, "--namespace", "idle", ruleFile(f.t, "groups: ["+strings.Join(groups, ", ")+"]")))
-	f.must(harness.Await(f.ctx, "every node to evaluate", 200*time.Millisecond, func(ctx context.Context) error {
-		state, err := rulesapi.Client{Node: f.victim.Admin, Tenant: name}.State(ctx)
-		if err != nil {
-			return err
-		}
-		for _, n := range f.Nodes {
-			if !slices.ContainsFunc(state.Data.Groups, func(g rulesapi.Group) bool { return g.Evaluator == n.ID && evaluated(g) }) {
-				return fmt.Errorf("%s does not", n.ID)
-			}
-		}
-		return nil
-	}))
-}
-
 // sentAlert is one that a node has posted, with the tenant of the request.
 type sentAlert struct {
 	Tenant              string
@@ -253,7 +230,6 @@ func TestAGroupMovesWithItsAlertsWhenItsNodeIsKilled(t *testing.T) {
 			return nil
 		}))
 	}
-	f.awaitEvaluators("acme")
 	succeed(t, f.operator("rules", "load", "--tenant", "acme", ruleFile(t, everFiring)))
 	before := f.awaitGroup("acme", f.victim, "both alerts", func(g rulesapi.Group) bool {
 		return !slices.ContainsFunc(g.Rules[1:], func(r rulesapi.Rule) bool { return len(r.Alerts) == 0 || r.Health != "ok" })

@@ -12,4 +12,4 @@ An independent test broke the first attempt. It waited out a source's `query_off
 
 **Cost.** While groups make up, a node asks for a report of their tenant once a second.
 
-**Test.** `TestAMadeUpRecordingWaitsForThoseOfAnotherGroupThatItReads`.
+**Test.** `TestAMadeUpRecordingWaitsForThoseOfAnotherGroupThatItReads` and `TestASourcesOffsetDoesNotHoldUpItsReaders`.

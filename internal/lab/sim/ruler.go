@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -45,8 +46,9 @@ const (
 // Each group records a signal, and alerts while that is on. PromQL does not run here: a rule's query reads the tenant's
 // rows, so that it is refused when a real one would be, and then gives the signal.
 type Rulers struct {
-	c      *Cluster
-	onNode map[*node.Node]*ruler.Ruler
+	c       *Cluster
+	onNode  map[*node.Node]*ruler.Ruler
+	metrics map[*node.Node]*prometheus.Registry
 	// adapt changes each ruler's configuration, for a story that brings its own queries or Alertmanager.
 	adapt []func(*Host, *ruler.Config)
 	// flips has the times at which the signal has gone on and off.
@@ -101,7 +103,7 @@ type Alert struct {
 
 // StartRulers gives each start of a node its ruler, from now on.
 func (c *Cluster) StartRulers(adapt ...func(*Host, *ruler.Config)) *Rulers {
-	r := &Rulers{c: c, adapt: adapt, onNode: map[*node.Node]*ruler.Ruler{}, changes: map[string][]*groupChange{}, Alerts: map[string]*Alert{}, Interval: RuleInterval}
+	r := &Rulers{c: c, adapt: adapt, metrics: map[*node.Node]*prometheus.Registry{}, onNode: map[*node.Node]*ruler.Ruler{}, changes: map[string][]*groupChange{}, Alerts: map[string]*Alert{}, Interval: RuleInterval}
 	attach := func() {
 		for _, h := range c.Hosts {
 			if h.Serving() && r.onNode[h.Node] == nil {
@@ -120,9 +122,10 @@ func (c *Cluster) StartRulers(adapt ...func(*Host, *ruler.Config)) *Rulers {
 
 func (r *Rulers) attach(h *Host, n *node.Node) {
 	p, w := h.Process, ledgerWriter{r, n}
+	r.metrics[n] = prometheus.NewRegistry()
 	cfg := ruler.Config{
 		Runtime: p, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Reader: n.Reader, Writer: w, Shares: n.Budget.Shares, Dir: n.Dir,
-		Record: w.record, RecordState: w.record, Notify: r.receive, Log: r.c.logger(h.Addr),
+		Record: w.record, RecordState: w.record, Notify: r.receive, Log: r.c.logger(h.Addr), Metrics: r.metrics[n],
 		Query: func(ctx context.Context, _, text string, at time.Time) (promql.Vector, []string, error) {
 			return r.query(ctx, p, n, text, at)
 		},
@@ -178,6 +181,9 @@ func (r *Rulers) isOn(at time.Time) bool {
 }
 
 func (r *Rulers) query(ctx context.Context, rt sched.Runtime, n *node.Node, text string, at time.Time) (promql.Vector, []string, error) {
+	if strings.HasPrefix(text, "min(timestamp(") { // no series has a sender
+		return nil, nil, nil
+	}
 	r.Running++
 	defer func() { r.Running-- }()
 	if r.halted || slices.Contains(r.Refused, text) || (r.Slow > 0 && !sched.Sleep(ctx, rt, r.Slow)) {
@@ -247,6 +253,19 @@ func (r *Rulers) receive(_, _ string, alerts []*rules.Alert) {
 // Firing reports whether Alertmanager has a group's alert as firing.
 func (r *Rulers) Firing(group string) bool {
 	return r.Alerts[group] != nil && r.Alerts[group].Until.After(r.c.World.Now())
+}
+
+// Held adds up how many groups each node evaluates or holds.
+func (r *Rulers) Held() (groups int) {
+	for _, h := range r.c.Hosts {
+		families, _ := r.metrics[h.Node].Gather() // the ruler's metrics cannot fail
+		for _, f := range families {
+			if f.GetName() == "stemma_ruler_groups" {
+				groups += int(f.GetMetric()[0].GetGauge().GetValue())
+			}
+		}
+	}
+	return groups
 }
 
 // Do calls a node's ruler.

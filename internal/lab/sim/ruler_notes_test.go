@@ -156,3 +156,47 @@ func TestAPurgeErasesTheNotesOnATenantsAlerts(t *testing.T) {
 		}
 	}, purgeInAMinute)
 }
+
+func TestATakeoverKeepsTheTimeAtWhichAnAlertFired(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		for _, wait := range []string{"1h", "5s"} {
+			q.load(`{name: g, interval: 5s, rules: [{alert: One, expr: vector(1), for: %s}]}`, wait)
+			q.Sleep(takeover)
+		}
+		q.evaluatorOf("g").Kill()
+		q.Sleep(takeover)
+		q.Greater(len(q.notices), 1)
+		q.Equal(q.notices[0].FiredAt, q.notices[len(q.notices)-1].FiredAt)
+	})
+}
+
+func TestAnAlertWhoseMarkerAChangeHidesDoesNotReturnWithATakeover(t *testing.T) {
+	const group = `{name: g, %s, rules: [{alert: Errors, expr: errors > %d}]}`
+	for name, end := range map[string]func(*queried){
+		"a longer offset": func(q *queried) { q.load(group, "interval: 1s, query_offset: 40s", 1) },
+		"an interval that is forgotten": func(q *queried) {
+			q.load(group, "interval: 1s", 1)
+			q.Sleep(10 * time.Second)
+			for i := range 5 {
+				q.load(group, "interval: 20s", 2+i)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playQueried(t, func(q *queried) {
+				q.gauge("errors", 1)
+				q.load(group, "interval: 1s", 0)
+				q.Sleep(50 * time.Second)
+				end(q)
+				q.Sleep(25 * time.Second)
+				q.NotEmpty(q.sentAs(promrules.StateInactive))
+				q.notices = nil
+				q.refuseQueries("errors")
+				q.evaluatorOf("g").Kill()
+				q.Sleep(takeover)
+				q.Empty(q.notices)
+				q.Empty(q.stateOf("g").Rules[0].Alerts)
+			})
+		})
+	}
+}

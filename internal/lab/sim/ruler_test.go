@@ -419,7 +419,8 @@ func TestTwoEvaluatorsAtOnceRecordEachSlotOnce(t *testing.T) {
 		for _, e := range r.Evaluations {
 			slots[sim.Evaluation{Group: e.Group, Slot: e.Slot}] = true
 		}
-		r.Less(len(slots), len(r.Evaluations), "some were evaluated twice")
+		r.Len(r.Evaluations, len(slots), "none is evaluated twice")
+		r.Greater(r.Held(), len(r.groups), "some have two nodes that take them for their own")
 		r.heal()
 		r.Sleep(takeover)
 		r.CheckCalm(r.groups)

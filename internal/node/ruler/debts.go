@@ -121,10 +121,7 @@ func (g *group) skipTo(last int64) {
 	}
 	g.r.metrics.skipped.Add(float64((last - g.done) / g.interval()))
 	g.giveUpBetween(g.done+g.interval(), g.oldestOwed(last))
-	overrun := g.took > g.stored.Every() && !slices.ContainsFunc(g.rules, func(r *rule) bool {
-		refusal := refusalOf(r.err)
-		return refusal == errResuming || (refusal != nil && !refusal.Limit && !refusal.waits)
-	})
+	overrun := g.took > g.stored.Every() && !slices.ContainsFunc(g.rules, func(r *rule) bool { return isOutage(r.err) })
 	for slot := max(g.done+g.interval(), g.oldestOwed(last)); slot <= last; slot += g.interval() {
 		for i, r := range g.rules {
 			if r.recording != nil && r.done != slot {

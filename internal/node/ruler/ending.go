@@ -46,6 +46,9 @@ func (r *Ruler) endSeries(ctx context.Context, h head) {
 			return g.markEnded(ctx, deleted.UnixMilli(), noticed.UnixMilli())
 		})
 	}
+	for len(g.orphans) > 0 && sched.Sleep(ctx, r.rt, orphansEvery) {
+		g.endOrphans(ctx, readTimeout)
+	}
 }
 
 // loadLast reads the last version before a deletion.
@@ -83,14 +86,18 @@ func (g *group) markEnded(ctx context.Context, deleted, noticed int64) error {
 	c, cancel := g.recollect(ctx, t)
 	defer cancel()
 	ended, at := seriesSet{}, g.rowTime(deleted)
+	g.orphans = nil
 	for _, r := range all {
-		for _, e := range c.of(r).ends {
+		own := c.of(r)
+		own.noteOrphans(-1)
+		for _, e := range own.ends {
 			if !e.continued && e.T <= g.rowTime(noticed) {
 				ended.add(e.Metric)
 				at = max(at, e.T+1)
 			}
 		}
 	}
+	g.orphans = slices.DeleteFunc(g.orphans, func(o *orphans) bool { return o.last > g.rowTime(noticed) })
 	if len(ended) == 0 {
 		return nil
 	}

@@ -26,6 +26,8 @@ var errInterrupted = &RefusedError{Err: errors.New("the group has changed, or ha
 type pass struct {
 	*group
 	slot int64
+	// resumes says that it is the slot's second, for alerts whose wait is over.
+	resumes bool
 	// reading is the context of its queries. It is nil until the first, and again once it has saved rows.
 	reading context.Context //nolint:containedctx // it lasts no longer than the pass
 	results []result
@@ -89,6 +91,9 @@ func (g *group) evaluate(ctx context.Context, slot int64) {
 	}
 	g.finished = slot
 	g.locked(func() { g.began, g.took = began, g.r.rt.Uptime()-uptime })
+	if g.overruns++; g.took < g.stored.Every()*9/10 || slices.ContainsFunc(p.results, func(r result) bool { return isOutage(r.err) }) {
+		g.overruns = 0
+	}
 	g.r.metrics.iterations.Inc()
 	g.r.metrics.delay.Observe(began.Add(g.took).Sub(time.UnixMilli(slot)).Seconds())
 }
@@ -122,12 +127,14 @@ func (p *pass) evaluate(ctx context.Context, i int) {
 	samples, err := p.ask(ctx, i)
 	now := p.r.wallTime().UnixMilli()
 	if result.answered = err == nil; result.answered {
-		r.outage.end(p.slot, now)
+		r.outage.end(p.slot, now, p.interval())
 	}
 	switch {
 	case err != nil:
-	case p.waits(r, p.slot, now):
+	case !p.resumes && p.waits(r, p.slot, now):
 		err = errResuming
+	case p.holdsBack(ctx, i, p.slot):
+		err = errBacklog
 	case r.recording != nil:
 		samples, err = p.record(ctx, r, samples)
 	default:
@@ -189,6 +196,9 @@ func (p *pass) awaits(i, j int, reach int64) error {
 	if cause := refusalOf(p.results[j].err); cause != nil {
 		return wait(cause, "which could not be evaluated")
 	}
+	if p.overruns > 1 && p.slot == p.evaluated { // the gaps would never be filled, and Prometheus has them too
+		return nil
+	}
 	r := p.rules[i]
 	if p.lacks(j, p.slot, reach, r.recording != nil) {
 		p.results[i].lacked, r.blocked = true, cmp.Or(r.blocked, p.slot)
@@ -202,5 +212,15 @@ func (p *pass) awaits(i, j int, reach int64) error {
 }
 
 func (p *pass) record(ctx context.Context, r *rule, samples promql.Vector) (promql.Vector, error) {
-	return r.recording.Eval(ctx, 0, time.UnixMilli(p.rowTime(p.slot)), answer(samples), nil, p.stored.Limit)
+	return p.relabel(ctx, r, samples, p.rowTime(p.slot), p.stored.Limit)
+}
+
+// relabel gives an answer a recording rule's name and labels, unless those alone would be too much to remember.
+func (g *group) relabel(ctx context.Context, r *rule, samples promql.Vector, at int64, limit int) (promql.Vector, error) {
+	added, held := int64(len(samples))*(int64(len(r.name))+int64(r.labels.ByteSize())), int64(0)
+	if err := g.r.memory.change(g.Tenant, &held, max(2*added-r.heldBytes, 0)); err != nil {
+		return nil, err
+	}
+	defer g.r.memory.release(g.Tenant, &held)
+	return r.recording.Eval(ctx, 0, time.UnixMilli(at), answer(samples), nil, limit)
 }

@@ -56,6 +56,8 @@ type group struct {
 	evaluated int64
 	// finished is the last of those that was not interrupted.
 	finished int64
+	// overruns counts the last evaluations that, with no refusal, have left no time for making up.
+	overruns int
 	// written is the time up to which a version with a shorter query_offset has dated rows. Its recordings are not saved for those times again.
 	written int64
 	// debts are in order. refusedSlot is that of the one at which refusals have ended the last making up, or 0.
@@ -64,11 +66,11 @@ type group struct {
 	// endedPledges have yet to be told to the other members. inherited is the slot that was due when it took the group over.
 	endedPledges []pledge
 	inherited    int64
-	// wait is that of all its rules after an outage of its shard. No debt is paid before fills.
-	wait  catchUp
-	fills int64
+	// wait is that of all its rules after an outage of its shard. No debt is paid during fills.
+	wait, fills catchUp
 	// ended has the series of rules that are gone, which have yet to be marked stale.
-	ended []seriesSet
+	ended   []seriesSet
+	orphans []*orphans
 	// heldBytes is what it is charged for.
 	heldBytes int64
 
@@ -191,7 +193,7 @@ func (g *group) step(ctx context.Context) time.Duration {
 	if g.done > slot+max(g.interval(), time.Minute.Milliseconds()) { // the time has been set back
 		g.done, g.written = slot, 0
 	}
-	if wait := g.postpones(slot, now.UnixMilli()); slot > g.done && wait > 0 {
+	if wait := g.postpones(unchanged, slot, now.UnixMilli()); wait > 0 {
 		return wait
 	}
 	// The slot that is due goes with the group, so it is evaluated however often the group has moved since.
@@ -204,8 +206,9 @@ func (g *group) step(ctx context.Context) time.Duration {
 		now, _ := g.r.View.Clock.Now()
 		return min(time.UnixMilli(g.done+g.interval()).Add(wakeEvery).Truncate(wakeEvery).Sub(now), rereadEvery)
 	}
-	g.makeUp(unchanged, untilNext())
-	if err != nil || g.confirmed != version(g.listed.Load()) {
+	g.makeUp(unchanged, g.spellFor(untilNext()))
+	g.endOrphans(unchanged, untilNext())
+	if g.resumeAlerts(unchanged) || err != nil || g.confirmed != version(g.listed.Load()) {
 		return max(min(untilNext(), retryEvery), 0)
 	}
 	return max(g.untilPayable(untilNext()), 0)

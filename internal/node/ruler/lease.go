@@ -35,9 +35,9 @@ type progress struct {
 	// Evaluated is the last slot that was, and no recording is owed for a slot before Settled.
 	Evaluated int64 `cbor:"1,keyasint,omitempty"`
 	Settled   int64 `cbor:"2,keyasint,omitempty"`
-	// Wait is the group's after an outage, and Fills is when missed recordings may be made up.
+	// Wait is the group's after an outage, and Fills that of its missed recordings.
 	Wait  catchUp `cbor:"3,keyasint,omitzero"`
-	Fills int64   `cbor:"4,keyasint,omitempty"`
+	Fills catchUp `cbor:"7,keyasint,omitzero"`
 	// Finished is the last slot whose evaluation came to every rule.
 	Finished int64 `cbor:"5,keyasint,omitempty"`
 }
@@ -217,9 +217,10 @@ func (g *group) progress() progress {
 func (g *group) noteProgress() {
 	p := progress{Evaluated: g.evaluated, Settled: g.done + g.interval(), Wait: g.wait, Finished: g.finished}
 	if len(g.debts) > 0 {
-		p.Settled = g.debts[0].slot
+		now := g.r.wallTime().UnixMilli()
+		p.Settled, p.Fills = g.debts[0].slot, g.fills
 		for _, r := range g.rules {
-			p.Fills = max(p.Fills, r.outage.fillsBy(g.interval()))
+			p.Fills = latestWait(now, p.Fills, r.outage.fillsBy(now, g.interval()))
 		}
 	}
 	if g.leased() {

@@ -42,6 +42,8 @@ func (g *group) untilPayable(longest time.Duration) time.Duration {
 		for i := range g.debts[k].before {
 			if from := g.fillsFrom(g.rules[i], g.debts[k].slot, now); from > now {
 				longest = min(longest, time.Duration(from-now)*time.Millisecond)
+			} else if now-g.rules[i].backlog.looked < 2*probeEvery.Milliseconds() {
+				longest = min(longest, max(probeEvery, min(g.stored.Every()/6, lagSlack)))
 			}
 		}
 	}
@@ -61,9 +63,25 @@ type payment struct {
 	now    int64
 	within time.Duration
 	// The rest is read when it is first needed. others are the tenant's groups.
-	others  []outline
-	sources map[int][]source
-	owed    owedFrom
+	others    []outline
+	sources   map[int][]source
+	standings map[source]standing
+}
+
+func (g *group) newPayment(within time.Duration) *payment {
+	return &payment{group: g, within: within, now: g.r.wallTime().UnixMilli(), sources: map[int][]source{}}
+}
+
+// spellFor returns how long making up may take, given the time until the next slot. A rule that does not fit in that makes the slot late, but not so late that it is lost.
+func (g *group) spellFor(free time.Duration) time.Duration {
+	spell, longest := free, free+g.stored.Every()*9/10
+	for i, r := range g.rules {
+		needs := r.took * 5 / 4
+		if free > 0 && needs > spell && r.took < longest && r.err == nil && slices.ContainsFunc(g.debts, func(d *debt) bool { return d.owes(i) }) {
+			spell = min(needs, longest)
+		}
+	}
+	return spell
 }
 
 // makeUp pays debts for at most some time.
@@ -75,7 +93,7 @@ func (g *group) makeUp(ctx context.Context, within time.Duration) {
 	defer cancel()
 	defer g.dropSettled()
 	// A hole may refuse just a few slots, so the next spell begins after those.
-	m, after, refusals := &payment{group: g, within: within, now: g.r.wallTime().UnixMilli(), sources: map[int][]source{}}, g.refusedSlot, 0
+	m, after, refusals := g.newPayment(within), g.refusedSlot, 0
 	g.refusedSlot = 0
 	for k, d := range g.debts {
 		payable := false
@@ -195,7 +213,14 @@ func (m *payment) fill(ctx context.Context, p *pass, k, i int) error {
 
 // valuesOf returns what a rule would have recorded at a debt's slot.
 func (m *payment) valuesOf(ctx context.Context, p *pass, d *debt, i int) (promql.Vector, error) {
-	if err := m.awaitSources(ctx, i, p.slot); err != nil {
+	err := m.awaitSources(ctx, i, p.slot)
+	if err == nil && m.awaitsBacklog(ctx, m.rules[i], p.slot) {
+		err = errBacklog
+	}
+	if isWait(err) && m.holdsUp(i) {
+		err = errUnrepeatable
+	}
+	if err != nil {
 		return nil, cmp.Or(p.interrupted(ctx), err)
 	}
 	samples, err := p.ask(ctx, i)
@@ -214,6 +239,20 @@ func (m *payment) valuesOf(ctx context.Context, p *pass, d *debt, i int) (promql
 		return nil, cmp.Or(p.interrupted(ctx), errUnrepeatable)
 	}
 	return values, nil
+}
+
+// holdsUp reports whether a recording rule has waited for maxBlocked to look back on another's missed slots, or on what is made from them.
+func (m *payment) holdsUp(i int) bool {
+	readers := []int{i}
+	for j, r := range m.rules {
+		if !slices.ContainsFunc(r.reads, func(read int) bool { return slices.Contains(readers, read) }) {
+			continue
+		}
+		if readers = append(readers, j); r.recording != nil && r.blocked != 0 && m.done-r.blocked >= maxBlocked.Milliseconds() {
+			return true
+		}
+	}
+	return false
 }
 
 // repeatable reports whether a rule's answer for a missed slot fits the rows around it. It does not if the rule reads its own series
@@ -261,13 +300,19 @@ func (s storedRows) compare(answered, before seriesSet, others rivals, at int64)
 
 // storedAt reads the rows of one time that may be a recording rule's.
 func (m *payment) storedAt(ctx context.Context, p *pass, r *rule, at int64) (storedRows, error) {
+	stored, err := m.storedIn(p.reads(ctx), r, at, at)
+	return stored, cmp.Or(p.interrupted(ctx), err)
+}
+
+// storedIn goes by each series' first row between two times.
+func (g *group) storedIn(ctx context.Context, r *rule, from, to int64) (storedRows, error) {
 	stored := storedRows{seriesSet{}, seriesSet{}}
-	req := query.Request{Tenant: m.Tenant, MinTime: at, MaxTime: at}
+	req := query.Request{Tenant: g.Tenant, MinTime: from, MaxTime: to}
 	labels.NewBuilder(r.labels).Set(rows.MetricName, r.name).Labels().Range(func(l labels.Label) {
 		req.Matchers = append(req.Matchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
 	})
-	err := m.whileVisible(func() error {
-		gaps, err := m.r.Reader.Stream(p.reads(ctx), req, func(s query.Series) error {
+	err := g.whileVisible(func() error {
+		gaps, err := g.r.Reader.Stream(ctx, req, func(s query.Series) error {
 			switch s.OnePerTime(); {
 			case len(s.Values) == 0 || !r.has(rows.DecodeLabels(s.Labels)):
 			case s.Values[0] == value.StaleNaN:
@@ -281,5 +326,5 @@ func (m *payment) storedAt(ctx context.Context, p *pass, r *rule, at int64) (sto
 		doubts.add("recorded rows", gaps)
 		return refused(cmp.Or(err, doubts.Refusal))
 	})
-	return stored, cmp.Or(p.interrupted(ctx), err)
+	return stored, err
 }

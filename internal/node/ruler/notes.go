@@ -50,8 +50,11 @@ func (g *group) nameNotes(all []*rule) {
 func (p *pass) leaveNotes() {
 	var notes []alertnote.Note
 	for _, r := range p.unnoted {
-		packed, err := alertnote.Pack(r.alerting.all())
-		if err == nil && len(packed)+len(p.r.notes.get(p.Tenant, r.noteID).Alerts) > 0 {
+		packed, err := alertnote.Pack(slices.DeleteFunc(r.alerting.all(), isOver))
+		// That a rule has no alerts is worth keeping, since its rows may lack their markers.
+		last := p.r.notes.get(p.Tenant, r.noteID)
+		fading := last.Slot != 0 && (version(last.Version) != p.stored.version || p.slot-last.Slot >= p.schedule().recalledFor()/2)
+		if err == nil && (len(packed)+len(last.Alerts) > 0 || fading) {
 			notes = append(notes, alertnote.Note{
 				Tenant: p.Tenant, Rule: r.noteID, Version: uint64(p.stored.version), Slot: p.slot, Until: p.slot + p.schedule().recalledFor(), Alerts: packed,
 			})

@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -25,14 +26,16 @@ var errResuming = &RefusedError{Err: errors.New("after an outage, the rule waits
 type catchUp struct {
 	From int64 `cbor:"1,keyasint,omitempty"`
 	For  int64 `cbor:"2,keyasint,omitempty"`
+	// Began is a time just before the outage.
+	Began int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // catchUpAfter returns the wait after an outage. Senders ride out a brief one.
-func catchUpAfter(ended, lasted int64) catchUp {
+func catchUpAfter(began, ended, lasted int64) catchUp {
 	if lasted < silenceLimit.Milliseconds() {
 		return catchUp{}
 	}
-	return catchUp{ended, min(2*lasted, maxCatchUp.Milliseconds())}
+	return catchUp{ended, min(2*lasted, maxCatchUp.Milliseconds()), began}
 }
 
 func (c catchUp) end() int64 { return c.From + c.For }
@@ -43,7 +46,7 @@ func (c catchUp) recordsFrom() int64 { return c.From + c.For*3/4 }
 // latestWait returns the one that ends last. One that lies far ahead is from before the time was set back.
 func latestWait(now int64, waits ...catchUp) (latest catchUp) {
 	for _, c := range waits {
-		if c.end() > latest.end() && c.From < now+maxCatchUp.Milliseconds() {
+		if c.end() > latest.end() && c.From < now+2*maxCatchUp.Milliseconds() {
 			latest = c
 		}
 	}
@@ -55,9 +58,8 @@ type outage struct {
 	// first and last are the times of those since it last worked, and away says that any was for want of nodes.
 	first, last int64
 	away        bool
-	// wait goes by the least that the last outage may have lasted. Making up waits for the most, until fills.
-	wait  catchUp
-	fills int64
+	// wait goes by the least that the last outage may have lasted, and fills, which is for making up, by the most.
+	wait, fills catchUp
 }
 
 func lacksNodes(gaps query.Gaps) bool {
@@ -77,20 +79,24 @@ func (o *outage) note(slot, now int64, result *result) {
 	}
 }
 
+func (o *outage) began(interval int64) int64 {
+	return o.first - min(interval, maxCatchUp.Milliseconds())
+}
+
 // end begins the wait, if an answer for a slot is the first after an outage.
-func (o *outage) end(slot, now int64) {
+func (o *outage) end(slot, now, interval int64) {
 	if o.first != 0 && (o.away || o.last-o.first > longGap.Milliseconds()) {
-		o.wait = latestWait(now, o.wait, catchUpAfter(slot, o.last-o.first))
-		o.fills = catchUpAfter(slot, slot-o.first).end()
+		o.wait = latestWait(now, o.wait, catchUpAfter(o.began(interval), slot, o.last-o.first))
+		o.fills = catchUpAfter(o.began(interval), slot, slot-o.first)
 	}
 }
 
-// fillsBy returns when making up may begin, if an outage that goes on is over by the next evaluation.
-func (o *outage) fillsBy(interval int64) int64 {
+// fillsBy returns the wait of making up, if an outage that goes on is over by the next evaluation.
+func (o *outage) fillsBy(now, interval int64) catchUp {
 	if o.away {
-		return catchUpAfter(o.last+min(interval, maxCatchUp.Milliseconds()), o.last+interval-o.first).end()
+		return catchUpAfter(o.began(interval), o.last+min(interval, maxCatchUp.Milliseconds()), o.last+interval-o.first)
 	}
-	return max(o.fills, o.wait.end())
+	return latestWait(now, o.fills, o.wait)
 }
 
 // noteOutage begins the group's wait, if all the members of its shard have begun to serve since it was last known to run.
@@ -98,22 +104,28 @@ func (g *group) noteOutage(now, ran, changed int64, known progress) {
 	var own catchUp
 	// The members of a shard also begin together when it gets its first group, which may be an old one from a backup.
 	if since := g.r.servingSince(g.key); ran != 0 || (g.r.resumed.Load() && since-changed > newFor.Milliseconds()) {
-		own = catchUpAfter(since, since-max(ran, changed))
+		own = catchUpAfter(max(ran, changed), since, since-max(ran, changed))
 	}
-	g.wait, g.fills = latestWait(now, g.wait, known.Wait, own), min(known.Fills, now+2*maxCatchUp.Milliseconds())
+	g.wait, g.fills = latestWait(now, g.wait, known.Wait, own), latestWait(now, g.fills, known.Fills)
 }
 
 // postpones returns for how long a slot that lies in the group's wait is put off. Only a group that is seldom
 // due does that, since its alerts would otherwise lose a long interval. Other groups have made up their recordings by then.
-func (g *group) postpones(slot, now int64) time.Duration {
+func (g *group) postpones(ctx context.Context, slot, now int64) time.Duration {
 	until := g.wait.end() + g.wait.For
-	if g.stored.Every() < lookback || slot >= g.wait.end() || until >= slot+g.interval() {
+	if g.stored.Every() < lookback || slot <= g.done || until >= slot+g.interval() {
 		return 0
 	}
-	if now >= until {
-		g.wait = catchUp{}
+	if slot < g.wait.end() && now < until {
+		return time.Duration(until-now) * time.Millisecond
 	}
-	return time.Duration(until-now) * time.Millisecond
+	for i := range g.rules {
+		if g.holdsBack(ctx, i, slot) {
+			return probeEvery
+		}
+	}
+	g.wait, g.fills = catchUp{}, latestWait(now, g.wait, g.fills)
+	return 0
 }
 
 func (g *group) waitOf(r *rule, now int64) catchUp {
@@ -121,6 +133,11 @@ func (g *group) waitOf(r *rule, now int64) catchUp {
 		return catchUp{}
 	}
 	return latestWait(now, g.wait, r.outage.wait)
+}
+
+// longestWaitOf is waitOf by the most that the outage may have lasted.
+func (g *group) longestWaitOf(r *rule, now int64) catchUp {
+	return latestWait(now, g.waitOf(r, now), r.outage.fills, g.fills)
 }
 
 // waits reports whether it is too soon to act on a rule's answer for the slot that is due.
@@ -139,6 +156,6 @@ func (g *group) fillsFrom(r *rule, slot, now int64) int64 {
 	case slot == g.slotAt(now) && slot >= wait.From:
 		return wait.recordsFrom()
 	default:
-		return max(wait.end(), r.outage.fills, g.fills)
+		return g.longestWaitOf(r, now).end()
 	}
 }

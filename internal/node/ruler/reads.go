@@ -153,6 +153,9 @@ func (m matching) link(rules []*rule) {
 	for i, r := range rules {
 		r.reach = map[int]int64{}
 		r.readsAlerts = slices.ContainsFunc(r.selectors, func(s selector) bool { return s.hasName() && m.mayRead(s, output{metrics: alertMetrics}) })
+		r.inputs = slices.DeleteFunc(slices.Clone(r.selectors), func(s selector) bool {
+			return r.recording == nil || m.mayRead(s, output{metrics: alertMetrics}) || slices.ContainsFunc(rules, func(other *rule) bool { return m.mayRead(s, other.output) })
+		})
 		for j, other := range rules {
 			switch reach, reads := m.reach(r.selectors, other.output); {
 			case !reads:

@@ -50,7 +50,7 @@ func (g *group) recall(ctx context.Context) error {
 	defer cancel()
 	// The slot that is due is evaluated at once, by the rules that its last evaluator did not come to.
 	g.done, g.ended = max(g.slotAt(changed), g.slotAt(now)-g.interval()), nil
-	g.inherited = g.slotAt(now)
+	g.inherited, g.orphans = g.slotAt(now), nil
 	g.forgetDebts()
 	ran := max(g.evaluated, known.Evaluated)
 	// An empty answer leaves no row. It must not be asked for again once later rules have theirs, which it may read.
@@ -58,6 +58,7 @@ func (g *group) recall(ctx context.Context) error {
 	for i, r := range slices.Backward(g.rules) {
 		own := c.of(r)
 		own.addUnclaimed(unclaimed)
+		own.noteOrphans(i)
 		passed = passed || own.wroteAt(g.rowTime(g.slotAt(now)))
 		if r.series, r.done = own.live(), 0; passed {
 			r.done = g.inherited
@@ -75,7 +76,9 @@ func (g *group) recall(ctx context.Context) error {
 		g.ended = append(g.ended, unclaimed)
 	}
 	for _, r := range t.removed {
-		if live := c.of(r).live(); len(live) > 0 {
+		own := c.of(r)
+		own.noteOrphans(-1)
+		if live := own.live(); len(live) > 0 {
 			g.ended = append(g.ended, live)
 		}
 	}
@@ -178,7 +181,7 @@ func (o *ownRows) answerAt(at int64) *pastAnswer {
 	switch {
 	case err != nil:
 	case o.rule.recording != nil:
-		samples, err = o.rule.recording.Eval(o.ctx, 0, time.UnixMilli(at), answer(samples), nil, 0)
+		samples, err = o.relabel(o.ctx, o.rule, samples, at, 0)
 	default:
 		_, err = o.expansionAt(o.slotOf(at)).label(o.ctx, o.rule.alerting, samples, found.annotations)
 	}

@@ -35,6 +35,14 @@ func refusalOf(err error) *RefusedError {
 
 func isRefusal(err error) bool { return refusalOf(err) != nil }
 
+func isWait(err error) bool { return isRefusal(err) && refusalOf(err).waits }
+
+// isOutage reports whether an error is the cluster's refusal, or the wait after one.
+func isOutage(err error) bool {
+	refusal := refusalOf(err)
+	return refusal == errResuming || refusal == errBacklog || (refusal != nil && !refusal.Limit && !refusal.waits)
+}
+
 var (
 	errHidden        = &RefusedError{Err: ErrTenantDeleted, Limit: true}
 	errTenantChanged = &RefusedError{Err: errors.New("the tenant's retention or deletion has just changed"), Limit: true}

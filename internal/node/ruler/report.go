@@ -57,6 +57,8 @@ type RuleState struct {
 	Warnings            []string
 	// OwedFrom is the time of the first rows that it has yet to record.
 	OwedFrom int64 `cbor:",omitempty"`
+	// Held says that it has yet to record its last slot, only because it waits.
+	Held bool `cbor:",omitempty"`
 }
 
 // AlertState is an alert that is pending or firing.
@@ -96,7 +98,7 @@ func (g *group) state() GroupState {
 	for i, r := range g.rules {
 		state := &s.Rules[i]
 		state.Evaluated, state.Took, state.Warnings = millis(r.began), r.took, slices.Concat(g.warnings, r.warnings)
-		state.OwedFrom = r.owedFrom
+		state.OwedFrom, state.Held = r.owedFrom, r.held
 		if err := cmp.Or(r.err, g.trouble); err != nil {
 			state.Error = err.Error()
 		}

@@ -35,7 +35,7 @@ func (o *ownRows) restoreAlerts(ctx context.Context) {
 		}
 		hash, own := alertHash(e.Metric), i < len(o.ends)
 		noted := o.noted.byHash[hash]
-		if e.slot < o.noted.slot || (e.slot == o.noted.slot && (noted != nil || !own)) {
+		if !o.isAfterNote(e.slot) && (e.slot != o.noted.slot || e.T <= o.written || noted != nil || !own) { // two nodes may have answered for the note's slot
 			continue
 		}
 		a := o.alertOf(e, firing[hash] == e.T)
@@ -87,17 +87,22 @@ func (o *ownRows) alertOf(e end, firing bool) *rules.Alert {
 	return a
 }
 
+// isAfterNote reports whether a slot's rows overrule the note. Those that a shorter query_offset may have dated do not.
+func (o *ownRows) isAfterNote(slot int64) bool {
+	return slot > o.noted.slot && (o.noted.slot <= o.written || o.rowTime(slot) > o.written)
+}
+
 // carryOver returns the noted alerts that have no later value. One that later rows show to have ended is resolved, since that may not have been sent.
 func (o *ownRows) carryOver(noted map[uint64]*rules.Alert) (alerts []*rules.Alert) {
 	for hash, a := range noted {
 		ended := o.trace.byRule[o.rule].marked[hash]
-		if ended <= o.noted.slot {
+		if !o.isAfterNote(ended) {
 			ended = o.slot()
 		}
-		if ended > o.noted.slot && a.State == rules.StateFiring {
+		if o.isAfterNote(ended) && a.State == rules.StateFiring {
 			a.State, a.ResolvedAt = rules.StateInactive, time.UnixMilli(ended).UTC()
 		}
-		if ended <= o.noted.slot || a.State != rules.StatePending {
+		if !o.isAfterNote(ended) || a.State != rules.StatePending {
 			alerts = append(alerts, a)
 		}
 	}

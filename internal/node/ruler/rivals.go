@@ -72,9 +72,9 @@ type directory struct {
 	// outlines are in order, and were read after the call numbered read.
 	outlines []outline
 	read     int
-	// owed is what their evaluators said at the uptime owedAt.
-	owed   owedFrom
-	owedAt time.Duration
+	// standings are what their evaluators said at the uptime heard.
+	standings map[source]standing
+	heard     time.Duration
 }
 
 const (
@@ -147,6 +147,8 @@ func (r *Ruler) readOutlines(ctx context.Context, tenant string, known []outline
 type rival struct {
 	output
 	schedule
+	// source names one of another group.
+	source source
 }
 
 type rivals []rival
@@ -157,17 +159,17 @@ var always = schedule{interval: 1}
 // rivalsOf returns those of a rule, in its own group and in the others. If those are unknown, any row may be a rival's.
 func (g *group) rivalsOf(r *rule, others []outline, known bool) (found rivals) {
 	if !known {
-		return rivals{{r.output, always}}
+		return rivals{{output: r.output, schedule: always}}
 	}
 	for _, other := range g.rules {
 		if other != r && other.overlaps(r.output) {
-			found = append(found, rival{other.output, always})
+			found = append(found, rival{output: other.output, schedule: always})
 		}
 	}
 	for _, o := range others {
-		for _, other := range o.outputs {
+		for j, other := range o.outputs {
 			if other.name == r.name && o.ID != g.ID && other.overlaps(r.output) {
-				found = append(found, rival{other, o.schedule})
+				found = append(found, rival{other, o.schedule, source{o.ID, j}})
 			}
 		}
 	}

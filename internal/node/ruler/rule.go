@@ -26,7 +26,8 @@ type rule struct {
 	// noteID names it in notes.
 	noteID uint64
 	output
-	selectors []selector
+	// inputs are those of its selectors that read neither alerts nor what its group records.
+	selectors, inputs []selector
 	// reads has the earlier rules whose series it may select, and readsAhead the others, itself included. readsAlerts says that it names their metrics.
 	reads, readsAhead []int
 	readsAlerts       bool
@@ -40,16 +41,18 @@ type rule struct {
 	series    seriesSet
 	heldBytes int64
 	// done is a slot that the group's last evaluator has evaluated it for, or 0.
-	done   int64
-	outage outage
+	done    int64
+	outage  outage
+	backlog backlog
 	// lastRefusal is the last that an evaluation of it has met, or nil.
 	lastRefusal *RefusedError
 	// written is group.written, if that version had this recording rule.
 	written int64
-	// blocked is the slot since which its alerts have waited for recordings to be made up, or 0.
+	// blocked is the slot since which it has waited for recordings to be made up, or 0.
 	blocked int64
-	// owedFrom is RuleState.OwedFrom.
+	// owedFrom and held are those of its standing.
 	owedFrom int64
+	held     bool
 	outcome
 }
 

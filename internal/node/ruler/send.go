@@ -22,6 +22,11 @@ func (g *group) resend() {
 	}
 }
 
+// isOver reports whether an alert has been sent as resolved.
+func isOver(a *rules.Alert) bool {
+	return a.State == rules.StateInactive && a.ValidUntil.IsZero() && !a.LastSentAt.IsZero()
+}
+
 // notify sends a rule's alerts that have begun to fire, and those that are due again. Alertmanager believes what arrives last, so
 // resolved ones are sent only by an evaluation. Its rows must be saved, or the next evaluator would find them firing.
 func (g *group) notify(r *rule, withResolved bool) {

@@ -16,48 +16,59 @@ type source struct {
 	rule int
 }
 
-// owedFrom has, for each recording rule of a tenant's running groups, the time of the first rows that it has yet to record.
-type owedFrom map[source]int64
+// standing is how far a recording rule has come. It is zero if no node runs the rule.
+type standing struct {
+	// owedFrom is the time of the first rows that it has yet to record. worked is when its last evaluation began, unless that failed.
+	owedFrom, worked int64
+	// held says that it has yet to record its last slot, only because it waits.
+	held bool
+}
 
 // noteOwed leaves each rule's for reports.
 func (g *group) noteOwed() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, r := range g.rules {
-		r.owedFrom = g.rowTime(g.done + g.interval())
+		r.owedFrom, r.held = g.rowTime(g.done+g.interval()), false
 	}
 	for _, d := range g.debts {
 		for i := range d.before {
-			g.rules[i].owedFrom = min(g.rules[i].owedFrom, g.rowTime(d.slot))
+			r := g.rules[i]
+			r.owedFrom, r.held = min(r.owedFrom, g.rowTime(d.slot)), d.slot == g.done && isWait(r.err)
 		}
 	}
 }
 
-// owedBy asks the evaluators of a tenant's groups, at most once a second.
-func (r *Ruler) owedBy(ctx context.Context, tenant string, groups []outline) (owedFrom, error) {
+// standingsOf asks the evaluators of a tenant's groups, at most once a second.
+func (r *Ruler) standingsOf(ctx context.Context, tenant string, groups []outline) (map[source]standing, error) {
 	d, _ := r.directoryOf(tenant)
 	if err := d.reading.Acquire(ctx); err != nil {
 		return nil, err
 	}
 	defer d.reading.Release()
-	if d.owed != nil && r.rt.Uptime()-d.owedAt < time.Second {
-		return d.owed, nil
+	if d.standings != nil && r.rt.Uptime()-d.heard < time.Second {
+		return d.standings, nil
 	}
-	heads, owed := make([]head, len(groups)), owedFrom{}
+	heads, standings := make([]head, len(groups)), map[source]standing{}
 	for i, o := range groups {
 		heads[i] = o.head
 	}
 	for id, state := range r.askEvaluators(ctx, tenant, heads) {
 		for i, rule := range state.Rules {
-			if owed[source{id, i}] = rule.OwedFrom; rule.OwedFrom == 0 && state.Evaluated != 0 { // a node of 0.7.0 does not say
-				owed[source{id, i}] = math.MaxInt64
+			s := standing{owedFrom: rule.OwedFrom, held: rule.Held}
+			if rule.OwedFrom == 0 && state.Evaluated != 0 { // a node of 0.7.0 does not say
+				s.owedFrom = math.MaxInt64
 			}
+			if rule.Error == "" {
+				s.worked = rule.Evaluated
+			}
+			standings[source{id, i}] = s
 		}
 	}
 	if ctx.Err() == nil {
-		d.owed, d.owedAt = owed, r.rt.Uptime()
+		d.standings, d.heard = standings, r.rt.Uptime()
 	}
-	return owed, ctx.Err()
+	return standings, ctx.Err()
 }
 
 // sourcesOf returns the rules of other groups whose recordings a rule names.
@@ -87,19 +98,25 @@ func (m *payment) sourcesOf(ctx context.Context, i int) ([]source, error) {
 	return sources, nil
 }
 
+// askSources returns a rule's, once their standings are known.
+func (m *payment) askSources(ctx context.Context, i int) ([]source, error) {
+	sources, err := m.sourcesOf(ctx, i)
+	if err == nil && len(sources) > 0 && m.standings == nil {
+		m.standings, err = m.r.standingsOf(ctx, m.Tenant, m.others)
+	}
+	return sources, err
+}
+
 // awaitSources returns a refusal while another group has yet to record what a rule reads at a slot.
 func (m *payment) awaitSources(ctx context.Context, i int, slot int64) error {
-	sources, err := m.sourcesOf(ctx, i)
-	if err == nil && len(sources) > 0 && m.owed == nil {
-		m.owed, err = m.r.owedBy(ctx, m.Tenant, m.others)
-	}
+	sources, err := m.askSources(ctx, i)
 	if err != nil {
 		return refused(err)
 	}
 	for _, s := range sources {
 		// Groups that are due together run side by side, so neither waits for the other's rows of that very time.
 		k, _ := slices.BinarySearchFunc(m.others, s.ID, outline.compare)
-		if m.owed[s] < min(m.rowTime(slot), slot-m.others[k].offset) {
+		if m.standings[s].owedFrom < min(m.rowTime(slot), slot-m.others[k].offset) {
 			return &RefusedError{Err: fmt.Errorf("it reads what %v has yet to record", s.ID), waits: true}
 		}
 	}

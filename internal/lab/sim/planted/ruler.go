@@ -29,7 +29,7 @@ var rulerBugs = []bug{
 		{"node/ruler/group.go", "return scheduleOf(g.key, g.stored.Group)", "return scheduleOf(extent.Key{Lo: g.key.Lo + uint64(g.r.View.Self()[1])}, g.stored.Group)"},
 	}},
 	{"ruler: missed recordings are not made up", "TestAlertsStayAsTheyAreWhileQueriesAreRefusedAndRecordingsAreMadeUp", []edit{
-		{"node/ruler/group.go", "g.makeUp(unchanged, untilNext())", ""},
+		{"node/ruler/group.go", "g.makeUp(unchanged, g.spellFor(untilNext()))", ""},
 	}},
 	{"ruler: a slot that is handed over counts as evaluated", "TestAGroupMovesOnceEachWayAndMissesNoSlotWhenAStandInComesAndGoes", []edit{
 		{"node/ruler/recall.go", "g.slotAt(now)-g.interval()), nil", "g.slotAt(now)), nil"},

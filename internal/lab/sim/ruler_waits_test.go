@@ -1,0 +1,193 @@
+package sim_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	promrules "github.com/prometheus/prometheus/rules"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// loadRivals loads two groups that record one name at the same instants. The first has a series, until its input is set to 0 for the past too, as by a late row.
+func (q *queried) loadRivals(leads *float64) []string {
+	groups := inStep(2, 10*time.Second)
+	q.input(`leads{cluster="0"}`, func(time.Time) float64 { return *leads })
+	for i, g := range groups {
+		q.load(`{name: %s, interval: 10s, rules: [{record: leader, expr: 'leads{cluster="%d"} == 1'}]}`, g, i)
+	}
+	q.Sleep(takeover)
+	return groups
+}
+
+func TestASeriesEndsThatEitherOfTwoGroupsMayHaveRecorded(t *testing.T) {
+	for name, befall := range map[string]func(*queried, string){
+		"in a takeover": func(q *queried, g string) { q.evaluatorOf(g).Kill() },
+		"in a deletion": (*queried).deleteGroup,
+	} {
+		t.Run(name, func(t *testing.T) {
+			playQueried(t, func(q *queried) {
+				leads := 1.0
+				befall(q, q.loadRivals(&leads)[0])
+				leads = 0
+				q.Sleep(takeover)
+				q.Len(q.rowsOf("leader"), 1)
+				q.Zero(current(q.rowsOf("leader"), q.World.Now().UnixMilli()), "the series is still current")
+			})
+		})
+	}
+}
+
+func TestATakeoverSparesTheSeriesOfARivalThatFails(t *testing.T) {
+	for _, failure := range []error{errStoryRefuses, errors.New("a mistake")} {
+		t.Run(failure.Error(), func(t *testing.T) {
+			playQueried(t, func(q *queried) {
+				groups := q.loadRivals(new(1.0))
+				q.onAnswer = func(_ context.Context, _ *sim.Host, text string) error {
+					if strings.Contains(text, `"0"`) {
+						return failure
+					}
+					return nil
+				}
+				q.evaluatorOf(groups[1]).Kill()
+				q.Sleep(2 * takeover)
+				q.Equal(1, current(q.rowsOf("leader"), q.World.Now().UnixMilli()))
+			})
+		})
+	}
+}
+
+const seenGroup = `{name: g, interval: 5s, rules: [{record: seen, expr: 'sum(count_over_time(up[10s])) or vector(0)'}]}`
+
+func TestAnOutagesRecordingsWaitForASlowSender(t *testing.T) {
+	// Each returns how much of its backlog it has delivered, some time after the outage.
+	for name, sender := range map[string]func(time.Duration) time.Duration{
+		"that retries late": func(after time.Duration) time.Duration { return after / (2 * time.Minute) * time.Hour },
+		"that gains slowly": func(after time.Duration) time.Duration { return after * 7 / 5 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playQueried(t, func(q *queried) {
+				q.gauge("up", 1)
+				q.load(seenGroup)
+				q.Sleep(20 * time.Second)
+				stopped := q.World.Now()
+				q.delivered = func() time.Time { return stopped }
+				q.down(time.Minute, q.Hosts...)
+				ended := q.World.Now()
+				q.delivered = func() time.Time {
+					return stopped.Add(min(sender(q.World.Now().Sub(ended)), q.World.Now().Sub(stopped)))
+				}
+				q.Sleep(3 * time.Minute)
+				q.oneAtEverySlot("seen", 5*time.Second)
+				for _, v := range q.valuesOf("seen") {
+					q.InDelta(10, v.F, 0, "a recording is short")
+				}
+			})
+		})
+	}
+}
+
+func TestASenderThatNeverReturnsDelaysOnlyRecordingsAndTheirReaders(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.gauge("up", 1)
+		q.load(seenGroup)
+		q.Sleep(20 * time.Second)
+		q.load(`{name: alerts, interval: 5s, rules: [{alert: Gone, expr: absent(up)}, {alert: Unrecorded, expr: absent(seen)}]}`)
+		q.Sleep(20 * time.Second)
+		stopped := q.World.Now()
+		q.delivered = func() time.Time { return stopped }
+		q.down(6*time.Minute, q.Hosts...)
+		for _, wait := range []time.Duration{80 * time.Second, 200 * time.Second} {
+			q.Sleep(wait)
+			q.Equal([]string{`{alertname="Gone"}`}, q.sentAs(promrules.StateFiring))
+		}
+		q.oneAtEverySlot("seen", 5*time.Second)
+		q.Empty(q.stateOf("alerts").Rules[1].Error)
+	})
+}
+
+func TestAnAlertThatHasWaitedForSendersDoesNotWaitForItsNextSlotToo(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		set := q.gauge("errors", 0)
+		q.load(`{name: g, interval: 100s, rules: [{record: all, expr: sum(errors)}, {alert: Errors, expr: all > 0}]}`)
+		q.onRecord = func(ctx context.Context, h *sim.Host, _ promql.Vector) error {
+			sched.Sleep(ctx, h.Process, 10*time.Second)
+			q.onRecord = nil
+			return errStoryRefuses
+		}
+		for q.onRecord != nil {
+			q.Sleep(time.Second)
+		}
+		set(1)
+		q.Sleep(2 * time.Minute)
+		q.NotEmpty(q.notices)
+	})
+}
+
+func TestARuleThatTakesMostOfItsIntervalIsMadeUp(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.gauge("up", 1)
+		q.slowQueries("sum", 4*time.Second)
+		q.load(`{name: g, interval: 5s, rules: [{record: all, expr: sum(up)}]}`)
+		q.Sleep(takeover)
+		q.refuseWrites()
+		q.Sleep(15 * time.Second)
+		q.onRecord = nil
+		q.Sleep(2 * time.Minute)
+		values := q.valuesOf("all")
+		q.Len(values, 1+int(values[len(values)-1].T-values[0].T)/5000)
+		q.Zero(q.counted("iterations_skipped"))
+	})
+}
+
+func TestARecordingLooksBackOnTheRecordingsOfASlowGroup(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		set := q.gauge("errors", 0)
+		q.slowQueries("sum", 5*time.Second)
+		q.load(`{name: g, interval: 3s, rules: [{record: all, expr: sum(errors)}, {record: worst, expr: 'max_over_time(all[30m])'}, {alert: Errors, expr: worst > 0}]}`)
+		q.Sleep(takeover)
+		set(1)
+		q.Sleep(takeover)
+		q.NotEmpty(q.notices)
+	})
+}
+
+// loadReader loads a group whose alert looks back, through a recording, on what it makes of another group's.
+func (q *queried) loadReader() {
+	q.load(`{name: reader, interval: 2s, rules: [{record: ratio, expr: errors / on () total},
+		{record: worst, expr: 'max_over_time(ratio[30m])'}, {alert: Errors, expr: worst > 0}]}`)
+	q.Sleep(takeover)
+}
+
+func TestASourcesOffsetDoesNotHoldUpItsReaders(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		set := q.gauge("errors", 0)
+		q.load(`{name: source, interval: 2s, query_offset: 4m, rules: [{record: total, expr: vector(10)}]}`)
+		q.loadReader()
+		q.evaluatorOf("reader").Kill()
+		set(1)
+		q.Sleep(takeover)
+		q.NotEmpty(q.notices)
+		q.oneAtEverySlot("ratio", 2*time.Second)
+	})
+}
+
+func TestASourceThatIsAlwaysRefusedHoldsUpItsReadersForFiveMinutes(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		set := q.gauge("errors", 0)
+		q.load(`{name: source, interval: 10s, rules: [{record: total, expr: vector(10)}]}`)
+		q.loadReader()
+		q.refuseQueries("vector")
+		q.Sleep(15 * time.Second)
+		q.evaluatorOf("reader").Kill()
+		set(1)
+		q.Sleep(5*time.Minute + takeover)
+		q.NotEmpty(q.notices)
+		q.Positive(q.counted("iterations_given_up"))
+	})
+}

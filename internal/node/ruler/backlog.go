@@ -1,0 +1,142 @@
+package ruler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+// A sender may need longer than the wait after an outage. It delivers each series in order, so the series that a recording
+// rule reads show how far the slowest has come: that is the oldest of their latest rows. One that has gone for good
+// with no stale marker looks the same as one whose sender has yet to retry, so the wait for it is bounded.
+
+const (
+	// sparsest is how long before an outage a series' last row may lie, for it to be waited for.
+	sparsest = 75 * time.Second
+	// lagSlack is how much later than before an outage rows may arrive, from senders that have caught up.
+	lagSlack = 10 * time.Second
+	// probeEvery is how often a rule looks.
+	probeEvery = 2 * time.Second
+)
+
+var errBacklog = &RefusedError{Err: errors.New("after an outage, the rule waits for series that have yet to catch up"), waits: true}
+
+// holdsUntil is when rules go on, however far their senders have come.
+func (c catchUp) holdsUntil() int64 { return c.From + 4*c.For }
+
+// backlog is what a rule has seen of the senders since the outage that began at some time. All are Unix milliseconds.
+type backlog struct {
+	began int64
+	// reached is the time up to which all its series have arrived, and moved is when that was last seen to rise.
+	reached, moved int64
+	// lag is how far that lay behind when it last looked, and usual how far before the outage.
+	looked, lag, usual int64
+	caughtUp           bool
+}
+
+// holdsBack reports whether a rule's answer for the slot that is due would lack what an outage has delayed.
+func (g *group) holdsBack(ctx context.Context, i int, slot int64) bool {
+	r, now := g.rules[i], g.r.wallTime().UnixMilli()
+	wait := g.waitOf(r, now)
+	if r.alerting != nil {
+		return now < wait.holdsUntil()+wait.For/4 && g.sourcesAreHeld(ctx, i, wait, now)
+	}
+	return now < wait.holdsUntil() && g.hasYetToArrive(ctx, r, slot, now)
+}
+
+// awaitsBacklog is holdsBack for a slot that was missed. That waits for as long as the slowest sender keeps coming.
+func (g *group) awaitsBacklog(ctx context.Context, r *rule, slot int64) bool {
+	now := g.r.wallTime().UnixMilli()
+	wait := g.longestWaitOf(r, now)
+	if slot >= wait.holdsUntil() || !g.hasYetToArrive(ctx, r, slot, now) {
+		return false
+	}
+	if now >= max(wait.holdsUntil(), r.backlog.moved+wait.For) {
+		r.backlog.reached = math.MaxInt64
+	}
+	return r.backlog.reached != math.MaxInt64
+}
+
+func (g *group) hasYetToArrive(ctx context.Context, r *rule, slot, now int64) bool {
+	wait, b := g.longestWaitOf(r, now), &r.backlog
+	if len(r.inputs) == 0 || wait.Began == 0 {
+		return false
+	}
+	if b.began != wait.Began {
+		*b = backlog{began: wait.Began}
+	}
+	lacks := func() bool { return b.reached < g.rowTime(slot) && (!b.caughtUp || slot <= wait.From) }
+	if lacks() && now-b.looked >= probeEvery.Milliseconds() {
+		if err := g.probe(ctx, r, now); err != nil && ctx.Err() == nil && (!isRefusal(err) || refusalOf(err).Limit) {
+			b.reached = math.MaxInt64 // its series cannot tell
+		}
+	}
+	return lacks()
+}
+
+// probe looks how far a rule's series have come.
+func (g *group) probe(ctx context.Context, r *rule, now int64) error {
+	b := &r.backlog
+	began := max(b.began, g.schedule().recalledFrom(now))
+	if b.reached == 0 {
+		oldest, err := g.oldestLatest(ctx, r, began-sparsest.Milliseconds(), began)
+		if err != nil {
+			return err
+		}
+		b.reached, b.usual = oldest, began-oldest
+	}
+	// A query sees a series only for the lookback, so that is the longest step.
+	for at := int64(0); at < now; {
+		at = min(b.reached+lookback.Milliseconds()-1, now)
+		oldest, err := g.oldestLatest(ctx, r, b.reached, at)
+		if err != nil {
+			return err
+		}
+		if oldest <= b.reached {
+			break
+		}
+		b.reached, b.moved = oldest, now
+	}
+	lag := now - b.reached
+	gaining := lag > b.usual+time.Second.Milliseconds() && lag < b.lag
+	b.looked, b.lag, b.caughtUp = now, lag, b.caughtUp || (lag <= b.usual+lagSlack.Milliseconds() && !gaining)
+	return nil
+}
+
+// oldestLatest returns the time of the oldest row that is current at another time in a rule's inputs, leaving out those before from.
+func (g *group) oldestLatest(ctx context.Context, r *rule, from, at int64) (oldest int64, _ error) {
+	oldest = at
+	for _, s := range r.inputs {
+		text := fmt.Sprintf("min(timestamp(%v) * 1000 > %d)", &parser.VectorSelector{LabelMatchers: s.matchers}, from-1)
+		samples, _, err := g.query(ctx, text, time.UnixMilli(at))
+		if err != nil {
+			return 0, err
+		}
+		for _, sample := range samples {
+			oldest = min(oldest, int64(math.Round(sample.F)))
+		}
+	}
+	return oldest, nil
+}
+
+// sourcesAreHeld reports whether an alerting rule reads another group's recording that has yet to resume. Unless that is known, it goes on.
+func (g *group) sourcesAreHeld(ctx context.Context, i int, wait catchUp, now int64) bool {
+	b := &g.rules[i].backlog
+	if b.began != wait.Began {
+		*b = backlog{began: wait.Began}
+	}
+	if b.caughtUp || now-b.looked < probeEvery.Milliseconds() {
+		return !b.caughtUp
+	}
+	ctx, cancel := g.r.rt.WithTimeout(ctx, firstWithin)
+	defer cancel()
+	m := g.newPayment(0)
+	sources, _ := m.askSources(ctx, i)
+	b.looked, b.caughtUp = now, !slices.ContainsFunc(sources, func(s source) bool { return m.standings[s].held })
+	return !b.caughtUp
+}

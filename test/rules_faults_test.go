@@ -4,9 +4,12 @@ package test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,12 +30,34 @@ const serviceGroup = `
       - {alert: Down, expr: 'up{service="%[1]d"} == 0', for: 2s, annotations: {text: 'service %[1]d is at {{ $value }}'}}
       - {record: second, expr: 'count_values by (service) ("of", up{service="%[1]d"} + scalar(floor(vector(time()))) %% 3)'}`
 
+// awaitGroupOn waits until a node evaluates one of acme's groups.
+func (f *fixture) awaitGroupOn(n *harness.Node) {
+	f.must(harness.Await(f.ctx, n.ID+" to evaluate", time.Second, func(ctx context.Context) error {
+		state, err := rulesapi.Client{Node: f.victim.Admin, Tenant: "acme"}.State(ctx)
+		if err == nil && !slices.ContainsFunc(state.Data.Groups, func(g rulesapi.Group) bool { return g.Evaluator == n.ID && evaluated(g) }) {
+			err = errors.New("it has no group")
+		}
+		return err
+	}))
+}
+
 func TestGroupsThatShareNamesStayRightInAlertmanagerThroughFaults(t *testing.T) {
-	const services = 60
+	const services, island, rerun = 60, "a", "STEMMA_TEST_RERUN"
+	// The cut needs root and a network of its own, and so another process.
+	cuts := os.Getenv(rerun) != ""
+	if cuts {
+		require.NoError(t, harness.EnterPrivateNetwork())
+	} else if exec.Command("unshare", "--net", "nft", "list", "tables").Run() == nil {
+		again := exec.CommandContext(parallel(t), os.Args[0], "-test.run=^"+t.Name()+"$")
+		again.Env = append(os.Environ(), rerun+"=1")
+		output, err := again.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		return
+	}
 	alertmanager, told := runAlertmanager(t.Context(), t)
 	limits := filepath.Join(t.TempDir(), "limits.yml") // the alerts have too many labels, and their series count as active
 	require.NoError(t, os.WriteFile(limits, fmt.Appendf(nil, "tenants: {acme: {labels_per_series: 3, active_series: %d}}\n", 8*services), 0o600))
-	f := start(t, harness.Config{NodeFlags: []string{"--alertmanager-url", "http://" + alertmanager, "--limits", limits}}, oneTenant)
+	f := start(t, harness.Config{Edit: harness.Island(island), NodeFlags: []string{"--alertmanager-url", "http://" + alertmanager, "--limits", limits}}, oneTenant)
 	var (
 		file   strings.Builder
 		series []prompb.TimeSeries
@@ -78,6 +103,15 @@ func TestGroupsThatShareNamesStayRightInAlertmanagerThroughFaults(t *testing.T) 
 	f.must(f.peers[1].Resume())
 	f.converge()
 	require.Equal(t, before, starts())
+	if cuts {
+		f.awaitGroupOn(f.peers[0])
+		reconnect, err := f.CutOff(f.ctx, island)
+		f.must(err)
+		require.Equal(t, before, starts())
+		f.must(reconnect())
+		f.converge()
+		require.Equal(t, before, starts())
+	}
 
 	for i := range services {
 		want := []string{fmt.Sprintf("firingmap[text:service %d is at 0]", i)}

@@ -200,3 +200,19 @@ func TestAnAlertWhoseMarkerAChangeHidesDoesNotReturnWithATakeover(t *testing.T) 
 		})
 	}
 }
+
+func TestANodeThatIsBrieflyCutOffRepeatsNoEndedAlert(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		set := q.gauge("errors", 1)
+		q.load(`{name: g, interval: 1s, rules: [{alert: Errors, expr: errors > 0}]}`)
+		q.Sleep(20 * time.Second)
+		away := q.besides(q.evaluatorOf("g"))[0]
+		q.cut(away, q.besides(away)...)
+		set(0)
+		q.notices = nil
+		q.Sleep(28 * time.Second)
+		q.heal()
+		q.NotEmpty(q.sentAs(promrules.StateInactive))
+		q.Empty(q.sentAs(promrules.StateFiring))
+	})
+}

@@ -159,6 +159,7 @@ func TestARecordingLooksBackOnTheRecordingsOfASlowGroup(t *testing.T) {
 
 // loadReader loads a group whose alert looks back, through a recording, on what it makes of another group's.
 func (q *queried) loadReader() {
+	q.Sleep(15 * time.Second)
 	q.load(`{name: reader, interval: 2s, rules: [{record: ratio, expr: errors / on () total},
 		{record: worst, expr: 'max_over_time(ratio[30m])'}, {alert: Errors, expr: worst > 0}]}`)
 	q.Sleep(takeover)

@@ -73,6 +73,8 @@ type lease struct {
 	voters []quorum.NodeID
 	// until is the uptime at which it ends. Up to outvoted, another node is taken to have it.
 	until, outvoted time.Duration
+	// renewed is the uptime at which the node last got a vote for it, or 0.
+	renewed time.Duration
 }
 
 // isFree reports whether the node may give its vote on a group. The caller holds r.mu.
@@ -139,7 +141,7 @@ func (r *Ruler) takeVotes(groups []*group, reply offer, asked time.Duration) {
 			if r.rt.Uptime() >= g.lease.until {
 				g.overtaken.Store(true)
 			}
-			g.lease.until = max(g.lease.until, asked+leaseTerm)
+			g.lease.until, g.lease.renewed = max(g.lease.until, asked+leaseTerm), asked
 		}
 	}
 	r.leases.voted.Notify()
@@ -204,6 +206,14 @@ func (g *group) outvoted() bool {
 	g.r.mu.Lock()
 	defer g.r.mu.Unlock()
 	return g.r.rt.Uptime() >= g.lease.until && g.r.rt.Uptime() < g.lease.outvoted
+}
+
+// hasJustLostTouch reports whether the node is without the lease, and has known within some time that a node had it.
+func (g *group) hasJustLostTouch(within time.Duration) bool {
+	g.r.mu.Lock()
+	defer g.r.mu.Unlock()
+	uptime, known := g.r.rt.Uptime(), max(g.lease.renewed, g.r.leases.progress[g.key].at)
+	return uptime >= g.lease.until && known != 0 && uptime-known < within
 }
 
 // progress returns the last that this node has made with the group, or has heard of.

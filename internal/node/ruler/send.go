@@ -10,9 +10,12 @@ import (
 // resendDelay is how often an alert is sent again. Alertmanager is told to keep it for validFor times that, or times the interval.
 const resendDelay, validFor = time.Minute, 4
 
+// quietFor is how long a node that may be cut off sends nothing, since the others may be resolving its alerts.
+const quietFor = 30 * time.Second
+
 // resend sends the firing alerts that are due. It does not depend on evaluations, so an alert goes on firing while its query is refused or slow.
 func (g *group) resend() {
-	if g.outvoted() {
+	if g.outvoted() || g.hasJustLostTouch(quietFor) {
 		return
 	}
 	var all []*rule

@@ -11,6 +11,7 @@ import (
 	promrules "github.com/prometheus/prometheus/rules"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -60,6 +61,54 @@ func TestATakeoverSparesTheSeriesOfARivalThatFails(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASeriesFirstSlotIsMadeUpAfterATakeoverThoughARivalHasRowsInIt(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		set, groups := q.gauge(`leads{cluster="1"}`, 0), q.loadRivals(new(1.0))
+		q.refuseQueries(`"1"`)
+		set(1)
+		q.Sleep(15 * time.Second)
+		missed := q.World.Now().UnixMilli()
+		q.onAnswer, q.onRecord = nil, func(_ context.Context, _ *sim.Host, samples promql.Vector) error {
+			if samples[0].T < missed {
+				return &ruler.RefusedError{Err: errStoryRefuses, Limit: true}
+			}
+			return nil
+		}
+		lost := q.evaluatorOf(groups[1])
+		q.Sleep(20 * time.Second)
+		for _, h := range q.besides(lost) { // so that they hold no pledge
+			q.refuseQueries(`"1"`)
+			q.down(0, h)
+			q.Sleep(15 * time.Second)
+		}
+		lost.Kill()
+		q.onAnswer, q.onRecord = nil, nil
+		q.Sleep(2 * takeover)
+		q.Less(q.valuesOf(`leader{cluster="1"}`)[0].T, missed)
+	})
+}
+
+func TestATakeoverDoesNotRunTheReadersOfARefusedRule(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.refuseQueries("latency")
+		q.load(`{name: g, interval: 1m, rules: [{record: worst, expr: latency}, {alert: One, expr: vector(1)}, {alert: Reader, expr: absent(worst)}]}`)
+		q.Sleep(takeover)
+		var lost *sim.Host
+		q.onRecord = func(_ context.Context, h *sim.Host, _ promql.Vector) error { // nobody hears that its evaluation has finished
+			q.onRecord, lost = nil, h
+			q.drop(calls(h, "ruler.offers"))
+			return nil
+		}
+		for lost == nil {
+			q.Sleep(time.Second)
+		}
+		q.Sleep(time.Second)
+		lost.Kill()
+		q.Sleep(takeover)
+		q.Equal([]string{`{alertname="One"}`}, q.sentAs(promrules.StateFiring))
+	})
 }
 
 const seenGroup = `{name: g, interval: 5s, rules: [{record: seen, expr: 'sum(count_over_time(up[10s])) or vector(0)'}]}`

@@ -139,6 +139,32 @@ func (g *group) firstUnsettled(now, changed int64, known progress) int64 {
 	return max(g.slotAt(changed)+g.interval(), g.oldestOwed(due), g.slotAt(min(known.Settled, due)))
 }
 
+// owedRun is some slots in a row that a rule owes.
+type owedRun struct {
+	Rule uint64 `cbor:"1,keyasint"`
+	From int64  `cbor:"2,keyasint"`
+	To   int64  `cbor:"3,keyasint"`
+}
+
+// maxOwedRuns bounds those that a group tells of.
+const maxOwedRuns = 256
+
+func (g *group) owedRuns() (runs []owedRun) {
+	for i, r := range g.rules {
+		hash := r.hash()
+		for _, d := range g.debts {
+			switch last := len(runs) - 1; {
+			case !d.owes(i):
+			case last >= 0 && runs[last].Rule == hash && runs[last].To+g.interval() == d.slot:
+				runs[last].To = d.slot
+			case len(runs) < maxOwedRuns:
+				runs = append(runs, owedRun{hash, d.slot, d.slot})
+			}
+		}
+	}
+	return runs
+}
+
 // oweGaps notes the slots from first on that a rule has missed, by its rows. Those are the slots in which one of its series has
 // neither a value nor a marker, and those in which it has no row at all, since an empty answer leaves none either.
 func (g *group) oweGaps(i int, own *ownRows, first int64) {
@@ -151,11 +177,14 @@ func (g *group) oweGaps(i int, own *ownRows, first int64) {
 		}
 	}
 	var before seriesSet
+	hash := own.rule.hash()
+	told := slices.DeleteFunc(slices.Clone(g.progress().Owed), func(run owedRun) bool { return run.Rule != hash })
 	for slot, lacking, due := first, 0, g.slotAt(t.now); slot <= due; slot += step {
 		at := g.rowTime(slot)
 		lacking += opened[at]
 		wrote := own.wroteAt(at)
-		if owed := lacking > 0 || !wrote || g.isPledged(own.rule, slot); !owed || (slot == due && own.rule.done != due) || at <= own.rule.written {
+		isTold := slices.ContainsFunc(told, func(run owedRun) bool { return run.From <= slot && slot <= run.To })
+		if owed := lacking > 0 || !wrote || isTold || g.isPledged(own.rule, slot); !owed || (slot == due && own.rule.done != due) || at <= own.rule.written {
 			before = nil
 			continue
 		}
@@ -166,6 +195,10 @@ func (g *group) oweGaps(i int, own *ownRows, first int64) {
 			d.partly, before = append(d.partly, i), nil
 		}
 	}
+}
+
+func (g *group) owes(i int, slot int64) bool {
+	return slices.ContainsFunc(g.debts, func(d *debt) bool { return d.slot == slot && d.owes(i) })
 }
 
 // lacks reports whether a rule owes a slot that lies within some milliseconds before another, with or without those that were overrun.

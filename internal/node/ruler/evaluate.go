@@ -42,6 +42,8 @@ type result struct {
 	outcome
 	// answered says that its query worked, and lacked that it looks back on missed recordings.
 	answered, lacked bool
+	// inherited says that the group's last evaluator has come to it.
+	inherited bool
 	// rows are its values and markers. series are those that are current, once saved says that the rows are stored.
 	rows   promql.Vector
 	series seriesSet
@@ -69,7 +71,7 @@ func (g *group) evaluate(ctx context.Context, slot int64) {
 	saved := uptime
 	for i, r := range g.rules {
 		if r.done == slot { // by the group's last evaluator
-			p.results[i] = result{outcome: outcome{began: began}, series: r.series, saved: true}
+			p.results[i] = result{outcome: outcome{began: began}, series: r.series, saved: true, inherited: true}
 			g.notify(r, false)
 			continue
 		}
@@ -193,7 +195,7 @@ func (p *pass) awaits(i, j int, reach int64) error {
 	wait := func(cause *RefusedError, why string) error {
 		return &RefusedError{Err: fmt.Errorf("it reads the rule %.100q, %s", p.rules[j].name, why), Limit: cause != nil && cause.Limit, waits: true}
 	}
-	if cause := refusalOf(p.results[j].err); cause != nil {
+	if cause := refusalOf(p.results[j].err); cause != nil || (p.results[j].inherited && p.owes(j, p.slot)) {
 		return wait(cause, "which could not be evaluated")
 	}
 	if p.overruns > 1 && p.slot == p.evaluated { // the gaps would never be filled, and Prometheus has them too

@@ -40,6 +40,8 @@ type progress struct {
 	Fills catchUp `cbor:"7,keyasint,omitzero"`
 	// Finished is the last slot whose evaluation came to every rule.
 	Finished int64 `cbor:"5,keyasint,omitempty"`
+	// Owed tells of missed recordings that a rival's rows would hide.
+	Owed []owedRun `cbor:"8,keyasint,omitempty"`
 }
 
 // votes are those that a node has given one partner, at an uptime.
@@ -228,7 +230,7 @@ func (g *group) noteProgress() {
 	p := progress{Evaluated: g.evaluated, Settled: g.done + g.interval(), Wait: g.wait, Finished: g.finished}
 	if len(g.debts) > 0 {
 		now := g.r.wallTime().UnixMilli()
-		p.Settled, p.Fills = g.debts[0].slot, g.fills
+		p.Settled, p.Fills, p.Owed = g.debts[0].slot, g.fills, g.owedRuns()
 		for _, r := range g.rules {
 			p.Fills = latestWait(now, p.Fills, r.outage.fillsBy(now, g.interval()))
 		}

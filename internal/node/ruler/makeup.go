@@ -29,7 +29,7 @@ var errUnrepeatable = errors.New("what the rule would have recorded cannot be kn
 // makeUpFirst pays debts before a slot is evaluated, if one of its rules would have to wait for them.
 func (g *group) makeUpFirst(ctx context.Context, slot int64) {
 	if slices.ContainsFunc(g.rules, func(r *rule) bool {
-		return slices.ContainsFunc(r.reads, func(j int) bool { return g.lacks(j, slot, r.reach[j], true) })
+		return slices.ContainsFunc(r.reads, func(j int) bool { return g.lacks(j, slot, r.reach[j], true) || (r.done != slot && g.owes(j, slot)) })
 	}) {
 		g.makeUp(ctx, min(g.stored.Every()/2, firstWithin))
 	}

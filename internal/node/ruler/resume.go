@@ -28,7 +28,7 @@ func (g *group) resumeAlerts(ctx context.Context) bool {
 	p.resumes = true
 	for i, r := range g.rules {
 		switch {
-		case r.recording != nil && slices.ContainsFunc(g.debts, func(d *debt) bool { return d.slot == p.slot && d.owes(i) }):
+		case g.owes(i, p.slot):
 			p.results[i].err = errResuming
 		case waited(r) && m.now >= g.waitOf(r, m.now).end() && m.awaitSources(ctx, i, p.slot) == nil:
 			p.evaluate(ctx, i)

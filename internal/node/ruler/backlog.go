@@ -112,7 +112,11 @@ func (g *group) probe(ctx context.Context, r *rule, now int64) error {
 func (g *group) oldestLatest(ctx context.Context, r *rule, from, at int64) (oldest int64, _ error) {
 	oldest = at
 	for _, s := range r.inputs {
-		text := fmt.Sprintf("min(timestamp(%v) * 1000 > %d)", &parser.VectorSelector{LabelMatchers: s.matchers}, from-1)
+		var selector parser.VectorSelector
+		for _, m := range s.matchers {
+			selector.LabelMatchers = append(selector.LabelMatchers, &m)
+		}
+		text := fmt.Sprintf("min(timestamp(%v) * 1000 > %d)", &selector, from-1)
 		samples, _, err := g.query(ctx, text, time.UnixMilli(at))
 		if err != nil {
 			return 0, err

@@ -206,7 +206,7 @@ func (in *Intake) place() (placed []copied, err error) {
 	}
 	errs := make([]error, len(uploads))
 	_ = sched.Each(s.rt, len(uploads), placedAtOnce, func(i int) error {
-		errs[i] = s.changeBucket(uploads[i].Place)
+		errs[i] = uploads[i].Place()
 		return nil
 	})
 	for _, c := range in.copies {

@@ -45,7 +45,7 @@ func (j *job) write(ctx context.Context, id lineage.PartID, fill filler) error {
 		return err
 	}
 	defer d.upload.Abort()
-	err = j.store.changeBucket(d.upload.Commit)
+	err = d.upload.Commit()
 	if j.store.noteDisk(bucketTrouble, err); err != nil {
 		return err
 	}

@@ -129,7 +129,7 @@ func (r *Rewriting) place() {
 	}
 	errs := make([]error, len(drafts))
 	_ = sched.Each(r.store.rt, len(drafts), maxUnplaced, func(i int) error {
-		errs[i] = r.store.changeBucket(drafts[i].upload.Place)
+		errs[i] = drafts[i].upload.Place()
 		return nil
 	})
 	for i, err := range errs {

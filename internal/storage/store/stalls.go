@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
 // changes has the uptimes at which the changes to the index and the bucket that are under way began. None of them can be given up.
@@ -48,10 +49,43 @@ func (s *Store) changeBucket(change func() error) error {
 	return change()
 }
 
-func (s *Store) createObject(ctx context.Context, name string) (upload bucket.Upload, err error) {
-	err = s.changeBucket(func() (err error) {
-		upload, err = s.cfg.Bucket.Create(ctx, name)
-		return err
-	})
-	return upload, err
+// createObject begins an upload whose changes to a local bucket are timed.
+func (s *Store) createObject(ctx context.Context, name string) (_ bucket.Upload, err error) {
+	if s.IsRemote() {
+		return s.cfg.Bucket.Create(ctx, name)
+	}
+	defer s.beginChange()()
+	u := &timedUpload{store: s}
+	if u.Upload, err = s.cfg.Bucket.Create(pace.OnWriteWait(ctx, u.pause), name); err != nil {
+		return nil, err
+	}
+	return u, nil
+}
+
+// timedUpload leaves its waits for the write budget out of the time, since those say nothing of the disk.
+type timedUpload struct {
+	bucket.Upload
+	store *Store
+	// end is nil unless a change is being timed.
+	end func()
+}
+
+func (u *timedUpload) Commit() error { return u.timed(u.Upload.Commit) }
+
+func (u *timedUpload) Place() error { return u.timed(u.Upload.Place) }
+
+func (u *timedUpload) timed(change func() error) error {
+	u.end = u.store.beginChange()
+	err := change()
+	u.end()
+	u.end = nil
+	return err
+}
+
+func (u *timedUpload) pause() (resume func()) {
+	if u.end == nil {
+		return func() {}
+	}
+	u.end()
+	return func() { u.end = u.store.beginChange() }
 }

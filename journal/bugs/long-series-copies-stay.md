@@ -11,3 +11,9 @@
   so dropping a copy takes one part that has both, and so a longer block. A merge that cuts by time would need claims that can say so, which changes every format with an extent.
 - **Tests:** `TestCopiesOfALongSeriesCollapse`, `TestCopiesThatAreCutAtOtherTimesDoNotPileUp`, `TestKnownALongSeriesThatIsSentTwiceIsStoredOnce`.
   `TestKnownCopiesOfALongSeriesInAnotherOrderCollapse` is expected to fail.
+
+## Why no planner can do better
+
+That test sends a series in four stretches of time, and again as four interleaved combs. Each comb shares rows with each stretch. A write's rows of one series lie in one part,
+so the only layout without duplicates has all eight in one block. Its size is that of the whole series, and the limit on blocks is what keeps merges, backups and restores [within memory](long-series-memory.md).
+Closing this takes parts with several blocks for one series, which 0.7.0 cannot read, and so a new cluster version.

@@ -5,6 +5,7 @@
 - **Cause:** only control witnessed a disk's count of commits.
 - **Fix:** a count that control has not taken within a second goes to three partners, as does the last one at a clean stop. A start with no seal asks them, and registers with the highest.
   Control treats it as a count of its own, except that it never proves a seal.
+- **Result:** on six real nodes, one run each, 0.7.0 answered 12 of 100 tenants short. This answers none short, and has four doubts. With the disks intact it has none.
 - **Cost:** three small calls a second from each node that commits while control is away. A start with no seal waits up to 0.5 s for a silent partner. Two new methods and one optional field, which 0.7.0 ignores.
 - **Tests:** `TestRule9PartnersNoticeTwoRollbacksToATimeWhenControlWasDown`, `TestRule9PartnersAccuseNoIntactDisk`.
 

@@ -97,6 +97,9 @@ func TestAMemberThatWasWipedGetsTheTextsOfManyKeptAlerts(t *testing.T) {
 		before, lost := q.stateOf("g").Rules[0].Alerts, q.evaluatorOf("g")
 		lost.Kill()
 		lost.Wipe()
+		for _, h := range q.besides(lost) { // so that it has to ask
+			q.drop(calls(h, "ruler.notes"))
+		}
 		q.down(15*time.Second, lost)
 		q.Sleep(takeover)
 		q.Equal(lost, q.evaluatorOf("g"))
@@ -116,6 +119,24 @@ func TestWithNoNotesATakeoverFindsTheWaitAndTheTextOfAKeptAlert(t *testing.T) {
 		before := q.stateOf("g").Rules[0].Alerts
 		q.Len(before, 1)
 		q.evaluatorOf("g").Kill()
+		q.Sleep(takeover)
+		q.Equal(before, q.stateOf("g").Rules[0].Alerts)
+	})
+}
+
+func TestWithNoNotesATakeoverFindsTheAlertsOfAFormerSchedule(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		const group = `{name: g, interval: %s, rules: [{alert: Errors, expr: errors > 0}]}`
+		set := q.gauge("errors", 0)
+		q.loseNotes()
+		q.load(group, "5s")
+		q.Sleep(20 * time.Second)
+		set(1)
+		q.Sleep(20 * time.Second)
+		before, lost := q.stateOf("g").Rules[0].Alerts, q.evaluatorOf("g")
+		q.Len(before, 1)
+		q.load(group, "12013ms")
+		lost.Kill()
 		q.Sleep(takeover)
 		q.Equal(before, q.stateOf("g").Rules[0].Alerts)
 	})

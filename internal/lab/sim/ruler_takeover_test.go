@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 func TestATakeoverDoesNotRepeatARuleThatReadsALaterOne(t *testing.T) {
@@ -20,6 +21,34 @@ func TestATakeoverDoesNotRepeatARuleThatReadsALaterOne(t *testing.T) {
 		q.NotEmpty(q.rowsOf("last"))
 		q.Empty(q.notices)
 		q.Empty(q.rowsOf("stuck"))
+	})
+}
+
+func TestAHandOverWaitsForTheEvaluationThatIsUnderWay(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		for i := range 12 {
+			q.load(`{name: g%d, interval: 5s, rules: [{alert: Never, expr: vector(%[1]d) < 0}]}`, i) // none is made up
+		}
+		q.Sleep(20 * time.Second)
+		returning := q.evaluatorOf("g0")
+		returning.Kill()
+		q.Sleep(takeover)
+		running, overlapped, dropped := map[string]bool{}, 0, 0
+		q.onAnswer = func(ctx context.Context, h *sim.Host, text string) error {
+			if running[text] {
+				overlapped++
+			}
+			if running[text] = true; !sched.Sleep(ctx, h.Process, 4500*time.Millisecond) {
+				dropped++
+			}
+			running[text] = false
+			return ctx.Err()
+		}
+		returning.AwaitServing()
+		q.Sleep(takeover)
+		q.Equal(returning, q.evaluatorOf("g0"))
+		q.Zero(overlapped, "evaluations have overlapped")
+		q.Zero(dropped, "evaluations were dropped")
 	})
 }
 

@@ -11,7 +11,7 @@ var rulerBugs = []bug{
 	{"ruler: a takeover forgets the alerts", "TestAnotherNodeTakesOverAGroupAndItsPendingAlert", []edit{
 		{"node/ruler/restore.go", "o.rule.alerting.restore(alerts)", "o.rule.alerting.restore(alerts[:0])"},
 	}},
-	{"ruler: a takeover looks only at the present schedule", "TestATakeoverJustAfterAChangeOfScheduleKeepsTheAlerts", []edit{
+	{"ruler: a takeover looks only at the present schedule", "TestWithNoNotesATakeoverFindsTheAlertsOfAFormerSchedule", []edit{
 		{"node/ruler/trace.go", "if v == 0 || replaced <", "if true || replaced <"},
 	}},
 	{"ruler: a node that was cut off keeps its old state", "TestANodeThatWasCutOffLearnsThatItsAlertHasResolvedAndBegunAgain", []edit{
@@ -21,9 +21,8 @@ var rulerBugs = []bug{
 	{"ruler: a node that has stood by keeps its old state", "TestAMemberThatIsReadyLastGoesOnFromWhatTheFirstHasDone", []edit{
 		{"node/ruler/lease.go", "g.overtaken.Store(true)", ""},
 	}},
-	{"ruler: a group is taken over during its evaluation", "TestAnAlertThatBeginsInASlowEvaluationKeepsItsStartThroughAHandOver", []edit{
-		{"node/ruler/lease.go", "if v.keys[key] && uptime", "if false && uptime"},
-		{"node/ruler/lease.go", "if overtaken || !r.isFree(c.Key) {", "if overtaken {"},
+	{"ruler: a group is taken over during its evaluation", "TestAHandOverWaitsForTheEvaluationThatIsUnderWay", []edit{
+		{"node/ruler/lease.go", "isFree(key extent.Key) bool {", "isFree(key extent.Key) bool {\nif !r.abstains() {\nreturn true\n}"},
 	}},
 	{"ruler: each node has its own instants", "TestAnotherNodeTakesOverAGroupAndItsPendingAlert", []edit{
 		{"node/ruler/group.go", "return scheduleOf(g.key, g.stored.Group)", "return scheduleOf(extent.Key{Lo: g.key.Lo + uint64(g.r.View.Self()[1])}, g.stored.Group)"},
@@ -44,9 +43,8 @@ var rulerBugs = []bug{
 	{"ruler: a stand-in takes groups", "TestAGroupMovesOnceEachWayAndMissesNoSlotWhenAStandInComesAndGoes", []edit{
 		{"node/ruler/owners.go", "willing = standsIn", "willing = evaluates"},
 	}},
-	{"ruler: an evaluation is dropped when its group moves", "TestAnEvaluationIsFinishedWhenItsGroupMoves", []edit{
+	{"ruler: an evaluation is dropped when its group moves", "TestAHandOverWaitsForTheEvaluationThatIsUnderWay", []edit{
 		{"node/ruler/group.go", "g.evaluate(evaluating, slot)", "g.evaluate(ctx, slot)"},
-		{"node/ruler/recall.go", "own.wroteAt(g.rowTime(g.slotAt(now)))", "t.times[g.rowTime(g.slotAt(now))]"},
 	}},
 	{"ruler: a rule looks back on recordings that are owed", "TestARuleWaitsForTheRecordingsThatItLooksBackOn", []edit{
 		{"node/ruler/evaluate.go", "if p.lacks(j, p.slot, reach, r.recording != nil) {", "if false {"},

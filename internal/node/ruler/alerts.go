@@ -140,7 +140,7 @@ func (e *expansion) expand(ctx context.Context, fields []field, s promql.Sample,
 		if e.err != nil {
 			return
 		}
-		text, cost, err := f.Expand(ctx, rulefile.Scope{Sample: s, At: e.at, Query: e.query, ExternalURL: e.r.ExternalURL})
+		text, cost, err := e.expandCharged(ctx, f.Template, s)
 		if err != nil {
 			text, e.err = fmt.Sprintf("<error expanding template: %.500s>", err), cmp.Or(e.err, ctx.Err())
 		}

@@ -39,11 +39,12 @@ func Join(low, high *Record) *Record {
 		joined.Members[seat] = m
 	}
 	for _, l := range slices.Concat(low.Losses, high.Losses) {
-		if l.isDoubt() {
+		switch {
+		case l.isDoubt():
 			joined.Outlast([]Loss{l})
-		} else if l.IsMark() {
+		case l.IsMark():
 			joined.Mark(l)
-		} else {
+		default:
 			joined.Losses = append(joined.Losses, l)
 		}
 	}

@@ -116,7 +116,7 @@ const seenGroup = `{name: g, interval: 5s, rules: [{record: seen, expr: 'sum(cou
 func TestAnOutagesRecordingsWaitForASlowSender(t *testing.T) {
 	// Each returns how much of its backlog it has delivered, some time after the outage.
 	for name, sender := range map[string]func(time.Duration) time.Duration{
-		"that retries late": func(after time.Duration) time.Duration { return after / (2 * time.Minute) * time.Hour },
+		"that retries late": func(after time.Duration) time.Duration { return 30 * after.Truncate(2*time.Minute) },
 		"that gains slowly": func(after time.Duration) time.Duration { return after * 7 / 5 },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -3,6 +3,8 @@ package sim_test
 import (
 	"testing"
 	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 )
 
 // saveWithoutControl has a and b save a write while c is down, and returns how to put both back to before it.
@@ -55,4 +57,23 @@ func TestRule9PartnersAccuseNoIntactDisk(t *testing.T) {
 			s.unaided()
 		}
 	}, nodes(6), manyShards)
+}
+
+func TestAStartThatWaitsForControlAsksEachPartnerForItsCountOnce(t *testing.T) {
+	play(t, func(s *story) {
+		s.Sleep(time.Minute)
+		s.Control.Kill()
+		s.a.PowerCut()
+		var asked int
+		s.delay(0, func(p simnet.Packet) bool {
+			if calls(s.a, "member.lodged")(p) {
+				asked++
+			}
+			return false
+		})
+		s.a.Start()
+		s.Sleep(time.Minute)
+		s.Equal(2, asked)
+		s.Control.Start()
+	})
 }

@@ -101,19 +101,23 @@ func (s *Session) lodgeOnce(ctx context.Context) uint64 {
 	return count.Commits
 }
 
-// collectLodged returns the latest count that an earlier start has lodged with the partners that answer.
-func (s *Session) collectLodged(ctx context.Context) control.LodgedCount {
+// collectLodged raises latest to what an earlier start has lodged with some partners, and returns those that did not answer.
+func (s *Session) collectLodged(ctx context.Context, partners []quorum.Node, latest *control.LodgedCount) (silent []quorum.Node) {
 	ctx, cancel := s.rt.WithTimeout(ctx, lodgeTimeout)
 	defer cancel()
-	partners := s.firstPartners(&s.remembered)
-	counts := make([]control.LodgedCount, maxLodgings)
+	var mu sync.Mutex
 	_ = sched.Each(s.rt, len(partners), maxLodgings, func(i int) error {
-		if count, err := collectCount.Call(ctx, s.View.endpoint, rpc.Address(partners[i]), &s.Self.ID); err == nil {
-			counts[i] = *count
+		count, err := collectCount.Call(ctx, s.View.endpoint, rpc.Address(partners[i]), &s.Self.ID)
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			silent = append(silent, partners[i])
+		} else if compareCounts(*count, *latest) > 0 {
+			*latest = *count
 		}
 		return nil
 	})
-	return slices.MaxFunc(counts, compareCounts)
+	return silent
 }
 
 // firstPartners returns the partners whose ids follow this node's.

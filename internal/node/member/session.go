@@ -148,9 +148,10 @@ func (s *Session) Join(ctx context.Context) error {
 	ctx, cancel := s.outlast(stopping, farewellTimeout)
 	defer cancel()
 	var registered *control.Registered
+	unheard := s.firstPartners(&s.remembered)
 	err := s.persevere(stopping, "register", func() (err error) {
-		if (boot.Mirror == nil || boot.Adrift) && req.Lodged.Commits == 0 && !req.Insists {
-			req.Lodged = s.collectLodged(ctx)
+		if (boot.Mirror == nil || boot.Adrift) && !req.Insists {
+			unheard = s.collectLodged(ctx, unheard, &req.Lodged)
 		}
 		req.Nonce, req.Clock = s.nonce, s.rt.Now().UnixMilli()
 		registered, err = ask(ctx, s, control.Register, req, callTimeout)

@@ -76,3 +76,15 @@ func TestARenewalIsNoChange(t *testing.T) {
 		l.Greater(running(), before)
 	})
 }
+
+func TestARenewalNeedsNoRoomUnderTheLimitOnChanges(t *testing.T) {
+	playLibrary(t, func(l library) {
+		for i := range 25 {
+			l.put("one", "g", fmt.Sprint("v", i))
+		}
+		l.Sleep(time.Second)
+		l.Hosts[0].Kill()
+		l.Converge()
+		l.Equal(1, l.putInTwoCalls("v24"), "under a limit that has been lowered to ten")
+	})
+}

@@ -44,6 +44,8 @@ type change struct {
 	heads []head
 	// first has the texts, the intents and what is only saved again. updates has the new versions, which are sent once that is saved.
 	first, updates *rows.Batch
+	// free is how many of those versions are uncounted.
+	free int
 }
 
 func (r *Ruler) beginChange(ctx context.Context, id ID) (*change, error) {
@@ -128,6 +130,7 @@ func (c *change) repeat(h head, text string) {
 		c.replace(h, text, renewal)
 	case c.mayBePutBack(h) && text != "":
 		c.replace(h, text, renewal, uncounted)
+		c.free++
 	default:
 		h.version = h.last
 		c.addText(h, text)
@@ -205,7 +208,7 @@ func (r *Ruler) planPut(ctx context.Context, tenant, namespace string, groups []
 			changed++
 		}
 	}
-	most, stored := changesPerGroup*maxGroups, c.updates.Len()
+	most, stored := changesPerGroup*maxGroups, c.updates.Len()-c.free
 	if changed > 0 && recent+changed > most || stored > 0 && recent+stored > 2*most { // a text that is stored again has room beyond the limit
 		return nil, fmt.Errorf("%w: the limit is %d in a day, which is %d times rule_groups", ErrTooManyChanges, most, changesPerGroup)
 	}

@@ -53,6 +53,8 @@ type usage struct {
 
 	mu      sync.Mutex
 	running map[string]int // by tenant; never zero
+	// present is their sum, which includes those that wait.
+	present int
 	// arrivals counts the queries so far. heavy has those that are not small, oldest first.
 	arrivals int
 	heavy    []*budget
@@ -108,6 +110,10 @@ func (b *budget) admit() error {
 	if limit := b.limits.MaxConcurrent; limit > 0 && b.usage.running[b.owner] >= limit {
 		return &Error{http.StatusTooManyRequests, "unavailable", fmt.Errorf("tenant %q is at its limit of %d queries at once on this node", b.owner, limit)}
 	}
+	if b.usage.present >= mostPresent(b.usage.maxBytes) && b.usage.running[b.owner] >= assuredQueries {
+		return tooManyWaiting(b.owner)
+	}
+	b.usage.present++
 	b.usage.running[b.owner]++
 	b.usage.arrivals++
 	b.admitted, b.arrival = true, b.usage.arrivals
@@ -157,6 +163,7 @@ func (b *budget) release() {
 	if !b.admitted {
 		return
 	}
+	b.usage.present--
 	if b.usage.running[b.owner]--; b.usage.running[b.owner] == 0 {
 		delete(b.usage.running, b.owner)
 	}

@@ -35,8 +35,18 @@ func (c *Call) awaitPlace() (err error) {
 		return context.Cause(c.life)
 	}
 	if !c.place.Held() {
-		return &Error{http.StatusTooManyRequests, "unavailable",
-			fmt.Errorf("tenant %q is asking for more than its share of this node: too many of its queries are waiting", c.tenant)}
+		return tooManyWaiting(c.tenant)
 	}
 	return nil
+}
+
+// mostPresent returns how many queries a node lets run or wait. One that waits holds its connection's buffers and stacks.
+func mostPresent(memoryBytes int64) int {
+	const waitingBytes, least = 48 << 10, 1280
+	return max(int(memoryBytes/waitingBytes), least)
+}
+
+func tooManyWaiting(tenant string) error {
+	return &Error{http.StatusTooManyRequests, "unavailable",
+		fmt.Errorf("tenant %q is asking for more than its share of this node: too many of its queries are waiting", tenant)}
 }

@@ -138,7 +138,7 @@ func (s *Session) route(ctx context.Context) {
 	s.routed.Store(s.seen.Load())
 	reads := sched.NewGroup(s.rt)
 	defer reads.Wait()
-	for sched.Sleep(ctx, s.rt, sched.Jitter(s.rt, s.View.endpoint.Stretch(routeGap))) {
+	for sched.Sleep(ctx, s.rt, sched.Jitter(s.rt, s.stretchedRouteGap())) {
 		s.rt.Wait(ctx, s.View.outdated, sched.Jitter(s.rt, routeEvery))
 		req := &control.LookupRequest{Identity: s.identity(), Keys: extent.All}
 		if req.Formed {
@@ -156,6 +156,12 @@ func (s *Session) route(ctx context.Context) {
 			reads.Wait() // the answer has every record, and a heartbeat is asking for the same
 		}
 	}
+}
+
+// stretchedRouteGap grows with congestion half as fast again as other pauses, since a read that is forwarded costs control twice.
+func (s *Session) stretchedRouteGap() time.Duration {
+	gap := s.View.endpoint.Stretch(routeGap)
+	return gap + (gap-routeGap)/2
 }
 
 // propose asks control for the changes that the node's standing has earned.

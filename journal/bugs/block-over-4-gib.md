@@ -12,6 +12,6 @@ Only d3e39d4 and earlier made such blocks, and a node needed about 30 GB to merg
 - **Second fix.** From 4 GiB on, a block goes in pieces of 4 MiB, each an ordinary step. A holder names the block, and the command reads and checks it. An owner writes the pieces to one part as they come.
   One that misses a piece refuses the rest, and the command begins the block again if too few are left. A file of over 5 GiB goes to S3 as a multipart upload. Smaller blocks travel as before.
 - **Cost.** The command still holds the block in memory. Nodes of 0.7.0 refuse pieces, so such a block is restored or salvaged only once two of its owners are upgraded.
-- **Tried.** Nodes of 256 MiB restored and backed up a block of 325 MiB in pieces, and peaked at 150 MiB. A block padded to 4.3 GB was restored in 35 s and backed up in 89 s. That run shows no bound on memory: the label index reads a block whole if its start does not decode, as with padding. Salvage was not run in pieces.
+- **Tried.** Nodes of 256 MiB restored and backed up a block of 325 MiB in pieces, and peaked at 150 MiB. A block padded to 4.3 GB was restored in 35 s and backed up in 89 s. That run shows no bound on memory: the label index reads a block whole if its start does not decode, as with padding. A block of 11 MB was salvaged in pieces.
 - **Rejected.** Cutting it by time, since a slice must have every row of its writes.
 - **Tests.** `TestABlockOfAnySizeCanBeSent`, `TestALongBlockIsRestoredAndBackedUpInPieces`, `TestAnOwnerTakesEachPieceOnceAndInOrder`, `TestPiecesThatDoNotAddUpHaveTheirHolderCheckItsBlock`, and a case of `TestSeaweedFS` with a lowered limit.

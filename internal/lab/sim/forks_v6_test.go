@@ -139,3 +139,18 @@ func TestBeforeTheFinishANodeWithAFailedCommandMissesNoDeletion(t *testing.T) {
 		s.whole(s.Hosts...)
 	}, patientControl, beforeTheFinish)
 }
+
+func TestBeforeTheFinishNodesThatReachARestoredControlRefuseNothing(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.Sleep(time.Minute)
+		backup := s.Control.Backup()
+		s.NoError(s.DeleteTenant(hide))
+		s.NoError(s.DeleteTenant(undo))
+		s.Control.Restore(backup)
+		s.Sleep(30 * time.Second)
+		s.a.Kill()
+		s.a.AwaitServing()
+		s.Sleep(5 * time.Second)
+		s.whole(s.Hosts...)
+	}, patientControl, beforeTheFinish)
+}

@@ -74,6 +74,14 @@ func (f *fixture) loseEverything() (backup map[string][]byte) {
 	f.awaitStatus("holes", func(s admin.Status) bool {
 		return s.Holes > 0 && s.Nodes[0].Proven && s.Nodes[1].Proven && s.Nodes[2].Proven
 	})
+	// One member's word makes a hole. Until the others' searches have ended too, the list says that it may grow.
+	f.must(harness.Await(f.ctx, "a settled list of holes", 10*time.Millisecond, func(ctx context.Context) error {
+		holes, err := f.peers[0].Admin.Holes(ctx)
+		if err == nil && len(holes.Unsettled) > 0 {
+			err = fmt.Errorf("the shards %v are unsettled", holes.Unsettled)
+		}
+		return err
+	}))
 	return backup
 }
 

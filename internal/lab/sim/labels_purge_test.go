@@ -71,6 +71,12 @@ func TestAPurgeErasesATenantsLabelsFromTheOpenDay(t *testing.T) {
 }
 
 func TestALabelFileWrittenInIgnoranceOfAPurgeIsReplaced(t *testing.T) {
+	t.Parallel()
+	t.Run("after a power cut, which may take the file", func(t *testing.T) { playIgnorantLabelFile(t, (*sim.Host).PowerCut) })
+	t.Run("after a kill", func(t *testing.T) { playIgnorantLabelFile(t, (*sim.Host).Kill) })
+}
+
+func playIgnorantLabelFile(t *testing.T, end func(*sim.Host)) {
 	playTenants(t, func(s *story) {
 		s.c.Disk.SetHook(failLabelWrites)
 		lift := s.deafen(s.c)
@@ -83,7 +89,7 @@ func TestALabelFileWrittenInIgnoranceOfAPurgeIsReplaced(t *testing.T) {
 		s.Sleep(indexWait)
 		s.NotEmpty(s.doomedIDs(s.c, false))
 
-		s.c.PowerCut()
+		end(s.c)
 		lift()
 		s.c.Start()
 		s.unaided()

@@ -66,7 +66,7 @@ type Session struct {
 	rumoured atomic.Pointer[control.Tenure]
 	// recalled says that this start was given only addresses that the disk knows.
 	recalled bool
-	// preferred is the index of the control process that answered last.
+	// preferred is the index of the control process that last answered when another did not.
 	preferred atomic.Int64
 	// seen is the epoch up to which control has sent every record that involves this node.
 	seen atomic.Uint64
@@ -317,7 +317,7 @@ func ask[Req, Reply any](ctx context.Context, s *Session, m rpc.Method[Req, Repl
 
 // askFrom is ask, beginning with the process at index first.
 func askFrom[Req, Reply any](ctx context.Context, s *Session, first int, m rpc.Method[Req, Reply], req *Req, timeout time.Duration) (reply *Reply, err error) {
-	addrs := s.controlsToTry()
+	addrs, was := s.controlsToTry(), s.preferred.Load()
 	var failure error
 	for i := range addrs {
 		at := (first + i) % len(addrs)
@@ -337,7 +337,7 @@ func askFrom[Req, Reply any](ctx context.Context, s *Session, first int, m rpc.M
 			s.View.end()
 			break
 		}
-		if err == nil {
+		if err == nil && int64(at) != was { // or a long heartbeat would undo what a later call has found
 			s.preferred.Store(int64(at))
 		}
 		if err == nil || errors.Is(err, control.ErrRefused) || ctx.Err() != nil {

@@ -42,4 +42,20 @@ Zones that are over 20 ms apart can count as congested all the time.
 | Moves clock themselves, and retries are spaced | 85 s | Not in 240 s, when it was stopped. All 386 seats were back. |
 | Routine surveys, counts and status give way too | 38 s | 68 s, with no failed request |
 
-A fixed 16 moves was only a trial, since 400 sound nodes would take minutes over a zone. A thousand nodes have not been run again.
+A fixed 16 moves was only a trial, since 400 sound nodes would take minutes over a zone.
+## More nodes
+
+These are all the runs of `stemma bench fleet zone-cut --days 0` on five cores, with 20 rows a second, two tenants and 256 MiB for each node, under one cap of about 11.5 GiB. A thousand nodes on 32 cores are as dense as 156 here.
+
+| Nodes | Data | Cut | Cores busy in the calm | MiB for each node: calm, cut, return | After the return |
+|---|---|---|---|---|---|
+| 156 | One disk | 2 min | 20% | 18, 28, 35 | Converged in 33 s. No request failed. |
+| 258 | One disk | 1 min | 42% | 19, 24, over 40 | **Killed at the cap** after 50 s. |
+| 246 | One disk | 50 s | 41% | 20, 29, over 42 | **Stopped near the cap** after 40 s. |
+| 246, with `GOGC=100` | tmpfs | 50 s | 38% | 16, 23, 30 | Converged in 83 s. Half a percent of requests failed. |
+
+Both that converged had every saved row once. The cores are full while seats move, at any size.
+
+In the run of 258, links stopped 25,000 times though their probes were answered in 0.2 s, and control's etcd timed out, so no seat moved back. In the next, about eight threads of each node were in system calls, and its surveys waited for the log.
+So commits were probably slow because hundreds of starved processes shared one file system's journal. Also, each node lets garbage grow within its own budget, and those budgets add up to five times the cap.
+The last run changed both, so it does not show which matters.

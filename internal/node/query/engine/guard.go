@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -60,8 +62,8 @@ func (c *Call) admitSubqueries(stmt *parser.EvalStmt) (err error) {
 		step := cmp.Or(subquery.Step, defaultSubqueryStep).Milliseconds()
 		if step < 1 {
 			err = badQuery(errors.New("a subquery's step must be at least 1ms"))
-		} else if at := subquery.Timestamp; at != nil && engineMillis(time.UnixMilli(*at)) != *at { // its steps' times would wrap around
-			err = badQuery(errors.New("a subquery's @ must lie between the years 1678 and 2262"))
+		} else if wraps(stmt, append(slices.Clip(path), node)) {
+			err = badQuery(errors.New("a subquery's times must lie between the years 1678 and 2262, and within 292 years of those around it"))
 		} else if steps += span / float64(step); steps > MaxSubquerySteps {
 			err = tooLarge(fmt.Sprintf("%d subquery steps", MaxSubquerySteps))
 		}
@@ -71,4 +73,25 @@ func (c *Call) admitSubqueries(stmt *parser.EvalStmt) (err error) {
 		return err
 	}
 	return c.reserve(int64(steps) * pointsPerStep)
+}
+
+// wraps reports whether the times of some nested subqueries, or the distances between them, overflow the engine's nanoseconds.
+func wraps(stmt *parser.EvalStmt, path []parser.Node) bool {
+	const mostMillis = math.MaxInt64 / float64(time.Millisecond)
+	first, last := float64(stmt.Start.UnixMilli()), float64(stmt.End.UnixMilli())
+	for _, node := range path {
+		subquery, ok := node.(*parser.SubqueryExpr)
+		if !ok {
+			continue
+		}
+		outer, offset := first, float64(subquery.OriginalOffset.Milliseconds())
+		if at := subquery.Timestamp; at != nil {
+			first, last = float64(*at), float64(*at)
+		}
+		first, last = first-offset-float64(subquery.Range.Milliseconds()), last-offset
+		if max(-first, last, outer-first, last-outer) > mostMillis {
+			return true
+		}
+	}
+	return false
 }

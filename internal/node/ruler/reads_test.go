@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"context"
 	"fmt"
 	"runtime"
 	"strings"
@@ -31,4 +32,19 @@ func TestAGroupKeepsNoCompiledExpression(t *testing.T) {
 	matching{func(int) error { return nil }, new(compiledMatchers)}.link(rules)
 	require.Less(t, liveBytes()-before, compiledBytes(g)+1<<20)
 	require.Equal(t, []int{8}, rules[9].reads)
+}
+
+func TestASlowMatchOfOneRuleOnAnotherEndsWhenItIsNotPaidFor(t *testing.T) {
+	rules, err := compile(&rulefile.Group{Rules: []rulefile.Rule{
+		{Record: "long", Expr: "vector(1)", Labels: map[rulefile.Text]rulefile.Text{"text": rulefile.Text(strings.Repeat("a", 50_000))}},
+		{Alert: "Reader", Expr: `long{text=~".*(?:[ab]{1,30}){1,30}[xy]"}`},
+	}})
+	require.NoError(t, err)
+	matching{func(steps int) error {
+		if steps > 0 {
+			return context.Canceled
+		}
+		return nil
+	}, new(compiledMatchers)}.link(rules)
+	require.Equal(t, []int{0}, rules[1].reads, "a match that was stopped counts as one, and a finished one would not")
 }

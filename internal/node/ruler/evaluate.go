@@ -22,6 +22,8 @@ const maxBlocked = 5 * time.Minute
 
 var errInterrupted = &RefusedError{Err: errors.New("the group has changed, or has passed to another node"), waits: true}
 
+var errFailedElsewhere = errors.New("the rule's last evaluation failed, before its group passed to this node")
+
 // pass is the evaluation of a group's rules for one slot, in order. Their rows are saved together, and sooner for a rule that reads them.
 type pass struct {
 	*group
@@ -72,6 +74,9 @@ func (g *group) evaluate(ctx context.Context, slot int64) {
 	for i, r := range g.rules {
 		if r.done == slot { // by the group's last evaluator
 			p.results[i] = result{outcome: outcome{began: began}, series: r.series, saved: true, inherited: true}
+			if r.failedThen {
+				p.results[i].err = errFailedElsewhere
+			}
 			g.notify(r, false)
 			continue
 		}
@@ -117,6 +122,9 @@ func (p *pass) conclude(i int) {
 			r.blocked = 0
 		}
 		r.lastRefusal = cmp.Or(refusalOf(result.err), r.lastRefusal)
+		if refusal := refusalOf(result.err); refusal != nil && refusal.Limit && !refusal.waits && result.answered {
+			r.limited = p.slot
+		}
 		p.r.metrics.count(result.err)
 		p.locked(func() { r.outcome = result.outcome })
 	}
@@ -137,6 +145,8 @@ func (p *pass) evaluate(ctx context.Context, i int) {
 		err = errResuming
 	case p.holdsBack(ctx, i, p.slot):
 		err = errBacklog
+	case p.outrunsSources(ctx, i, p.slot):
+		err = errSourceLimited
 	case r.recording != nil:
 		samples, err = p.record(ctx, r, samples)
 	default:

@@ -68,6 +68,8 @@ type group struct {
 	inherited    int64
 	// wait is that of all its rules after an outage of its shard. No debt is paid during fills.
 	wait, fills catchUp
+	// stall is the last that its wait has allowed for.
+	stall stall
 	// ended has the series of rules that are gone, which have yet to be marked stale.
 	ended   []seriesSet
 	orphans []*orphans
@@ -189,6 +191,7 @@ func (g *group) step(ctx context.Context) time.Duration {
 		return 0
 	}
 	defer g.noteProgress()
+	g.noteStall(now.UnixMilli())
 	slot := g.slotAt(now.UnixMilli())
 	if g.done > slot+max(g.interval(), time.Minute.Milliseconds()) { // the time has been set back
 		g.done, g.written = slot, 0

@@ -3,6 +3,7 @@ package ruler
 import (
 	"context"
 	"maps"
+	"math/big"
 	"slices"
 	"time"
 
@@ -40,6 +41,8 @@ type progress struct {
 	Fills catchUp `cbor:"7,keyasint,omitzero"`
 	// Finished is the last slot whose evaluation came to every rule.
 	Finished int64 `cbor:"5,keyasint,omitempty"`
+	// Failed has a bit for each rule that failed in it, and has not been made up since.
+	Failed []byte `cbor:"9,keyasint,omitempty"`
 	// Owed tells of missed recordings that a rival's rows would hide.
 	Owed []owedRun `cbor:"8,keyasint,omitempty"`
 }
@@ -225,9 +228,19 @@ func (g *group) progress() progress {
 	return g.r.leases.progress[g.key].progress
 }
 
+func (g *group) failedRules() []byte {
+	var failed big.Int
+	for i, r := range g.rules {
+		if r.err != nil && (r.alerting != nil || !isRefusal(r.err) || g.owes(i, g.finished)) {
+			failed.SetBit(&failed, i, 1)
+		}
+	}
+	return failed.Bytes()
+}
+
 // noteProgress leaves the group's for its next claim, and for reports.
 func (g *group) noteProgress() {
-	p := progress{Evaluated: g.evaluated, Settled: g.done + g.interval(), Wait: g.wait, Finished: g.finished}
+	p := progress{Evaluated: g.evaluated, Settled: g.done + g.interval(), Wait: g.wait, Finished: g.finished, Failed: g.failedRules()}
 	if len(g.debts) > 0 {
 		now := g.r.wallTime().UnixMilli()
 		p.Settled, p.Fills, p.Owed = g.debts[0].slot, g.fills, g.owedRuns()

@@ -111,7 +111,7 @@ func (r *Ruler) keepNotes(ctx context.Context) {
 				r.notes.drop(n)
 			}
 		}
-		if !r.View.Active() || !r.notes.swapUnsaved(false) {
+		if !r.View.Active() || r.Store.RefusesCommits() || !r.notes.swapUnsaved(false) {
 			continue
 		}
 		notes, bytes := r.notes.all(), int64(0)

@@ -48,6 +48,8 @@ type offer struct {
 	Abstains bool `cbor:"4,keyasint,omitempty"`
 	// Since is shard.since, which members hand on as they restart in turn.
 	Since int64 `cbor:"5,keyasint,omitempty"`
+	// CannotCommit is in the last entry too.
+	CannotCommit bool `cbor:"6,keyasint,omitempty"`
 }
 
 // peer is another member of a shard. Ruler.mu guards it.
@@ -84,8 +86,8 @@ func (r *Ruler) serveOffer(ctx context.Context, asked *claims) (*[]offer, error)
 			offers = append(offers, o)
 		}
 	}
-	if refused := r.vote(rpc.Caller(ctx), asked); len(refused) > 0 {
-		offers = append(offers, offer{Refused: refused, Abstains: r.abstains()})
+	if refused, cannot := r.vote(rpc.Caller(ctx), asked), r.cannotCommit(); len(refused) > 0 || cannot {
+		offers = append(offers, offer{Refused: refused, Abstains: r.abstains(), CannotCommit: cannot})
 	}
 	return &offers, nil
 }
@@ -194,7 +196,10 @@ func (r *Ruler) isEvaluator(key extent.Key, at int64) bool {
 
 // deal starts and stops groups as the heads and the offers change.
 func (r *Ruler) deal(ctx context.Context) {
-	var dealt string
+	var (
+		dealt   string
+		doubted []quorum.NodeID
+	)
 	for ticked, resent := time.Duration(0), time.Duration(0); ctx.Err() == nil; {
 		now, doubt := r.View.Clock.Now()
 		uptime, wait := r.rt.Uptime(), sched.Forever
@@ -219,9 +224,10 @@ func (r *Ruler) deal(ctx context.Context) {
 				resent = uptime
 			}
 			ticks := uptime-ticked >= tick/2
-			if unasked = r.meetPeers(ticks); ticks {
-				ticked = uptime
+			if ticks {
+				ticked, doubted = uptime, r.noteStalls(now.UnixMilli())
 			}
+			unasked = r.meetPeers(ticks, doubted)
 			if uptime-resent >= resendLook {
 				all, resent = r.allGroups(), uptime
 				r.forgetOldLeases()
@@ -354,17 +360,21 @@ func (r *Ruler) allGroups() (all []*group) {
 	return all
 }
 
-// meetPeers keeps an entry for each partner, and returns those to ask: all at a tick, and else those that lack the latest claims.
+// meetPeers keeps an entry for each partner and each doubted node, and returns those to ask: all at a tick, and else those that lack the latest claims.
 // One that has ceased to be a partner is asked for as long as it may have votes to renew or to get back. The caller holds r.mu.
-func (r *Ruler) meetPeers(ticks bool) (unasked []quorum.NodeID) {
+func (r *Ruler) meetPeers(ticks bool, doubted []quorum.NodeID) (unasked []quorum.NodeID) {
 	peers := maps.Clone(r.peers)
 	maps.DeleteFunc(peers, func(_ quorum.NodeID, p *peer) bool { return !p.claimed })
-	for _, s := range r.shards {
-		for _, n := range s.rec.Voters() {
+	meet := func(nodes []quorum.NodeID) {
+		for _, n := range nodes {
 			if n != r.View.Self() && peers[n] == nil {
 				peers[n] = cmp.Or(r.peers[n], &peer{met: r.rt.Uptime()})
 			}
 		}
+	}
+	meet(doubted)
+	for _, s := range r.shards {
+		meet(s.rec.Voters())
 	}
 	for _, n := range slices.Sorted(maps.Keys(peers)) {
 		if p := peers[n]; !p.asking && (ticks || p.told != r.leases.serial) {

@@ -3,6 +3,7 @@ package ruler
 import (
 	"cmp"
 	"context"
+	"math/big"
 	"slices"
 	"time"
 
@@ -55,6 +56,7 @@ func (g *group) recall(ctx context.Context) error {
 	ran := max(g.evaluated, known.Evaluated)
 	// An empty answer leaves no row. It must not be asked for again once later rules have theirs, which it may read.
 	passed, unclaimed := known.Finished == g.inherited, seriesSet{}
+	failed := new(big.Int).SetBytes(known.Failed)
 	for i, r := range slices.Backward(g.rules) {
 		own := c.of(r)
 		own.addUnclaimed(unclaimed)
@@ -62,6 +64,9 @@ func (g *group) recall(ctx context.Context) error {
 		passed = passed || own.wroteAt(g.rowTime(g.slotAt(now)))
 		if r.series, r.done = own.live(), 0; passed {
 			r.done = g.inherited
+		}
+		if r.failedThen = known.Finished == g.inherited && failed.Bit(i) == 1; r.failedThen && len(r.readsAhead) == 0 && !own.wroteAt(g.rowTime(g.inherited)) {
+			r.done = 0
 		}
 		if ran = max(ran, own.slot()); r.alerting != nil {
 			own.restoreAlerts(ctx)

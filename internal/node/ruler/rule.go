@@ -44,6 +44,9 @@ type rule struct {
 	done    int64
 	outage  outage
 	backlog backlog
+	// failedThen says that it failed at that slot, and limited is the last at which one of its tenant's limits has refused it.
+	failedThen bool
+	limited    int64
 	// lastRefusal is the last that an evaluation of it has met, or nil.
 	lastRefusal *RefusedError
 	// written is group.written, if that version had this recording rule.

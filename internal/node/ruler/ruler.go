@@ -103,6 +103,8 @@ type Ruler struct {
 	ended       map[ID]version
 	leases      leases
 	directories map[string]*directory
+	// stalls has each tenant's last.
+	stalls map[string]stall
 }
 
 // New returns a Ruler, and registers the calls that it serves for other nodes.
@@ -114,6 +116,7 @@ func New(cfg Config) *Ruler {
 		Config: cfg, rt: cfg.Runtime, tasks: sched.NewGroup(cfg.Runtime), replan: sched.NewSignal(),
 		loading: cfg.Shares.NewHalves(maxLoading), makingUp: cfg.Shares.NewHalves(maxMakingUp), memory: newHoldings(cfg.Memory, cfg.MemoryBytes),
 		peers: map[quorum.NodeID]*peer{}, groups: map[string]map[ID]*group{}, directories: map[string]*directory{},
+		stalls: map[string]stall{},
 		leases: leases{
 			run: cfg.Runtime.Uint64(), began: cfg.Runtime.Uptime(),
 			own: map[extent.Key]*group{}, given: map[quorum.NodeID]*votes{},

@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -121,4 +122,16 @@ func (m *payment) awaitSources(ctx context.Context, i int, slot int64) error {
 		}
 	}
 	return nil
+}
+
+var errSourceLimited = &RefusedError{Err: errors.New("it reads what a limit has kept another group from recording"), Limit: true, waits: true}
+
+// outrunsSources reports whether a recording rule would resume before those that it reads, just after a limit has refused the writes of both.
+func (g *group) outrunsSources(ctx context.Context, i int, slot int64) bool {
+	if r := g.rules[i]; r.recording == nil || slot-r.limited > 2*min(g.interval(), maxCatchUp.Milliseconds()) {
+		return false
+	}
+	ctx, cancel := g.r.rt.WithTimeout(ctx, firstWithin)
+	defer cancel()
+	return isWait(g.newPayment(0).awaitSources(ctx, i, slot))
 }

@@ -23,3 +23,13 @@ func (s *Store) WriteFailure(age time.Duration, withBucket bool) error {
 	}
 	return nil
 }
+
+// RefusesCommits reports whether the last commit has failed or hangs, or there is no room for one since flushes fail.
+func (s *Store) RefusesCommits() bool {
+	// A failure counts until the slowest sender would have tried again.
+	const hungAfter, failureLife = 3 * time.Second, 90 * time.Second
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last := s.troubles[logTrouble]
+	return (last.err != nil && s.rt.Uptime() < last.at+failureLife) || s.pipeline.Hangs(hungAfter) || (s.flushFailed && s.headsFull())
+}

@@ -40,3 +40,10 @@ func (p *Pipeline) TakePulse() Pulse {
 	}
 	return pulse
 }
+
+// Hangs reports whether the group that is being written has taken longer than some time.
+func (p *Pipeline) Hangs(after time.Duration) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.meter.writing && p.rt.Uptime()-p.meter.began > after
+}

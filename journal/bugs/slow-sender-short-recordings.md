@@ -10,6 +10,6 @@
 
 **Cost.** Two or more instant queries for each selector after an outage. A series that ends in an outage with no stale marker holds its rules, and the alerts that read them, for eight times the outage and at most four minutes. Alerts on senders' own series wait no longer than before.
 
-**Test.** `TestAnOutagesRecordingsWaitForASlowSender` and `TestASenderThatNeverReturnsDelaysOnlyRecordingsAndTheirReaders`.
+**Test.** `TestAnOutagesRecordingsWaitForASlowSender`, `TestRecordingsWaitForAsLongAsASenderGains` and `TestASenderThatNeverReturnsDelaysOnlyRecordingsAndTheirReaders`.
 
-**What no fix can do.** A sender that has gone for good leaves the same rows as one that has yet to retry. Any rule that ever resumes is therefore short for some sender. Past the four minutes, missed slots wait only while the slowest series still advances, and due slots do not wait, since alerts may read them.
+**What no fix can do.** A sender that has gone for good leaves the same rows as one that has yet to retry. Any rule that ever resumes is therefore short for some sender. Past the four minutes, a rule waits only while the slowest series keeps gaining, and at most for the hour that can be made up.

@@ -141,6 +141,27 @@ func TestAnOutagesRecordingsWaitForASlowSender(t *testing.T) {
 	}
 }
 
+func TestRecordingsWaitForAsLongAsASenderGains(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.gauge("up", 1)
+		q.load(seenGroup)
+		q.Sleep(20 * time.Second)
+		q.load(`{name: alerts, interval: 5s, rules: [{alert: Unrecorded, expr: absent(seen)}]}`)
+		stopped := q.World.Now()
+		q.delivered = func() time.Time { return stopped }
+		q.down(time.Minute, q.Hosts...)
+		q.Sleep(90 * time.Second)
+		retried := q.World.Now()
+		q.delivered = func() time.Time { return stopped.Add(min(q.World.Now().Sub(retried)*7/5, q.World.Now().Sub(stopped))) }
+		q.Sleep(7 * time.Minute)
+		q.Empty(q.notices)
+		q.oneAtEverySlot("seen", 5*time.Second)
+		for _, v := range q.valuesOf("seen") {
+			q.InDelta(10, v.F, 0, "a recording is short")
+		}
+	})
+}
+
 func TestASenderThatNeverReturnsDelaysOnlyRecordingsAndTheirReaders(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		q.gauge("up", 1)

@@ -26,7 +26,7 @@ const (
 
 var errBacklog = &RefusedError{Err: errors.New("after an outage, the rule waits for series that have yet to catch up"), waits: true}
 
-// holdsUntil is when rules go on, however far their senders have come.
+// holdsUntil is when rules go on, unless their senders are still gaining.
 func (c catchUp) holdsUntil() int64 { return c.From + 4*c.For }
 
 // backlog is what a rule has seen of the senders since the outage that began at some time. All are Unix milliseconds.
@@ -36,7 +36,13 @@ type backlog struct {
 	reached, moved int64
 	// lag is how far that lay behind when it last looked, and usual how far before the outage.
 	looked, lag, usual int64
-	caughtUp           bool
+	// least is the shortest lag so far, and gained is when that last fell.
+	least, gained int64
+	caughtUp      bool
+}
+
+func (b *backlog) holdsUntil(wait catchUp) int64 {
+	return min(max(wait.holdsUntil(), b.gained+wait.For), wait.From+makeUpSpan.Milliseconds())
 }
 
 // holdsBack reports whether a rule's answer for the slot that is due would lack what an outage has delayed.
@@ -44,16 +50,16 @@ func (g *group) holdsBack(ctx context.Context, i int, slot int64) bool {
 	r, now := g.rules[i], g.r.wallTime().UnixMilli()
 	wait := g.waitOf(r, now)
 	if r.alerting != nil {
-		return now < wait.holdsUntil()+wait.For/4 && g.sourcesAreHeld(ctx, i, wait, now)
+		return now < wait.end()+makeUpSpan.Milliseconds() && g.sourcesAreHeld(ctx, i, wait, now)
 	}
-	return now < wait.holdsUntil() && g.hasYetToArrive(ctx, r, slot, now)
+	return now < r.backlog.holdsUntil(wait) && g.hasYetToArrive(ctx, r, slot, now)
 }
 
 // awaitsBacklog is holdsBack for a slot that was missed. That waits for as long as the slowest sender keeps coming.
 func (g *group) awaitsBacklog(ctx context.Context, r *rule, slot int64) bool {
 	now := g.r.wallTime().UnixMilli()
 	wait := g.longestWaitOf(r, now)
-	if slot >= wait.holdsUntil() || !g.hasYetToArrive(ctx, r, slot, now) {
+	if slot >= r.backlog.holdsUntil(wait) || !g.hasYetToArrive(ctx, r, slot, now) {
 		return false
 	}
 	if now >= max(wait.holdsUntil(), r.backlog.moved+wait.For) {
@@ -103,6 +109,11 @@ func (g *group) probe(ctx context.Context, r *rule, now int64) error {
 		b.reached, b.moved = oldest, now
 	}
 	lag := now - b.reached
+	if b.looked == 0 || (b.gained == 0 && lag > b.least) { // it grows until the sender retries
+		b.least = lag
+	} else if lag < b.least {
+		b.least, b.gained = lag, now
+	}
 	gaining := lag > b.usual+time.Second.Milliseconds() && lag < b.lag
 	b.looked, b.lag, b.caughtUp = now, lag, b.caughtUp || (lag <= b.usual+lagSlack.Milliseconds() && !gaining)
 	return nil

@@ -57,7 +57,7 @@ type RuleState struct {
 	Warnings            []string
 	// OwedFrom is the time of the first rows that it has yet to record.
 	OwedFrom int64 `cbor:",omitempty"`
-	// Held says that it has yet to record its last slot, only because it waits.
+	// Held says that it has yet to record its last slot, since its group waits for senders.
 	Held bool `cbor:",omitempty"`
 }
 

@@ -21,7 +21,7 @@ type source struct {
 type standing struct {
 	// owedFrom is the time of the first rows that it has yet to record. worked is when its last evaluation began, unless that failed.
 	owedFrom, worked int64
-	// held says that it has yet to record its last slot, only because it waits.
+	// held says that it has yet to record its last slot, since its group waits for senders.
 	held bool
 }
 
@@ -32,10 +32,11 @@ func (g *group) noteOwed() {
 	for _, r := range g.rules {
 		r.owedFrom, r.held = g.rowTime(g.done+g.interval()), false
 	}
+	resuming := slices.ContainsFunc(g.rules, func(r *rule) bool { return errors.Is(r.err, errBacklog) || errors.Is(r.err, errResuming) })
 	for _, d := range g.debts {
 		for i := range d.before {
 			r := g.rules[i]
-			r.owedFrom, r.held = min(r.owedFrom, g.rowTime(d.slot)), d.slot == g.done && isWait(r.err)
+			r.owedFrom, r.held = min(r.owedFrom, g.rowTime(d.slot)), resuming && d.slot == g.done && isWait(r.err)
 		}
 	}
 }

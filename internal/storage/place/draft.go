@@ -31,6 +31,8 @@ type Draft struct {
 	supersedes string
 	// unread has the last copies that could not be read.
 	unread []File
+	// losses are those that the last backup of any history hands on.
+	losses []Gap
 
 	mu       sync.Mutex
 	manifest Manifest
@@ -64,6 +66,11 @@ func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, lines Lines,
 			d.supersedes = "an earlier release made the other backups"
 		}
 	}
+	last, err := p.latest(ctx, l)
+	if err != nil {
+		return nil, err
+	}
+	d.losses = last.handedOn()
 	if err := d.reuse(ctx, l.of(id.History())); err != nil {
 		return nil, err
 	}
@@ -272,7 +279,7 @@ func RootClaim(id lineage.PartID, writes extent.Extent, from string) lineage.Cla
 func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum.Epoch) (Summary, error) {
 	p, m := d.place, &d.manifest
 	m.Gaps, m.Cuts, m.Rules, m.Files = gaps, cuts, rules, append(withoutRedundant(m.Files), d.unread...)
-	m.Purges = d.purges.list()
+	m.Purges, m.Forgotten = d.purges.list(), m.forgotten(d.losses)
 	ByDay(m.Files) // sorts them
 	encoded, err := m.encode()
 	if err == nil {

@@ -38,3 +38,8 @@ func (g Gap) isDoubt() bool {
 func (g Gap) IsAcceptedLoss() bool {
 	return strings.HasPrefix(g.Cause, "an operator accepted their loss")
 }
+
+// IsMark reports whether the gap is of rows that a restore has marked, and is not going to give.
+func (g Gap) IsMark() bool {
+	return strings.HasPrefix(g.Cause, "the backup that was restored lacks them")
+}

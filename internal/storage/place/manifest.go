@@ -58,6 +58,8 @@ type Manifest struct {
 
 	// Deletions are the cluster's when the backup began.
 	Deletions Deletions `json:"deletions,omitempty" cbor:"14,keyasint,omitempty"`
+	// Forgotten has the accepted losses that earlier backups list, and that the cluster has no record of (forgotten.go).
+	Forgotten []Gap `json:"forgotten,omitempty" cbor:"15,keyasint,omitempty"`
 }
 
 // Cut says that the cluster had deleted a tenant's rows before a time. Files may still have them.

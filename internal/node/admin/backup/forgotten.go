@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -18,13 +17,19 @@ type Region struct {
 	Times extent.Period
 }
 
-// lostIn returns what the accepted losses cover. It is never nil.
+// lostIn returns what the accepted losses cover, and the marks of rows that are not to come. It is never nil.
 func lostIn(table quorum.Table) []Region {
 	regions := []Region{}
 	for _, rec := range table {
-		for _, loss := range slices.DeleteFunc(slices.Clone(rec.Losses), quorum.Loss.IsMark) {
+		for _, loss := range rec.Losses {
+			keys := keysOf(loss.Extent, rec.Keys)
+			if loss.IsMark() && (loss.Unrestored.Pending || len(loss.Unrestored.Keys) == 0) {
+				continue
+			} else if loss.IsMark() {
+				keys = extent.Ranges{loss.Unrestored.Keys.Hull()} // as in its gap
+			}
 			for _, times := range loss.Covers() {
-				regions = append(regions, Region{keysOf(loss.Extent, rec.Keys), times})
+				regions = append(regions, Region{keys, times})
 			}
 		}
 	}
@@ -46,7 +51,7 @@ func (r *restoration) markForgotten(ctx context.Context) error {
 	}
 	m, why := r.newMarker(), fmt.Sprintf("backup %s lists their loss", r.manifest.ID)
 	for _, gap := range r.manifest.Gaps {
-		if !gap.IsAcceptedLoss() {
+		if !gap.IsAcceptedLoss() && !gap.IsMark() {
 			continue
 		}
 		u := quorum.Unrestored{Keys: keysOf(gap.Writes, gap.Keys)}
@@ -54,7 +59,7 @@ func (r *restoration) markForgotten(ctx context.Context) error {
 			for _, mark := range m.mark(u, p.MinTime, p.MaxTime, why) {
 				marks := []quorum.Loss{mark}
 				// All doubts cover the same times of rule groups and limits, so only those of the rows tell this one from another.
-				if gap.Writes.IsEmpty() && !gap.Settled && !mark.IsLasting() && r.manifest.ID.MayHaveLasting() {
+				if gap.IsAcceptedLoss() && gap.Writes.IsEmpty() && !gap.Settled && !mark.IsLasting() && r.manifest.ID.MayHaveLasting() {
 					marks = append(marks, m.mark(u, quorum.Lasting.MinTime, quorum.Lasting.MaxTime, why)...)
 				}
 				m.lacking = append(m.lacking, clipped(marks, r.unrecorded(gap, mark))...)

@@ -59,3 +59,43 @@ func TestAnOlderDoubtDoesNotStandForOneThatASiteHasForgotten(t *testing.T) {
 		s.True(slices.ContainsFunc(site.record.Losses, quorum.Loss.Unsettled))
 	})
 }
+
+func TestBackupsAfterAPutBackKeepTheLossesThatTheSiteForgot(t *testing.T) {
+	for _, purged := range []bool{false, true} {
+		play(t, func(s *scene) {
+			site, other := s.newCluster(threeDays...), s.newCluster()
+			site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "an operator accepted their loss", Accepted: true}}}
+			if purged { // so the next backup begins a history
+				site.purge("other", firstFloor)
+			}
+			site.mustBackUp()
+			_, unchanged, err := s.place.Choose(t.Context(), site.mustBackUp())
+			s.NoError(err)
+			s.Empty(unchanged.Forgotten)
+
+			site.putBack()
+			site.doubts, site.outline.Lost = nil, &[]backup.Region{}
+			for range 2 {
+				site.mustBackUp()
+				s.NoError(s.expireToOne())
+			}
+			for _, target := range []*cluster{site, other} {
+				target.mustRestore("")
+				s.Equal(threeDays[:1], target.marked("acme"))
+				s.True(slices.ContainsFunc(target.record.Losses, quorum.Loss.Unsettled))
+			}
+		})
+	}
+}
+
+func TestASiteThatWasPutBackGetsItsMarksAgain(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newCluster(threeDays...)
+		site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "the backup that was restored lacks them", Accepted: true}}}
+		id := site.mustBackUp()
+		site.outline.Lost = &[]backup.Region{}
+		site.mustRestore(id)
+		s.Equal(threeDays[:1], site.marked("acme"))
+		s.False(slices.ContainsFunc(site.record.Losses, quorum.Loss.Unsettled))
+	})
+}

@@ -96,7 +96,7 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 		rt: rt, from: from, to: to, progress: progress, req: req, manifest: new(*manifest), sources: []*place.Manifest{manifest},
 		turns: sched.NewSemaphore(rt, slicesAtOnce), lifting: sched.NewSemaphore(rt, 1),
 	}
-	summary.Damage = nil
+	summary.Damage, r.manifest.Gaps = nil, manifest.AllGaps()
 	r.report = Restored{Backup: summary, Days: []extent.Day{}, Expired: []extent.Day{}}
 	if r.target, err = firstOutline(ctx, to); err != nil {
 		return Restored{}, err

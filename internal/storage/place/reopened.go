@@ -108,19 +108,31 @@ func (p Place) Reopening(ctx context.Context, tenant string) (found Reopening, e
 	if err != nil {
 		return found, err
 	}
+	var unread ID
 	for _, h := range l.histories {
-		m, err := p.latest(ctx, l.of(h))
+		one := l.of(h)
+		m, err := p.latest(ctx, one)
+		if err == nil && m.Cluster == 0 && len(l.clusters) > 0 {
+			_, err = fmt.Sscanf(l.clusters[0], "%x", &m.Cluster)
+		}
 		if err != nil {
 			return found, err
 		}
+		if newest, _ := one.newest(); newest != m.ID {
+			unread = newest
+		}
+		p.addLaterFiles(ctx, one, m, m) // their footers name purges too
 		purges := tableOf(m.Purges)
 		if floor := purges.of(tenant); floor > found.Floor {
 			if _, ok := m.Deletions.last(Cut{tenant, floor}); ok {
-				found = Reopening{m.Cluster.String(), floor, max(purges.of(rows.AnnexOf(tenant)), 0), m.began()}
+				found = Reopening{m.Cluster.String(), floor, max(purges.of(rows.AnnexOf(tenant)), 0), m.ID.time().UTC()}
 			}
 		}
 	}
-	if found.Floor == 0 {
+	if found.Floor == 0 && unread != "" {
+		err = fmt.Errorf("the manifest of backup %s cannot be read, and nothing else records a purge of %q. "+
+			"`delete --now` would also purge what it saved after a reopening; put back a copy of that manifest if you have one", unread, tenant)
+	} else if found.Floor == 0 {
 		err = fmt.Errorf("the place's last backup records no purge of %q, so it has no later rows to spare; "+
 			"check the name, or repeat `delete --now` and `reopen`", tenant)
 	}

@@ -130,3 +130,22 @@ func TestASecondDeletionErasesTheGroupsThatWereLoadedSinceTheFirst(t *testing.T)
 		source.mustRestore("")
 	})
 }
+
+func TestAReopeningIsFoundWithoutItsManifest(t *testing.T) {
+	for _, isFirst := range []bool{false, true} {
+		play(t, func(s *scene) {
+			source := s.newCluster(threeDays...)
+			if !isFirst {
+				source.mustBackUp()
+			}
+			source.reopenAt(firstFloor)
+			s.disk.Flip(placeDir, source.mustBackUp()+".backup", 9)
+			found, err := s.place.Reopening(context.Background(), "acme")
+			s.NoError(err)
+			s.Equal(firstFloor, found.Floor)
+			s.Equal(source.outline.Cluster.String(), found.Cluster)
+			_, err = s.place.Reopening(context.Background(), "other")
+			s.ErrorContains(err, "cannot be read")
+		})
+	}
+}

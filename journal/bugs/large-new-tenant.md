@@ -1,4 +1,4 @@
-# A large new tenant stopped all writes (R18): seven causes fixed, and still open
+# A large new tenant stopped all writes (R18): eight causes fixed, and still open
 
 **Found by** [a run on 405 nodes](../keepers-at-400.md), whose fixes had only unit and planner tests.
 
@@ -146,9 +146,27 @@ One tenant loaded three nodes of 1 GiB on four cores as fast as 200 senders coul
 Both survivors' heads were full. Each write was encoded, decoded and refused in up to eight quick rounds, and that starved the flush.
 Those pauses are now 16 times as long, up to 2 s. In one run with that, the worst ten seconds saved 720,000 rows a second. `TestAWriteOutwaitsFullHeads` has a planted bug for it.
 
+## A fleet that is short of CPU
+
+Twenty-four nodes were each capped at an eighth of a core, and 300 small tenants made 100 requests a second. For 50 s a new tenant offered 400,000 rows a second of 1.5 million series, and 300 queries.
+It soon saved next to nothing, and more of the others' requests failed with each ten seconds. With twelve nodes of a quarter of a core, two failed. With a quarter of the rows and no caps, none did.
+
+**The window let the tenant's failures multiply.** A request that a later one overtakes stops counting after 2 s, so that a dead shard does not fill the window. The small tenants overtook all of the large one's,
+so each router let another window of those in every two seconds. They all timed out, and the others queued behind them at the members.
+
+While calls between nodes are late and several tenants are present, such a request now curbs its tenant, if that has 24 under way (`ingest/curb.go`). It may have two, and earns another with each that is saved within a second.
+A router that refuses a curbed tenant also rations queries. A tenant with fewer under way is left alone, since [slowness while seats move](../overload.md#wrong-guesses) is no overload.
+
+| Build, in alternate runs | The others' failed requests, of 5,800 | Their worst p99 in ten seconds |
+|---|---|---|
+| Before | 197, 96 | 10 s, 9 s |
+| With the curb | 5, 1 | 5 s, 5 s |
+
+The cost is the curbed tenant's rate, until its requests are prompt again. `TestATenantThatOverloadsTheFleetEarnsItsRequestsAgain` is the test.
+
 ## What remains
 
-- A cluster whose every node is short of CPU is not shown to recover. Evictions and stand-ins then add to its load.
+- In that scene the others still take seconds, a few of them fail, and control evicts one or two nodes as slow. No test in the project has nodes that short of CPU.
 - A member that is sent no writes at all rations nothing, so queries alone can still bury it.
 - `TestSwampedMembersShedOnlyAFloodOfQueriesAndAreSparedIt` has planted bugs for the ration and the pause, and a unit test covers the moves. No test covers the rule of 64 scans, the hurried index or the pause for relays.
 - A request needs all its shards, so the tenant saves little until the last piece has two members with time to spare.

@@ -114,6 +114,9 @@ func (r *Router) await(ctx context.Context, t *ticket, mayWait bool) error {
 		in = a.stopWaiting(t, r.rt.Uptime())
 	}
 	if !in {
+		if a.isCurbed(t.tenant, r.rt.Uptime()) {
+			r.noteSwamped()
+		}
 		return ErrOverloaded
 	}
 	return t.turn.Begin(ctx)
@@ -155,7 +158,7 @@ func (a *admission) enter(t *ticket, now time.Duration, mayWait bool) bool {
 	defer a.mu.Unlock()
 	a.serveLines(now)
 	own := a.lines[t.tenant]
-	if own == nil && a.window.hasRoom(t.tenant, now) {
+	if own == nil && !a.window.isCurbed(t.tenant, now) && a.window.hasRoom(t.tenant, now) {
 		a.window.add(t, now)
 		return true
 	}
@@ -175,9 +178,15 @@ func (a *admission) enter(t *ticket, now time.Duration, mayWait bool) bool {
 
 // serveLines admits waiting requests while there is room, one of each tenant in turn.
 func (a *admission) serveLines(now time.Duration) {
-	for a.turns.Len() > 0 {
+	for passed := 0; passed < a.turns.Len(); {
 		next := a.turns.Front().Value.(*line)
 		t := next.tickets.Front().Value.(*ticket)
+		if a.window.isCurbed(t.tenant, now) {
+			a.turns.MoveToBack(next.turn)
+			passed++
+			continue
+		}
+		passed = 0
 		if !a.window.hasRoom(t.tenant, now) {
 			return
 		}
@@ -230,9 +239,15 @@ func (a *admission) leave(t *ticket, now time.Duration, saved bool) {
 	}
 }
 
+func (a *admission) isCurbed(tenant string, now time.Duration) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.window.isCurbed(tenant, now)
+}
+
 // isSlow reports whether the cluster counts as overloaded.
 func (a *admission) isSlow() bool { return a.window.isSlow() }
 
 func newAdmission() admission {
-	return admission{window: window{byTenant: map[string]int{}}, lines: map[string]*line{}}
+	return admission{window: window{byTenant: map[string]int{}, curbs: curbs{}}, lines: map[string]*line{}}
 }

@@ -38,8 +38,10 @@ var errBusy = errors.New("overloaded: more rows are sent to it than it can save"
 // turnAway notes a call for which the node had no room.
 func (r *Router) turnAway() {
 	r.busy.Inc()
-	r.swampedTill.Store(int64(r.rt.Uptime() + swampedFor))
+	r.noteSwamped()
 }
+
+func (r *Router) noteSwamped() { r.swampedTill.Store(int64(r.rt.Uptime() + swampedFor)) }
 
 // noteIfLate notes a shipment that has been here for long.
 func (r *Router) noteIfLate(began time.Duration) {

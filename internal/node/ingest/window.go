@@ -61,6 +61,9 @@ type window struct {
 	carriedAt time.Duration
 	// narrowed says that reads wait for the node to replay its log, each step of which would queue behind a whole window.
 	narrowed atomic.Bool
+	// contended says that several tenants share a fleet that is short of CPU.
+	contended atomic.Bool
+	curbs     curbs
 }
 
 func (t *ticket) cost() int { return t.rows + requestRows }
@@ -120,6 +123,12 @@ func (w *window) hasRoom(tenant string, now time.Duration) bool {
 	return w.byTenant[tenant] == 0 && len(w.byTenant) < fewRequests
 }
 
+// isCurbed reports whether a tenant must wait for its own requests, whatever room there is.
+func (w *window) isCurbed(tenant string, now time.Duration) bool {
+	w.age(now)
+	return w.curbs.holdBack(tenant, w.byTenant[tenant], now)
+}
+
 // age fades what was saved, and stops counting the requests that are stuck, so
 // that those for a shard which is down do not keep out the rest.
 func (w *window) age(now time.Duration) {
@@ -133,7 +142,9 @@ func (w *window) age(now time.Duration) {
 			return
 		}
 		w.uncount(oldest)
-		oldest.state = stuck
+		if oldest.state = stuck; w.contended.Load() {
+			w.curbs.noteStuck(oldest.tenant, w.byTenant[oldest.tenant], now)
+		}
 	}
 }
 
@@ -174,6 +185,9 @@ func (w *window) remove(t *ticket, now time.Duration, saved bool) {
 		w.age(now)
 		w.saved += float64(t.cost())
 		took := now - t.began
+		if took < windowTime || !w.contended.Load() {
+			w.curbs.loosen(t.tenant)
+		}
 		if w.dip.observe(t, took, w.tickets.Len()) || t.alone || took < w.alone {
 			w.alone = took
 		}

@@ -6,4 +6,4 @@
 - **Fix:** there are as many places again, each for a tenant that holds no other.
 - **Cost:** twice as many scans can run at once. Their memory still comes from one budget.
 - **Test:** `TestTwoTenantsDoNotKeepEveryScanFromTheOthers`.
-- **Not changed:** the places for large scans and large pages, which bound memory, and which no small query needs.
+- **Likewise:** the places for [large scans and large pages](two-tenants-keep-large-pages.md).

@@ -94,6 +94,20 @@ func (s *Shares) NewHalvesWithSpares(all int) *Places {
 	return p
 }
 
+// NewHalvesOfTheRest is NewHalves, but a tenant may hold only half of what the others leave.
+// It is for places that bound memory, and so can have no spares.
+func (s *Shares) NewHalvesOfTheRest(all int) *Places {
+	p := s.NewHalves(all)
+	halves := p.rule
+	p.rule = func(standing Standing, own, counted int) verdict {
+		if standing != Alone && own >= all-counted {
+			return refused
+		}
+		return halves(standing, own, counted)
+	}
+	return p
+}
+
 // NewSingle returns one place.
 func (s *Shares) NewSingle() *Places { return s.NewPlaces(1, Most{Alone: 1, Light: 1, Heavy: 1}) }
 

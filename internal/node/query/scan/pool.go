@@ -46,7 +46,7 @@ type pool struct {
 
 func newPool(rt sched.Runtime, shares *pace.Shares, workers int, class *memory.Class) *pool {
 	c := &pool{rt: rt, places: max(minScans, scansPerWorker*workers), budget: newBudget(rt, class), byTenant: map[string]int{}}
-	c.large, c.small = shares.NewHalves(largeScans), shares.NewHalvesWithSpares(c.places)
+	c.large, c.small = shares.NewHalvesOfTheRest(largeScans), shares.NewHalvesWithSpares(c.places)
 	c.long, c.claims = shares.NewSingle(), newClaims(shares)
 	c.idle.Store(int32(workers - 1 - workers/4))
 	return c

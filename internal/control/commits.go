@@ -17,15 +17,23 @@ const (
 	storeCountsGap = 500 * time.Millisecond
 	// storeCountsGapPerNode lengthens that in a large fleet, to at most 200 entries written a second.
 	storeCountsGapPerNode = 5 * time.Millisecond
+	// storeCountsPatience is how long such a transaction may take before nodes are told not to rely on it.
+	storeCountsPatience = time.Second
 )
 
 // Count tells control a node's commit count, sooner than its next heartbeat would.
-var Count = rpc.NewMethod[CommitCount, Empty]("control.count")
+var Count = rpc.NewMethod[CommitCount, Counted]("control.count")
 
 // CommitCount is how many commits a start's disk has made.
 type CommitCount struct {
 	Identity
 	Commits uint64
+}
+
+// Counted says what has become of a count. Release 0.7.0 sets neither field.
+type Counted struct {
+	// Unstored says that it is not durable yet, and Stuck that it may not be soon.
+	Unstored, Stuck bool `cbor:",omitempty"`
 }
 
 // LodgedCount is a count that a start left with its partners, because it could not reach control.
@@ -44,14 +52,19 @@ func (d *draft) heedLodged(reg *Registration) {
 }
 
 // count ignores a start that it cannot admit, whose heartbeat is told why.
-func (t *term) count(_ context.Context, c *CommitCount) (*Empty, error) {
+func (t *term) count(_ context.Context, c *CommitCount) (*Counted, error) {
 	s := t.state.Load()
-	if !s.Rebuilding && !s.behind(c.Identity) && s.admit(c.Identity) == nil {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.noteCommits(c.Node, c.Commits)
+	if s.Rebuilding || s.behind(c.Identity) || s.admit(c.Identity) != nil {
+		return &Counted{Unstored: true, Stuck: true}, nil
 	}
-	return &Empty{}, nil
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.noteCommits(c.Node, c.Commits)
+	if c.Commits <= s.nodes[c.Node].Commits {
+		return &Counted{}, nil
+	}
+	t.counted.Notify() // the last attempt may have failed
+	return &Counted{Unstored: true, Stuck: t.countsDue > 0 && t.Runtime.Uptime() >= t.countsDue}, nil
 }
 
 // noteCommits takes a count that a node has reported. The caller holds t.mu.
@@ -65,6 +78,7 @@ func (t *term) noteCommits(id quorum.NodeID, commits uint64) {
 // storeCounts makes the reported counts durable until ctx ends.
 func (t *term) storeCounts(ctx context.Context) {
 	for t.Runtime.Wait(ctx, t.counted, sched.Forever) && ctx.Err() == nil {
+		t.setCountsDue(t.Runtime.Uptime() + storeCountsPatience)
 		// A failure means that the term has ended, or that a rebuild will take the counts from its witnesses.
 		_, _ = t.amend(ctx, func(d *draft) error {
 			for _, id := range d.ids {
@@ -73,9 +87,16 @@ func (t *term) storeCounts(ctx context.Context) {
 			}
 			return nil
 		})
+		t.setCountsDue(0)
 		nodes := len(t.state.Load().ids)
 		sched.Sleep(ctx, t.Runtime, max(storeCountsGap, time.Duration(nodes)*storeCountsGapPerNode))
 	}
+}
+
+func (t *term) setCountsDue(uptime time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.countsDue = uptime
 }
 
 // witness notes that this tenure has heard a node's latest start report a count of commits. 0 is no report.

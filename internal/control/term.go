@@ -61,6 +61,8 @@ type term struct {
 	copying bool
 	// spared is the latest result of placement.Spared.
 	spared map[quorum.NodeID]bool
+	// countsDue is the uptime by which the transaction that is storing counts should end, or 0.
+	countsDue time.Duration
 	// unsteady says that balancing waits for the rates to settle.
 	unsteady bool
 	// testimonies are gathered while the state says Rebuilding.

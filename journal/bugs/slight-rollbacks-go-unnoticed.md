@@ -9,6 +9,9 @@
 - **Cost:** three small calls a second from each node that commits while control is away. A start with no seal waits up to 0.5 s for a silent partner. Two new methods and one optional field, which 0.7.0 ignores.
 - **Tests:** `TestRule9PartnersNoticeTwoRollbacksToATimeWhenControlWasDown`, `TestRule9PartnersAccuseNoIntactDisk`.
 
+An independent test then hung control's disk. Control took counts from memory, so they were never lodged. Its answer now says whether a count is stored, and whether storing has taken over a second.
+A node repeats its last count until it is stored. `TestRule9ACountThatControlTakesAndCannotStoreIsLodged`.
+
 ## What no design can notice
 
 In a cluster of three, let control and the third member be down while two members save a write. Only their two disks and two seals change. Put the disks back and reboot both machines.

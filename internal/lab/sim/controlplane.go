@@ -27,6 +27,8 @@ type ControlPlane struct {
 	Members []*Controller
 	// ErrorChance is how often a commit is reported failed, though it may apply, even much later.
 	ErrorChance float64
+	// Hung holds up every commit.
+	Hung bool
 
 	cluster *Cluster
 	store   *control.MemoryKV
@@ -249,6 +251,11 @@ func (s storeClient) Load(ctx context.Context) ([]control.Entry, error) {
 
 func (s storeClient) Commit(ctx context.Context, guard control.Entry, entries []control.Entry) error {
 	s.travel(ctx)
+	for s.plane.Hung {
+		if !sched.Sleep(ctx, s.Process, time.Second) {
+			return ctx.Err()
+		}
+	}
 	if w := s.Process.World(); w.Chance(s.plane.ErrorChance) {
 		w.After(spread(w.Rand, time.Millisecond, 2*time.Second), func() {
 			_ = s.store.Commit(ctx, guard, entries) // nobody is left to hear the outcome

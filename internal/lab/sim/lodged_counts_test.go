@@ -77,3 +77,32 @@ func TestAStartThatWaitsForControlAsksEachPartnerForItsCountOnce(t *testing.T) {
 		s.Control.Start()
 	})
 }
+
+func TestRule9ACountThatControlTakesAndCannotStoreIsLodged(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.Sleep(time.Minute)
+		s.Control.Hung = true
+		putBack := s.saveWithoutControl()
+		s.Sleep(3100 * time.Millisecond)
+		putBack()
+		s.Control.Kill()
+		s.Control.Hung = false
+		s.Control.Start()
+		s.startAll(s.a, s.b, s.c)
+		s.Sleep(time.Minute)
+		s.refused(s.Hosts...)
+	}, nodes(6), manyShards)
+}
+
+func TestNoCountIsLodgedOrRepeatedWhileControlIsWell(t *testing.T) {
+	play(t, func(s *story) {
+		lodged := s.countTraffic("member.lodge")
+		s.writeThroughAll(5 * time.Second)
+		s.Sleep(5 * time.Second)
+		counts := s.countTraffic("control.count")
+		s.Sleep(5 * time.Second)
+		s.Zero(lodged.calls)
+		s.Zero(counts.calls)
+	})
+}

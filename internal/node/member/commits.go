@@ -11,19 +11,23 @@ import (
 // countGap is the least time between two reports of the commit count.
 const countGap = 500 * time.Millisecond
 
-// count tells control how many commits the disk has made, soon after each. Control can
+// count tells control how many commits the disk has made, soon after each and until that is stored. Control can
 // recognise an old copy of the disk only by a higher count, and heartbeats are seconds apart.
 func (s *Session) count(ctx context.Context) {
 	for ctx.Err() == nil {
 		grown := s.Store.Changes()
 		report := &control.CommitCount{Identity: s.identity(), Commits: s.Store.Commits()}
-		if report.Commits == s.counted.Load() {
+		if report.Commits == s.countStored.Load() {
 			s.rt.Wait(ctx, grown, sched.Forever)
 			continue
 		}
 		began, gap := s.rt.Uptime(), countGap
-		if _, err := ask(ctx, s, control.Count, report, callTimeout); err == nil {
-			s.counted.Store(report.Commits)
+		reply, err := ask(ctx, s, control.Count, report, callTimeout)
+		if err == nil && !reply.Unstored {
+			s.countStored.Store(report.Commits)
+		}
+		if err == nil && !reply.Stuck {
+			s.countedAt.Store(int64(s.rt.Uptime()))
 		}
 		if s.rt.Uptime()-began > countGap { // control is behind, and needs its time for heartbeats, which have the count too
 			gap = s.View.endpoint.Stretch(gap)

@@ -61,14 +61,17 @@ func compareCounts(a, b control.LodgedCount) int {
 	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Start, b.Start), cmp.Compare(a.Commits, b.Commits))
 }
 
-// lodge gives partners the counts that control has not taken.
+// lodge gives partners the counts that control has not stored, once it stops taking them.
 func (s *Session) lodge(ctx context.Context) {
 	var lodged uint64
 	for ctx.Err() == nil {
 		grown, commits := s.Store.Changes(), s.Store.Commits()
-		if commits <= max(lodged, s.counted.Load()) {
+		if commits <= max(lodged, s.countStored.Load()) {
 			s.rt.Wait(ctx, grown, sched.Forever)
-		} else if sched.Sleep(ctx, s.rt, s.View.endpoint.Stretch(lodgeAfter)) && commits > s.counted.Load() {
+			continue
+		}
+		began := s.rt.Uptime()
+		if sched.Sleep(ctx, s.rt, s.View.endpoint.Stretch(lodgeAfter)) && commits > s.countStored.Load() && time.Duration(s.countedAt.Load()) < began {
 			lodged = s.lodgeOnce(ctx)
 		}
 	}

@@ -74,8 +74,10 @@ type Session struct {
 	toldBy atomic.Uint64
 	// beats counts heartbeats, and answers those that control has answered.
 	beats, answers atomic.Uint64
-	// counted is the last count of commits that control has taken.
-	counted atomic.Uint64
+	// countStored is the last count of commits that control has stored.
+	countStored atomic.Uint64
+	// countedAt is the uptime at which it last took one, and expected to store it.
+	countedAt atomic.Int64
 	// heavy and shelvesHeard are what the last heartbeat was told. Only heartbeats use them.
 	heavy        placement.Heavy
 	shelvesHeard uint64

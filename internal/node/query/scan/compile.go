@@ -46,10 +46,9 @@ func (r *Scanner) Compile(ctx context.Context, sel *Selection, borrows bool) (re
 		if borrows {
 			from = r.borrowersPatterns
 		}
-		if err := from.Wait(ctx, bytes); err != nil {
+		if release, err = from.reserve(ctx, sel.Tenant, bytes); err != nil {
 			return nil, err
 		}
-		release = func() { from.Release(bytes) }
 		turn := r.cfg.Shares.Turn(sel.Tenant)
 		if err := turn.Begin(ctx); err != nil {
 			release()

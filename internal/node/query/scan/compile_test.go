@@ -1,9 +1,11 @@
 package scan
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/prometheus/prometheus/model/labels"
@@ -14,9 +16,15 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched/schedtest"
 )
 
+// newCompiler returns a Scanner with no store, and so much memory for patterns.
+func newCompiler(bytes int64) *Scanner {
+	rt := schedtest.InBubble()
+	return New(rt, nil, nil, nil, Limits{Shares: pace.NewShares(rt, 2), ScanBytes: patternShare * bytes})
+}
+
 func TestALongPatternWaitsForItsMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &Scanner{cfg: Limits{Shares: pace.NewShares(schedtest.InBubble(), 2)}, patterns: newBudget(schedtest.InBubble(), classOf(1<<20)), borrowersPatterns: newBudget(schedtest.InBubble(), classOf(1<<20))}
+		r := newCompiler(1 << 20)
 		compiled := make(chan func(), 9)
 		receive := func(pattern string, borrows bool) {
 			wire, err := cbor.Marshal(&Selection{Matchers: matchers{labels.MustNewMatcher(labels.MatchRegexp, "job", pattern)}})
@@ -42,5 +50,24 @@ func TestALongPatternWaitsForItsMemory(t *testing.T) {
 		(<-compiled)()
 		synctest.Wait()
 		require.Len(t, compiled, 3)
+	})
+}
+
+func TestATenantsPatternsLeaveMemoryForTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		list := strings.Repeat("web|", 2000) + "api"
+		r := newCompiler(8 * CompiledBytes(len(list)))
+		compiled := func(tenant string) (count int) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			defer cancel()
+			for ; ; count++ {
+				sel := &Selection{Tenant: tenant, Matchers: matchers{{Type: labels.MatchRegexp, Name: "job", Value: list}}}
+				if _, err := r.Compile(ctx, sel, false); err != nil {
+					return count
+				}
+			}
+		}
+		require.Equal(t, 4, compiled("first"))
+		require.Equal(t, 2, compiled("second"))
 	})
 }

@@ -35,8 +35,7 @@ type pool struct {
 	// places is the size of small.
 	places int
 	idle   atomic.Int32
-	budget *memory.Queue
-	claims *claims
+	budget *claims
 
 	mu sync.Mutex
 	// scans counts those that run or wait. No entry of byTenant is 0.
@@ -45,9 +44,9 @@ type pool struct {
 }
 
 func newPool(rt sched.Runtime, shares *pace.Shares, workers int, class *memory.Class) *pool {
-	c := &pool{rt: rt, places: max(minScans, scansPerWorker*workers), budget: newBudget(rt, class), byTenant: map[string]int{}}
+	c := &pool{rt: rt, places: max(minScans, scansPerWorker*workers), budget: newClaims(rt, shares, class), byTenant: map[string]int{}}
 	c.large, c.small = shares.NewHalvesOfTheRest(largeScans), shares.NewHalvesWithSpares(c.places)
-	c.long, c.claims = shares.NewSingle(), newClaims(shares)
+	c.long = shares.NewSingle()
 	c.idle.Store(int32(workers - 1 - workers/4))
 	return c
 }

@@ -58,7 +58,7 @@ type Scanner struct {
 	// checking is the one place for a scan that checks many unindexed series of a head.
 	checking *pace.Places
 	// patterns and borrowersPatterns are the memory for long regular expressions.
-	patterns, borrowersPatterns *memory.Queue
+	patterns, borrowersPatterns *claims
 
 	// allowances is the memory of the keys that scans take from label files.
 	allowances *memory.Class
@@ -73,8 +73,8 @@ func New(rt sched.Runtime, st *store.Store, index *labelindex.Index, reg prometh
 	r := &Scanner{cfg: cfg, rt: rt, store: st, index: index, pool: newPool(rt, cfg.Shares, cfg.Workers, cfg.Memory.Class("scans", cfg.ScanBytes))}
 	r.bookmarks = lru.New[bookmarkID, bookmark](cfg.ScanBytes / bookmarkShare)
 	cfg.Memory.Cache("scan_bookmarks", cfg.ScanBytes/bookmarkShare, r.bookmarks.Bytes, r.bookmarks.Resize)
-	r.patterns = newBudget(rt, cfg.Memory.Class("patterns", cfg.ScanBytes/patternShare))
-	r.borrowersPatterns = newBudget(rt, cfg.Memory.Class("patterns", cfg.ScanBytes/patternShare))
+	r.patterns = newClaims(rt, cfg.Shares, cfg.Memory.Class("patterns", cfg.ScanBytes/patternShare))
+	r.borrowersPatterns = newClaims(rt, cfg.Shares, cfg.Memory.Class("patterns", cfg.ScanBytes/patternShare))
 	r.allowances = cfg.Memory.Class("scan_keys", cmp.Or(cfg.KeyBytes, defaultKeyBytes))
 	r.checking = cfg.Shares.NewSingle()
 	r.pages = promauto.With(reg).NewCounter(prometheus.CounterOpts{Name: "stemma_query_pages_total", Help: "Pages of rows that this node scanned."})

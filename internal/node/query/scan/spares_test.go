@@ -9,17 +9,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched/schedtest"
 )
 
-const scanBytes = 1 << 30
+const scanBytes = 128 << 20
 
 func TestTwoTenantsDoNotKeepEveryScanFromTheOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		rt := schedtest.InBubble()
-		scans := newPool(rt, pace.NewShares(rt, 2), 2, (*memory.Pool)(nil).Class("scans", scanBytes))
+		scans := newPool(rt, pace.NewShares(rt, 2), 2, classOf(scanBytes))
 		admitted := func(tenant string) (count int) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 			defer cancel()
@@ -41,13 +40,13 @@ func TestTwoTenantsDoNotKeepEveryScanFromTheOthers(t *testing.T) {
 func TestATenantsScansLeaveMemoryForTheOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		rt := schedtest.InBubble()
-		scans := newPool(rt, pace.NewShares(rt, 2), 2, (*memory.Pool)(nil).Class("scans", scanBytes))
+		scans := newPool(rt, pace.NewShares(rt, 2), 2, classOf(scanBytes))
 		var releases []func()
 		reserved := func(tenant string, bytes int64) (count int) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 			defer cancel()
 			for ; ; count++ {
-				release, err := scans.reserve(ctx, tenant, bytes)
+				release, err := scans.budget.reserve(ctx, tenant, bytes)
 				if err != nil {
 					return count
 				}
@@ -61,7 +60,7 @@ func TestATenantsScansLeaveMemoryForTheOthers(t *testing.T) {
 		for _, release := range releases {
 			release()
 		}
-		require.Empty(t, scans.claims.byTenant)
+		require.Empty(t, scans.budget.byTenant)
 		require.Equal(t, 1, reserved("first", 2*scanBytes), "one scan may have any size")
 	})
 }

@@ -53,7 +53,7 @@ func (sc *scan) sweep(ctx context.Context, keys extent.Range) *Page {
 	if sc.borrowed != nil {
 		bytes += sc.borrowed.lentBytes
 	}
-	release, err := sc.pool.reserve(ctx, sc.place.tenant, bytes)
+	release, err := sc.pool.budget.reserve(ctx, sc.place.tenant, bytes)
 	if err != nil {
 		return &Page{}
 	}

@@ -237,3 +237,38 @@ func TestANodeThatIsBrieflyCutOffRepeatsNoEndedAlert(t *testing.T) {
 		q.Empty(q.sentAs(promrules.StateFiring))
 	})
 }
+
+func TestATakeoverKeepsTheTextOfAnAlertThatHasTheLabelAlertstate(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.gauge(`beat{alertstate="firing"}`, 1)
+		for limit := range 2 {
+			q.load(`{name: g, interval: 5s, rules: [{alert: Beats, expr: beat > %d, keep_firing_for: 10m, annotations: {text: '{{ $value }}'}}]}`, limit)
+			q.Sleep(20 * time.Second)
+		}
+		before := q.stateOf("g").Rules[0].Alerts
+		q.Len(before, 1)
+		q.evaluatorOf("g").Kill()
+		q.Sleep(takeover)
+		q.Equal(before, q.stateOf("g").Rules[0].Alerts)
+	})
+}
+
+func TestTheNotesOnRulesThatAreGoneAreDropped(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		for i := range 100 {
+			q.gauge(fmt.Sprintf(`beat{i="%d"}`, i), 1)
+		}
+		var sizes []int
+		for edit := range 6 {
+			if edit < 5 {
+				q.load(`{name: g, interval: 5s, rules: [{alert: Beats, expr: beat, labels: {edit: %d}}]}`, edit)
+			} else {
+				q.deleteGroup("g")
+			}
+			q.Sleep(20 * time.Second)
+			sizes = append(sizes, len(q.a.Disk.Bytes(sim.DataDir, alertnote.FileName)))
+		}
+		q.Less(sizes[4], 2*sizes[0])
+		q.Less(sizes[5], sizes[0]/2)
+	})
+}

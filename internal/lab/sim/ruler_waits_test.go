@@ -162,6 +162,28 @@ func TestRecordingsWaitForAsLongAsASenderGains(t *testing.T) {
 	})
 }
 
+func TestASelectorOfSeveralMetricsWaitsForASlowSender(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		for _, name := range []string{"rx", "tx"} {
+			q.input(name+`{job="j"}`, func(at time.Time) float64 { return float64(at.Unix()) })
+		}
+		q.load(`{name: g, interval: 5s, rules: [{record: named, expr: 'time() - max({__name__=~"rx|tx"})'}, {record: unnamed, expr: 'time() - max({job="j"})'}]}`)
+		q.Sleep(20 * time.Second)
+		stopped := q.World.Now()
+		q.delivered = func() time.Time { return stopped }
+		q.down(takeover, q.Hosts...)
+		q.Sleep(2 * time.Minute)
+		q.delivered = q.World.Now
+		q.Sleep(takeover)
+		for _, name := range []string{"named", "unnamed"} {
+			q.oneAtEverySlot(name, 5*time.Second)
+			for _, v := range q.valuesOf(name) {
+				q.Less(v.F, 1.0, name)
+			}
+		}
+	})
+}
+
 func TestASenderThatNeverReturnsDelaysOnlyRecordingsAndTheirReaders(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		q.gauge("up", 1)

@@ -8,7 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
 // A sender may need longer than the wait after an outage. It delivers each series in order, so the series that a recording
@@ -20,6 +22,8 @@ const (
 	sparsest = 75 * time.Second
 	// lagSlack is how much later than before an outage rows may arrive, from senders that have caught up.
 	lagSlack = 10 * time.Second
+	// maxProbedMetrics bounds those of one selector that are looked at.
+	maxProbedMetrics = 64
 	// probeEvery is how often a rule looks.
 	probeEvery = 2 * time.Second
 )
@@ -121,13 +125,13 @@ func (g *group) probe(ctx context.Context, r *rule, now int64) error {
 
 // oldestLatest returns the time of the oldest row that is current at another time in a rule's inputs, leaving out those before from.
 func (g *group) oldestLatest(ctx context.Context, r *rule, from, at int64) (oldest int64, _ error) {
+	selectors, err := g.inputsAt(ctx, r, at)
+	if err != nil {
+		return 0, err
+	}
 	oldest = at
-	for _, s := range r.inputs {
-		var selector parser.VectorSelector
-		for _, m := range s.matchers {
-			selector.LabelMatchers = append(selector.LabelMatchers, &m)
-		}
-		text := fmt.Sprintf("min(timestamp(%v) * 1000 > %d)", &selector, from-1)
+	for _, selector := range selectors {
+		text := fmt.Sprintf("min(timestamp(%s) * 1000 > %d)", selector, from-1)
 		samples, _, err := g.query(ctx, text, time.UnixMilli(at))
 		if err != nil {
 			return 0, err
@@ -137,6 +141,27 @@ func (g *group) oldestLatest(ctx context.Context, r *rule, from, at int64) (olde
 		}
 	}
 	return oldest, nil
+}
+
+// inputsAt returns a selector for each metric in a rule's inputs, since timestamp refuses series that differ only in their names.
+func (g *group) inputsAt(ctx context.Context, r *rule, at int64) (selectors []string, _ error) {
+	for _, s := range r.inputs {
+		if s.hasOneName() {
+			selectors = append(selectors, s.text())
+			continue
+		}
+		metrics, _, err := g.query(ctx, fmt.Sprintf("group by (%s) (%s)", rows.MetricName, s.text()), time.UnixMilli(at))
+		if err != nil {
+			return nil, err
+		}
+		for _, metric := range metrics[:min(len(metrics), maxProbedMetrics)] {
+			name := metric.Metric.Get(rows.MetricName)
+			if !slices.Contains(alertMetrics, name) && !slices.ContainsFunc(g.rules, func(own *rule) bool { return own.metrics[0] == name }) {
+				selectors = append(selectors, s.text(labels.MustNewMatcher(labels.MatchEqual, rows.MetricName, name)))
+			}
+		}
+	}
+	return selectors, nil
 }
 
 // sourcesAreHeld reports whether an alerting rule reads another group's recording that has yet to resume. Unless that is known, it goes on.

@@ -304,6 +304,7 @@ func (g *group) adopt(ctx context.Context, stored Stored) error {
 	if err := cmp.Or(ctx.Err(), g.r.memory.change(g.Tenant, &g.heldBytes, compiledBytes(stored.Group))); err != nil {
 		return err
 	}
+	g.emptyNotes(rules)
 	changed, was := min(g.r.wallTime().UnixMilli(), stored.version.time()), g.stored
 	running := g.done != 0
 	if running {

@@ -100,14 +100,15 @@ func (r *Ruler) loadNotes() {
 	r.notes.swapUnsaved(true) // so that nothing stays in the file that is not in memory
 }
 
-// keepNotes drops the notes that are old or purged, and saves the rest, until ctx has ended.
+// keepNotes drops the notes that are old, deleted or purged, and saves the rest, until ctx has ended.
 func (r *Ruler) keepNotes(ctx context.Context) {
 	var failure error
 	for wait, running := fileEvery, true; running; {
 		running, wait = sched.Sleep(ctx, r.rt, wait), fileEvery
 		now, doubt := r.View.Clock.Now()
+		deleted := r.deletedVersions()
 		for _, n := range r.notes.all() {
-			if (doubt == nil && !isCurrent(n, now.UnixMilli())) || n.Slot < r.View.Tenant(n.Tenant).KeptFrom() {
+			if deleted[tenantVersion{n.Tenant, version(n.Version)}] || (doubt == nil && !isCurrent(n, now.UnixMilli())) || n.Slot < r.View.Tenant(n.Tenant).KeptFrom() {
 				r.notes.drop(n)
 			}
 		}

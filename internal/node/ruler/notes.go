@@ -55,15 +55,58 @@ func (p *pass) leaveNotes() {
 		last := p.r.notes.get(p.Tenant, r.noteID)
 		fading := last.Slot != 0 && (version(last.Version) != p.stored.version || p.slot-last.Slot >= p.schedule().recalledFor()/2)
 		if err == nil && (len(packed)+len(last.Alerts) > 0 || fading) {
-			notes = append(notes, alertnote.Note{
-				Tenant: p.Tenant, Rule: r.noteID, Version: uint64(p.stored.version), Slot: p.slot, Until: p.slot + p.schedule().recalledFor(), Alerts: packed,
-			})
+			notes = append(notes, p.newNote(r, p.slot, packed))
 		}
 	}
-	if p.unnoted = nil; len(notes) > 0 && p.leased() {
-		p.r.notes.add(notes)
-		p.r.tasks.Go(func() { p.exchangeNotes(p.outer, &noting{Given: notes}) })
+	p.unnoted = nil
+	p.giveNotes(notes)
+}
+
+// emptyNotes frees the memory of the notes on the group's rules that none of some others succeeds.
+func (g *group) emptyNotes(staying []*rule) {
+	var notes []alertnote.Note
+	for _, r := range g.rules {
+		last := g.r.notes.get(g.Tenant, r.noteID)
+		if len(last.Alerts) > 0 && !slices.ContainsFunc(staying, func(next *rule) bool { return next.noteID == r.noteID }) {
+			notes = append(notes, g.newNote(r, last.Slot+1, nil))
+		}
 	}
+	g.giveNotes(notes)
+}
+
+func (g *group) newNote(r *rule, slot int64, alerts []byte) alertnote.Note {
+	return alertnote.Note{Tenant: g.Tenant, Rule: r.noteID, Version: uint64(g.stored.version), Slot: slot, Until: slot + g.schedule().recalledFor(), Alerts: alerts}
+}
+
+func (g *group) giveNotes(notes []alertnote.Note) {
+	if len(notes) > 0 && g.leased() {
+		g.r.notes.add(notes)
+		g.r.tasks.Go(func() { g.exchangeNotes(g.outer, &noting{Given: notes}) })
+	}
+}
+
+// deletedVersions returns those that the groups of the node's shards had before a deletion.
+func (r *Ruler) deletedVersions() map[tenantVersion]bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	ended := map[tenantVersion]bool{}
+	for _, s := range r.shards {
+		for _, h := range s.heads {
+			deleted := h.version.deleted()
+			for _, v := range h.former {
+				if deleted {
+					ended[tenantVersion{h.Tenant, v}] = true
+				}
+				deleted = deleted || v.deleted()
+			}
+		}
+	}
+	return ended
+}
+
+type tenantVersion struct {
+	tenant  string
+	version version
 }
 
 // fetchNotes asks the other members for theirs, since this node may have been away.

@@ -58,6 +58,18 @@ func (s selector) hasName() bool {
 	})
 }
 
+func (s selector) hasOneName() bool {
+	return slices.ContainsFunc(s.matchers, func(m labels.Matcher) bool { return m.Name == rows.MetricName && m.Type == labels.MatchEqual })
+}
+
+// text returns the selector in PromQL, with any more matchers.
+func (s selector) text(more ...*labels.Matcher) string {
+	for _, m := range s.matchers {
+		more = append(more, &m)
+	}
+	return (&parser.VectorSelector{LabelMatchers: more}).String()
+}
+
 // matching runs a tenant's matchers in its turn. Once that has been stopped, everything counts as a match.
 type matching struct {
 	pay  pattern.Pay
@@ -154,7 +166,10 @@ func (m matching) link(rules []*rule) {
 		r.reach = map[int]int64{}
 		r.readsAlerts = slices.ContainsFunc(r.selectors, func(s selector) bool { return s.hasName() && m.mayRead(s, output{metrics: alertMetrics}) })
 		r.inputs = slices.DeleteFunc(slices.Clone(r.selectors), func(s selector) bool {
-			return r.recording == nil || m.mayRead(s, output{metrics: alertMetrics}) || slices.ContainsFunc(rules, func(other *rule) bool { return m.mayRead(s, other.output) })
+			if r.recording == nil || !s.hasOneName() {
+				return r.recording == nil
+			}
+			return m.mayRead(s, output{metrics: alertMetrics}) || slices.ContainsFunc(rules, func(other *rule) bool { return m.mayRead(s, other.output) })
 		})
 		for j, other := range rules {
 			switch reach, reads := m.reach(r.selectors, other.output); {

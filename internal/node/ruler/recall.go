@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/rules"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
@@ -144,13 +145,19 @@ func (a *pastAnswer) has(hash uint64) (found bool) {
 func (c *recollection) of(r *rule) *ownRows {
 	o := &ownRows{recollection: c, rule: r, rivals: c.rivalsOf(r, c.others, c.listed), noted: alertsOf(c.noteOn(r, c.trace)), answers: map[int64]*pastAnswer{}}
 	ends, verdicts := c.trace.byRule[r].ends, map[uint64]bool{}
+	notedBySeries := map[uint64]*rules.Alert{}
+	for _, a := range o.noted.byHash {
+		if hash := r.hashOf(a.Labels); notedBySeries[hash] == nil || a.ResolvedAt.IsZero() {
+			notedBySeries[hash] = a
+		}
+	}
 	slices.SortStableFunc(ends, func(a, b end) int { return cmp.Compare(b.slot, a.slot) })
 	for _, e := range ends {
 		own := !e.irregular && !e.continued && !o.rivals.mayWrite(e.Metric, e.T)
 		if !own {
 			hash := r.hashOf(e.Metric)
 			if _, judged := verdicts[hash]; !judged {
-				noted := o.noted.byHash[hash]
+				noted := notedBySeries[hash]
 				verdicts[hash] = (noted != nil && (noted.ResolvedAt.IsZero() || e.slot <= o.noted.slot)) || o.answerAt(e.T).has(hash)
 			}
 			own = verdicts[hash]
@@ -169,11 +176,12 @@ func (r *rule) hashOf(set labels.Labels) uint64 {
 	if r.alerting == nil {
 		return set.Hash()
 	}
-	return alertHash(set)
+	return labels.NewBuilder(set).Del(rows.MetricName, stateLabel).Labels().Hash()
 }
 
-func alertHash(set labels.Labels) uint64 {
-	return labels.NewBuilder(set).Del(rows.MetricName, stateLabel).Labels().Hash()
+// alertHash returns that of an alert's labels, from its series of ALERTS_FOR_STATE.
+func alertHash(series labels.Labels) uint64 {
+	return labels.NewBuilder(series).Del(rows.MetricName).Labels().Hash()
 }
 
 func (o *ownRows) answerAt(at int64) *pastAnswer {

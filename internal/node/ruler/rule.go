@@ -26,7 +26,7 @@ type rule struct {
 	// noteID names it in notes.
 	noteID uint64
 	output
-	// inputs are those of its selectors that read neither alerts nor what its group records.
+	// inputs are the selectors of a recording rule, less those that name alerts or what its group records.
 	selectors, inputs []selector
 	// reads has the earlier rules whose series it may select, and readsAhead the others, itself included. readsAlerts says that it names their metrics.
 	reads, readsAhead []int

@@ -6,7 +6,7 @@
 
 **Cause.** Its marker lay before its last rows, or on a schedule that the group had forgotten, so the rows showed it as firing.
 
-**Fix.** A [note](takeover-loses-a-resolution.md) that a rule has no alerts is renewed with each version and every half hour. It overrules the rows that a shorter offset may have dated.
+**Fix.** A [note](takeover-loses-a-resolution.md) that a rule has no alerts is renewed with each version and every half hour. It overrules every row from before its version. A first attempt went by the offsets of the last five versions, and a second test broke it with more edits.
 
 **Cost.** One small call each half hour for a rule that has ever had an alert.
 

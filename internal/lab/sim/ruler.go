@@ -181,7 +181,7 @@ func (r *Rulers) isOn(at time.Time) bool {
 }
 
 func (r *Rulers) query(ctx context.Context, rt sched.Runtime, n *node.Node, text string, at time.Time) (promql.Vector, []string, error) {
-	if strings.HasPrefix(text, "min(timestamp(") { // no series has a sender
+	if strings.HasPrefix(text, "min((timestamp(") { // no series has a sender
 		return nil, nil, nil
 	}
 	r.Running++

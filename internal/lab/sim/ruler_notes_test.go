@@ -195,6 +195,16 @@ func TestAnAlertWhoseMarkerAChangeHidesDoesNotReturnWithATakeover(t *testing.T) 
 	const group = `{name: g, %s, rules: [{alert: Errors, expr: errors > %d}]}`
 	for name, end := range map[string]func(*queried){
 		"a longer offset": func(q *queried) { q.load(group, "interval: 1s, query_offset: 40s", 1) },
+		"an offset that is taken back": func(q *queried) {
+			q.load(group, "interval: 1s, query_offset: 50s", 1)
+			q.Sleep(5 * time.Second)
+			q.load(group, "interval: 1s", 1)
+		},
+		"an offset that is forgotten": func(q *queried) {
+			for i := range 5 {
+				q.load(group, "interval: 1s, query_offset: 50s", 1+i)
+			}
+		},
 		"an interval that is forgotten": func(q *queried) {
 			q.load(group, "interval: 1s", 1)
 			q.Sleep(10 * time.Second)

@@ -184,6 +184,25 @@ func TestASelectorOfSeveralMetricsWaitsForASlowSender(t *testing.T) {
 	})
 }
 
+func TestASeriesThatEndedBeforeAnOutageIsNotWaitedFor(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.gauge(`up{pod="live"}`, 1)
+		q.load(`{name: sender, interval: 2s, rules: [{record: up, expr: vector(1), labels: {pod: gone}}]}`)
+		q.load(`{name: g, interval: 2s, rules: [{record: any, expr: max(up)}]}`)
+		q.Sleep(time.Minute)
+		q.onAnswer = func(_ context.Context, _ *sim.Host, text string) error {
+			if text == "vector(1)" {
+				return errors.New("it ends with no marker")
+			}
+			return nil
+		}
+		q.Sleep(50 * time.Second)
+		q.down(10*time.Second, q.Hosts...)
+		q.Sleep(50 * time.Second)
+		q.Empty(q.stateOf("g").Rules[0].Error)
+	})
+}
+
 func TestASenderThatNeverReturnsDelaysOnlyRecordingsAndTheirReaders(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		q.gauge("up", 1)

@@ -94,7 +94,8 @@ func (g *group) probe(ctx context.Context, r *rule, now int64) error {
 	b := &r.backlog
 	began := max(b.began, g.schedule().recalledFrom(now))
 	if b.reached == 0 {
-		oldest, err := g.oldestLatest(ctx, r, began-sparsest.Milliseconds(), began)
+		onTime := func(s string) string { return timesUnlessOverdue(s, lagSlack+g.stored.Offset()) }
+		oldest, err := g.oldestLatest(ctx, r, onTime, began-sparsest.Milliseconds(), began)
 		if err != nil {
 			return err
 		}
@@ -103,7 +104,7 @@ func (g *group) probe(ctx context.Context, r *rule, now int64) error {
 	// A query sees a series only for the lookback, so that is the longest step.
 	for at := int64(0); at < now; {
 		at = min(b.reached+lookback.Milliseconds()-1, now)
-		oldest, err := g.oldestLatest(ctx, r, b.reached, at)
+		oldest, err := g.oldestLatest(ctx, r, timesOf, b.reached, at)
 		if err != nil {
 			return err
 		}
@@ -123,15 +124,22 @@ func (g *group) probe(ctx context.Context, r *rule, now int64) error {
 	return nil
 }
 
+func timesOf(selector string) string { return "timestamp(" + selector + ")" }
+
+// timesUnlessOverdue leaves out the series whose next row is late by half their spacing and some slack. One with a single row has no spacing.
+func timesUnlessOverdue(selector string, slack time.Duration) string {
+	return fmt.Sprintf("%[1]s unless time() - %[1]s > %[3]v + 450 / count_over_time(%[2]s[5m]) %% 450", timesOf(selector), selector, slack.Seconds())
+}
+
 // oldestLatest returns the time of the oldest row that is current at another time in a rule's inputs, leaving out those before from.
-func (g *group) oldestLatest(ctx context.Context, r *rule, from, at int64) (oldest int64, _ error) {
+func (g *group) oldestLatest(ctx context.Context, r *rule, times func(selector string) string, from, at int64) (oldest int64, _ error) {
 	selectors, err := g.inputsAt(ctx, r, at)
 	if err != nil {
 		return 0, err
 	}
 	oldest = at
 	for _, selector := range selectors {
-		text := fmt.Sprintf("min(timestamp(%s) * 1000 > %d)", selector, from-1)
+		text := fmt.Sprintf("min((%s) * 1000 > %d)", times(selector), from-1)
 		samples, _, err := g.query(ctx, text, time.UnixMilli(at))
 		if err != nil {
 			return 0, err

@@ -53,7 +53,7 @@ func (p *pass) leaveNotes() {
 		packed, err := alertnote.Pack(slices.DeleteFunc(r.alerting.all(), isOver))
 		// That a rule has no alerts is worth keeping, since its rows may lack their markers.
 		last := p.r.notes.get(p.Tenant, r.noteID)
-		fading := last.Slot != 0 && (version(last.Version) != p.stored.version || p.slot-last.Slot >= p.schedule().recalledFor()/2)
+		fading := (last.Slot != 0 || p.stored.former[0] != 0) && (version(last.Version) != p.stored.version || p.slot-last.Slot >= p.schedule().recalledFor()/2)
 		if err == nil && (len(packed)+len(last.Alerts) > 0 || fading) {
 			notes = append(notes, p.newNote(r, p.slot, packed))
 		}
@@ -161,8 +161,9 @@ func (g *group) lastNoted(t *trace) (slot int64) {
 
 // notedAlerts are those of a note, by the hashes of their labels.
 type notedAlerts struct {
-	slot   int64
-	byHash map[uint64]*rules.Alert
+	// changed is the time of the version that it was made under.
+	slot, changed int64
+	byHash        map[uint64]*rules.Alert
 }
 
 func alertsOf(n alertnote.Note) notedAlerts {
@@ -170,7 +171,7 @@ func alertsOf(n alertnote.Note) notedAlerts {
 	if err != nil {
 		return notedAlerts{}
 	}
-	noted := notedAlerts{n.Slot, make(map[uint64]*rules.Alert, len(alerts))}
+	noted := notedAlerts{n.Slot, version(n.Version).time(), make(map[uint64]*rules.Alert, len(alerts))}
 	for _, a := range alerts {
 		noted.byHash[a.Labels.Hash()] = a
 	}

@@ -35,7 +35,7 @@ func (o *ownRows) restoreAlerts(ctx context.Context) {
 		}
 		hash, own := alertHash(e.Metric), i < len(o.ends)
 		noted := o.noted.byHash[hash]
-		if !o.isAfterNote(e.slot) && (e.slot != o.noted.slot || e.T <= o.written || noted != nil || !own) { // two nodes may have answered for the note's slot
+		if !o.isAfterNote(dating{e.slot, e.T}) && (e.slot != o.noted.slot || e.T <= o.noted.changed || noted != nil || !own) { // two nodes may have answered for the note's slot
 			continue
 		}
 		a := o.alertOf(e, firing[hash] == e.T)
@@ -87,20 +87,20 @@ func (o *ownRows) alertOf(e end, firing bool) *rules.Alert {
 	return a
 }
 
-// isAfterNote reports whether a slot's rows overrule the note. Those that a shorter query_offset may have dated do not.
-func (o *ownRows) isAfterNote(slot int64) bool {
-	return slot > o.noted.slot && (o.noted.slot <= o.written || o.rowTime(slot) > o.written)
+// isAfterNote reports whether a row overrules the note. One that an earlier version may have dated does not, since its slot may be misjudged.
+func (o *ownRows) isAfterNote(row dating) bool {
+	return row.slot > o.noted.slot && row.at > min(o.noted.changed, o.noted.slot)
 }
 
 // carryOver returns the noted alerts that have no later value. One that later rows show to have ended is resolved, since that may not have been sent.
 func (o *ownRows) carryOver(noted map[uint64]*rules.Alert) (alerts []*rules.Alert) {
 	for hash, a := range noted {
 		ended := o.trace.byRule[o.rule].marked[hash]
-		if !o.isAfterNote(ended) {
-			ended = o.slot()
+		if !o.isAfterNote(ended) && len(o.ends) > 0 {
+			ended = dating{o.ends[0].slot, o.ends[0].T}
 		}
 		if o.isAfterNote(ended) && a.State == rules.StateFiring {
-			a.State, a.ResolvedAt = rules.StateInactive, time.UnixMilli(ended).UTC()
+			a.State, a.ResolvedAt = rules.StateInactive, time.UnixMilli(ended.slot).UTC()
 		}
 		if !o.isAfterNote(ended) || a.State != rules.StatePending {
 			alerts = append(alerts, a)

@@ -57,9 +57,12 @@ type trace struct {
 type ruleTrace struct {
 	times map[int64]bool
 	ends  []end
-	// marked has the last slot at which each alert has ended, by its hash.
-	marked map[uint64]int64
+	// marked has each alert's last marker, by its hash.
+	marked map[uint64]dating
 }
+
+// dating is the slot of a row, and its time.
+type dating struct{ slot, at int64 }
 
 // end is a row after which its series has none at the next slot, not even a marker.
 type end struct {
@@ -134,7 +137,7 @@ func (g *group) readTrace(ctx context.Context, t *trace, of []*rule) error {
 	var recorded, alerted []string
 	byName := map[string][]*rule{}
 	for _, r := range of {
-		if t.byRule[r], byName[r.name] = (&ruleTrace{times: map[int64]bool{}, marked: map[uint64]int64{}}), append(byName[r.name], r); r.recording != nil {
+		if t.byRule[r], byName[r.name] = (&ruleTrace{times: map[int64]bool{}, marked: map[uint64]dating{}}), append(byName[r.name], r); r.recording != nil {
 			recorded = append(recorded, r.name)
 		} else {
 			alerted = append(alerted, r.name)
@@ -216,7 +219,7 @@ func (t *tracing) take(s query.Series) {
 			t.times[at], t.latest = true, max(t.latest, at)
 			for _, owner := range t.owners {
 				if owner.times[at] = true; stale && t.last.Metric.Get(rows.MetricName) == alertsSinceMetric {
-					owner.marked[alertHash(t.last.Metric)] = t.last.slot
+					owner.marked[alertHash(t.last.Metric)] = dating{t.last.slot, at}
 				}
 			}
 		case !stale:

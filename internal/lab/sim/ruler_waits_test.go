@@ -29,7 +29,7 @@ func (q *queried) loadRivals(leads *float64) []string {
 func TestASeriesEndsThatEitherOfTwoGroupsMayHaveRecorded(t *testing.T) {
 	for name, befall := range map[string]func(*queried, string){
 		"in a takeover": func(q *queried, g string) { q.evaluatorOf(g).Kill() },
-		"in a deletion": (*queried).deleteGroup,
+		"in a deletion": func(q *queried, g string) { q.deleteGroup(g); q.Sleep(5 * time.Second) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			playQueried(t, func(q *queried) {

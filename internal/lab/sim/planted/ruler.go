@@ -73,6 +73,9 @@ var rulerBugs = []bug{
 	{"ruler: a made-up series does not end with the gap", "TestMadeUpRecordingsHaveTheirStaleMarkers", []edit{
 		{"node/ruler/makeup.go", "len(unknown) > 0 && next <=", "false && next <="},
 	}},
+	{"ruler: a reader waits out its source's offset", "TestASourcesOffsetDoesNotHoldUpItsReaders", []edit{
+		{"node/ruler/upstream.go", "slot-m.others[k].offset", "slot+m.others[k].offset"},
+	}},
 	{"ruler: a pledge binds nobody", "TestAWriteThatIsStoredLongAfterATakeoverIsTheSlotsOnlyAnswer", []edit{
 		{"node/ruler/pledge.go", "if first.Answer != p.Answer {", "if false {"},
 	}},

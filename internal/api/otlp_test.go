@@ -180,6 +180,23 @@ func TestAnEmptyKeyInOTLPHidesNoField(t *testing.T) {
 	require.Equal(t, []rowstest.Row{row(now, "ratio")}, f.saved)
 }
 
+func TestSourcesThatDifferOnlyInATypeShareNoSeries(t *testing.T) {
+	for _, attributesOf := range []func(pmetric.ResourceMetrics) pcommon.Map{
+		func(r pmetric.ResourceMetrics) pcommon.Map { return r.Resource().Attributes() },
+		func(r pmetric.ResourceMetrics) pcommon.Map { return r.ScopeMetrics().At(0).Scope().Attributes() },
+	} {
+		for _, values := range [][]any{{"200", 200}, {[]any{200}, []any{200.0}}} {
+			request, f := pmetric.NewMetrics(), newFront(api.Config{})
+			for i, value := range values {
+				addGauge(newScope(request), "calls").SetIntValue(int64(i))
+				require.NoError(t, attributesOf(request.ResourceMetrics().At(i)).PutEmpty("service.instance.id").FromRaw(value))
+			}
+			f.postOTLP(t, request)
+			require.Len(t, f.saved, 1, values)
+		}
+	}
+}
+
 func TestStreamsThatDifferOnlyInATypeShareNoSeries(t *testing.T) {
 	request, f := pmetric.NewMetrics(), newFront(api.Config{})
 	scope := newScope(request)

@@ -43,9 +43,23 @@ func (s stream) andAttributes(sorted []labels.Label) stream {
 
 // andTypes tells the number 200 from the text "200", in whatever order the attributes are.
 func (s stream) andTypes(attributes pcommon.Map) stream {
+	var all stream
 	for key, value := range attributes.All() {
 		if kind := value.Type(); kind != pcommon.ValueTypeStr && kind != pcommon.ValueTypeEmpty {
-			s += stream(kind).and(key)
+			all += typesOf(value).and(key)
+		}
+	}
+	return (s + all).and("")
+}
+
+func typesOf(value pcommon.Value) stream {
+	s := stream(value.Type())
+	if value.Type() == pcommon.ValueTypeMap {
+		return s.andTypes(value.Map())
+	}
+	if value.Type() == pcommon.ValueTypeSlice {
+		for _, item := range value.Slice().All() {
+			s = s.and("") + typesOf(item)
 		}
 	}
 	return s

@@ -67,6 +67,9 @@ func addPoints[P point](
 		t.addMetricMetadata(name, m)
 	}
 	ofMetric := t.ofScope.and(m.Name(), m.Unit(), m.Type().String())
+	if m.Type() == pmetric.MetricTypeSum && m.Sum().IsMonotonic() {
+		ofMetric = ofMetric.and("monotonic")
+	}
 	var add func(p P, mayWait bool)
 	add = func(p P, mayWait bool) {
 		if t.err = cmp.Or(t.err, t.ctx.Err()); t.err != nil {

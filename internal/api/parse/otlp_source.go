@@ -52,8 +52,10 @@ func (t *translator) addResource(resource pmetric.ResourceMetrics) {
 	identity, description := describeResource(resource.Resource().Attributes())
 	t.isService = identity[0].Value != "" // its job
 	t.spans, t.spanOf = t.spans[:0], map[target]int{}
+	types := stream(0).andTypes(resource.Resource().Attributes())
 	for _, scope := range plainScopesFirst(resource.ScopeMetrics()) {
 		t.setSource(append(t.scopeLabels(scope), identity...))
+		t.ofScope = (t.ofScope + types).andTypes(scope.Scope().Attributes())
 		for _, metric := range scope.Metrics().All() {
 			t.addMetric(metric)
 		}

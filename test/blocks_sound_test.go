@@ -82,6 +82,20 @@ func TestAnImportJoinsASeriesThatBeginsAtAnothersStaleMarker(t *testing.T) {
 	require.Equal(t, []int{1, 1}, []int{report.Imported, report.Joined})
 }
 
+func TestAnImportedStaleMarkerDoesNotEndTheSeriesThatIsJoinedToItsOwn(t *testing.T) {
+	f, at := start(t, harness.Config{}, oneTenant), time.Now().Add(-time.Hour)
+	report := f.importBlocks(writeBlock(t, t.TempDir(), func(a storage.Appender) {
+		oneRowEach(f, at.Add(-time.Minute), "")(a)
+		oneRowEach(f, at.Add(-5*time.Second), "prod")(a)
+		_, err := a.Append(0, labels.FromStrings("__name__", "m"), at.UnixMilli(), math.Float64frombits(value.StaleNaN))
+		f.must(err)
+	}), "--label=cluster=prod")
+	require.Equal(t, []int{1, 1}, []int{report.Imported, report.Joined})
+	found, err := f.d.Client.Query(f.ctx, f.victim.URL, "default", "m", at.Add(time.Second).UnixMilli())
+	f.must(err)
+	require.Len(t, found, 1)
+}
+
 func TestAnImportGivesEveryDirectoryAVerdict(t *testing.T) {
 	f, dir, from := start(t, harness.Config{}, oneTenant), t.TempDir(), time.Now().Add(-10*time.Hour)
 	for _, name := range []string{"", "alpha", "gone", "omega", "deeper/still"} {

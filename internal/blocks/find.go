@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/oklog/ulid/v2"
+	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb"
 
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
@@ -55,6 +56,8 @@ type block struct {
 	err    error
 	// doubtful says that only meta.json speaks for passing it over.
 	doubtful bool
+	// overtaken has the time of each stale marker that a survey has left out.
+	overtaken map[storage.SeriesRef]int64
 }
 
 func (b *block) name() string { return cmp.Or(b.dir, ".") }

@@ -14,6 +14,8 @@ type origin struct {
 	source [2]seriesID
 	ref    storage.SeriesRef
 	times  interval
+	// last is the time of its last row, which may be a marker.
+	last int64
 }
 
 // origins has the series of some blocks that each series of the cluster is made of.

@@ -91,6 +91,9 @@ func (r *reader) series(ref storage.SeriesRef) (s series, err error) {
 	}
 	s.ref, s.own = ref, own.Labels()
 	s.labels = r.labelling.apply(s.own)
+	if at, ok := r.overtaken[ref]; ok {
+		s.deleted = []stretch{{interval: interval{Mint: at, Maxt: at}}}
+	}
 	deleted, err := r.stones.Get(ref)
 	for _, times := range deleted {
 		s.deleted = append(s.deleted, stretch{interval: times})

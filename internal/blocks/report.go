@@ -127,7 +127,7 @@ func (r Report) Print(w io.Writer) {
 		fmt.Fprintf(w, "Blocks whose first rows are older than the retention, and left out: %d.\n", r.Trimmed)
 	}
 	if r.Joined > 0 {
-		fmt.Fprintf(w, "Series that get the labels of another, which has other times: %d.\n", r.Joined)
+		fmt.Fprintf(w, "Series that get the labels of another, which has other times: %d. A stale marker of one that would end the next is left out.\n", r.Joined)
 	}
 	if len(r.Unread) > 0 {
 		fmt.Fprintf(w, "Directories that are neither a block nor a tenant's, and were not read: %s.\n", strings.Join(r.Unread, ", "))

@@ -18,6 +18,11 @@ func TestTheWholeFilterOfInfoIsBounded(t *testing.T) {
 	for _, filter := range []string{`a=~"` + strings.Repeat("(a?|b*)", 200) + `"`, strings.Repeat(`a=~"(a?|b*)",`, 200)} {
 		f.fails("query?time=0&query=info(up, {"+filter+"})", http.StatusBadRequest, "1024 terms")
 	}
+	words := strings.Repeat("ab|cd|", 3000)
+	f.answers(`query?time=0&query=info(up, {version=~"`+words+`old"})`, `"version":"old"`)
+	for _, filter := range []string{`a=~"^` + words + `$"`, `a=~"(` + words + `)"`, `__name__=~"(` + words + `x)"`} {
+		f.fails("query?time=0&query=info(up, {"+filter+"})", http.StatusBadRequest, "terms")
+	}
 	for _, choices := range []string{`a.|b.|`, `a[xy]|b[xy]|`, `a\\d|b\\d|`, `^a|b$|`} {
 		f.fails(`query?time=0&query=info(up, {a=~"`+strings.Repeat(choices, 300)+`"})`, http.StatusBadRequest, "1024 terms")
 	}
@@ -49,6 +54,12 @@ func TestInfoPaysForCompilingItsListOfTargets(t *testing.T) {
 	}
 	f.answers(withTarget(10_000), `"1"`)
 	f.fails(withTarget(30_000), http.StatusUnprocessableEntity, "4.0 MiB in memory") // compiling it takes 7 MB
+
+	for metric, letter := range map[string]string{"bare": "a", "dotted": "."} {
+		f.Write(minutely(labels.FromStrings("__name__", metric, "instance", strings.Repeat(letter, 30_000)), 1))
+	}
+	f.answers("query?time=0&query=count(info(bare))", `"1"`)
+	f.fails("query?time=0&query=count(info(dotted))", http.StatusUnprocessableEntity, "4.0 MiB in memory")
 }
 
 func TestOneLongLabelIsNotChargedForEverySeries(t *testing.T) {

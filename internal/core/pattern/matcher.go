@@ -81,12 +81,16 @@ func searchDepth(re *syntax.Regexp) (depth int) {
 // IsQuick reports whether the plain matcher judges any value of some length within QuickSteps.
 func (m Matcher) IsQuick(length int) bool { return m.shape == nil || length <= m.shape().quickBytes }
 
-// Terms returns the size of the expression, or 1 for a string or a list of them.
+// Terms returns the size of the expression, or 1 for a string or a bare list of them. Any other list may be tried word by word.
 func (m Matcher) Terms() int {
-	if m.shape == nil {
-		return 1
+	const wordsPerTerm = 4
+	switch {
+	case m.shape != nil:
+		return m.shape().terms
+	case strings.ContainsAny(m.plain.GetRegexString(), `^$()\]}`):
+		return 1 + strings.Count(m.plain.Value, "|")/wordsPerTerm
 	}
-	return m.shape().terms
+	return 1
 }
 
 // Matches judges a label's value. It calls pay only in a match that may be slow.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -60,14 +61,14 @@ func admitInfo(call *parser.Call) error {
 	}
 	terms := 0
 	for _, m := range filter {
-		if m.Name != rows.MetricName {
-			terms += pattern.Guard(m).Terms()
-		} else if !pattern.Guard(m).IsQuick(pattern.QuickSteps / maxInfoTerms) {
-			return fmt.Errorf("info's expression for the metric name must be a list of names, or have at most %d terms and no nested wildcards", maxInfoTerms)
+		if guarded := pattern.Guard(m); m.Name != rows.MetricName {
+			terms += guarded.Terms()
+		} else if !guarded.IsQuick(pattern.QuickSteps/maxInfoTerms) || guarded.Terms() > maxInfoTerms {
+			return fmt.Errorf("info's expression for the metric name must be a bare list of names, or have at most %d terms and no nested wildcards", maxInfoTerms)
 		}
 	}
 	if terms > maxFilterTerms {
-		return fmt.Errorf("info's expressions for data labels must be lists of values, or have at most %d terms in all", maxFilterTerms)
+		return fmt.Errorf("info's expressions for data labels must be bare lists of values, or have at most %d terms in all", maxFilterTerms)
 	}
 	return nil
 }
@@ -207,11 +208,24 @@ func (f footprint) hasStoredTargets() bool {
 
 // ofInfoSelector is for the regular expression in which info lists the targets of its argument.
 func ofInfoSelector(in footprint) footprint {
-	var terms float64
+	var f footprint
 	for _, name := range identifying {
 		values := min(in.series, in.countGroups(&parser.AggregateExpr{Grouping: []string{name}}))
-		terms += values + min(values*in.longest(name), in.totalLength(name))
+		bytes := scan.TermBytes * (values + min(values*in.longest(name), in.totalLength(name)))
+		if f.held += bytes; in.mayNeedEscapes(name) { // a bare list is not compiled
+			bytes *= compilingGrowth
+		}
+		f.peak += bytes
 	}
-	bytes := terms * scan.TermBytes
-	return footprint{held: bytes, peak: compilingGrowth * bytes}
+	return f
+}
+
+func (f footprint) mayNeedEscapes(name string) bool {
+	_, made := f.made[name]
+	return made || slices.ContainsFunc(f.sources, func(source *selected) bool {
+		return slices.ContainsFunc(source.series, func(s series) bool {
+			value := s.labels.Get(name)
+			return regexp.QuoteMeta(value) != value
+		})
+	})
 }

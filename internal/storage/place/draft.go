@@ -33,6 +33,8 @@ type Draft struct {
 	unread []File
 	// losses are those that the last backup of any history hands on.
 	losses []Gap
+	// faulty has the writes of its files that cannot be used (stranded.go).
+	faulty []Gap
 
 	mu       sync.Mutex
 	manifest Manifest
@@ -70,9 +72,11 @@ func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, lines Lines,
 	if err != nil {
 		return nil, err
 	}
-	d.losses = last.handedOn()
 	if err := d.reuse(ctx, l.of(id.History())); err != nil {
 		return nil, err
+	}
+	if d.losses = last.handedOn(); last.ID.History() == id.History() {
+		d.faulty = slices.Concat(last.strandedGaps(), d.listing.mayStrand(last))
 	}
 	return d, p.put(ctx, string(id)+begunSuffix, nil)
 }
@@ -279,7 +283,7 @@ func RootClaim(id lineage.PartID, writes extent.Extent, from string) lineage.Cla
 func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum.Epoch) (Summary, error) {
 	p, m := d.place, &d.manifest
 	m.Gaps, m.Cuts, m.Rules, m.Files = gaps, cuts, rules, append(withoutRedundant(m.Files), d.unread...)
-	m.Purges, m.Forgotten = d.purges.list(), m.forgotten(d.losses)
+	m.Purges, m.Forgotten = d.purges.list(), slices.Concat(m.forgotten(d.losses), m.stranded(d.faulty))
 	ByDay(m.Files) // sorts them
 	encoded, err := m.encode()
 	if err == nil {

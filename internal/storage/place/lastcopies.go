@@ -83,7 +83,8 @@ func (f File) fills(gaps []Gap, held extent.ByDay) bool {
 func (d *Draft) Rescue(ctx context.Context, gaps []Gap, add func(context.Context, Slice, []byte) error) (unread []File, err error) {
 	p, l := d.place, d.listing
 	d.manifest.Gaps, d.unread = gaps, nil
-	if len(gaps) == 0 {
+	gaps = slices.Concat(gaps, d.manifest.stranded(d.faulty))
+	if d.manifest.Gaps = gaps; len(gaps) == 0 {
 		return nil, nil
 	}
 	held, entries := d.Held(), p.entries(ctx, l)
@@ -223,6 +224,7 @@ func (p Place) lessLastCopies(ctx context.Context, l *listing, names []string) (
 	}
 	if err == nil {
 		m = m.withHiddenDays()
+		m.Gaps = slices.Concat(m.Gaps, m.strandedGaps())
 	}
 	switch {
 	case err != nil:

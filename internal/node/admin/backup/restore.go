@@ -96,7 +96,8 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 		rt: rt, from: from, to: to, progress: progress, req: req, manifest: new(*manifest), sources: []*place.Manifest{manifest},
 		turns: sched.NewSemaphore(rt, slicesAtOnce), lifting: sched.NewSemaphore(rt, 1),
 	}
-	summary.Damage, r.manifest.Gaps = nil, manifest.AllGaps()
+	r.manifest.Gaps = manifest.AllGaps()
+	summary.Damage, summary.Gaps = nil, r.manifest.Gaps
 	r.report = Restored{Backup: summary, Days: []extent.Day{}, Expired: []extent.Day{}}
 	if r.target, err = firstOutline(ctx, to); err != nil {
 		return Restored{}, err

@@ -109,3 +109,39 @@ func TestTheMarksOfAPartialBackupSayThatNobodyAcceptedThem(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatARollbackTookOutlivesAFaultOfItsFile(t *testing.T) {
+	for _, away := range []bool{false, true} {
+		play(t, func(s *scene) {
+			s.blockBytes = 1
+			site := s.newCluster(threeDays...)
+			_, first, err := s.place.Choose(t.Context(), site.mustBackUp())
+			s.NoError(err)
+			last := first.Files[len(first.Files)-1].Name
+			intact := s.disk.Bytes(placeDir, last)
+			site.saved = threeDays[:2]
+			if away {
+				s.disk.Delete(placeDir, last)
+			} else {
+				s.disk.Flip(placeDir, last, 9)
+				_, err = s.place.Verify(t.Context(), "")
+				s.NoError(err)
+			}
+			for night := range 3 {
+				if site.mustBackUp(); away && night == 1 {
+					s.disk.Put(placeDir, last, intact)
+				}
+				_ = s.expireToOne() // it may keep more
+			}
+			restored, err := site.restore("", "")
+			s.NoError(err)
+			if away {
+				s.Equal(everyRow, site.rows)
+				s.Empty(restored.Incomplete)
+			} else {
+				s.Equal(5, len(site.rows["acme"])+len(site.rows["other"]), "all but the damaged block")
+				s.NotEmpty(restored.Incomplete)
+			}
+		})
+	}
+}

@@ -50,6 +50,7 @@ func (r *restoration) markForgotten(ctx context.Context) error {
 		return nil
 	}
 	m, why := r.newMarker(), fmt.Sprintf("backup %s lists their loss", r.manifest.ID)
+	m.maxTime = math.MaxInt64 // the next backup takes a doubt for settled if only its rows are marked
 	for _, gap := range r.manifest.Gaps {
 		if !gap.IsAcceptedLoss() && !gap.IsMark() {
 			continue

@@ -99,3 +99,15 @@ func TestASiteThatWasPutBackGetsItsMarksAgain(t *testing.T) {
 		s.False(slices.ContainsFunc(site.record.Losses, quorum.Loss.Unsettled))
 	})
 }
+
+func TestARestoreOfSomeDaysMarksAllOfAForgottenDoubt(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newCluster(threeDays...)
+		site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "an operator accepted their loss", Accepted: true}}}
+		site.mustBackUp()
+		site.outline.Lost = &[]backup.Region{}
+		_, err := backup.Restore(t.Context(), s.place, site, backup.Request{MaxTime: (firstDay + 2).End()}, func(int64) {})
+		s.NoError(err)
+		s.True(slices.ContainsFunc(site.record.Losses, quorum.Loss.Unsettled))
+	})
+}

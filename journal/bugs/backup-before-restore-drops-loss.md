@@ -6,5 +6,5 @@
 - **Fix.** A manifest carries the losses of the one before it that the cluster lacks, until their days are purged or their writes turn up. Every restore marks those, and one into the same cluster also renews the marks that it lacks.
 - **A bug in that fix,** from the same test. A restore with `--to` marked only a doubt's rows, and the next backup took its groups and limits for settled. Such a restore marks those too: `TestARestoreOfSomeDaysMarksAllOfAForgottenDoubt`.
 - **Cost.** A backup reads one more manifest. Restoring a backup that lists a mark into a cluster that has since lifted it marks those rows again.
-- **Left.** A backup by 0.7.0 hands nothing on. Nor is a gap handed on that is only a mark, or only of rule groups and limits: the cluster may have lifted or settled it, which looks the same. Restore before the next backup to keep those.
+- **Left.** A backup by 0.7.0 hands nothing on. Nor is a gap handed on that is only a mark, or only of rule groups and limits: the cluster may have lifted or settled it, which looks the same in a backup's gaps. `TestKnownABackupAfterAPutBackKeepsALossOfGroups` is expected to fail. The outline's `Lost` has settled losses too, and could tell; that was not tried.
 - **Tests.** `TestBackupsAfterAPutBackKeepTheLossesThatTheSiteForgot` and `TestASiteThatWasPutBackGetsItsMarksAgain`.

@@ -5,8 +5,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
@@ -109,5 +112,21 @@ func TestARestoreOfSomeDaysMarksAllOfAForgottenDoubt(t *testing.T) {
 		_, err := backup.Restore(t.Context(), s.place, site, backup.Request{MaxTime: (firstDay + 2).End()}, func(int64) {})
 		s.NoError(err)
 		s.True(slices.ContainsFunc(site.record.Losses, quorum.Loss.Unsettled))
+	})
+}
+
+func TestKnownABackupAfterAPutBackKeepsALossOfGroups(t *testing.T) {
+	known.Fails(t, "backup-before-restore-drops-marks", "the loss is not marked", func(t *testing.T) {
+		var marks []quorum.Loss
+		play(t, func(s *scene) {
+			site, day := s.newCluster(threeDays...), extent.LastingDay
+			gap := query.Gap{Shard: extent.All, MinTime: day.Start(), MaxTime: day.End(), Cause: "an operator accepted their loss", Accepted: true}
+			site.doubts = []query.Lack{{Gap: gap, Writes: writeOf(day)}}
+			site.mustBackUp()
+			site.doubts, site.outline.Lost = nil, &[]backup.Region{}
+			site.mustRestore(site.mustBackUp())
+			marks = site.record.Losses
+		})
+		require.NotEmpty(t, marks, "the loss is not marked")
 	})
 }

@@ -203,6 +203,26 @@ func TestASeriesThatEndedBeforeAnOutageIsNotWaitedFor(t *testing.T) {
 	})
 }
 
+func TestAlertsWaitForAHeldRecordingThroughItsTakeover(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.gauge("up", 1)
+		q.load(seenGroup)
+		q.Sleep(20 * time.Second)
+		for i := range 6 {
+			q.load(`{name: a%d, interval: 2s, rules: [{alert: Unrecorded, expr: 'absent_over_time(seen[20s])'}]}`, i)
+		}
+		q.Sleep(10 * time.Second)
+		stopped := q.World.Now()
+		q.delivered = func() time.Time { return stopped }
+		q.down(takeover, q.Hosts...)
+		q.Sleep(90 * time.Second)
+		q.downInTurn()
+		q.Sleep(90 * time.Second)
+		q.Empty(q.notices)
+		q.Empty(q.stateOf("a0").Rules[0].Error)
+	})
+}
+
 func TestASenderThatNeverReturnsDelaysOnlyRecordingsAndTheirReaders(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		q.gauge("up", 1)

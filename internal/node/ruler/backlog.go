@@ -24,6 +24,8 @@ const (
 	lagSlack = 10 * time.Second
 	// maxProbedMetrics bounds those of one selector that are looked at.
 	maxProbedMetrics = 64
+	// heldGrace is how long a source that has waited may take to change hands, or to make up its slots.
+	heldGrace = 30 * time.Second
 	// probeEvery is how often a rule looks.
 	probeEvery = 2 * time.Second
 )
@@ -40,6 +42,8 @@ type backlog struct {
 	reached, moved int64
 	// lag is how far that lay behind when it last looked, and usual how far before the outage.
 	looked, lag, usual int64
+	// heldAt is when a source of an alerting rule was last seen to wait.
+	heldAt int64
 	// least is the shortest lag so far, and gained is when that last fell.
 	least, gained int64
 	caughtUp      bool
@@ -56,7 +60,11 @@ func (g *group) holdsBack(ctx context.Context, i int, slot int64) bool {
 	if r.alerting != nil {
 		return now < wait.end()+makeUpSpan.Milliseconds() && g.sourcesAreHeld(ctx, i, wait, now)
 	}
-	return now < r.backlog.holdsUntil(wait) && g.hasYetToArrive(ctx, r, slot, now)
+	if now >= r.backlog.holdsUntil(wait) {
+		return false
+	}
+	_, upgraded := g.r.pledgePartners(g) // the alerts of a node of 0.7.0 would take the wait for an absence
+	return upgraded && g.hasYetToArrive(ctx, r, slot, now)
 }
 
 // awaitsBacklog is holdsBack for a slot that was missed. That waits for as long as the slowest sender keeps coming.
@@ -172,7 +180,7 @@ func (g *group) inputsAt(ctx context.Context, r *rule, at int64) (selectors []st
 	return selectors, nil
 }
 
-// sourcesAreHeld reports whether an alerting rule reads another group's recording that has yet to resume. Unless that is known, it goes on.
+// sourcesAreHeld reports whether an alerting rule reads another group's recording that has yet to resume.
 func (g *group) sourcesAreHeld(ctx context.Context, i int, wait catchUp, now int64) bool {
 	b := &g.rules[i].backlog
 	if b.began != wait.Began {
@@ -184,7 +192,16 @@ func (g *group) sourcesAreHeld(ctx context.Context, i int, wait catchUp, now int
 	ctx, cancel := g.r.rt.WithTimeout(ctx, firstWithin)
 	defer cancel()
 	m := g.newPayment(0)
-	sources, _ := m.askSources(ctx, i)
-	b.looked, b.caughtUp = now, !slices.ContainsFunc(sources, func(s source) bool { return m.standings[s].held })
+	sources, _ := m.askSources(ctx, i) // awaitSources gives the error
+	switch {
+	case slices.ContainsFunc(sources, func(s source) bool { return m.standings[s].held }):
+		b.heldAt = now
+	case b.heldAt == 0 && len(sources) > 0 && now < wait.From+maxBlocked.Milliseconds(): // it may have been, just before
+		b.heldAt = now
+		fallthrough
+	default:
+		b.caughtUp = now-b.heldAt > heldGrace.Milliseconds() || m.awaitSources(ctx, i, now-retryEvery.Milliseconds()) == nil
+	}
+	b.looked = now
 	return !b.caughtUp
 }

@@ -13,3 +13,5 @@
 **Test.** `TestAnOutagesRecordingsWaitForASlowSender`, `TestRecordingsWaitForAsLongAsASenderGains` and `TestASenderThatNeverReturnsDelaysOnlyRecordingsAndTheirReaders`.
 
 **What no fix can do.** A sender that has gone for good leaves the same rows as one that has yet to retry. Any rule that ever resumes is therefore short for some sender. Past the four minutes, a rule waits only while the slowest series keeps gaining, and at most for the hour that can be made up.
+
+**Still open.** Series that get rows at random times look the same. In one recorded run with such series, one group of nine had yet to resume 35 s after the last fault, probably for that reason. That is `silent-series-delays-alerts`. Going by the median series would end it, but would wait for no sender that has under half of them.

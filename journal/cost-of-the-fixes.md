@@ -87,4 +87,12 @@ The p99s rest on only 100 writes and 400 queries. The time of the heal itself wa
 | p99 of writes while healing, in ms | 5.3, 3.3, 5.3 | 10.7, 5.0, 6.9 |
 | p99 of queries while healing, in ms | 4.2, 3.7, 4.2 | 6.7, 3.7, 5.2 |
 
+Plain `stemma bench heal` then ran in two sets of three alternating runs, on a host that others kept busy. Each served every request, and proved every row.
+The p99s swung tenfold or more with the host's load on both builds, so they show nothing.
+
+| Figure | dc5bc7ff | 21342ee4 | dc5bc7ff, later | 35676615 |
+|---|---|---|---|---|
+| The heal, in seconds | 0.36, 0.30, 0.37 | 0.28, 0.19, 0.46 | 0.57, 0.42, 0.87 | 0.43, 0.75, 0.83 |
+| Thousand rows for a CPU-second | 618, 680, 474 | 510, 664, 487 | 437, 534, 327 | 511, 383, 273 |
+
 [Queries](paying-as-a-query-goes.md) and [imports](checking-an-import.md) have their own figures.

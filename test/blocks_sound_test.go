@@ -24,6 +24,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/blocks"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
@@ -94,6 +95,25 @@ func TestAnImportedStaleMarkerDoesNotEndTheSeriesThatIsJoinedToItsOwn(t *testing
 	found, err := f.d.Client.Query(f.ctx, f.victim.URL, "default", "m", at.Add(time.Second).UnixMilli())
 	f.must(err)
 	require.Len(t, found, 1)
+}
+
+func TestAStaleMarkerInTheNextBlockDoesNotEndAJoinedSeries(t *testing.T) {
+	known.Fails(t, "marker-across-blocks", "the series is absent", func(t *testing.T) {
+		f, dir, at := start(t, harness.Config{}, oneTenant), t.TempDir(), time.Now().Add(-time.Hour)
+		writeBlock(t, dir, func(a storage.Appender) {
+			oneRowEach(f, at.Add(-time.Minute), "")(a)
+			oneRowEach(f, at.Add(-5*time.Second), "prod")(a)
+		})
+		writeBlock(t, dir, func(a storage.Appender) {
+			_, err := a.Append(0, labels.FromStrings("__name__", "m"), at.UnixMilli(), math.Float64frombits(value.StaleNaN))
+			f.must(err)
+			oneRowEach(f, at.Add(55*time.Second), "prod")(a)
+		})
+		require.Equal(t, 2, f.importBlocks(dir, "--label=cluster=prod").Imported)
+		found, err := f.d.Client.Query(f.ctx, f.victim.URL, "default", "m", at.Add(time.Second).UnixMilli())
+		f.must(err)
+		require.Len(t, found, 1, "the series is absent")
+	})
 }
 
 func TestAnImportGivesEveryDirectoryAVerdict(t *testing.T) {

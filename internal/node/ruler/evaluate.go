@@ -76,6 +76,8 @@ func (g *group) evaluate(ctx context.Context, slot int64) {
 			p.results[i] = result{outcome: outcome{began: began}, series: r.series, saved: true, inherited: true}
 			if r.failedThen {
 				p.results[i].err = errFailedElsewhere
+			} else if r.untold {
+				p.results[i].began = time.Time{} // so its health is unknown
 			}
 			g.notify(r, false)
 			continue

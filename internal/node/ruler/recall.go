@@ -69,6 +69,7 @@ func (g *group) recall(ctx context.Context) error {
 		if r.failedThen = known.Finished == g.inherited && failed.Bit(i) == 1; r.failedThen && len(r.readsAhead) == 0 && !own.wroteAt(g.rowTime(g.inherited)) {
 			r.done = 0
 		}
+		r.untold = known.Finished != g.inherited && !own.wroteAt(g.rowTime(g.inherited))
 		if ran = max(ran, own.slot()); r.alerting != nil {
 			own.restoreAlerts(ctx)
 		} else {

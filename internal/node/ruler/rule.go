@@ -44,6 +44,8 @@ type rule struct {
 	done    int64
 	outage  outage
 	backlog backlog
+	// untold says that nothing shows whether it failed at that slot, or had an empty answer.
+	untold bool
 	// failedThen says that it failed at that slot, and limited is the last at which one of its tenant's limits has refused it.
 	failedThen bool
 	limited    int64

@@ -24,7 +24,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/blocks"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
@@ -97,23 +96,45 @@ func TestAnImportedStaleMarkerDoesNotEndTheSeriesThatIsJoinedToItsOwn(t *testing
 	require.Len(t, found, 1)
 }
 
-func TestAStaleMarkerInTheNextBlockDoesNotEndAJoinedSeries(t *testing.T) {
-	known.Fails(t, "marker-across-blocks", "the series is absent", func(t *testing.T) {
-		f, dir, at := start(t, harness.Config{}, oneTenant), t.TempDir(), time.Now().Add(-time.Hour)
-		writeBlock(t, dir, func(a storage.Appender) {
-			oneRowEach(f, at.Add(-time.Minute), "")(a)
-			oneRowEach(f, at.Add(-5*time.Second), "prod")(a)
-		})
-		writeBlock(t, dir, func(a storage.Appender) {
-			_, err := a.Append(0, labels.FromStrings("__name__", "m"), at.UnixMilli(), math.Float64frombits(value.StaleNaN))
-			f.must(err)
-			oneRowEach(f, at.Add(55*time.Second), "prod")(a)
-		})
-		require.Equal(t, 2, f.importBlocks(dir, "--label=cluster=prod").Imported)
-		found, err := f.d.Client.Query(f.ctx, f.victim.URL, "default", "m", at.Add(time.Second).UnixMilli())
+func TestAStaleMarkerInAnotherBlockDoesNotEndAJoinedSeries(t *testing.T) {
+	f, at := start(t, harness.Config{}, oneTenant), time.Now().Add(-time.Hour).Truncate(time.Second)
+	marker := func(a storage.Appender) {
+		_, err := a.Append(0, labels.FromStrings("__name__", "m"), at.UnixMilli(), math.Float64frombits(value.StaleNaN))
 		f.must(err)
-		require.Len(t, found, 1, "the series is absent")
-	})
+	}
+	row := func(after time.Duration, cluster string) func(storage.Appender) {
+		return oneRowEach(f, at.Add(after), cluster)
+	}
+	last, first, second := row(-time.Minute, ""), row(-5*time.Second, "prod"), row(55*time.Second, "prod")
+	between := at.Add(-2 * time.Second).Format(time.RFC3339)
+	type block = []func(storage.Appender)
+	for name, c := range map[string]struct {
+		blocks []block
+		// runs has a flag for each run of the import.
+		runs []string
+		want int
+	}{
+		"next-block":  {[]block{{last, first}, {marker, second}}, []string{"--concurrency=4"}, 1},
+		"marker-only": {[]block{{last, first}, {marker}}, []string{"--concurrency=1"}, 1},
+		"shards":      {[]block{{last, marker}, {first, second}}, []string{"--concurrency=4"}, 1},
+		"two-runs":    {[]block{{last, first}, {marker, second}}, []string{"--from=" + between, "--to=" + between}, 1},
+		"really-ends": {[]block{{row(-2*time.Minute, "prod"), last}, {marker, second}}, []string{"--concurrency=4"}, 0},
+	} {
+		dir := t.TempDir()
+		for _, rows := range c.blocks {
+			writeBlock(t, dir, func(a storage.Appender) {
+				for _, add := range rows {
+					add(a)
+				}
+			})
+		}
+		for _, flag := range c.runs {
+			require.Empty(t, f.importBlocks(dir, "--label=cluster=prod", "--tenant="+name, flag).Failures, name)
+		}
+		found, err := f.d.Client.Query(f.ctx, f.victim.URL, name, "m", at.Add(time.Second).UnixMilli())
+		f.must(err)
+		require.Len(t, found, c.want, name)
+	}
 }
 
 func TestAnImportGivesEveryDirectoryAVerdict(t *testing.T) {

@@ -191,16 +191,21 @@ func (r *run) importBlock(ctx context.Context, s *span, b *block, stored tally) 
 		if err := from.check(ctx); err != nil {
 			return err
 		}
-		if want, err = from.survey(ctx, s); err != nil {
+		if want, err = from.survey(ctx, s.times); err != nil {
 			return err
 		}
+		joined, err := s.admit(from, want.origins)
+		if err != nil {
+			return err
+		}
+		b.dropOvertakenMarkers(want, s.previews)
 		held, err := r.held(ctx, s, from, want, stored)
 		if err != nil {
 			return err
 		}
 		sent, err := r.send(ctx, s, from, held)
 		r.note(func(report *Report) {
-			if report.Joined += want.joined; err == nil {
+			if report.Joined += joined; err == nil {
 				report.Saved += want.total().rows - sent
 			}
 		})

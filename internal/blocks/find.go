@@ -56,8 +56,8 @@ type block struct {
 	err    error
 	// doubtful says that only meta.json speaks for passing it over.
 	doubtful bool
-	// overtaken has the time of each stale marker that a survey has left out.
-	overtaken map[storage.SeriesRef]int64
+	// overtaken has the time of each stale marker that is left out.
+	overtaken map[storage.SeriesRef][]int64
 }
 
 func (b *block) name() string { return cmp.Or(b.dir, ".") }

@@ -14,8 +14,8 @@ type origin struct {
 	source [2]seriesID
 	ref    storage.SeriesRef
 	times  interval
-	// last is the time of its last row, which may be a marker.
-	last int64
+	// markers are the times of its stale markers before and after those.
+	markers []int64
 }
 
 // origins has the series of some blocks that each series of the cluster is made of.
@@ -88,7 +88,7 @@ func (r *reader) refuseMixing(ref storage.SeriesRef) error {
 func (s *span) end() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.ended = true
+	s.ended, s.previews = true, nil
 	for _, near := range s.near {
 		needed := false
 		for _, other := range near.near {
@@ -106,7 +106,10 @@ func (r *run) passOver(ctx context.Context, s *span) {
 	s.recall = sync.OnceValue(func() error {
 		for _, b := range s.blocks {
 			err := b.read(ctx, r.Source, func(from *reader) error {
-				_, err := from.survey(ctx, s)
+				c, err := from.survey(ctx, s.times)
+				if err == nil {
+					_, err = s.admit(from, c.origins)
+				}
 				return err
 			})
 			if err != nil {

@@ -15,6 +15,8 @@ type span struct {
 	blocks []*block
 	// times are those that are imported.
 	times interval
+	// previews are those that bear on its stale markers.
+	previews []preview
 	neighbourhood
 }
 
@@ -37,10 +39,10 @@ func (r *run) plan(ctx context.Context, found []*block) ([]*span, error) {
 	}
 	names := slices.Sorted(maps.Keys(byTenant))
 	ofTenants := make([][]*span, len(names))
-	err := inParallel(ctx, listingsAtOnce, len(names), func(ctx context.Context, i int) error {
-		switch kept, err := r.retention(ctx, names[i]); {
+	err := inParallel(ctx, listingsAtOnce, len(names), func(asking context.Context, i int) error {
+		switch kept, err := r.retention(asking, names[i]); {
 		case err == nil:
-			ofTenants[i] = r.spansOf(kept, byTenant[names[i]])
+			ofTenants[i] = r.spansOf(ctx, kept, byTenant[names[i]])
 		case statusOf(err) == http.StatusForbidden: // it is deleted, or is not the token's
 			for _, b := range byTenant[names[i]] {
 				b.err = err
@@ -65,7 +67,8 @@ func (r *run) plan(ctx context.Context, found []*block) ([]*span, error) {
 	return spans, err
 }
 
-func (r *run) spansOf(kept retention, blocks []*block) (spans []*span) {
+func (r *run) spansOf(ctx context.Context, kept retention, blocks []*block) (spans []*span) {
+	previews := r.previews(ctx, blocks)
 	asked, wanted := interval{Mint: r.From, Maxt: r.To}, interval{Mint: max(r.From, kept.Oldest), Maxt: r.To}
 	blocks = slices.DeleteFunc(blocks, func(b *block) bool {
 		if overlap(b.times(), wanted) {
@@ -87,6 +90,9 @@ func (r *run) spansOf(kept retention, blocks []*block) (spans []*span) {
 		default:
 			byRange[times].blocks = append(byRange[times].blocks, b)
 		}
+	}
+	for _, s := range spans {
+		s.previews = bearingOn(s.times, previews)
 	}
 	introduce(spans)
 	return spans

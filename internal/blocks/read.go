@@ -91,8 +91,8 @@ func (r *reader) series(ref storage.SeriesRef) (s series, err error) {
 	}
 	s.ref, s.own = ref, own.Labels()
 	s.labels = r.labelling.apply(s.own)
-	if at, ok := r.overtaken[ref]; ok {
-		s.deleted = []stretch{{interval: interval{Mint: at, Maxt: at}}}
+	for _, at := range r.overtaken[ref] {
+		s.deleted = append(s.deleted, stretch{interval: interval{Mint: at, Maxt: at}})
 	}
 	deleted, err := r.stones.Get(ref)
 	for _, times := range deleted {

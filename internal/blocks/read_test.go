@@ -32,9 +32,7 @@ func TestARepeatedChunkIsSoundAndCountsOnce(t *testing.T) {
 	require.NoError(t, b.read(t.Context(), r.Source, func(from *reader) error {
 		from.index = repeating{from.index}
 		require.NoError(t, from.check(t.Context()))
-		whole := &span{times: b.times()}
-		introduce([]*span{whole})
-		want, err := from.survey(t.Context(), whole)
+		want, err := from.survey(t.Context(), b.times())
 		require.EqualValues(t, 900, want.total().rows)
 		require.NoError(t, err)
 		err = from.eachSeries(t.Context(), func(s series) error { return requireOneBitForEachRow(t, from, s) })

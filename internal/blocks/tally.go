@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
-	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/zeebo/xxh3"
 
@@ -95,47 +94,28 @@ func (t tally) total() (all digest) {
 type contents struct {
 	tally
 	origins origins
-	// joined counts the series that continue another under the same labels.
-	joined int
 }
 
-// survey reads the rows within a span's time, and has the span admit their series.
-func (r *reader) survey(ctx context.Context, in *span) (c contents, err error) {
+// survey reads the rows within some times.
+func (r *reader) survey(ctx context.Context, within interval) (contents, error) {
 	c, server := contents{tally: tally{}, origins: origins{}}, idOf(r.labelling.source)
-	err = r.eachSeries(ctx, func(s series) error {
+	return c, r.eachSeries(ctx, func(s series) error {
 		var d digest
+		var markers []int64
 		o := origin{source: [2]seriesID{idOf(s.own), server}, ref: s.ref, times: interval{Mint: math.MaxInt64}}
-		err := r.eachRow(s, in.times, nil, func(kind chunkenc.ValueType, it chunkenc.Iterator) error {
+		err := r.eachRow(s, within, nil, func(kind chunkenc.ValueType, it chunkenc.Iterator) error {
 			t, row := it.AtT(), identifyRead(kind, it)
-			if d = d.plus(digest{1, row}); row != identify(t, value.StaleNaN, nil) {
+			if d = d.plus(digest{1, row}); row == identify(t, value.StaleNaN, nil) {
+				markers = append(markers, t)
+			} else {
 				o.times = interval{Mint: min(o.times.Mint, t), Maxt: t}
 			}
-			o.last = t
 			return nil
 		})
+		o.markers = append(o.markers, slices.DeleteFunc(markers, o.times.InBounds)...)
 		if id := idOf(s.labels); d.rows > 0 {
 			c.tally[id], c.origins[id] = c.tally[id].plus(d), append(c.origins[id], o)
 		}
 		return err
 	})
-	if err == nil {
-		c.joined, err = in.admit(r, c.origins)
-		r.dropOvertakenMarkers(c)
-	}
-	return c, err
-}
-
-// dropOvertakenMarkers leaves out a series' last stale marker if one that is joined to it has begun by then, and would be ended too.
-func (b *block) dropOvertakenMarkers(c contents) {
-	if b.overtaken == nil {
-		b.overtaken = map[storage.SeriesRef]int64{}
-	}
-	for id, joined := range c.origins {
-		for _, o := range joined {
-			overtakes := func(next origin) bool { return o.times.Maxt < next.times.Maxt && next.times.Mint <= o.last }
-			if o.last != o.times.Maxt && slices.ContainsFunc(joined, overtakes) {
-				b.overtaken[o.ref], c.tally[id] = o.last, c.tally[id].plus(digest{-1, -identify(o.last, value.StaleNaN, nil)})
-			}
-		}
-	}
 }

@@ -54,9 +54,9 @@ func (goRuntime) GiveWay(patience time.Duration) {
 	slice, processors := Slice, int64(runtime.GOMAXPROCS(0))
 	if _, all := t.count(); all < processors {
 		// Other processes may keep the core for longer than the patience. The next slice makes up for that.
-		slice = min(max(Slice, scale(Slice, stepAside(), patience)), longestSlice)
+		slice = min(max(Slice, scale(Slice, stepAside(processors), patience)), longestSlice)
 	} else {
-		yieldCore()
+		yieldCore(processors)
 		if over < longestStep {
 			patience += scale(patience, min(over, mostOwed), Slice)
 		}
@@ -74,17 +74,27 @@ func scale[N ~int64](d time.Duration, times, per N) time.Duration {
 
 // stepAside is enough while a processor is idle. It wakes that, since nothing else may be watching the network.
 // It returns how long it took.
-func stepAside() time.Duration {
+func stepAside(processors int64) time.Duration {
 	began := nanotime()
 	runtime.Gosched()
-	yieldCore()
+	yieldCore(processors)
 	return time.Duration(nanotime() - began)
 }
 
+// yielding counts the tasks in yieldCore.
+var yielding atomic.Int64
+
 // yieldCore lets in any thread that the kernel has queued behind this one, such as the log's when its fsync has ended.
-func yieldCore() {
-	_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // it cannot fail
+// On a busy machine that takes long, and Go starts another thread for the next task meanwhile. So only one yields for each processor.
+func yieldCore(processors int64) {
+	defer yielding.Add(-1)
+	if yielding.Add(1) <= processors {
+		schedYield()
+	}
 }
+
+// schedYield cannot fail. Only a test replaces it.
+var schedYield = func() { _, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
 
 // count returns how many tasks wait for a processor, and how many have or want one.
 func (t *turn) count() (ready, all int64) {

@@ -18,6 +18,8 @@ const (
 	// Once it has its seats, it calls every node within greetSpread, at most maxGreetGap apart.
 	// Seats return to one node after another, so a zone's handshakes do not come all at once.
 	greetSpread, maxGreetGap = 4 * time.Second, 50 * time.Millisecond
+	// maxGreeted is the most other nodes with which it does that. A zone's greetings grow with the square of the fleet.
+	maxGreeted = 512
 	// greetTimeout outlasts a dial that began while the node was cut off.
 	greetTimeout = 4 * time.Second
 	// maxRejoin is the longest that it stays unready for want of its seats or rows. It looks every rejoinLook.
@@ -80,6 +82,9 @@ func (m *Monitor) greet(ctx context.Context) {
 	calls := sched.NewGroup(m.rt)
 	defer calls.Wait()
 	others := new(ring).of(m.cfg.Nodes(), m.cfg.Endpoint.Self())
+	if len(others) > maxGreeted {
+		return
+	}
 	for _, n := range others {
 		if !sched.Sleep(ctx, m.rt, min(greetSpread/time.Duration(len(others)), maxGreetGap)) || m.cfg.Endpoint.Congestion() > 1 {
 			return

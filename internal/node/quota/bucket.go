@@ -9,6 +9,9 @@ import (
 // defaultBurstSeconds is the burst of a tenant that has only a rate.
 const defaultBurstSeconds = 10
 
+// longestRequest is more than the times that requests bring can differ, unless the clock was wrong. Beyond 2157 a time has no monotonic reading.
+const longestRequest = time.Hour
+
 // Bucket is a token bucket that may run into debt. A request of any size is
 // thus let in sooner or later, and the rate still holds on average.
 type Bucket struct {
@@ -23,6 +26,9 @@ type Bucket struct {
 // advance refills the bucket until now, when these limits hold. Lower ones leave it as full, and
 // any debt as long, as it was: rows that were sent within the old limits are no debt under the new.
 func (b *Bucket) advance(now time.Time, rate, burst float64) {
+	if b.updated.Sub(now) > longestRequest {
+		b.updated = now
+	}
 	if now.Before(b.updated) {
 		return // a request that began earlier, perhaps under earlier limits
 	}

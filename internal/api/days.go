@@ -13,22 +13,24 @@ import (
 const daysAtOnce = 256
 
 // writeByDays writes a batch one span of days after another. The first has had its turn and its checks, and each other has its own.
-func (s *server) writeByDays(q *request, batch *rows.Batch) error {
+// It returns how many rows are certainly saved.
+func (s *server) writeByDays(q *request, batch *rows.Batch) (saved int, _ error) {
 	for i, span := range cutByDays(batch) {
 		if i > 0 {
 			q.endTurn()
 			if err := s.insistOnTurn(q, span.Len()); err != nil {
-				return err
+				return saved, err
 			}
 			if err := cmp.Or(s.checkRevoked(q.Request), s.checkBatch(q, span)); err != nil {
-				return err
+				return saved, err
 			}
 		}
 		if err := s.write(q.writeContext(), span); err != nil {
-			return err
+			return saved, err
 		}
+		saved += span.Len()
 	}
-	return nil
+	return saved, nil
 }
 
 // cutByDays returns the rows in spans of daysAtOnce, the oldest first.

@@ -232,8 +232,8 @@ func (s *server) save(q *request) error {
 		return err
 	}
 	defer q.endTurn()
-	if err := s.writeByDays(q, batch); err != nil {
-		q.quota.ReturnRows(q.Context(), batch.Len())
+	if saved, err := s.writeByDays(q, batch); err != nil {
+		q.quota.ReturnRows(q.Context(), batch.Len()-saved)
 		return unavailable("the rows may not be saved, and can safely be sent again: %v", err)
 	}
 	if err := s.checkRule(q.lease.tenant, batch); err != nil {

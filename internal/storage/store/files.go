@@ -188,7 +188,7 @@ func (p *Part) outline(ctx context.Context, how access) (*part.Outline, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p.store.cache.Outline(p.file.name(), p.store.readerOf(ctx, object, how), p.Size)
+	return p.store.cache.Outline(p.file.name(), p.untilLeft(ctx, p.store.readerOf(ctx, object, how)), p.Size)
 }
 
 // access is a way to read a file.

@@ -20,6 +20,8 @@ type readers struct {
 	// uses counts the calls of open, to find the file used least recently.
 	uses    uint64
 	tooMany atomic.Bool
+	// leftBytes is the memory of the reads that their queries have left behind.
+	leftBytes atomic.Int64
 }
 
 // open returns the part's file, which all its readers share.

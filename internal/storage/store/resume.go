@@ -17,5 +17,5 @@ func (p *Part) Resume(ctx context.Context, earlier *part.Outline, sparse bool) (
 	if sparse {
 		how = disk.Exact
 	}
-	return earlier.On(p.store.readerOf(ctx, object, how)), nil
+	return earlier.On(p.untilLeft(ctx, p.store.readerOf(ctx, object, how))), nil
 }

@@ -162,7 +162,7 @@ func (c LimitsChange) values() url.Values {
 
 // Limits returns the defaults and the limits of the named tenants, or with no names of all that have any.
 func (c *Client) Limits(ctx context.Context, names ...string) (Limits, error) {
-	return call[Limits](ctx, c, http.MethodGet, "tenants/limits", url.Values{"tenant": names})
+	return getByNames(ctx, c, "tenants/limits", names, func(all *Limits, more Limits) { maps.Copy(all.Tenants, more.Tenants) })
 }
 
 // SetLimits changes limits for the whole cluster.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -112,7 +113,32 @@ func parseRetention(text string) (time.Duration, error) {
 
 // Tenants returns the usage and the rules of the named tenants, or with no names of all.
 func (c *Client) Tenants(ctx context.Context, names ...string) (Tenants, error) {
-	return call[Tenants](ctx, c, http.MethodGet, "tenants", url.Values{"tenant": names})
+	return getByNames(ctx, c, "tenants", names, func(all *Tenants, more Tenants) {
+		all.Tenants, all.Uncounted = append(all.Tenants, more.Tenants...), append(all.Uncounted, more.Uncounted...)
+		slices.Sort(all.Uncounted)
+		all.Uncounted = slices.Compact(all.Uncounted)
+	})
+}
+
+// namesPerURL is how many of the longest names fit in a URL.
+const namesPerURL = 500
+
+// getByNames asks about any number of tenants, in order, and joins the replies.
+func getByNames[Reply any](ctx context.Context, c *Client, path string, names []string, join func(all *Reply, more Reply)) (Reply, error) {
+	names = sortedSet(names)
+	first := min(len(names), namesPerURL)
+	all, err := call[Reply](ctx, c, http.MethodGet, path, url.Values{"tenant": names[:first]})
+	if err != nil {
+		return all, err
+	}
+	for some := range slices.Chunk(names[first:], namesPerURL) {
+		more, err := call[Reply](ctx, c, http.MethodGet, path, url.Values{"tenant": some})
+		if err != nil {
+			return more, err
+		}
+		join(&all, more)
+	}
+	return all, nil
 }
 
 // DeleteTenant deletes a tenant, or undoes that.

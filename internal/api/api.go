@@ -132,8 +132,8 @@ func New(cfg Config) http.Handler {
 	route(sameOrigin(s.allow(creds.Rules, cfg.Rules)), "/prometheus/config/v1/")
 	route(sameOrigin(s.allow(creds.Admin, cfg.Admin)), "/admin/", "/{$}")
 	// The steps that move rows are not an admin's. A restore asks as a backup does, and gives as a salvage does.
-	route(sameOrigin(s.allow(creds.Backup, cfg.Admin)), "/admin/v1/backup/survey", "/admin/v1/backup/read")
-	route(sameOrigin(s.allow(creds.Backup, cfg.Admin, creds.Restore)), "/admin/v1/backup/outline")
+	route(sameOrigin(s.allow(creds.Backup, cfg.Admin)), "/admin/v1/backup/read")
+	route(sameOrigin(s.allow(creds.Backup, cfg.Admin, creds.Restore)), "/admin/v1/backup/outline", "/admin/v1/backup/survey")
 	route(sameOrigin(s.allow(creds.Restore, cfg.Admin)), "/admin/v1/backup/")
 	route(sameOrigin(s.allow(creds.Restore, cfg.Admin, creds.Salvage)), "/admin/v1/salvage/compare", "/admin/v1/salvage/give")
 	route(sameOrigin(s.allow(creds.Salvage, cfg.Admin)), "/admin/v1/salvage/")

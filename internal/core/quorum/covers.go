@@ -51,6 +51,14 @@ func (l Loss) Unsettled() bool {
 	return l.CoversLasting() && !l.Settled && !coming && !back
 }
 
+// RecordedAt returns At, or 0 while control has yet to learn the time.
+func (l Loss) RecordedAt() int64 {
+	if l.At >= Lasting.MinTime {
+		return 0
+	}
+	return l.At
+}
+
 // LastDay returns the day with whose purge the loss expires.
 func (l Loss) LastDay() extent.Day {
 	if l.Extent.IsEmpty() {

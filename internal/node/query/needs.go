@@ -24,8 +24,9 @@ type Needs struct {
 type Lack struct {
 	Gap
 	Writes extent.Extent
-	// Settled is that of the quorum.Loss.
-	Settled bool `cbor:",omitempty"`
+	// Settled and RecordedAt are those of the quorum.Loss.
+	Settled    bool  `cbor:",omitempty"`
+	RecordedAt int64 `cbor:",omitempty"`
 }
 
 // Need is some writes of one day, on the keys of one shard and, if the day is closed, one shelf.
@@ -105,7 +106,7 @@ func (s *shardRead) recordedLacks() (lacks []Lack) {
 			lack := Lack{Gap: gap}
 			for _, loss := range losses {
 				lack.Writes, lack.Accepted = loss.Extent.ClipTo(s.keys), !loss.IsMark() || !loss.Unrestored.Pending
-				lack.Settled = loss.Settled
+				lack.Settled, lack.RecordedAt = loss.Settled, loss.RecordedAt()
 			}
 			lacks = append(lacks, lack)
 		}

@@ -31,8 +31,10 @@ type Draft struct {
 	supersedes string
 	// unread has the last copies that could not be read.
 	unread []File
-	// losses are those that the last backup of any history hands on.
-	losses []Gap
+	// last is the newest backup of any history. It hands on its losses and the passing gaps, unless they are among the lost (forgotten.go).
+	last    *Manifest
+	passing []Gap
+	lost    []Region
 	// faulty has the writes of its files that cannot be used (stranded.go).
 	faulty []Gap
 
@@ -60,7 +62,7 @@ func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, lines Lines,
 	id := newID(at, p.Runtime.Uint64(), max(l.current(), least, firstHistory))
 	d := &Draft{place: p, purges: tableOf(lines.Purges)}
 	d.manifest = Manifest{ID: id, Cluster: cluster, Began: began.UnixMilli(), Horizon: lines.Horizon, PurgeLine: &lines.PurgeLine}
-	d.manifest.Deletions = lines.Deletions
+	d.manifest.Deletions, d.manifest.Tenure = lines.Deletions, lines.Tenure
 	d.manifest.Follows = slices.DeleteFunc(slices.Clone(l.backups), func(id ID) bool { return !l.finished(id) })
 	if _, err := l.of(id.History()).newest(); err != nil && len(d.manifest.Follows) > 0 {
 		d.supersedes = "the cluster lacks a purge that earlier backups record, as after a site is put back"
@@ -75,7 +77,7 @@ func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, lines Lines,
 	if err := d.reuse(ctx, l.of(id.History())); err != nil {
 		return nil, err
 	}
-	if d.losses = last.handedOn(); last.ID.History() == id.History() {
+	if d.last = last; last.ID.History() == id.History() {
 		d.faulty = slices.Concat(last.strandedGaps(), d.listing.mayStrand(last))
 	}
 	return d, p.put(ctx, string(id)+begunSuffix, nil)
@@ -283,7 +285,8 @@ func RootClaim(id lineage.PartID, writes extent.Extent, from string) lineage.Cla
 func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum.Epoch) (Summary, error) {
 	p, m := d.place, &d.manifest
 	m.Gaps, m.Cuts, m.Rules, m.Files = gaps, cuts, rules, append(withoutRedundant(m.Files), d.unread...)
-	m.Purges, m.Forgotten = d.purges.list(), slices.Concat(m.forgotten(d.losses), m.stranded(d.faulty))
+	m.Purges = d.purges.list()
+	m.Forgotten = slices.Concat(m.forgotten(append(d.last.handedOn(), d.passing...), d.lost), m.stranded(d.faulty))
 	ByDay(m.Files) // sorts them
 	encoded, err := m.encode()
 	if err == nil {

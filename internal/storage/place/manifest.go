@@ -58,8 +58,12 @@ type Manifest struct {
 
 	// Deletions are the cluster's when the backup began.
 	Deletions Deletions `json:"deletions,omitempty" cbor:"14,keyasint,omitempty"`
-	// Forgotten has the accepted losses that earlier backups list, and that the cluster has no record of (forgotten.go).
+	// Forgotten has the gaps that earlier backups list, and that the cluster has no record of (forgotten.go).
 	Forgotten []Gap `json:"forgotten,omitempty" cbor:"15,keyasint,omitempty"`
+	// Tenure is that of the cluster's control, if it is known.
+	Tenure uint64 `json:"tenure,omitempty" cbor:"16,keyasint,omitempty"`
+	// Ahead says that the site had been put back, and did not know of some writes that the place has.
+	Ahead bool `json:"ahead,omitempty" cbor:"17,keyasint,omitempty"`
 }
 
 // Cut says that the cluster had deleted a tenant's rows before a time. Files may still have them.
@@ -98,6 +102,8 @@ type Gap struct {
 	Writes extent.Extent `json:"-" cbor:"6,keyasint,omitzero"`
 	// Settled says that an operator had checked the rule groups and limits since the loss.
 	Settled bool `json:"settled,omitempty" cbor:"7,keyasint,omitempty"`
+	// At is when the cluster recorded the loss, in Unix milliseconds, or 0 if that is not known.
+	At int64 `json:"recorded_at,omitempty" cbor:"8,keyasint,omitempty"`
 }
 
 func (m *Manifest) began() time.Time { return time.UnixMilli(m.Began).UTC() }

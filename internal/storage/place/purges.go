@@ -22,6 +22,8 @@ type Lines struct {
 	// Cuts are the tenants' rows that are hidden, and Purges those that nodes erase or are about to.
 	Cuts, Purges []Cut
 	Deletions    Deletions
+	// Tenure is as in a Manifest.
+	Tenure uint64
 }
 
 // From returns the earliest time that a row of the cut's tenant can have. An annex has only its one day.

@@ -78,7 +78,9 @@ type Outline struct {
 	// Tenure is that of control which the node follows. A site that is put back begins another.
 	Tenure uint64
 	// Lost is what the shards' accepted losses cover. It is nil from release 0.7.0.
-	Lost *[]Region `cbor:",omitempty"`
+	Lost *[]place.Region `cbor:",omitempty"`
+	// Restoring says that a restore of one of its own backups has marked rows, and has not ended.
+	Restoring bool `cbor:",omitempty"`
 	// Shards tile all keys.
 	Shards []extent.Range
 	// URLs are those at which clients reach the nodes.

@@ -109,6 +109,13 @@ func create(ctx context.Context, from Cluster, to place.Place, learnt *lessons, 
 	}
 	c := &creation{rt: rt, from: from, to: to, outline: outline, draft: draft, progress: progress, turns: sched.NewSemaphore(rt, slicesAtOnce)}
 	c.learnt = learnt
+	err = draft.FindIfAhead(ctx, func(files []place.File) (bool, error) {
+		surely, perhaps, err := isBehind(ctx, rt, from, outline, files)
+		return surely || perhaps, err // the next backup asks again
+	})
+	if err != nil {
+		return place.Summary{}, err
+	}
 	for {
 		gaps, last, err := c.copyAndConfirm(ctx)
 		if err == nil {
@@ -124,6 +131,9 @@ func create(ctx context.Context, from Cluster, to place.Place, learnt *lessons, 
 		gaps = append(gaps, purged...)
 		draft.NotePurgeLine(last.PurgeLine)
 		draft.NotePurges(last.decidedPurges())
+		if last.Lost != nil {
+			draft.NoteLosses(*last.Lost)
+		}
 		if summary, err := draft.Finish(ctx, gaps, last.Cuts, last.Rules); !errors.Is(err, place.ErrOvertaken) {
 			summary.Unerased = c.unread
 			return summary, err
@@ -213,7 +223,8 @@ func (c *creation) copyShard(ctx context.Context, s *shard, held extent.ByDay) e
 	s.gaps, s.done, s.advanced = nil, !needs.Unvouched, false
 	for _, g := range needs.Gaps {
 		s.gaps = append(s.gaps, place.Gap{
-			Keys: g.Shard, MinTime: g.MinTime, MaxTime: g.MaxTime, Cause: g.Cause, Accepted: g.Accepted, Writes: g.Writes, Settled: g.Settled,
+			Keys: g.Shard, MinTime: g.MinTime, MaxTime: g.MaxTime, Cause: g.Cause, Accepted: g.Accepted,
+			Writes: g.Writes, Settled: g.Settled, At: g.RecordedAt,
 		})
 	}
 	refusals := make([]error, len(cells))
@@ -241,16 +252,20 @@ func (c *creation) copyShard(ctx context.Context, s *shard, held extent.ByDay) e
 // stillOwed returns the needs that the backup must meet. A write that two members no longer know was never saved.
 func (s *shard) stillOwed(needs *query.Needs) []query.Need {
 	if !s.vouched || anyEnded(s.beside, needs.Gaps) {
-		var owed []extent.ByDay
-		for _, cell := range needs.Cells {
-			owed = append(owed, extent.ByDay{}.With(cell.Day, cell.Extent))
-		}
-		s.owed, s.beside, s.vouched = extent.UnionByDay(owed...), needs.Gaps, !needs.Unvouched
+		s.owed, s.beside, s.vouched = writesOf(needs.Cells), needs.Gaps, !needs.Unvouched
 	}
 	for i, cell := range needs.Cells {
 		needs.Cells[i].Extent = cell.Extent.Intersect(s.owed.On(cell.Day))
 	}
 	return needs.Cells
+}
+
+func writesOf(cells []query.Need) extent.ByDay {
+	each := make([]extent.ByDay, len(cells))
+	for i, cell := range cells {
+		each[i] = extent.ByDay{}.With(cell.Day, cell.Extent)
+	}
+	return extent.UnionByDay(each...)
 }
 
 // anyEnded reports whether some earlier gap is not among the present ones.

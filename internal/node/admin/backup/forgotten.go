@@ -4,36 +4,38 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
+	"sync/atomic"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// Region is some keys at some times.
-type Region struct {
-	Keys  extent.Ranges
-	Times extent.Period
-}
-
 // lostIn returns what the accepted losses cover, and the marks of rows that are not to come. It is never nil.
-func lostIn(table quorum.Table) []Region {
-	regions := []Region{}
+// It also reports whether rows of the cluster's own backup are still to come.
+func lostIn(table quorum.Table, own quorum.ClusterID) (_ *[]place.Region, restoring bool) {
+	regions := []place.Region{}
 	for _, rec := range table {
 		for _, loss := range rec.Losses {
 			keys := keysOf(loss.Extent, rec.Keys)
+			var of place.ID
+			if loss.IsMark() && loss.Unrestored.Restore.Source == own {
+				of, restoring = place.ID(loss.Unrestored.Restore.Backup), restoring || loss.Unrestored.Pending
+			}
 			if loss.IsMark() && (loss.Unrestored.Pending || len(loss.Unrestored.Keys) == 0) {
 				continue
 			} else if loss.IsMark() {
 				keys = extent.Ranges{loss.Unrestored.Keys.Hull()} // as in its gap
 			}
 			for _, times := range loss.Covers() {
-				regions = append(regions, Region{keys, times})
+				regions = append(regions, place.Region{Keys: keys, Times: times, At: loss.RecordedAt(), Backup: of})
 			}
 		}
 	}
-	return regions
+	return &regions, restoring
 }
 
 // keysOf returns those of some lost writes, or all of their shard's if the writes are not known.
@@ -44,19 +46,17 @@ func keysOf(writes extent.Extent, shard extent.Range) extent.Ranges {
 	return writes.Keys()
 }
 
-// markForgotten marks the losses that the backup's own cluster had accepted, and has forgotten by being put back.
-func (r *restoration) markForgotten(ctx context.Context) error {
-	if r.target.Lost == nil {
-		return nil
-	}
+// forgottenMarks returns marks for the losses that the backup's own cluster had recorded, and has forgotten by being put back.
+// Unless it is behind, a mark that it lacks has been lifted.
+func (r *restoration) forgottenMarks() []quorum.Loss {
 	m, why := r.newMarker(), fmt.Sprintf("backup %s lists their loss", r.manifest.ID)
 	m.maxTime = math.MaxInt64 // the next backup takes a doubt for settled if only its rows are marked
 	for _, gap := range r.manifest.Gaps {
-		if !gap.IsAcceptedLoss() && !gap.IsMark() {
+		if !gap.IsAcceptedLoss() && (!gap.IsMark() || !r.behind) {
 			continue
 		}
 		u := quorum.Unrestored{Keys: keysOf(gap.Writes, gap.Keys)}
-		for _, p := range r.timesOf(gap, math.MinInt64) {
+		for _, p := range r.manifest.TimesOf(gap, math.MinInt64) {
 			for _, mark := range m.mark(u, p.MinTime, p.MaxTime, why) {
 				marks := []quorum.Loss{mark}
 				// All doubts cover the same times of rule groups and limits, so only those of the rows tell this one from another.
@@ -67,20 +67,66 @@ func (r *restoration) markForgotten(ctx context.Context) error {
 			}
 		}
 	}
-	if len(m.lacking) == 0 {
-		return nil
-	}
-	_, err := insist(ctx, r.rt, r.to.Mark, &control.MarkRequest{Add: fewer(m.lacking, r.target.Shards, maxGapMarks)})
-	return err
+	return m.lacking
 }
 
 // unrecorded returns the selected keys on which the cluster has no loss for all the times that a gap and its mark share.
 func (r *restoration) unrecorded(gap place.Gap, mark quorum.Loss) extent.Ranges {
 	keys := extent.Ranges{r.selection(extent.DayOf(mark.MinTime)).keys()}
-	for _, lost := range *r.target.Lost {
-		if lost.Times.MinTime <= max(gap.MinTime, mark.MinTime) && min(gap.MaxTime, mark.MaxTime) <= lost.Times.MaxTime {
-			keys = keys.Subtract(lost.Keys)
+	return gap.Unrecorded(keys, extent.Period{MinTime: max(gap.MinTime, mark.MinTime), MaxTime: min(gap.MaxTime, mark.MaxTime)}, *r.target.Lost)
+}
+
+// isBehind reports whether a cluster does not know of some files' writes, on the days that it shows. Only a shard that is vouched for surely does not.
+func isBehind(ctx context.Context, rt sched.Runtime, c Cluster, outline *Outline, files []place.File) (surely, perhaps bool, _ error) {
+	var vouched, unvouched atomic.Bool
+	var failure sched.FirstError
+	writes := place.Held(slices.DeleteFunc(slices.Clone(files), func(f place.File) bool { return f.Day < outline.Horizon }))
+	err := failure.Each(rt, len(outline.Shards), slicesAtOnce, func(i int) error {
+		keys := outline.Shards[i]
+		needs, err := insist(ctx, rt, c.Survey, &Holdings{Keys: keys, Horizon: outline.Horizon})
+		switch {
+		case err != nil || len(writes.Clip(keys).Subtract(writesOf(needs.Cells))) == 0:
+		case needs.Unvouched:
+			unvouched.Store(true)
+		default:
+			vouched.Store(true)
 		}
+		return err
+	})
+	return vouched.Load(), unvouched.Load(), err
+}
+
+func isOwnMark(l place.Region) bool { return l.Backup != "" }
+
+// findIfBehind notes whether the backup's own site has been put back. It no longer looks so once a restore has begun, but has its marks.
+func (r *restoration) findIfBehind(ctx context.Context) (err error) {
+	r.behind = r.target.Restoring || slices.ContainsFunc(*r.target.Lost, func(l place.Region) bool { return l.Backup == r.manifest.ID })
+	if !r.behind && r.manifest.MayBeAhead(r.target.Tenure) {
+		r.behind, _, err = isBehind(ctx, r.rt, r.to, r.target, r.manifest.Files)
 	}
-	return keys
+	return err
+}
+
+// markOwn marks what the backup's own cluster has forgotten. One that is behind cannot tell what it lacks, and so is marked as another is.
+func (r *restoration) markOwn(ctx context.Context, days []dayPlan) error {
+	if r.target.Lost == nil {
+		return nil
+	}
+	if err := r.findIfBehind(ctx); err != nil {
+		return err
+	}
+	if r.behind {
+		r.target.Lost = new(slices.DeleteFunc(slices.Clone(*r.target.Lost), isOwnMark)) // this restore may lift those
+		return r.markAll(ctx, days)
+	}
+	if slices.ContainsFunc(*r.target.Lost, isOwnMark) {
+		r.marker = r.newMarker()
+		r.marker.restore.Backup = "" // as one older than all, it lifts only the marks whose very writes it gives
+	}
+	marks := fewer(r.forgottenMarks(), r.target.Shards, maxGapMarks)
+	if len(marks) == 0 {
+		return nil
+	}
+	_, err := insist(ctx, r.rt, r.to.Mark, &control.MarkRequest{Add: marks})
+	return err
 }

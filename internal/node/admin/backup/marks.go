@@ -18,13 +18,10 @@ import (
 
 // A cluster knows which of its own writes it lacks, and nothing of another's. So before a restore into another cluster gives a
 // row, it has control mark the backup's gaps, and the days that are to come. It lifts a day's marks once the day is there.
+// So does a restore into a site that was put back (forgotten.go).
 
-const (
-	// liftEvery is the least time between two liftings while a restore runs. Each gives the shards a new epoch.
-	liftEvery = time.Minute
-	// maxLead is how far the time of a row may be ahead of the moment at which it is saved.
-	maxLead = 11 * time.Minute
-)
+// liftEvery is the least time between two liftings while a restore runs. Each gives the shards a new epoch.
+const liftEvery = time.Minute
 
 // marker keeps the marks of one restore.
 type marker struct {
@@ -52,15 +49,15 @@ func (r *restoration) newMarker() *marker {
 
 // markAll marks what the cluster lacks of the selected rows.
 func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
-	m := r.newMarker()
-	newest := int64(math.MinInt64)
-	for _, f := range r.manifest.Files {
-		if f.Day != extent.LastingDay {
-			newest = max(newest, f.MaxTime)
-		}
+	m, newest := r.newMarker(), r.manifest.NewestRow()
+	if r.sameCluster() {
+		m.lacking = r.forgottenMarks()
 	}
 	for _, gap := range r.manifest.Gaps {
-		for _, p := range r.timesOf(gap, newest) {
+		if r.sameCluster() && (gap.IsAcceptedLoss() || gap.IsMark()) {
+			continue
+		}
+		for _, p := range r.manifest.TimesOf(gap, newest) {
 			gap.MinTime, gap.MaxTime = p.MinTime, p.MaxTime
 			if err := r.markGap(ctx, m, gap); err != nil {
 				return err
@@ -93,21 +90,6 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 	}
 	r.marker = m
 	return err
-}
-
-// timesOf returns the times at which a gap's rows may lie, given that of the backup's newest row.
-// The releases that recorded no purge line could put writes at the wrong time of their day.
-func (r *restoration) timesOf(gap place.Gap, newest int64) extent.Periods {
-	latest, day := max(r.manifest.Began+maxLead.Milliseconds(), newest), extent.DayOf(gap.MinTime)
-	switch endless := gap.MaxTime > quorum.Lasting.MaxTime; {
-	case endless && r.manifest.ID.MayHaveLasting():
-		return quorum.Doubted(gap.MinTime, latest)
-	case endless:
-		gap.MaxTime = latest
-	case r.manifest.PurgeLine == nil && day == extent.DayOf(gap.MaxTime):
-		gap.MinTime, gap.MaxTime = day.Start(), max(gap.MaxTime, min(day.End(), latest))
-	}
-	return extent.Periods{{MinTime: gap.MinTime, MaxTime: gap.MaxTime}}
 }
 
 // markLeftOut notes the days that the cluster hides, since a longer retention would show them without their rows.
@@ -218,7 +200,12 @@ func (r *restoration) endDay(ctx context.Context, d dayPlan, damaged []place.Fil
 	u := quorum.Unrestored{Keys: keys, Writes: lost.ClipTo(keys), Unaccepted: true}
 	due := false
 	r.locked(func() {
-		m.lacking = append(m.lacking, m.mark(u, minTime, maxTime, fmt.Sprintf("backup %s is damaged", r.manifest.ID))...)
+		if r.behind || !r.sameCluster() {
+			m.lacking = append(m.lacking, m.mark(u, minTime, maxTime, fmt.Sprintf("backup %s is damaged", r.manifest.ID))...)
+		}
+		if r.givenApart[d.day] { // its other plans may be under way
+			return
+		}
 		held := extent.ByDay{}.With(d.day, place.ExtentOf(d.files).Clip(d.sel.keys()).Subtract(lost))
 		m.done = append(m.done, quorum.Restored{Restore: m.restore, MinTime: d.sel.minTime, MaxTime: d.sel.maxTime, Held: held})
 		if due = r.rt.Uptime()-m.liftedAt >= liftEvery; due {

@@ -1,15 +1,13 @@
 package backup_test
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
@@ -40,11 +38,11 @@ func TestASiteThatWasPutBackLearnsOfItsLossesFromTheBackup(t *testing.T) {
 		gap := query.Gap{Shard: extent.All, MinTime: firstDay.Start(), MaxTime: firstDay.End(), Cause: "an operator accepted their loss", Accepted: true}
 		site.doubts = []query.Lack{{Gap: gap}}
 		id, all := site.mustBackUp(), extent.Ranges{extent.All}
-		site.outline.Lost = &[]backup.Region{{Keys: all, Times: extent.Period{MaxTime: gap.MaxTime}}, {Keys: all, Times: quorum.Lasting}}
+		site.outline.Lost = &[]place.Region{{Keys: all, Times: extent.Period{MaxTime: gap.MaxTime}}, {Keys: all, Times: quorum.Lasting}}
 		site.mustRestore(id)
 		s.Empty(site.record.Losses, "it has the loss")
 
-		site.outline.Lost = &[]backup.Region{}
+		site.outline.Lost = &[]place.Region{}
 		site.mustRestore(id)
 		s.Equal(threeDays[:1], site.marked("acme"))
 		s.True(slices.ContainsFunc(site.record.Losses, quorum.Loss.Unsettled))
@@ -57,7 +55,7 @@ func TestAnOlderDoubtDoesNotStandForOneThatASiteHasForgotten(t *testing.T) {
 		gap := query.Gap{Shard: extent.All, MaxTime: (firstDay + 1).End(), Cause: "an operator accepted their loss", Accepted: true}
 		site.doubts = []query.Lack{{Gap: gap}}
 		id, all := site.mustBackUp(), extent.Ranges{extent.All}
-		site.outline.Lost = &[]backup.Region{{Keys: all, Times: extent.Period{MaxTime: firstDay.End()}}, {Keys: all, Times: quorum.Lasting}}
+		site.outline.Lost = &[]place.Region{{Keys: all, Times: extent.Period{MaxTime: firstDay.End()}}, {Keys: all, Times: quorum.Lasting}}
 		site.mustRestore(id)
 		s.True(slices.ContainsFunc(site.record.Losses, quorum.Loss.Unsettled))
 	})
@@ -77,7 +75,7 @@ func TestBackupsAfterAPutBackKeepTheLossesThatTheSiteForgot(t *testing.T) {
 			s.Empty(unchanged.Forgotten)
 
 			site.putBack()
-			site.doubts, site.outline.Lost = nil, &[]backup.Region{}
+			site.doubts, site.outline.Lost = nil, &[]place.Region{}
 			for range 2 {
 				site.mustBackUp()
 				s.NoError(s.expireToOne())
@@ -96,7 +94,11 @@ func TestASiteThatWasPutBackGetsItsMarksAgain(t *testing.T) {
 		site := s.newCluster(threeDays...)
 		site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "the backup that was restored lacks them", Accepted: true}}}
 		id := site.mustBackUp()
-		site.outline.Lost = &[]backup.Region{}
+		site.outline.Lost = &[]place.Region{}
+		site.mustRestore(id)
+		s.Empty(site.record.Losses, "it knows every write, so it has lifted the mark")
+
+		site.saved = nil
 		site.mustRestore(id)
 		s.Equal(threeDays[:1], site.marked("acme"))
 		s.False(slices.ContainsFunc(site.record.Losses, quorum.Loss.Unsettled))
@@ -108,25 +110,107 @@ func TestARestoreOfSomeDaysMarksAllOfAForgottenDoubt(t *testing.T) {
 		site := s.newCluster(threeDays...)
 		site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "an operator accepted their loss", Accepted: true}}}
 		site.mustBackUp()
-		site.outline.Lost = &[]backup.Region{}
+		site.outline.Lost = &[]place.Region{}
 		_, err := backup.Restore(t.Context(), s.place, site, backup.Request{MaxTime: (firstDay + 2).End()}, func(int64) {})
 		s.NoError(err)
 		s.True(slices.ContainsFunc(site.record.Losses, quorum.Loss.Unsettled))
 	})
 }
 
-func TestKnownABackupAfterAPutBackKeepsALossOfGroups(t *testing.T) {
-	known.Fails(t, "backup-before-restore-drops-marks", "the loss is not marked", func(t *testing.T) {
-		var marks []quorum.Loss
+// lastingHole is an accepted hole in rule groups or limits, and its place in the cluster's records.
+func lastingHole(at int64) (query.Lack, place.Region) {
+	gap := query.Gap{Shard: extent.All, MinTime: quorum.Lasting.MinTime, MaxTime: quorum.Lasting.MaxTime, Cause: "an operator accepted their loss", Accepted: true}
+	return query.Lack{Gap: gap, Writes: writeOf(extent.LastingDay), RecordedAt: at}, place.Region{Keys: extent.Ranges{extent.All}, Times: quorum.Lasting, At: at}
+}
+
+func TestABackupAfterAPutBackKeepsALossOfGroups(t *testing.T) {
+	hole, settled := lastingHole(2000)
+	_, settledEarlier := lastingHole(1000)
+	for name, records := range map[string][]place.Region{"forgotten": {}, "forgotten beside an older one": {settledEarlier}, "settled": {settled}} {
+		for backups := range 3 {
+			play(t, func(s *scene) {
+				site, other := s.newCluster(threeDays...), s.newCluster()
+				site.doubts = []query.Lack{hole}
+				site.mustBackUp()
+				site.doubts, site.outline.Lost = nil, &records
+				for range backups {
+					site.mustBackUp()
+				}
+				site.mustRestore("")
+				s.Equal(name != "settled", slices.ContainsFunc(site.record.Losses, quorum.Loss.Unsettled), name)
+				other.mustRestore("")
+				s.Equal(name != "settled" || backups == 0, slices.ContainsFunc(other.record.Losses, quorum.Loss.Unsettled), name)
+			})
+		}
+	}
+}
+
+// restartsAfterAGap backs up a site that has a gap, and twice more after a restart has ended that. The restart may put it back by a day.
+func (s *scene) restartsAfterAGap(gap query.Gap, putBack bool) *cluster {
+	site := s.newCluster(threeDays...)
+	site.doubts, site.outline.Lost, site.outline.Tenure = []query.Lack{{Gap: gap}}, &[]place.Region{}, 1
+	site.mustBackUp()
+	if site.doubts, site.outline.Tenure = nil, 2; putBack {
+		site.saved = threeDays[:2]
+	}
+	site.mustBackUp()
+	site.mustBackUp()
+	return site
+}
+
+func TestABackupAfterAPutBackKeepsAMarkUnlessItWasLifted(t *testing.T) {
+	for _, putBack := range []bool{true, false} {
 		play(t, func(s *scene) {
-			site, day := s.newCluster(threeDays...), extent.LastingDay
-			gap := query.Gap{Shard: extent.All, MinTime: day.Start(), MaxTime: day.End(), Cause: "an operator accepted their loss", Accepted: true}
-			site.doubts = []query.Lack{{Gap: gap, Writes: writeOf(day)}}
-			site.mustBackUp()
-			site.doubts, site.outline.Lost = nil, &[]backup.Region{}
-			site.mustRestore(site.mustBackUp())
-			marks = site.record.Losses
+			mark := query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "the backup that was restored lacks them", Accepted: true}
+			for _, target := range []*cluster{s.restartsAfterAGap(mark, putBack), s.newCluster()} {
+				target.mustRestore("")
+				s.Equal(putBack, slices.Contains(target.marked("acme"), firstDay))
+			}
 		})
-		require.NotEmpty(t, marks, "the loss is not marked")
+	}
+}
+
+func TestABackupAfterAPutBackKeepsAPartialOnesGapsUntilTheRestore(t *testing.T) {
+	for _, putBack := range []bool{true, false} {
+		play(t, func(s *scene) {
+			site, other := s.restartsAfterAGap(query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "no member answered"}, putBack), s.newCluster()
+			for _, target := range []*cluster{site, other} {
+				report, err := target.restore("", "")
+				s.NoError(err)
+				s.Equal(putBack, report.Incomplete != "")
+				s.Equal(putBack, slices.Contains(target.marked("acme"), firstDay))
+			}
+
+			site.saved = threeDays
+			report, err := site.restore(site.mustBackUp(), "")
+			s.NoError(err)
+			s.Empty(report.Incomplete)
+		})
+	}
+}
+
+func TestASiteThatWasPutBackIsMarkedForWhatItsRestoreHasNotGiven(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newCluster(threeDays...)
+		id := site.mustBackUp()
+		restore := func() error {
+			site.outline.Lost, site.outline.Restoring = backup.LostIn(quorum.Table{&site.record}, site.outline.Cluster)
+			_, err := site.restore(id, "")
+			return err
+		}
+		site.saved, site.onGive = nil, func(extent.Day) error { return errors.New("interrupted") }
+		s.Error(restore())
+		s.Equal(threeDays, site.marked("acme"))
+
+		site.saved, site.onGive = threeDays, nil // so only its marks show that it was put back
+		file := s.firstDaysFile()
+		s.disk.Flip(placeDir, file, 10)
+		s.NoError(restore())
+		s.Equal(threeDays[:1], site.marked("acme"))
+
+		s.disk.Flip(placeDir, file, 10)
+		id = site.mustBackUp()
+		s.NoError(restore())
+		s.Empty(site.record.Losses, "any backup that gives the writes lifts their mark")
 	})
 }

@@ -217,7 +217,7 @@ func (r *restoration) withoutErased(days []dayPlan) []dayPlan {
 			}
 			if len(erased) > 0 {
 				sel := d.sel.apart(keys, m.ID)
-				days[i].files = d.sel.among(d.files)
+				days[i].files, r.givenApart[d.day] = d.sel.among(d.files), true
 				days = append(days, dayPlan{day: d.day, sel: sel, files: sel.among(erased)})
 			}
 		}
@@ -237,6 +237,7 @@ func onlyChecked(days []dayPlan) []dayPlan {
 func (r *restoration) uncheckedApart(days []dayPlan) (apart []dayPlan) {
 	for _, d := range days {
 		if files := slices.DeleteFunc(slices.Clone(d.files), func(f place.File) bool { return !f.Unchecked() }); len(files) > 0 {
+			r.givenApart[d.day] = true
 			apart = append(apart, dayPlan{day: d.day, sel: d.sel.apart(nil, r.manifest.ID+" unchecked"), files: files})
 		}
 	}

@@ -37,7 +37,7 @@ func (o *Outline) purgeTimes() map[string]int64 {
 }
 
 func (o *Outline) lines() place.Lines {
-	return place.Lines{PurgeLine: o.PurgeLine, Horizon: o.Horizon, Cuts: o.Cuts, Purges: o.decidedPurges(), Deletions: o.Deletions}
+	return place.Lines{PurgeLine: o.PurgeLine, Horizon: o.Horizon, Cuts: o.Cuts, Purges: o.decidedPurges(), Deletions: o.Deletions, Tenure: o.Tenure}
 }
 
 // purgedSince returns the rows that nodes may have erased between the backup's first outline and a later one.

@@ -75,13 +75,17 @@ type restoration struct {
 	sourceCuts []place.Cut
 	// leftOut has the days with selected rows that are older than the cluster's retention.
 	leftOut []dayPlan
+	// behind says that the target is the backup's own site, and has been put back to before it.
+	behind bool
+	// givenApart has the days of which some rows are given under new ids.
+	givenApart map[extent.Day]bool
 	// turns is held by each file that is being given, and lifting while marks are lifted.
 	turns, lifting *sched.Semaphore
 	failure        sched.FirstError
 
 	mu     sync.Mutex
 	report Restored
-	// marker is nil in a restore into the same cluster.
+	// marker is nil if there is nothing to mark or to lift.
 	marker *marker
 }
 
@@ -134,8 +138,9 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 
 func (r *restoration) giveDays(ctx context.Context, days []dayPlan) error {
 	if r.sameCluster() {
+		r.failure.Set(r.markOwn(ctx, days))
+		r.givenApart = map[extent.Day]bool{}
 		days = append(r.withoutErased(onlyChecked(days)), r.uncheckedApart(days)...)
-		r.failure.Set(r.markForgotten(ctx))
 	} else {
 		r.failure.Set(r.markAll(ctx, days))
 	}

@@ -115,7 +115,8 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 	for _, rec := range view.Table() {
 		outline.Shards, unplaced = append(outline.Shards, rec.Keys), unplaced.Subtract(extent.Ranges{rec.Keys})
 	}
-	outline.Shards, outline.Lost = append(outline.Shards, unplaced...), new(lostIn(view.Table()))
+	outline.Shards = append(outline.Shards, unplaced...)
+	outline.Lost, outline.Restoring = lostIn(view.Table(), outline.Cluster)
 	return outline, nil
 }
 

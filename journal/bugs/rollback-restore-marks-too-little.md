@@ -1,0 +1,11 @@
+# A restore could not tell whether its own site had been rolled back
+
+- **Found by** an independent test of backups.
+- **How it showed.** After a rollback, a restore marked neither the backup's open doubts nor its damaged blocks. An export gave 20 of 5,020 rows as whole.
+  With no rollback, a restore brought back a mark that the cluster had lifted, and nothing ended it.
+- **Cause.** A restore into the same cluster relied on the cluster to know which writes it lacks, and took every mark that it lacked for forgotten. The first is false after a rollback, and the second without one.
+- **Fix.** A site is *behind* if control has begun another tenure, and the members do not know of some writes that the backup has. It is then marked as another cluster is: for gaps, for damage and for the days to come.
+  Otherwise it gets only the accepted losses that it lacks. Any restore lifts the marks whose very writes it gives.
+- **Cost.** Restoring a site that is behind needs control. A `restore` token may now ask which writes the members know.
+  Writes that a doubt took look like a rollback if all of control has restarted too, so a partial backup's gaps are then marked. A rollback that took none of the backup's writes is not noticed.
+- **Tests.** `TestASiteThatWasPutBackIsMarkedForWhatItsRestoreHasNotGiven` and `TestASiteThatWasPutBackGetsItsMarksAgain`.

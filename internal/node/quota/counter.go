@@ -281,6 +281,12 @@ func (c *Counter) found(a *account, s *rows.Series) error {
 	switch {
 	case !known && !c.hasRoom(a):
 		return errNoMemory
+	case !known && isOfAlerts(rows.LabelValue(s.Labels, rows.MetricName)):
+		if a.ofAlerts == nil {
+			a.ofAlerts = map[uint64]sighting{}
+		}
+		a.ofAlerts[s.Key.Lo] = sighting{at: tickAt(a.began), reading: a.readings}
+		return nil
 	case !known:
 		seen = sighting{MetricOf(s.Key), tickAt(a.began), a.readings}
 		a.add(s.Key.Lo, seen)

@@ -234,3 +234,19 @@ func BenchmarkJudge(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*each), "ns/series")
 	b.ReportMetric(held/total, "B/series")
 }
+
+func TestTheSeriesOfAlertsCountOnlyIfAClientSendsThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, 4)
+		for _, fromRule := range slices.Concat(many("ALERTS", 9)[2:], many("ALERTS_FOR_STATE", 9)) {
+			s.saved[fromRule] = time.Now()
+		}
+		require.Equal(t, 2, s.write(many("ALERTS", 2)))
+		require.Equal(t, 2, s.write(many("up", 3)))
+		require.Zero(t, s.write(many("ALERTS", 10)[9:]))
+
+		s.start("a", 1<<30)
+		s.limit = 2
+		require.Equal(t, 2, s.write(many("ALERTS", 2)), "an established series has lost its place")
+	})
+}

@@ -2,6 +2,7 @@ package quota
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 )
@@ -22,7 +23,12 @@ const (
 type seriesSet struct {
 	byHash  map[uint64]sighting
 	metrics map[uint32]*MetricCount
+	// ofAlerts has the series of alerts that only readings have found. Rules write those
+	// past the limit, so they take no room in it. One that a client sends is established, and counts from then on.
+	ofAlerts map[uint64]sighting
 }
+
+func isOfAlerts(metric string) bool { return metric == "ALERTS" || metric == "ALERTS_FOR_STATE" }
 
 // sighting is the last that a counter saw of a series.
 type sighting struct {
@@ -40,7 +46,7 @@ const tickLength = 10 * time.Second
 func tickAt(uptime time.Duration) tick { return tick(uptime / tickLength) }
 
 func (s *seriesSet) bytes() int64 {
-	return int64(len(s.byHash))*seriesBytes + int64(len(s.metrics))*metricBytes
+	return int64(len(s.byHash)+len(s.ofAlerts))*seriesBytes + int64(len(s.metrics))*metricBytes
 }
 
 // add adds a series that the set lacks.
@@ -61,7 +67,10 @@ func (s *seriesSet) add(hash uint64, seen sighting) {
 func (s *seriesSet) touch(req *Request, now tick) (unknown []int) {
 	for i := range req.len() {
 		hash, metric := req.series(i)
-		if seen, known := s.byHash[hash]; !known {
+		if seen, known := s.byHash[hash]; !known && s.ofAlerts[hash].reading != 0 {
+			delete(s.ofAlerts, hash)
+			s.add(hash, sighting{metric: metric, at: now})
+		} else if !known {
 			unknown = append(unknown, i)
 		} else if seen != (sighting{metric: metric, at: now}) {
 			s.byHash[hash] = sighting{metric: seen.metric, at: now}
@@ -71,6 +80,7 @@ func (s *seriesSet) touch(req *Request, now tick) (unknown []int) {
 }
 
 func (s *seriesSet) forget(gone func(sighting) bool) {
+	maps.DeleteFunc(s.ofAlerts, func(_ uint64, seen sighting) bool { return gone(seen) })
 	for hash, seen := range s.byHash {
 		if !gone(seen) {
 			continue

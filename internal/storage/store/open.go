@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
@@ -262,7 +261,7 @@ func (s *Store) readLog(ctx context.Context, entries []disk.Entry, loaded index.
 			s.addUnopened(number, e.Size)
 		case mayHaveWrites:
 			s.found.retired = append(s.found.retired, index.Segment{Number: number, Length: e.Size})
-		case isSegment || strings.HasSuffix(e.Name, wal.TempSuffix):
+		case isSegment || wal.IsUnfinished(e.Name):
 			s.found.leftovers = append(s.found.leftovers, e.Name)
 		}
 	}

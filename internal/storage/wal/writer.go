@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
@@ -76,6 +77,14 @@ func install(dir disk.Dir, temp, name string) error {
 
 // TempSuffix ends the name of a file that Create has not finished.
 const TempSuffix = ".tmp"
+
+// KeptSuffix ends the name of a finished file that release 0.7.0 must not keep, since it would not purge it. That takes it for unfinished.
+const KeptSuffix = ".kept" + TempSuffix
+
+// IsUnfinished reports whether a file is one that Create has not finished.
+func IsUnfinished(name string) bool {
+	return strings.HasSuffix(name, TempSuffix) && !strings.HasSuffix(name, KeptSuffix)
+}
 
 // Secure makes everything that the scan found durable, as Resume does, but
 // leaves every byte of the file as it is.

@@ -1,8 +1,10 @@
 package alertnote
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"strings"
 
 	"github.com/fxamacker/cbor/v2"
@@ -14,7 +16,9 @@ import (
 
 const (
 	// FileName is that of a node's notes, in its directory.
-	FileName = "alerts"
+	FileName = formerName + wal.KeptSuffix
+	// formerName is that of some builds before release 0.7.1.
+	formerName = "alerts"
 	// Magic opens that file.
 	Magic wal.Magic = "STAL"
 )
@@ -31,12 +35,19 @@ func Save(dir disk.Dir, rt sched.Runtime, notes []Note) (err error) {
 	if err != nil {
 		return err
 	}
-	return file.Close()
+	if err = dir.Remove(formerName); errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return errors.Join(err, file.Close())
 }
 
 // Load returns those of a directory's notes that are intact.
 func Load(dir disk.Dir, rt sched.Runtime) (notes []Note, _ error) {
-	contents, err := wal.Scanner{Magic: Magic, Runtime: rt, Workers: 1}.Open(dir, FileName, 0)
+	scanner := wal.Scanner{Magic: Magic, Runtime: rt, Workers: 1}
+	contents, err := scanner.Open(dir, FileName, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		contents, err = scanner.Open(dir, formerName, 0)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -282,3 +282,25 @@ func TestTheNotesOnRulesThatAreGoneAreDropped(t *testing.T) {
 		q.Less(sizes[5], sizes[0]/2)
 	})
 }
+
+func TestATakeoverAfterManyEditsToAFailingQueryKeepsTheAlertsAsTheyWere(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		const group = `{name: g, interval: %s, rules: [{alert: Errors, expr: '%s', annotations: {text: '{{ $value }}'}}]}`
+		q.gauge(`errors{of="lasting"}`, 7)
+		set := q.gauge(`errors{of="ended"}`, 1)
+		q.load(group, "1s", "errors > 0")
+		q.Sleep(50 * time.Second)
+		set(0)
+		q.Sleep(3 * time.Second)
+		before := q.stateOf("g").Rules[0].Alerts
+		q.Len(before, 1)
+		for i := range 5 {
+			q.load(group, "20s", fmt.Sprint("errors + on () errors > ", i))
+		}
+		q.Sleep(25 * time.Second)
+		q.NotEmpty(q.stateOf("g").Rules[0].Error)
+		q.evaluatorOf("g").Kill()
+		q.Sleep(takeover)
+		q.Equal(before, q.stateOf("g").Rules[0].Alerts)
+	})
+}

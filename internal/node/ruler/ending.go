@@ -57,7 +57,7 @@ func (g *group) loadLast(ctx context.Context, h head) (err error) {
 	if i < 0 {
 		return errGone
 	}
-	last := head{ID: h.ID, version: h.former[i]}
+	last := head{ID: h.ID, version: h.former[i], lastDeletion: h.lastDeletion}
 	copy(last.former[:], h.former[i+1:])
 	var doubts Doubts
 	found, err := g.r.readGroups(ctx, []head{last}, &doubts)

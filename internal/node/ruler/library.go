@@ -100,6 +100,8 @@ type head struct {
 	// recent counts the texts that the group was given in the last day, with those of changes that did not end.
 	recent int
 	former formerVersions
+	// lastDeletion is the latest of all its versions that is one, or 0.
+	lastDeletion version
 }
 
 // formerVersions are the last ones that a group had before its present one, the latest first.
@@ -132,6 +134,9 @@ func (r *Ruler) headOf(s query.Series, from int64, now time.Time) head {
 		}
 		if !has(v) {
 			continue
+		}
+		if v.deleted() {
+			h.lastDeletion = v
 		}
 		if h.last, h.dated = v, dates[v]; v.hash() != h.version.hash() || !has(v.note(renewal)) {
 			copy(h.former[1:], h.former[:])
@@ -246,8 +251,8 @@ func (r *Ruler) readTexts(ctx context.Context, heads []head, doubts *Doubts) ([]
 type Stored struct {
 	ID
 	*rulefile.Group
-	version version
-	former  formerVersions
+	version, lastDeletion version
+	former                formerVersions
 }
 
 // readGroups returns the groups of one tenant's heads, less the deleted ones and those that are lost.
@@ -260,7 +265,7 @@ func (r *Ruler) readGroups(ctx context.Context, heads []head, doubts *Doubts) (g
 			doubts.Warnings = append(doubts.Warnings, fmt.Sprintf("the rules of %v are lost; load it again, or delete it", heads[i].ID))
 			continue
 		}
-		groups = append(groups, Stored{heads[i].ID, g, heads[i].version, heads[i].former})
+		groups = append(groups, Stored{heads[i].ID, g, heads[i].version, heads[i].lastDeletion, heads[i].former})
 	}
 	return groups, err
 }

@@ -140,11 +140,13 @@ func (g *group) exchangeNotes(ctx context.Context, req *noting) {
 // noteOn returns the latest note on a rule, or the zero note. One from before the group was deleted does not count.
 func (g *group) noteOn(r *rule, t *trace) alertnote.Note {
 	n := g.r.notes.get(g.Tenant, r.noteID)
+	noted := version(n.Version)
 	for _, v := range append([]version{g.stored.version}, g.stored.former[:]...) {
 		if v.deleted() {
 			break
 		}
-		if v == version(n.Version) && (t.endless || isCurrent(n, t.now)) {
+		// A rule that fails leaves no note, so its last may be from any number of changes ago.
+		if (noted == v || (noted < v && noted > g.stored.lastDeletion)) && (t.endless || isCurrent(n, t.now)) {
 			return n
 		}
 	}

@@ -3,7 +3,10 @@
 package test
 
 import (
+	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -12,32 +15,43 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/api/rulesapi"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/alertnote"
 )
 
-// It passes if the old node gets the recording, or none of the alerts.
 func TestAnOutageBesideTheLastPatchFiresNoAlert(t *testing.T) {
-	known.MayFail(t, "outage-in-an-upgrade-fires-alerts", "an alert has fired falsely", func(t *testing.T) {
-		alertmanager, sent := fakeAlertmanager(t)
-		f := start(t, harness.Config{NodeFlags: []string{"--alertmanager-url", alertmanager}}, oneTenant)
-		succeed(t, f.operator("rules", "load", "--tenant=acme", "--namespace=source", ruleFile(t, "groups: [{name: g, interval: 2s, rules: [{record: seen, expr: 'max(up) or vector(1)'}]}]")))
-		f.awaitGroup("acme", f.victim, "a recording", func(g rulesapi.Group) bool { return g.Rules[0].Health == "ok" })
-		var readers strings.Builder
-		for i := range 12 {
-			fmt.Fprintf(&readers, "- {name: g%d, interval: 2s, rules: [{alert: Unseen%[1]d, expr: 'absent_over_time(seen[20s])'}]}\n", i)
-		}
-		succeed(t, f.operator("rules", "load", "--tenant=acme", "--namespace=readers", ruleFile(t, "groups:\n"+readers.String())))
-		time.Sleep(8 * time.Second)
-		require.Empty(t, sent())
+	alertmanager, sent := fakeAlertmanager(t)
+	f := start(t, harness.Config{NodeFlags: []string{"--alertmanager-url", alertmanager}}, oneTenant)
+	succeed(t, f.operator("rules", "load", "--tenant=acme", "--namespace=source", ruleFile(t, "groups: [{name: g, interval: 2s, rules: [{record: seen, expr: 'max(up) or vector(1)'}]}]")))
+	f.awaitGroup("acme", f.victim, "a recording", func(g rulesapi.Group) bool { return g.Rules[0].Health == "ok" })
+	var readers strings.Builder
+	for i := range 12 {
+		fmt.Fprintf(&readers, "- {name: g%d, interval: 2s, rules: [{alert: Unseen%[1]d, expr: 'absent_over_time(seen[20s])'}]}\n", i)
+	}
+	succeed(t, f.operator("rules", "load", "--tenant=acme", "--namespace=readers", ruleFile(t, "groups:\n"+readers.String())))
+	time.Sleep(8 * time.Second)
+	require.Empty(t, sent())
 
-		for _, n := range f.Nodes[:2] {
-			f.must(n.Kill(f.ctx))
-		}
-		time.Sleep(12 * time.Second)
-		f.Nodes[1].Command[0] = releasedBuild(t, lastPatch)
-		for _, n := range f.Nodes[:2] {
-			f.must(n.Start())
-		}
-		require.Never(t, func() bool { return len(sent()) > 0 }, 25*time.Second, 200*time.Millisecond, "an alert has fired falsely")
-	})
+	for _, n := range f.Nodes[:2] {
+		f.must(n.Kill(f.ctx))
+	}
+	time.Sleep(12 * time.Second)
+	f.Nodes[1].Command[0] = releasedBuild(t, lastPatch)
+	for _, n := range f.Nodes[:2] {
+		f.must(n.Start())
+	}
+	require.Never(t, func() bool { return len(sent()) > 0 }, 25*time.Second, 200*time.Millisecond, "an alert has fired falsely")
+}
+
+func TestGoingBackToTheLastPatchErasesTheNotesOnAlerts(t *testing.T) {
+	f := start(t, harness.Config{}, oneTenant)
+	succeed(t, f.operator("rules", "load", "--tenant=acme", ruleFile(t, "{name: g, interval: 1s, rules: [{alert: One, expr: vector(1)}]}")))
+	notes := filepath.Join(f.victim.Dir, alertnote.FileName)
+	f.must(harness.Await(f.ctx, "the notes", 200*time.Millisecond, func(context.Context) error {
+		_, err := os.Stat(notes)
+		return err
+	}))
+	f.must(f.victim.Kill(f.ctx))
+	f.victim.Command[0] = releasedBuild(t, lastPatch)
+	f.must(f.victim.Run(f.ctx))
+	require.NoFileExists(t, notes)
 }

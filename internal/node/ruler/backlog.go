@@ -60,11 +60,7 @@ func (g *group) holdsBack(ctx context.Context, i int, slot int64) bool {
 	if r.alerting != nil {
 		return now < wait.end()+makeUpSpan.Milliseconds() && g.sourcesAreHeld(ctx, i, wait, now)
 	}
-	if now >= r.backlog.holdsUntil(wait) {
-		return false
-	}
-	_, upgraded := g.r.pledgePartners(g) // the alerts of a node of 0.7.0 would take the wait for an absence
-	return upgraded && g.hasYetToArrive(ctx, r, slot, now)
+	return now < r.backlog.holdsUntil(wait) && g.hasYetToArrive(ctx, r, slot, now)
 }
 
 // awaitsBacklog is holdsBack for a slot that was missed. That waits for as long as the slowest sender keeps coming.
@@ -82,7 +78,7 @@ func (g *group) awaitsBacklog(ctx context.Context, r *rule, slot int64) bool {
 
 func (g *group) hasYetToArrive(ctx context.Context, r *rule, slot, now int64) bool {
 	wait, b := g.longestWaitOf(r, now), &r.backlog
-	if len(r.inputs) == 0 || wait.Began == 0 {
+	if len(r.inputs) == 0 || wait.Began == 0 || g.haste.needed {
 		return false
 	}
 	if b.began != wait.Began {

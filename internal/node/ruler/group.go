@@ -70,6 +70,7 @@ type group struct {
 	wait, fills catchUp
 	// stall is the last that its wait has allowed for.
 	stall stall
+	haste haste
 	// ended has the series of rules that are gone, which have yet to be marked stale.
 	ended   []seriesSet
 	orphans []*orphans
@@ -170,7 +171,7 @@ func (g *group) step(ctx context.Context) time.Duration {
 	defer stopWaiting()
 	g.interruption.Store(new(func() { stopWaiting(); stopEvaluating() }))
 
-	chosen := g.r.isEvaluator(g.key, g.r.wallTime().UnixMilli())
+	chosen := g.r.isEvaluator(g.key, g.r.wallTime().UnixMilli()) && !g.passesToOldNode()
 	if !chosen {
 		g.release()
 	}
@@ -192,6 +193,7 @@ func (g *group) step(ctx context.Context) time.Duration {
 	}
 	defer g.noteProgress()
 	g.noteStall(now.UnixMilli())
+	g.noteHaste(unchanged, now.UnixMilli())
 	slot := g.slotAt(now.UnixMilli())
 	if g.done > slot+max(g.interval(), time.Minute.Milliseconds()) { // the time has been set back
 		g.done, g.written = slot, 0

@@ -38,6 +38,9 @@ func (g *group) makeUpFirst(ctx context.Context, slot int64) {
 // untilPayable returns how long it is until a debt that has waited for senders may be paid, or else longest.
 func (g *group) untilPayable(longest time.Duration) time.Duration {
 	now := g.r.wallTime().UnixMilli()
+	if g.haste.read && len(g.debts) > 0 {
+		longest = min(longest, probeEvery)
+	}
 	for _, k := range []int{0, len(g.debts) - 1}[:min(len(g.debts), 2)] {
 		for i := range g.debts[k].before {
 			if from := g.fillsFrom(g.rules[i], g.debts[k].slot, now); from > now {

@@ -113,7 +113,7 @@ func (g *group) noteOutage(now, ran, changed int64, known progress) {
 // due does that, since its alerts would otherwise lose a long interval. Other groups have made up their recordings by then.
 func (g *group) postpones(ctx context.Context, slot, now int64) time.Duration {
 	until := g.wait.end() + g.wait.For
-	if g.stored.Every() < lookback || slot <= g.done || until >= slot+g.interval() {
+	if g.stored.Every() < lookback || slot <= g.done || until >= slot+g.interval() || g.haste.needed {
 		return 0
 	}
 	if slot < g.wait.end() && now < until {
@@ -143,7 +143,7 @@ func (g *group) longestWaitOf(r *rule, now int64) catchUp {
 // waits reports whether it is too soon to act on a rule's answer for the slot that is due.
 func (g *group) waits(r *rule, slot, now int64) bool {
 	if r.recording != nil {
-		return now < g.waitOf(r, now).recordsFrom()
+		return now < g.waitOf(r, now).recordsFrom() && !g.haste.needed
 	}
 	return slot < g.waitOf(r, now).end()
 }
@@ -151,7 +151,7 @@ func (g *group) waits(r *rule, slot, now int64) bool {
 // fillsFrom returns when a rule may make up a slot.
 func (g *group) fillsFrom(r *rule, slot, now int64) int64 {
 	switch wait := g.waitOf(r, now); {
-	case len(r.selectors) == 0:
+	case len(r.selectors) == 0 || g.haste.needed:
 		return 0
 	case slot == g.slotAt(now) && slot >= wait.From:
 		return wait.recordsFrom()

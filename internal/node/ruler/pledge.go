@@ -187,7 +187,7 @@ func (r *Ruler) pledgePartners(g *group) (partners []quorum.NodeID, needed bool)
 		if !r.answers(r.peers[n]) {
 			continue
 		}
-		if given := r.leases.given[n]; given != nil && given.run == 0 {
+		if r.isOld(n) {
 			return nil, false
 		}
 		partners = append(partners, n)

@@ -42,6 +42,8 @@ type GroupState struct {
 	Evaluated int64
 	Took      time.Duration
 	Version   uint64
+	// Waits says that its node waits for senders after an outage, as 0.7.0 does not.
+	Waits bool `cbor:",omitempty"`
 }
 
 // RuleState is a rule with the outcome of its last evaluation.
@@ -94,7 +96,7 @@ func (r *Ruler) serveReport(_ context.Context, tenant *string) (*[]GroupState, e
 // state describes the group. The caller holds g.mu.
 func (g *group) state() GroupState {
 	s := describe(g.stored, g.rules)
-	s.Node, s.Known, s.Evaluated, s.Took = g.r.View.Self(), g.known, millis(g.began), g.took
+	s.Node, s.Known, s.Evaluated, s.Took, s.Waits = g.r.View.Self(), g.known, millis(g.began), g.took, true
 	for i, r := range g.rules {
 		state := &s.Rules[i]
 		state.Evaluated, state.Took, state.Warnings = millis(r.began), r.took, slices.Concat(g.warnings, r.warnings)

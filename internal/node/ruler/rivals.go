@@ -61,6 +61,8 @@ type outline struct {
 	head
 	schedule
 	outputs []output
+	// reads has the metrics that its rules select.
+	reads map[string]bool
 }
 
 // directory has the outlines of a tenant's groups, for those that a node recalls or makes up at about the same time.
@@ -132,7 +134,7 @@ func (r *Ruler) readOutlines(ctx context.Context, tenant string, known []outline
 		}
 		for _, g := range groups {
 			h := some[slices.IndexFunc(some, func(h head) bool { return h.ID == g.ID })]
-			o := outline{head: h, schedule: scheduleOf(h.key, g.Group)}
+			o := outline{head: h, schedule: scheduleOf(h.key, g.Group), reads: metricsReadBy(g.Group)}
 			for i := range g.Rules {
 				o.outputs = append(o.outputs, outputOf(g.Group, &g.Rules[i]))
 			}

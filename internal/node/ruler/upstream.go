@@ -25,6 +25,9 @@ type standing struct {
 	held bool
 }
 
+// untold is the owedFrom of a rule on a node of 0.7.0.
+const untold = math.MaxInt64
+
 // noteOwed leaves each rule's for reports.
 func (g *group) noteOwed() {
 	g.mu.Lock()
@@ -58,8 +61,8 @@ func (r *Ruler) standingsOf(ctx context.Context, tenant string, groups []outline
 	for id, state := range r.askEvaluators(ctx, tenant, heads) {
 		for i, rule := range state.Rules {
 			s := standing{owedFrom: rule.OwedFrom, held: rule.Held}
-			if rule.OwedFrom == 0 && state.Evaluated != 0 { // a node of 0.7.0 does not say
-				s.owedFrom = math.MaxInt64
+			if rule.OwedFrom == 0 && state.Evaluated != 0 && !state.Waits {
+				s.owedFrom = untold
 			}
 			if rule.Error == "" {
 				s.worked = rule.Evaluated

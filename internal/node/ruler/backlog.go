@@ -47,10 +47,42 @@ type backlog struct {
 	// least is the shortest lag so far, and gained is when that last fell.
 	least, gained int64
 	caughtUp      bool
+	// uneven says of each selector that has been looked at whether its rows come at no steady pace.
+	uneven map[string]bool
 }
 
 func (b *backlog) holdsUntil(wait catchUp) int64 {
 	return min(max(wait.holdsUntil(), b.gained+wait.For), wait.From+makeUpSpan.Milliseconds())
+}
+
+// senders is the kind that a recording rule waits for, or 0 if it waits for none.
+type senders uint8
+
+const (
+	// awaited ones are delivering, or have not had the time to retry.
+	awaited senders = iota + 1
+	// mute ones have had that, and may have gone.
+	mute
+)
+
+func (g *group) sendersOf(r *rule, now int64) senders {
+	b, wait := &r.backlog, g.longestWaitOf(r, now)
+	switch {
+	case r.recording == nil || len(r.inputs) == 0 || g.haste.needed:
+		return 0
+	case now < wait.end():
+		return awaited
+	case b.began != wait.Began || b.looked == 0 || b.caughtUp || b.reached == math.MaxInt64 || len(g.debts) == 0:
+		return 0
+	case b.looked-b.moved < min(lagSlack.Milliseconds(), wait.For/4) || now < b.gained+wait.For:
+		return awaited
+	}
+	return mute
+}
+
+func (g *group) hasMuteSenders() bool {
+	now := g.r.wallTime().UnixMilli()
+	return slices.ContainsFunc(g.rules, func(r *rule) bool { return g.sendersOf(r, now) == mute })
 }
 
 // holdsBack reports whether a rule's answer for the slot that is due would lack what an outage has delayed.
@@ -82,7 +114,7 @@ func (g *group) hasYetToArrive(ctx context.Context, r *rule, slot, now int64) bo
 		return false
 	}
 	if b.began != wait.Began {
-		*b = backlog{began: wait.Began}
+		*b = backlog{began: wait.Began, uneven: map[string]bool{}}
 	}
 	lacks := func() bool { return b.reached < g.rowTime(slot) && (!b.caughtUp || slot <= wait.From) }
 	if lacks() && now-b.looked >= probeEvery.Milliseconds() {
@@ -103,7 +135,7 @@ func (g *group) probe(ctx context.Context, r *rule, now int64) error {
 		if err != nil {
 			return err
 		}
-		b.reached, b.usual = oldest, began-oldest
+		b.reached, b.moved, b.usual = oldest, now, began-oldest
 	}
 	// A query sees a series only for the lookback, so that is the longest step.
 	for at := int64(0); at < now; {
@@ -136,6 +168,7 @@ func timesUnlessOverdue(selector string, slack time.Duration) string {
 }
 
 // oldestLatest returns the time of the oldest row that is current at another time in a rule's inputs, leaving out those before from.
+// The silence of a series that has no pace says nothing, so of a selector with only those, it takes the newest.
 func (g *group) oldestLatest(ctx context.Context, r *rule, times func(selector string) string, from, at int64) (oldest int64, _ error) {
 	selectors, err := g.inputsAt(ctx, r, at)
 	if err != nil {
@@ -143,7 +176,13 @@ func (g *group) oldestLatest(ctx context.Context, r *rule, times func(selector s
 	}
 	oldest = at
 	for _, selector := range selectors {
-		text := fmt.Sprintf("min((%s) * 1000 > %d)", times(selector), from-1)
+		telling := "min"
+		if uneven, err := g.isUneven(ctx, &r.backlog, selector); err != nil {
+			return 0, err
+		} else if uneven {
+			telling = "max"
+		}
+		text := fmt.Sprintf("%s((%s) * 1000 > %d)", telling, times(selector.text()), from-1)
 		samples, _, err := g.query(ctx, text, time.UnixMilli(at))
 		if err != nil {
 			return 0, err
@@ -156,10 +195,10 @@ func (g *group) oldestLatest(ctx context.Context, r *rule, times func(selector s
 }
 
 // inputsAt returns a selector for each metric in a rule's inputs, since timestamp refuses series that differ only in their names.
-func (g *group) inputsAt(ctx context.Context, r *rule, at int64) (selectors []string, _ error) {
+func (g *group) inputsAt(ctx context.Context, r *rule, at int64) (selectors []selector, _ error) {
 	for _, s := range r.inputs {
 		if s.hasOneName() {
-			selectors = append(selectors, s.text())
+			selectors = append(selectors, s)
 			continue
 		}
 		metrics, _, err := g.query(ctx, fmt.Sprintf("group by (%s) (%s)", rows.MetricName, s.text()), time.UnixMilli(at))
@@ -169,7 +208,7 @@ func (g *group) inputsAt(ctx context.Context, r *rule, at int64) (selectors []st
 		for _, metric := range metrics[:min(len(metrics), maxProbedMetrics)] {
 			name := metric.Metric.Get(rows.MetricName)
 			if !slices.Contains(alertMetrics, name) && !slices.ContainsFunc(g.rules, func(own *rule) bool { return own.metrics[0] == name }) {
-				selectors = append(selectors, s.text(labels.MustNewMatcher(labels.MatchEqual, rows.MetricName, name)))
+				selectors = append(selectors, selector{matchers: append([]labels.Matcher{{Name: rows.MetricName, Value: name}}, s.matchers...)})
 			}
 		}
 	}
@@ -190,7 +229,7 @@ func (g *group) sourcesAreHeld(ctx context.Context, i int, wait catchUp, now int
 	m := g.newPayment(0)
 	sources, _ := m.askSources(ctx, i) // awaitSources gives the error
 	switch {
-	case slices.ContainsFunc(sources, func(s source) bool { return m.standings[s].held }):
+	case m.anyHeld(sources):
 		b.heldAt = now
 	case b.heldAt == 0 && len(sources) > 0 && now < wait.From+maxBlocked.Milliseconds(): // it may have been, just before
 		b.heldAt = now

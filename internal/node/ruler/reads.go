@@ -62,12 +62,13 @@ func (s selector) hasOneName() bool {
 	return slices.ContainsFunc(s.matchers, func(m labels.Matcher) bool { return m.Name == rows.MetricName && m.Type == labels.MatchEqual })
 }
 
-// text returns the selector in PromQL, with any more matchers.
-func (s selector) text(more ...*labels.Matcher) string {
+// text returns the selector in PromQL.
+func (s selector) text() string {
+	var vector parser.VectorSelector
 	for _, m := range s.matchers {
-		more = append(more, &m)
+		vector.LabelMatchers = append(vector.LabelMatchers, &m)
 	}
-	return (&parser.VectorSelector{LabelMatchers: more}).String()
+	return vector.String()
 }
 
 // matching runs a tenant's matchers in its turn. Once that has been stopped, everything counts as a match.

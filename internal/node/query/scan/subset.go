@@ -18,7 +18,8 @@ type Subset struct {
 	ReplicaLabel string `cbor:"3,keyasint,omitempty"`
 }
 
-func (s *Subset) has(labels string) bool {
+// Has reports whether a series is in it, by its encoded labels. A nil Subset has all.
+func (s *Subset) Has(labels string) bool {
 	if s == nil {
 		return true
 	}

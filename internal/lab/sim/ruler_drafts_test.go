@@ -1,0 +1,101 @@
+package sim_test
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	promrules "github.com/prometheus/prometheus/rules"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+)
+
+// silenceInAnOutage has all nodes down for a minute, after which the inputs get no rows.
+func (q *queried) silenceInAnOutage() {
+	q.Sleep(20 * time.Second)
+	stopped := q.World.Now()
+	q.delivered = func() time.Time { return stopped }
+	q.down(time.Minute, q.Hosts...)
+}
+
+func (q *queried) seenIsWhole() {
+	q.oneAtEverySlot("seen", 5*time.Second)
+	for _, v := range q.valuesOf("seen") {
+		q.InDelta(10, v.F, 0, "a recording is short")
+	}
+}
+
+func TestAnAlertOnARecordingResumesAMinuteAfterAnOutageThatEndsASeries(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.gauge("up", 1)
+		q.load(`{name: g, interval: 5s, rules: [{record: seen, expr: 'sum(count_over_time(up[10s])) or vector(0)'}, {alert: Gone, expr: seen == 0}]}`)
+		q.silenceInAnOutage()
+		q.Sleep(time.Minute + takeover)
+		q.NotEmpty(q.notices, "the alert still waits")
+
+		q.delivered = q.World.Now
+		q.Sleep(takeover)
+		q.NotEmpty(q.sentAs(promrules.StateInactive))
+		q.seenIsWhole()
+	})
+}
+
+func TestAlertsReadDraftsThroughAChainOfGroups(t *testing.T) {
+	for _, interval := range []string{"5s", "1m"} {
+		t.Run(interval, func(t *testing.T) {
+			playQueried(t, func(q *queried) {
+				q.gauge("up", 1)
+				q.load(seenGroup)
+				q.Sleep(15 * time.Second)
+				q.load(`{name: between, interval: 3s, rules: [{record: twice, expr: 2 * seen}, {record: alive, expr: twice > 0}]}`)
+				q.Sleep(15 * time.Second)
+				q.load(`{name: alerts, interval: %s, rules: [
+					{alert: Gone, expr: 'max_over_time(twice[30s]) == 0', annotations: {seen: '{{ query "seen" | first | value }}'}},
+					{alert: Ended, expr: absent(alive)},
+					{alert: Gap, expr: 'count_over_time(seen[100s]) != 20 and seen == 0'},
+					{alert: Unrecorded, expr: 'absent_over_time(twice[20s])'}]}`, interval)
+				q.silenceInAnOutage()
+				q.Sleep(time.Minute + takeover)
+				q.Equal([]string{`{alertname="Ended"}`, `{alertname="Gone"}`}, q.sentAs(promrules.StateFiring))
+				q.Equal("0", q.stateOf("alerts").Rules[0].Alerts[0].Annotations["seen"])
+				q.Sleep(4 * time.Minute)
+				q.Len(q.sentAs(promrules.StateFiring), 2)
+				q.Empty(q.sentAs(promrules.StateInactive))
+			})
+		})
+	}
+}
+
+func TestAnAlertReadsNoDraftsWhileASenderGains(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.gauge("up", 1)
+		q.load(seenGroup)
+		q.load(`{name: alerts, interval: 5s, rules: [{alert: Gone, expr: seen == 0}]}`)
+		q.silenceInAnOutage()
+		stopped, ended := q.delivered(), q.World.Now()
+		q.delivered = func() time.Time { return stopped.Add(min(q.World.Now().Sub(ended)*7/5, q.World.Now().Sub(stopped))) }
+		q.Sleep(3 * time.Minute)
+		q.Empty(q.notices)
+	})
+}
+
+func TestSeriesWithNoSteadyPaceDoNotPassForASlowSenders(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		random, quiet := rand.New(rand.NewPCG(1, 1)), false
+		q.onAnswer = func(_ context.Context, _ *sim.Host, text string) error {
+			if (text == "vector(1)" && random.IntN(4) > 0) || (text == "vector(2)" && (quiet || random.IntN(4) > 0)) {
+				return errors.New("it gets no row")
+			}
+			return nil
+		}
+		q.load(`{name: sender, interval: 1s, rules: [{record: event, expr: vector(1), labels: {of: a}}, {record: event, expr: vector(2), labels: {of: b}}]}`)
+		q.load(`{name: g, interval: 2s, rules: [{record: events, expr: 'sum(count_over_time(event[1h]))'}]}`)
+		q.Sleep(2 * time.Minute)
+		quiet = true
+		q.down(10*time.Second, q.Hosts...)
+		q.Sleep(time.Minute)
+		q.oneAtEverySlot("events", 2*time.Second)
+	})
+}

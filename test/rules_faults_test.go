@@ -41,22 +41,35 @@ func (f *fixture) awaitGroupOn(n *harness.Node) {
 	}))
 }
 
-func TestGroupsThatShareNamesStayRightInAlertmanagerThroughFaults(t *testing.T) {
-	const services, island, rerun = 60, "a", "STEMMA_TEST_RERUN"
-	// The cut needs root and a network of its own, and so another process.
-	cuts := os.Getenv(rerun) != ""
-	if cuts {
+// island is the zone that these tests cut off.
+const island = "a"
+
+// inOwnNetwork reports whether a test may cut off the island. That needs root and a network of its own, and so another process, after which the test is done.
+func inOwnNetwork(t *testing.T) (cuts, done bool) {
+	const rerun = "STEMMA_TEST_RERUN"
+	if os.Getenv(rerun) != "" {
 		require.NoError(t, harness.EnterPrivateNetwork())
-	} else if exec.Command("unshare", "--net", "nft", "list", "tables").Run() == nil {
-		again := exec.CommandContext(parallel(t), os.Args[0], "-test.run=^"+t.Name()+"$")
-		again.Env = append(os.Environ(), rerun+"=1")
-		output, err := again.CombinedOutput()
-		require.NoError(t, err, "%s", output)
+		return true, false
+	}
+	if exec.Command("unshare", "--net", "nft", "list", "tables").Run() != nil {
+		return false, false
+	}
+	again := exec.CommandContext(parallel(t), os.Args[0], "-test.run=^"+t.Name()+"$")
+	again.Env = append(os.Environ(), rerun+"=1")
+	output, err := again.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return false, true
+}
+
+func TestGroupsThatShareNamesStayRightInAlertmanagerThroughFaults(t *testing.T) {
+	const services = 60
+	cuts, done := inOwnNetwork(t)
+	if done {
 		return
 	}
 	alertmanager, told := runAlertmanager(t.Context(), t)
-	limits := filepath.Join(t.TempDir(), "limits.yml") // the alerts have too many labels, and their series count as active
-	require.NoError(t, os.WriteFile(limits, fmt.Appendf(nil, "tenants: {acme: {labels_per_series: 3, active_series: %d}}\n", 8*services), 0o600))
+	limits := filepath.Join(t.TempDir(), "limits.yml") // the alerts have too many labels
+	require.NoError(t, os.WriteFile(limits, fmt.Appendf(nil, "tenants: {acme: {labels_per_series: 3, active_series: %d}}\n", 4*services), 0o600))
 	f := start(t, harness.Config{Edit: harness.Island(island), NodeFlags: []string{"--alertmanager-url", "http://" + alertmanager, "--limits", limits}}, oneTenant)
 	var (
 		file   strings.Builder

@@ -44,7 +44,7 @@ func (q *queried) refuseWrites() {
 
 func TestAGroupResolvesOnlyItsOwnAlerts(t *testing.T) {
 	playQueried(t, func(q *queried) {
-		groups, mend := inStep(6, 5*time.Second), func(float64) {}
+		groups, mend := queriedPlace.InStep(6, 5*time.Second), func(float64) {}
 		for _, g := range groups {
 			mend = q.gauge(fmt.Sprintf(`up{service=%q}`, g), 0)
 			q.load(`{name: %[1]s, interval: 5s, rules: [{alert: Down, expr: 'up{service=%[1]q} == 0'}]}`, g)
@@ -59,7 +59,7 @@ func TestAGroupResolvesOnlyItsOwnAlerts(t *testing.T) {
 		q.Sleep(takeover)
 		q.Len(q.sentAs(promrules.StateInactive), 1)
 		for _, n := range q.notices {
-			q.Contains(n.expr, fmt.Sprintf("%q", n.Labels.Get("service")))
+			q.Contains(n.Expr, fmt.Sprintf("%q", n.Labels.Get("service")))
 		}
 	})
 }

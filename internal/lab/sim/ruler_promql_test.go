@@ -14,11 +14,9 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	promrules "github.com/prometheus/prometheus/rules"
-	"github.com/prometheus/prometheus/storage"
-	"github.com/prometheus/prometheus/util/annotations"
-	"github.com/zeebo/xxh3"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/lab/drawn"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
@@ -30,26 +28,15 @@ import (
 type queried struct {
 	*story
 	*sim.Rulers
-	inputs []ruleInput
+	inputs drawn.Inputs
 	// delivered returns the time up to which the inputs' rows have arrived.
 	delivered func() time.Time
 	// onAnswer and onRecord, if set, may delay or fail a query once it has its answer, and a write before it begins.
 	onAnswer func(ctx context.Context, h *sim.Host, text string) error
 	onRecord func(ctx context.Context, h *sim.Host, samples promql.Vector) error
 	// notices has all that was sent to Alertmanager.
-	notices    []notice
+	notices    []drawn.Notice
 	registries []*prometheus.Registry
-}
-
-// ruleInput is a series with a row at every second. NaN stands for a stale marker.
-type ruleInput struct {
-	labels labels.Labels
-	value  func(at time.Time) float64
-}
-
-type notice struct {
-	*promrules.Alert
-	expr string
 }
 
 func playQueried(t *testing.T, tell func(*queried), changes ...setting) {
@@ -69,7 +56,7 @@ func (q *queried) adapt(h *sim.Host, cfg *ruler.Config) {
 	cfg.Metrics, q.registries = registry, append(q.registries, registry)
 	cfg.Query = func(ctx context.Context, _, text string, at time.Time) (promql.Vector, []string, error) {
 		var refusal error
-		samples, err := evaluatePromQL(text, at, func(from, to int64, matchers []*labels.Matcher) []promql.Series {
+		samples, err := drawn.Evaluate(text, at, func(from, to int64, matchers []*labels.Matcher) []promql.Series {
 			series, err := recordedIn(ctx, cfg.Reader, from, to, matchers)
 			if err != nil {
 				refusal = &ruler.RefusedError{Err: err}
@@ -77,7 +64,7 @@ func (q *queried) adapt(h *sim.Host, cfg *ruler.Config) {
 			if cfg.View.Tenant(sim.Ruled).Deletion != nil {
 				return nil
 			}
-			return append(series, q.inputsIn(from, min(to, q.delivered().UnixMilli()), matchers)...)
+			return append(series, q.inputs.In(from, min(to, q.delivered().UnixMilli()), matchers)...)
 		})
 		if refusal != nil {
 			return nil, nil, refusal
@@ -102,38 +89,17 @@ func (q *queried) adapt(h *sim.Host, cfg *ruler.Config) {
 	}
 	cfg.Notify = func(_, expr string, alerts []*promrules.Alert) {
 		for _, a := range alerts {
-			q.notices = append(q.notices, notice{a, expr})
+			q.notices = append(q.notices, drawn.Notice{Alert: a, Expr: expr})
 		}
 	}
 }
-
-var ruleEngine = promql.NewEngine(promql.EngineOpts{MaxSamples: math.MaxInt32, Timeout: time.Hour, Parser: rulefile.Parser})
-
-type seriesSource func(from, to int64, matchers []*labels.Matcher) []promql.Series
-
-func evaluatePromQL(text string, at time.Time, source seriesSource) (promql.Vector, error) {
-	querier := &storage.MockQuerier{SelectMockFunction: func(_ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-		return &listedSeries{rest: source(hints.Start, hints.End, matchers)}
-	}}
-	return promrules.EngineQueryFunc(ruleEngine, &storage.MockQueryable{MockQuerier: querier})(context.Background(), text, at)
-}
-
-type listedSeries struct{ at, rest []promql.Series }
-
-func (l *listedSeries) Next() bool {
-	l.at, l.rest = l.rest, l.rest[min(1, len(l.rest)):]
-	return len(l.at) > 0
-}
-func (l *listedSeries) At() storage.Series                { return promql.NewStorageSeries(l.at[0]) }
-func (l *listedSeries) Err() error                        { return nil }
-func (l *listedSeries) Warnings() annotations.Annotations { return nil }
 
 func recordedIn(ctx context.Context, reader *query.Reader, from, to int64, matchers []*labels.Matcher) (all []promql.Series, _ error) {
 	answer, err := reader.Select(ctx, query.Request{Tenant: sim.Ruled, MinTime: from, MaxTime: to, Matchers: matchers})
 	if err != nil {
 		return nil, err
 	}
-	drafts, _ := query.UnsavedOf(ctx).Select(from, to, func(series string) (bool, error) { return matchesAll(rows.DecodeLabels(series), matchers), nil })
+	drafts, _ := query.UnsavedOf(ctx).Select(from, to, func(series string) (bool, error) { return drawn.MatchesAll(rows.DecodeLabels(series), matchers), nil })
 	for _, draft := range drafts {
 		if i := slices.IndexFunc(answer.Series, func(s query.Series) bool { return s.Labels == draft.Labels }); i >= 0 {
 			answer.Series[i].Merge(&draft.Samples)
@@ -152,33 +118,11 @@ func recordedIn(ctx context.Context, reader *query.Reader, from, to int64, match
 	return all, nil
 }
 
-func matchesAll(set labels.Labels, matchers []*labels.Matcher) bool {
-	return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(set.Get(m.Name)) })
-}
-
-func (q *queried) inputsIn(from, to int64, matchers []*labels.Matcher) (all []promql.Series) {
-	for _, in := range q.inputs {
-		if !matchesAll(in.labels, matchers) {
-			continue
-		}
-		series := promql.Series{Metric: in.labels}
-		for at := (from + 999) / 1000 * 1000; at <= to; at += 1000 {
-			v := in.value(time.UnixMilli(at))
-			if math.IsNaN(v) {
-				v = math.Float64frombits(value.StaleNaN)
-			}
-			series.Floats = append(series.Floats, promql.FPoint{T: at, F: v})
-		}
-		all = append(all, series)
-	}
-	return all
-}
-
 // input adds a series, which is written as in PromQL.
 func (q *queried) input(series string, value func(at time.Time) float64) {
 	set, err := rulefile.Parser.ParseMetric(series)
 	q.NoError(err)
-	q.inputs = append(q.inputs, ruleInput{set, value})
+	q.inputs = append(q.inputs, drawn.Input{Labels: set, Value: value})
 }
 
 // gauge adds a series, and returns a function that changes its value from then on.
@@ -200,6 +144,8 @@ func (q *queried) busyPods() {
 
 const queriedNamespace = "promql"
 
+var queriedPlace = drawn.Place{Tenant: sim.Ruled, Namespace: queriedNamespace}
+
 func (q *queried) serving() *sim.Host { return q.Hosts[slices.IndexFunc(q.Hosts, (*sim.Host).Serving)] }
 
 // load loads a rule file, or one group.
@@ -215,23 +161,6 @@ func (q *queried) deleteGroup(name string) {
 	q.NoError(q.Do(q.serving(), func(ctx context.Context, own *ruler.Ruler) error {
 		return own.Delete(ctx, ruler.ID{Tenant: sim.Ruled, Namespace: queriedNamespace, Name: name})
 	}))
-}
-
-// phaseOf returns how many milliseconds past a multiple of its interval a group is due.
-func phaseOf(group string, interval time.Duration) int64 {
-	id := xxh3.HashString128(sim.Ruled + "\x00" + queriedNamespace + "\x00" + group).Bytes()
-	head := labels.FromStrings(rows.MetricName, fmt.Sprintf("group1:%x", id), "tenant", sim.Ruled, "namespace", queriedNamespace, "group", group)
-	return int64(rows.NewSeries(rows.AnnexOf(sim.Ruled), rows.EncodeLabels(head)).Key.Lo % uint64(interval.Milliseconds()))
-}
-
-// inStep returns names of groups that are due at the same instants, as some of any few hundred are.
-func inStep(n int, interval time.Duration) (names []string) {
-	for i := 0; len(names) < n; i++ {
-		if name := fmt.Sprint("g", i); phaseOf(name, interval) == 300 {
-			names = append(names, name)
-		}
-	}
-	return names
 }
 
 func (q *queried) stateOf(group string) (state ruler.GroupState) {

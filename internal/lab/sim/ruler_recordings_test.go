@@ -40,7 +40,7 @@ func (q *queried) deliverLate() {
 
 func TestAGroupMarksOnlyItsOwnSeriesStale(t *testing.T) {
 	playQueried(t, func(q *queried) {
-		groups, intervals := inStep(8, 6*time.Second), []time.Duration{2 * time.Second, 6 * time.Second}
+		groups, intervals := queriedPlace.InStep(8, 6*time.Second), []time.Duration{2 * time.Second, 6 * time.Second}
 		for i, g := range groups {
 			q.gauge(fmt.Sprintf(`up{service=%q}`, g), 1)
 			q.load(`{name: %[1]s, interval: %v, rules: [{record: copy, expr: 'up{service=%[1]q}'}]}`, g, intervals[i%2])

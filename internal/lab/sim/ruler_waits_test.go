@@ -17,7 +17,7 @@ import (
 
 // loadRivals loads two groups that record one name at the same instants. The first has a series, until its input is set to 0 for the past too, as by a late row.
 func (q *queried) loadRivals(leads *float64) []string {
-	groups := inStep(2, 10*time.Second)
+	groups := queriedPlace.InStep(2, 10*time.Second)
 	q.input(`leads{cluster="0"}`, func(time.Time) float64 { return *leads })
 	for i, g := range groups {
 		q.load(`{name: %s, interval: 10s, rules: [{record: leader, expr: 'leads{cluster="%d"} == 1'}]}`, g, i)

@@ -11,7 +11,7 @@ type bug struct {
 
 type edit struct{ file, from, to string }
 
-var bugs = slices.Concat(promiseBugs, joinBugs, diskBugs, timeBugs, repairBugs, regressionBugs, identityBugs, startBugs, recoveryBugs, oldDiskBugs, operationBugs, keeperBugs, queryBugs, labelBugs, healthBugs, shelvingBugs, statusBugs, signalBugs, fetchBugs, pieceBugs, remoteBugs, floodBugs, yieldBugs, replayBugs, tenantBugs, upgradeBugs, backupBugs, rulerBugs, limitBugs)
+var bugs = slices.Concat(promiseBugs, joinBugs, diskBugs, timeBugs, repairBugs, regressionBugs, identityBugs, startBugs, recoveryBugs, oldDiskBugs, operationBugs, keeperBugs, queryBugs, labelBugs, healthBugs, shelvingBugs, statusBugs, signalBugs, fetchBugs, pieceBugs, remoteBugs, floodBugs, yieldBugs, replayBugs, tenantBugs, upgradeBugs, backupBugs, rulerBugs, drawnBugs, limitBugs)
 
 // promiseBugs break the rules of docs/guarantees.md, and the durability beneath them.
 var promiseBugs = []bug{

@@ -31,7 +31,7 @@ func (b bug) plant(root string) (map[string]string, error) {
 	return texts, nil
 }
 
-// build compiles the simulator's tests with texts in place of the files that
+// build compiles the simulator's tests, or with -processes the server, with texts in place of the files that
 // they are keyed by. It returns the program's path, in a new directory under work.
 func build(ctx context.Context, work string, texts map[string]string) (string, error) {
 	dir, err := os.MkdirTemp(work, "")
@@ -48,7 +48,11 @@ func build(ctx context.Context, work string, texts map[string]string) (string, e
 	if err := errors.Join(err, encodeErr, os.WriteFile(overlay, encoded, 0o600)); err != nil {
 		return "", err
 	}
-	if out, err := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", tests, "./internal/lab/sim").CombinedOutput(); err != nil {
+	args := []string{"test", "-c", "-vet=off", "-overlay", overlay, "-o", tests, "./internal/lab/sim"}
+	if *onProcesses {
+		args = []string{"build", "-buildvcs=false", "-overlay", overlay, "-o", tests, "./cmd/stemma"}
+	}
+	if out, err := exec.CommandContext(ctx, "go", args...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("does not build: %w\n%s", err, out)
 	}
 	return tests, nil

@@ -8,7 +8,7 @@
 //
 // Run it from the root of the repository:
 //
-//	go run ./internal/lab/sim/planted [-only REGEXP] [-seeds N] [-tail BYTES]
+//	go run ./internal/lab/sim/planted [-only REGEXP] [-seeds N] [-tail BYTES] [-processes]
 package main
 
 import (
@@ -29,16 +29,21 @@ import (
 
 var shownBytes = flag.Int("tail", 500, "print this many bytes from the end of a story that did not catch its bug")
 
+var onProcesses = flag.Bool("processes", false, "plant the bugs of the drawn rule groups in real nodes, which needs Alertmanager")
+
 var (
 	failedSeed = regexp.MustCompile(`(?m)^\s+\S+ seed \d+: `)
 	// verdict finds what a failed story complained of.
-	verdict = regexp.MustCompile(`FAILED: at \d+\.\d+: (.{1,70})|Error:\s+([^R\s].{1,70})`)
+	verdict = regexp.MustCompile(`FAILED: at \d+\.\d+: (.{1,70})|(?:Error|unexpected error):\s+([^R\s].{1,70})`)
 )
 
 func main() {
 	only := flag.String("only", "", "plant only the bugs whose names match this")
 	seeds := flag.Int("seeds", 0, "also count how many of this many random seeds catch each bug")
 	flag.Parse()
+	if *onProcesses {
+		bugs = drawnBugs
+	}
 	chosen, err := choose(bugs, *only)
 	if err == nil {
 		err = huntAll(context.Background(), chosen, *seeds)
@@ -125,14 +130,20 @@ func huntAll(ctx context.Context, chosen []bug, seeds int) error {
 
 // hunt runs the bug's test with the bug of that number on, and prints how it was caught.
 func (b bug) hunt(ctx context.Context, tests string, number, seeds int) error {
+	command, env := []string{tests}, append(os.Environ(), fmt.Sprint(switchVariable, "=", number))
+	verbose := "-story"
+	if *onProcesses {
+		command, env = []string{"go", "test", "-tags=integration", "./test"}, append(env, "TESTED_STEMMA="+tests)
+		b.caughtBy, verbose = drawnTest, "-v"
+	}
 	// Failing is the point, so the output decides, and not the exit status.
 	run := func(args ...string) string {
-		cmd := exec.CommandContext(ctx, tests, args...)
-		cmd.Env = append(os.Environ(), fmt.Sprint(switchVariable, "=", number))
+		cmd := exec.CommandContext(ctx, command[0], slices.Concat(command[1:], args)...)
+		cmd.Env = env
 		out, _ := cmd.CombinedOutput()
 		return string(out)
 	}
-	out := run("-test.run", "^"+b.caughtBy+"$", "-test.failfast", "-story")
+	out := run("-test.run", "^"+b.caughtBy+"$", "-test.failfast", verbose)
 	if !strings.Contains(out, "--- FAIL: "+b.caughtBy) {
 		return fmt.Errorf("NOT CAUGHT by %s, which ended:\n%s", b.caughtBy, out[max(len(out)-*shownBytes, 0):])
 	}

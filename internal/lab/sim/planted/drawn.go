@@ -1,0 +1,29 @@
+package main
+
+// drawnStory and drawnTest put the same drawn rule groups through faults, in the simulator and on real processes.
+const drawnStory, drawnTest = "TestDrawnRulesStayRightThroughFaults", "TestDrawnRulesStayRightInAlertmanagerThroughFaults"
+
+// drawnBugs has one of each kind that those must catch.
+var drawnBugs = []bug{
+	{"drawn: an alert is falsely resolved", drawnStory, []edit{
+		{"node/ruler/recall.go", " && !o.rivals.mayWrite(e.Metric, e.T)", ""},
+	}},
+	{"drawn: an alert begins again", drawnStory, []edit{
+		{"node/ruler/restore.go", "o.rule.alerting.restore(alerts)", "o.rule.alerting.restore(alerts[:0])"},
+	}},
+	{"drawn: an alert's text changes", drawnStory, []edit{
+		{"node/ruler/restore.go", "o.locked(func() {", `for _, a := range alerts {
+				a.Annotations = valueless.annotations(ctx, o.rule.alerting, promql.Sample{Metric: a.Labels, F: math.NaN()})
+			}
+			o.locked(func() {`},
+	}},
+	{"drawn: a made-up row has a later value", drawnStory, []edit{
+		{"node/ruler/evaluate.go", "r.expr, time.UnixMilli(p.rowTime(p.slot)))", "r.expr, time.UnixMilli(p.rowTime(max(p.slot, p.done))))"},
+	}},
+	{"drawn: a recorded series is not ended", drawnStory, []edit{
+		{"node/ruler/makeup.go", "rows := before.without(series, stored.marked).mark(values, at)", "rows := values"},
+	}},
+	{"drawn: a recording stays missing", drawnStory, []edit{
+		{"node/ruler/recall.go", "g.oweGaps(i, own, first)", ""},
+	}},
+}

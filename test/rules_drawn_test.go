@@ -1,0 +1,168 @@
+//go:build integration
+
+package test
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/api/rulesapi"
+	"github.com/corvane-telemetry/stemma/internal/lab/drawn"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+)
+
+func TestDrawnRulesStayRightInAlertmanagerThroughFaults(t *testing.T) {
+	const groupCount, faultLasts, changing = 200, 12 * time.Second, 90 * time.Second
+	cuts, done := inOwnNetwork(t)
+	if done {
+		return
+	}
+	alertmanager, told := runAlertmanager(t.Context(), t)
+	witness, posted := fakeAlertmanager(t) // the real one hides a start that moves
+	limits := filepath.Join(t.TempDir(), "limits.yml")
+	require.NoError(t, os.WriteFile(limits, []byte("tenants: {acme: {labels_per_series: 5}}\n"), 0o600)) // too few for any alert
+	f := start(t, harness.Config{Edit: harness.Island(island), NodeFlags: []string{"--alertmanager-url", "http://" + alertmanager, "--alertmanager-url", witness, "--limits", limits}}, oneTenant)
+
+	groups := drawn.Draw(rand.New(rand.NewPCG(1, 0)), drawn.Place{Tenant: "acme", Namespace: "app"}, groupCount)
+	succeed(t, f.operator("rules", "load", "--tenant", "acme", ruleFile(t, groups.File)))
+	begin := time.Now().Add(12 * time.Second)
+	groups.Begin, groups.Changing = begin, changing
+	f.writeInputs(groups.Inputs.In(begin.UnixMilli(), begin.Add(patience).UnixMilli(), nil))
+	reference := groups.RunPrometheus(t, begin.Add(patience))
+	succeed(t, f.operator("tenants", "limits", "acme", "--active-series", fmt.Sprint(len(groups.Inputs)+len(reference.Recorded("[a-z].*")))))
+	loadgen.Sleep(f.ctx, time.Until(begin.Add(faultLasts)))
+
+	suffer := func(mend func() error) {
+		loadgen.Sleep(f.ctx, faultLasts)
+		f.must(mend())
+		f.converge()
+		loadgen.Sleep(f.ctx, faultLasts*2/3)
+	}
+	f.must(f.peers[0].Kill(f.ctx))
+	suffer(f.peers[0].Start)
+	f.must(f.peers[1].Pause())
+	suffer(f.peers[1].Resume)
+	if cuts {
+		reconnect, err := f.CutOff(f.ctx, island)
+		f.must(err)
+		suffer(reconnect)
+	}
+	succeed(t, f.operator("tenants", "limits", "acme", "--rows-per-second", "10", "--burst-rows", "10"))
+	f.must(f.peers[1].Kill(f.ctx))
+	suffer(f.peers[1].Start)
+	succeed(t, f.operator("tenants", "limits", "acme", "--rows-per-second", "default", "--burst-rows", "default"))
+
+	until := time.Now()
+	f.awaitNoDebts(until)
+	f.must(reference.CheckAlerts(asSent(posted()), time.Now()))
+	f.must(reference.CheckRows(".+:.+", f.exported(`{__name__=~".+:.+"}`), until))
+	f.must(drawn.CheckTotals(f.exported("total")))
+	f.must(harness.Await(f.ctx, "Alertmanager to agree", time.Second, func(context.Context) error { return agrees(told("acme"), asSent(posted()), reference) }))
+}
+
+// agrees requires that Alertmanager has resolved only what it was told to, and has all that Prometheus leaves firing.
+func agrees(told map[string][]string, sent []drawn.Sent, reference *drawn.Reference) error {
+	ends, lasts := map[string]int{}, map[string]bool{}
+	for _, a := range sent {
+		if !a.ResolvedAt.IsZero() {
+			ends[fmt.Sprint(a.Labels.Map())]++
+		}
+	}
+	for _, n := range reference.Notices {
+		lasts[fmt.Sprint(n.Labels.Map())] = n.ResolvedAt.IsZero()
+	}
+	for alert, firing := range lasts {
+		history := strings.Join(told[alert], " ")
+		if strings.Count(history, "resolved") > ends[alert] || (firing && strings.LastIndex(history, "firing") <= strings.LastIndex(history, "resolved")) {
+			return fmt.Errorf("of %s, its receiver has heard %q", alert, history)
+		}
+	}
+	return nil
+}
+
+func asSent(posted []sentAlert) (all []drawn.Sent) {
+	for _, a := range posted {
+		set := maps.Clone(a.Labels)
+		delete(set, "tenant")
+		sent := drawn.Sent{Labels: labels.FromMap(set), Annotations: labels.FromMap(a.Annotations), FiredAt: a.StartsAt}
+		if a.EndsAt.Before(time.Now()) {
+			sent.ResolvedAt = a.EndsAt
+		}
+		all = append(all, sent)
+	}
+	return all
+}
+
+func (f *fixture) writeInputs(inputs []promql.Series) {
+	series := make([]prompb.TimeSeries, len(inputs))
+	for i, in := range inputs {
+		series[i].Labels = prompb.FromLabels(in.Metric, nil)
+		for _, p := range in.Floats {
+			series[i].Samples = append(series[i].Samples, prompb.Sample{Timestamp: p.T, Value: p.F})
+		}
+	}
+	f.must(f.d.Client.WriteSeries(f.ctx, f.victim.URL, "acme", series))
+}
+
+// awaitNoDebts waits until acme's groups have saved their rows up to a time, or have given them up.
+func (f *fixture) awaitNoDebts(until time.Time) {
+	f.must(harness.Await(f.ctx, "the missed recordings", time.Second, func(ctx context.Context) error {
+		state, err := rulesapi.Client{Node: f.victim.Admin, Tenant: "acme"}.State(ctx)
+		if err != nil {
+			return err
+		}
+		for _, g := range state.Data.Groups {
+			if g.LastEvaluation.Before(until.Add(5 * time.Second)) {
+				return fmt.Errorf("%s was last evaluated at %v", g.Name, g.LastEvaluation)
+			}
+		}
+		for _, n := range f.Nodes {
+			if owed, err := n.Counter(ctx, "stemma_ruler_iterations_owed"); err != nil || owed > 0 {
+				return errors.Join(err, fmt.Errorf("%s owes %v slots", n.ID, owed))
+			}
+		}
+		return nil
+	}))
+}
+
+// exported returns acme's rows with their markers. A row that was saved twice comes once.
+func (f *fixture) exported(selector string) (all []promql.Series) {
+	reply, err := f.d.Client.Get(f.ctx, f.victim.URL, "acme", "export", url.Values{"match[]": {selector}})
+	f.must(err)
+	for text := range bytes.Lines(reply) {
+		var line struct {
+			Metric     map[string]string
+			Timestamps []int64
+			Values     []*float64
+		}
+		f.must(json.Unmarshal(text, &line))
+		if set := labels.FromMap(line.Metric); len(all) == 0 || !labels.Equal(set, all[len(all)-1].Metric) {
+			all = append(all, promql.Series{Metric: set})
+		}
+		for i, at := range line.Timestamps {
+			s := &all[len(all)-1]
+			s.Floats = append(s.Floats, promql.FPoint{T: at, F: *cmp.Or(line.Values[i], new(math.Float64frombits(value.StaleNaN)))})
+		}
+	}
+	return all
+}

@@ -48,6 +48,11 @@ So must it if the series' rows around it lie between the group's slots, which ca
 An outage of a group's shard shows in the offers, since even the oldest is younger than the group's last evaluation. One of the shards that it reads shows in refusals that name absent nodes, or in failed writes.
 The wait is twice the outage, up to a minute, so that a brief refusal does not hold alerts back for long.
 
+### Slots that were given up
+
+A rule that is due waits for the slots that its group still owes, and not for those that were given up. That is sound: no row will ever fill them, so its answer is the one that any later query gives for that time, and the one
+that Prometheus gives after a missed evaluation. Waiting would turn one lost slot into a month's gap in a rule over `[30d]`.
+
 ## How much of Prometheus is used
 
 Its parser of rule files, its `AlertingRule` and `RecordingRule`, its templates and its notifier decide what users see. Its `Group` and `Manager` are not used. They read the real clock, so they cannot run under the simulator,

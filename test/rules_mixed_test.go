@@ -3,10 +3,9 @@
 package test
 
 import (
-	"context"
 	"fmt"
-	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,7 +14,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/api/rulesapi"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/node/ruler/alertnote"
+	"github.com/corvane-telemetry/stemma/internal/storage/wal"
 )
 
 func TestAnOutageBesideTheLastPatchFiresNoAlert(t *testing.T) {
@@ -45,13 +44,13 @@ func TestAnOutageBesideTheLastPatchFiresNoAlert(t *testing.T) {
 func TestGoingBackToTheLastPatchErasesTheNotesOnAlerts(t *testing.T) {
 	f := start(t, harness.Config{}, oneTenant)
 	succeed(t, f.operator("rules", "load", "--tenant=acme", ruleFile(t, "{name: g, interval: 1s, rules: [{alert: One, expr: vector(1)}]}")))
-	notes := filepath.Join(f.victim.Dir, alertnote.FileName)
-	f.must(harness.Await(f.ctx, "the notes", 200*time.Millisecond, func(context.Context) error {
-		_, err := os.Stat(notes)
-		return err
-	}))
+	notes := func() []string {
+		found, _ := filepath.Glob(filepath.Join(f.victim.Dir, "alerts*")) // the pattern is valid
+		return found
+	}
+	require.Eventually(t, func() bool { return len(slices.DeleteFunc(notes(), wal.IsUnfinished)) > 0 }, patience, 200*time.Millisecond)
 	f.must(f.victim.Kill(f.ctx))
 	f.victim.Command[0] = releasedBuild(t, lastPatch)
 	f.must(f.victim.Run(f.ctx))
-	require.NoFileExists(t, notes)
+	require.Empty(t, notes())
 }

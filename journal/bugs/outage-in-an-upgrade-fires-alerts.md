@@ -1,7 +1,16 @@
-# An outage during an upgrade from 0.7.0 fires alerts on recordings (open)
+# An outage during an upgrade from 0.7.0 fires alerts on recordings
 
-- **Found by** an independent test of the fixes to alerts.
-- **How it shows.** One node of three runs 0.7.0, and two are down for 12 s. About 20 s after the outage began, alerts on another group's recording fire and resolve falsely, in 3 of 3 runs. 0.7.0 alone held in 2 of 2.
-- **Cause.** Not traced. By the code, a recording on 0.7.1 waits for senders after an outage, and the alerts of 0.7.0 take that wait for an absence.
-- **Why it is open.** No fix has been tried. One would skip the wait while a member runs 0.7.0, and give those slots up or record them as that release does.
-- **Test.** `TestAnOutageBesideTheLastPatchFiresNoAlert` is expected to fail.
+**Found** by an independent test of the fixes to alerts.
+
+**How it showed.** One node of three ran 0.7.0, and two were down for 12 s. Alerts on another group's recording then fired and resolved falsely.
+
+**Cause.** A recording waits for senders, first by the clock and then by its series. Only the second wait was skipped beside 0.7.0, whose alerts took the first for an absence.
+
+**Fix.** Beside such a node, a group whose recordings another group reads skips both, for due and for missed slots. Every other group now keeps both.
+That leaves 0.7.0's own race between a recording and its readers. It makes no offer until a partner answers it, so a node withholds that answer until it has begun to evaluate.
+
+**Cost.** During the upgrade, those recordings can lack a sender's backlog, as on 0.7.0. Two old members answer each other, and keep their race. A lone one resumes about 5 s later, and the others have its groups meanwhile.
+
+**Not done.** Keeping the old node out for the whole wait would keep those recordings right too. But its silence would also apply to the healthy shards that the two share, whose groups it would then evaluate as well.
+
+**Test.** `TestAnOutageBesideTheLastPatchFiresNoAlert`.

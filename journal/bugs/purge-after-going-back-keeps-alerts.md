@@ -6,8 +6,8 @@
 
 **Cause.** That release does not know the file.
 
-**Fix.** None is possible in it. The steps for going back say to delete the file.
+**Fix.** It deletes every file whose name ends in `.tmp` when it starts. The notes are now in `alerts.kept.tmp`, which this release spares.
 
-**Cost.** A manual step. In this release, the file may also lag a purge by one save, which is usually 2 s.
+**Cost.** A node that goes back and forward again gets its notes from its partners. The file may lag a purge by one save, which is usually 2 s.
 
-**Test.** `TestAPurgeErasesTheNotesOnATenantsAlerts`, for this release.
+**Test.** `TestGoingBackToTheLastPatchErasesTheNotesOnAlerts`.

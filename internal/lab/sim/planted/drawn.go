@@ -6,6 +6,9 @@ const drawnStory, drawnTest = "TestDrawnRulesStayRightThroughFaults", "TestDrawn
 // drawnBugs has one of each kind that those must catch.
 var drawnBugs = []bug{
 	{"drawn: an alert is falsely resolved", drawnStory, []edit{
+		{"node/ruler/evaluate.go", "p.results[i].warnings = warnings", "if p.results[i].warnings = warnings; r.alerting != nil && p.slot == p.inherited {\nsamples = nil\n}"},
+	}},
+	{"drawn: a group takes another's alert", drawnStory, []edit{
 		{"node/ruler/recall.go", " && !o.rivals.mayWrite(e.Metric, e.T)", ""},
 	}},
 	{"drawn: an alert begins again", drawnStory, []edit{

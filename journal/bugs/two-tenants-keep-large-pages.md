@@ -6,4 +6,4 @@
 - **Fix:** a tenant may have half of what the others leave. The same goes for the places of large scans.
 - **Cost:** two tenants have six of eight places between them.
 - **Test:** `TestEachTenantLeavesHalfOfTheRest`.
-- **What remains:** the places bound memory, so enough slow tenants still fill them: at least four for large pages, and three for large scans. The next place that is left goes to the tenant that has used the least.
+- **Later:** three or four slow tenants still filled the places, until [pages were made short](one-tenant-keeps-long-place.md).

@@ -31,7 +31,7 @@ const (
 )
 
 // readErrors are errSwamped and the final ones, in which every replica would fail.
-var readErrors = []error{errSwamped, scan.ErrLarge, scan.ErrLong, scan.ErrTooLong, pushdown.ErrDeclined, pushdown.ErrPaired}
+var readErrors = []error{errSwamped, scan.ErrLarge, scan.ErrLong, scan.ErrSlow, scan.ErrTooLong, pushdown.ErrDeclined, pushdown.ErrPaired}
 
 var readMethod = rpc.NewMethod[readRequest, readReply]("query.read", readErrors...).On(rpc.Rows)
 

@@ -73,14 +73,27 @@ func (r *Reader) membersKeep(keys extent.Ranges) bool {
 // seriesTally counts the series of a query's legs, which mostly read the same ones. The leg with most decides.
 type seriesTally struct {
 	mu    sync.Mutex
-	byLeg []int64
+	byLeg map[int]int64
+	most  int64
+}
+
+// charging returns charge as one leg is to call it.
+func (t *seriesTally) charging(leg int, charge func(Cost) error) func(Cost) error {
+	return func(cost Cost) error {
+		cost.Series = t.add(leg, cost.Series)
+		return charge(cost)
+	}
 }
 
 // add notes that a leg has read more series, and returns by how much the query's count has risen.
 func (t *seriesTally) add(leg int, series int64) int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	before := slices.Max(t.byLeg)
+	if t.byLeg == nil {
+		t.byLeg = map[int]int64{}
+	}
 	t.byLeg[leg] += series
-	return slices.Max(t.byLeg) - before
+	risen := max(t.byLeg[leg]-t.most, 0)
+	t.most += risen
+	return risen
 }

@@ -74,6 +74,7 @@ func (r *Reader) run(ctx context.Context, req Request, sel *scan.Selection, widt
 	gaps, err := r.runVisible(ctx, req, &exact, width, func(p *scan.Page) error {
 		mu.Lock()
 		own.read = extent.UnionByDay(own.read, p.Read.Clip(extent.UpTo(p.Last)))
+		own.keys = own.keys.Subtract(p.Postponed)
 		own.arrived = extent.UnionByDay(own.arrived, p.Arrived)
 		mu.Unlock()
 		return deliver(p)

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
@@ -42,15 +44,12 @@ func (ru *rollup) evaluateRuns(ctx context.Context, runs []leg) (Gaps, error) {
 	defer cancel()
 	var (
 		gaps    = make([]Gaps, len(legs))
-		series  = seriesTally{byLeg: make([]int64, len(legs))}
+		series  seriesTally
 		failure sched.FirstError
 	)
 	_ = sched.Each(ru.rt, len(legs), legWidth, func(i int) (err error) {
 		own := ru.request(legs[i].plan)
-		own.Charge = func(cost scan.Cost) error {
-			cost.Series = series.add(i, cost.Series)
-			return ru.req.charge(cost)
-		}
+		own.Charge = series.charging(i, ru.req.charge)
 		if gaps[i], err = ru.evaluate(ctx, own, legs[i]); err != nil {
 			failure.Set(err)
 			cancel()
@@ -86,31 +85,41 @@ func (ru *rollup) request(plan *pushdown.Plan) Request {
 	return req
 }
 
-func (ru *rollup) evaluate(ctx context.Context, req Request, l leg) (Gaps, error) {
+// evaluateSome adds a leg to the table, on all keys but those that it returns.
+func (ru *rollup) evaluateSome(ctx context.Context, req Request, l leg) (gaps Gaps, postponed extent.Ranges, err error) {
+	var mu sync.Mutex
 	sel := req.selection()
-	sel.Plan = l.plan.ForReplicas()
-	return ru.run(ctx, req, sel, shardWidth, func(p *scan.Page) error {
-		yield := ru.cfg.Shares.Yielder(req.Tenant)
-		if p.Rolled != nil {
-			for _, g := range p.Rolled.Groups {
-				yield()
-				g.From += l.first
-				ru.table.Merge(g)
-			}
-			ru.table.NoteConflicts(p.Rolled.Conflicts)
-			ru.table.Count(p.Rolled.Samples)
-			ru.table.Unseen.CompareAndSwap(false, p.Rolled.Unseen)
-		}
-		evaluator := ru.table.NewEvaluatorOf(l.plan, ctx.Err)
-		for i := range p.Series {
-			yield()
-			if err := cmp.Or(evaluator.Add(p.Series[i].Labels, &p.Series[i].Samples), ru.chargeGrowth(), ctx.Err()); err != nil {
-				return err
-			}
-		}
-		evaluator.Flush()
-		return cmp.Or(ru.chargeGrowth(), ctx.Err())
+	sel.Plan, sel.MayPostpone = l.plan.ForReplicas(), true
+	gaps, err = ru.run(ctx, req, sel, shardWidth, func(p *scan.Page) error {
+		mu.Lock()
+		postponed = postponed.Union(p.Postponed)
+		mu.Unlock()
+		return ru.addPage(ctx, p, l)
 	})
+	return gaps, postponed, err
+}
+
+func (ru *rollup) addPage(ctx context.Context, p *scan.Page, l leg) error {
+	yield := ru.cfg.Shares.Yielder(ru.req.Tenant)
+	if p.Rolled != nil {
+		for _, g := range p.Rolled.Groups {
+			yield()
+			g.From += l.first
+			ru.table.Merge(g)
+		}
+		ru.table.NoteConflicts(p.Rolled.Conflicts)
+		ru.table.Count(p.Rolled.Samples)
+		ru.table.Unseen.CompareAndSwap(false, p.Rolled.Unseen)
+	}
+	evaluator := ru.table.NewEvaluatorOf(l.plan, func(int64) error { return ctx.Err() })
+	for i := range p.Series {
+		yield()
+		if err := cmp.Or(evaluator.Add(p.Series[i].Labels, &p.Series[i].Samples), ru.chargeGrowth(), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	evaluator.Flush()
+	return cmp.Or(ru.chargeGrowth(), ctx.Err())
 }
 
 func (ru *rollup) chargeGrowth() error {

@@ -106,7 +106,7 @@ func (q *run) accept(p *scan.Page, room *pace.Place) error {
 	if err := q.req.charge(cost); err != nil {
 		return err
 	}
-	if q.sel.Plan == nil { // a rollup is charged as it is delivered, which waits for no client
+	if p.Rolled == nil { // groups are charged as they are delivered, which is soon done
 		room.Leave()
 	}
 	return q.deliver(p)

@@ -73,7 +73,10 @@ func (s *shardRead) read(ctx context.Context) error {
 func (s *shardRead) readPages(ctx context.Context) (err error) {
 	for err == nil && len(s.want) > 0 {
 		var p *scan.Page
-		if p, err = s.pageWithRoom(ctx); err == nil {
+		if p, err = s.pageWithRoom(ctx); errors.Is(err, scan.ErrSlow) {
+			p, err = &scan.Page{Last: extent.All.Last, Postponed: s.keys}, nil
+		}
+		if err == nil {
 			s.keys = s.keys.Subtract(extent.Ranges{extent.UpTo(p.Last)})
 			s.want = s.want.Without(extent.UpTo(p.Last))
 			s.paged = true

@@ -24,6 +24,8 @@ type Places struct {
 	lines          map[*account]*line
 	// waiting has the lines in which someone waits, in the order in which that began.
 	waiting []*line
+	// inTurn says that those take turns, whatever they have used. The work in such a place may be done on another node.
+	inTurn bool
 }
 
 // rule says whether a tenant may have another place, given how many it holds and how many are counted in all.
@@ -95,9 +97,10 @@ func (s *Shares) NewHalvesWithSpares(all int) *Places {
 }
 
 // NewHalvesOfTheRest is NewHalves, but a tenant may hold only half of what the others leave.
-// It is for places that bound memory, and so can have no spares.
+// It is for places that bound memory, and so can have no spares. Tenants that wait take turns.
 func (s *Shares) NewHalvesOfTheRest(all int) *Places {
 	p := s.NewHalves(all)
+	p.inTurn = true
 	halves := p.rule
 	p.rule = func(standing Standing, own, counted int) verdict {
 		if standing != Alone && own >= all-counted {
@@ -108,8 +111,12 @@ func (s *Shares) NewHalvesOfTheRest(all int) *Places {
 	return p
 }
 
-// NewSingle returns one place.
-func (s *Shares) NewSingle() *Places { return s.NewPlaces(1, Most{Alone: 1, Light: 1, Heavy: 1}) }
+// NewSingle returns one place, at which tenants take turns.
+func (s *Shares) NewSingle() *Places {
+	p := s.NewPlaces(1, Most{Alone: 1, Light: 1, Heavy: 1})
+	p.inTurn = true
+	return p
+}
 
 func (s *Shares) newPlaces(r rule) *Places {
 	return &Places{shares: s, rule: r, lines: map[*account]*line{}}
@@ -174,7 +181,7 @@ func (p *Places) serve(now time.Duration) {
 	for {
 		var next *line
 		for _, l := range p.waiting {
-			if (next == nil || l.account.use(now) < next.account.use(now)) && l.verdict(now) != refused {
+			if (next == nil || !p.inTurn && l.account.use(now) < next.account.use(now)) && l.verdict(now) != refused {
 				next = l
 			}
 		}
@@ -182,6 +189,9 @@ func (p *Places) serve(now time.Duration) {
 			return
 		}
 		w := next.remove(next.waiters.Front())
+		if i := slices.Index(p.waiting, next); i >= 0 && p.inTurn {
+			p.waiting = append(slices.Delete(p.waiting, i, i+1), next)
+		}
 		w.place = next.grant(next.verdict(now), now)
 		close(w.ready)
 	}

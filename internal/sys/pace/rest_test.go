@@ -3,6 +3,8 @@ package pace
 import (
 	"strconv"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -35,5 +37,30 @@ func TestEachTenantLeavesHalfOfTheRest(t *testing.T) {
 func TestAssuredPlacesAreBoundedToo(t *testing.T) {
 	onSixProcessors(t, func(n tenants) {
 		require.Equal(n.t, []int{8, 2, 2, 1, 1, 1, 1}, takenInTurn(n, n.Shares.NewAssured(8, 2, Most{Light: 8})))
+	})
+}
+
+// The first tenant's work is done on other nodes, so here it seems to use nothing.
+func TestTenantsTakeTurnsAtPlacesThatBoundMemory(t *testing.T) {
+	onSixProcessors(t, func(n tenants) {
+		ctx, turn := n.t.Context(), n.Shares.Turn("second")
+		require.NoError(n.t, turn.Begin(ctx))
+		time.Sleep(time.Millisecond)
+		turn.End()
+		two := n.Shares.NewHalvesOfTheRest(2)
+		_, err := two.Take(ctx, "third")
+		require.NoError(n.t, err)
+		for _, places := range []*Places{n.Shares.NewSingle(), two} {
+			served := make(chan string)
+			for _, tenant := range []string{"first", "first", "first", "second"} {
+				go func() {
+					place, _ := places.Take(ctx, tenant)
+					served <- tenant
+					place.Leave()
+				}()
+				synctest.Wait()
+			}
+			require.Equal(n.t, []string{"first", "first", "second", "first"}, []string{<-served, <-served, <-served, <-served})
+		}
 	})
 }

@@ -28,6 +28,9 @@ const ownGroups = 4
 // pausePoints is how many points of windows take about a millisecond. One series can have billions.
 const pausePoints = 1 << 17
 
+// sortPasses is about how often a sort looks at each point.
+const sortPasses = 16
+
 // Evaluator adds series to an Accumulator. Each task needs its own.
 type Evaluator struct {
 	// plan has the steps of the table's plan from first on.
@@ -36,7 +39,7 @@ type Evaluator struct {
 	table *Accumulator
 	own   []Group
 	// pause is called after each pausePoints of visited, and its error ends the evaluation.
-	pause   func() error
+	pause   func(points int64) error
 	visited int
 	counts  Counts
 
@@ -50,13 +53,14 @@ type Evaluator struct {
 	axis       axis
 }
 
-// NewEvaluator returns an Evaluator. Its work is in the table only after Flush. During long work it calls pause, whose error ends that.
-func (acc *Accumulator) NewEvaluator(pause func() error) *Evaluator {
+// NewEvaluator returns an Evaluator. Its work is in the table only after Flush. During long work it calls pause
+// with the points that it has since looked at. An error from that ends the work.
+func (acc *Accumulator) NewEvaluator(pause func(points int64) error) *Evaluator {
 	return &Evaluator{plan: acc.plan, table: acc, pause: pause}
 }
 
 // NewEvaluatorOf is NewEvaluator for a slice of the table's plan.
-func (acc *Accumulator) NewEvaluatorOf(slice *Plan, pause func() error) *Evaluator {
+func (acc *Accumulator) NewEvaluatorOf(slice *Plan, pause func(points int64) error) *Evaluator {
 	return &Evaluator{plan: slice, first: acc.plan.StepsBefore(slice.Start), table: acc, pause: pause}
 }
 
@@ -259,6 +263,10 @@ func (e *Evaluator) callUpstream(end int64, window func(end int64) []promql.FPoi
 	args := parser.Expressions{&parser.MatrixSelector{VectorSelector: selector, Range: time.Duration(e.plan.Window) * time.Millisecond}}
 	args = append(args, args[0]) // the range may be either argument
 	param := []promql.Vector{{{F: e.plan.Param}}}
+	passes := 1
+	if e.plan.Func == "quantile_over_time" {
+		passes = sortPasses
+	}
 	for i := range e.aggregates {
 		until := end + int64(i)*e.plan.Step
 		if helper.Ts, input[0].Floats = until+e.plan.Offset, window(until); len(input[0].Floats) == 0 {
@@ -269,7 +277,7 @@ func (e *Evaluator) callUpstream(end int64, window func(end int64) []promql.FPoi
 			e.aggregates[i] = Aggregate{Value: out[0].F, Count: 1}
 		}
 		helper.Out = out[:0]
-		if err := e.visit(len(input[0].Floats)); err != nil {
+		if err := e.visit(passes * len(input[0].Floats)); err != nil {
 			return err
 		}
 	}
@@ -281,6 +289,6 @@ func (e *Evaluator) visit(points int) error {
 	if e.visited += points; e.visited < pausePoints {
 		return nil
 	}
-	e.visited = 0
-	return e.pause()
+	points, e.visited = e.visited, 0
+	return e.pause(int64(points))
 }

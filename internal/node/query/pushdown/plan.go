@@ -91,6 +91,15 @@ func (p *Plan) Times() (minT, maxT int64) { return p.Start - p.Window + 1, p.at(
 // different metrics could then clash, so such a plan is only for a single metric.
 func (p *Plan) DropsName() bool { return p.Func != "" && p.Func != "last_over_time" && !p.KeepName }
 
+// Passes returns how often the function may look at each row.
+func (p *Plan) Passes() int64 {
+	switch p.Func {
+	case "sum_over_time", "avg_over_time", "quantile_over_time", "stddev_over_time", "stdvar_over_time", "deriv", "predict_linear":
+		return min((p.Window+p.Step-1)/p.Step, int64(p.Steps))
+	}
+	return 1
+}
+
 func (p *Plan) at(step int) int64 { return p.Start + int64(step)*p.Step }
 
 // StepsBefore counts the steps that come before t.

@@ -9,7 +9,7 @@ import (
 // extrapolate evaluates rate, increase or delta. The engine walks every window in
 // search of counter resets; this finds them once. Each float operation is the
 // engine's, in the engine's order, so the results agree bit for bit.
-func (e *Evaluator) extrapolate(w window, values []float64) {
+func (e *Evaluator) extrapolate(w window, values []float64) error {
 	counter, per := e.plan.Func != "delta", e.plan.per()
 	resets := e.marks
 	var fit stretch
@@ -22,11 +22,14 @@ func (e *Evaluator) extrapolate(w window, values []float64) {
 		for len(resets) > 0 && resets[0] < first {
 			resets = resets[1:]
 		}
-		for _, reset := range resets {
-			if reset >= last {
-				break
+		added := 0
+		for ; added < len(resets) && resets[added] < last; added++ {
+			change += values[resets[added]]
+		}
+		if added > 0 { // a gauge may fall at every other row
+			if err := e.visit(added); err != nil {
+				return err
 			}
-			change += values[reset]
 		}
 		// Regular scrapes give one step after another the same shape.
 		if s := (shape{w.times[first] - (w.end - e.plan.Window), w.times[last] - w.times[first], w.end - w.times[last], last - first}); s != fit.shape {
@@ -38,6 +41,7 @@ func (e *Evaluator) extrapolate(w window, values []float64) {
 		}
 		e.aggregates[i] = Aggregate{Value: change * factor, Count: 1}
 	}
+	return nil
 }
 
 // extrapolateTwins is extrapolate for rate or increase over twins, from a step on.

@@ -50,14 +50,20 @@ func (e *Evaluator) sums(w window, values []float64) error {
 		return e.callOnRows(w, values)
 	}
 	spans, mean := e.spansOf(w), e.plan.Func == "avg_over_time"
-	sumAt := windowSums(values, spans, whole && magnitude < exactWhole)
-	return e.eachSlowly(spans, 1, func(step int, s span) float64 {
+	exact := whole && magnitude < exactWhole
+	sumAt := windowSums(values, spans, exact)
+	result := func(step int, s span) float64 {
 		c := sumAt(step)
 		if n := float64(s.high - s.low); mean {
 			return c.sum/n + c.carry/n
 		}
 		return c.total()
-	})
+	}
+	if !exact {
+		return e.eachSlowly(spans, 1, result)
+	}
+	e.each(spans, result)
+	return nil
 }
 
 // windowSums returns a function that gives the sum of each step's window, in order. If no sum is rounded, one can slide.

@@ -62,10 +62,10 @@ func asFloats(bits []uint64) []float64 {
 }
 
 // each sets the result of each step whose window has a sample.
-func (e *Evaluator) each(spans []span, result func(span) float64) {
+func (e *Evaluator) each(spans []span, result func(step int, s span) float64) {
 	for i, s := range spans {
 		if s.low < s.high {
-			e.aggregates[i] = Aggregate{Value: result(s), Count: 1}
+			e.aggregates[i] = Aggregate{Value: result(i, s), Count: 1}
 		}
 	}
 }
@@ -88,13 +88,13 @@ func (e *Evaluator) eachSlowly(spans []span, least int, result func(step int, s 
 func (e *Evaluator) apply(w window, values []float64) error {
 	switch e.plan.Func {
 	case "rate", "increase", "delta":
-		e.extrapolate(w, values)
+		return e.extrapolate(w, values)
 	case "count_over_time":
-		e.each(e.spansOf(w), func(s span) float64 { return float64(s.high - s.low) })
+		e.each(e.spansOf(w), func(_ int, s span) float64 { return float64(s.high - s.low) })
 	case "present_over_time":
-		e.each(e.spansOf(w), func(span) float64 { return 1 })
+		e.each(e.spansOf(w), func(int, span) float64 { return 1 })
 	case "last_over_time":
-		e.each(e.spansOf(w), func(s span) float64 { return values[s.high-1] })
+		e.each(e.spansOf(w), func(_ int, s span) float64 { return values[s.high-1] })
 	case "resets":
 		e.countMarks(w)
 	case "changes":
@@ -143,7 +143,7 @@ func appendChanges(marks []int, values []float64) []int {
 
 // countMarks counts the marked samples of each window, but for its last.
 func (e *Evaluator) countMarks(w window) {
-	e.each(e.spansOf(w), func(s span) float64 {
+	e.each(e.spansOf(w), func(_ int, s span) float64 {
 		first, _ := slices.BinarySearch(e.marks, s.low)
 		end, _ := slices.BinarySearch(e.marks, s.high-1)
 		return float64(end - first)

@@ -44,13 +44,13 @@ func drawSamples(t *rapid.T) *rows.Samples {
 func evaluate(plan *Plan, all *rows.Samples) (*Accumulator, error) {
 	table, some := NewAccumulator(plan), all.Clone()
 	some.Trim(plan.Times())
-	e := table.NewEvaluator(func() error { return nil })
+	e := table.NewEvaluator(func(int64) error { return nil })
 	defer e.Flush()
 	return table, e.Add(rowstest.Labels("x"), &some)
 }
 
 func requireTheEngines(t *rapid.T, plan *Plan, s *rows.Samples, table *Accumulator) {
-	e := NewAccumulator(plan).NewEvaluator(func() error { return nil })
+	e := NewAccumulator(plan).NewEvaluator(func(int64) error { return nil })
 	e.aggregates = make([]Aggregate, plan.Steps)
 	require.NoError(t, e.callOnRows(window{times: s.Times, plan: plan, counts: &e.counts, end: plan.at(-1)}, asFloats(s.Values)))
 	got := make([]Aggregate, plan.Steps)

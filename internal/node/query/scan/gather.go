@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -44,8 +45,8 @@ type gather struct {
 	// With a plan, series go to the evaluator, and are only counted here.
 	evaluator *pushdown.Evaluator
 	evaluated int64
-	// decoded counts the rows that were read, whether or not they were kept.
-	decoded int64
+	// decoded counts the rows that were read, whether or not they were kept, and visited the points of windows.
+	decoded, visited int64
 }
 
 // scratch has the current series' rows in merged, and one more source's in next.
@@ -66,9 +67,10 @@ func (sc *scan) gather(ctx context.Context, slice extent.Range) *gather {
 	_ = g.turn.Begin(ctx) // if ctx has ended, so does the loop
 	defer g.turn.End()
 	if sc.table != nil {
-		g.evaluator = sc.table.NewEvaluator(func() error {
+		g.evaluator = sc.table.NewEvaluator(func(points int64) error {
 			g.turn.Yield(ctx)
-			return ctx.Err()
+			g.visited += points
+			return cmp.Or(ctx.Err(), sc.checkPace(sc.sel, g.visited, g.decoded))
 		})
 		defer g.evaluator.Flush()
 	}

@@ -23,6 +23,8 @@ type Page struct {
 	Words []string
 	// Rolled takes the place of series if the replica applied the selection's plan.
 	Rolled *Rolled
+	// Postponed is set by an asker that has met ErrSlow. It has the keys that are left for plans with fewer steps.
+	Postponed extent.Ranges
 }
 
 // NothingRolled returns the page of a replica that cannot evaluate a plan. It claims to have read nothing.

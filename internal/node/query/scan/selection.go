@@ -43,6 +43,8 @@ type Selection struct {
 	Floor int64 `cbor:"11,keyasint,omitempty"`
 	// Cut asks for a TooLongError in place of a series that is longer than a page, unless the selection has only one time.
 	Cut bool `cbor:"12,keyasint,omitempty"`
+	// MayPostpone allows ErrSlow.
+	MayPostpone bool `cbor:"13,keyasint,omitempty"`
 	// Subset, if set, leaves out the series that are not in it. It needs version 7.
 	Subset *Subset `cbor:"20,keyasint,omitempty"`
 	// Only, if set, lets the series be left out whose keys end in none of these, which are in order.

@@ -95,7 +95,7 @@ func (sc *scan) sweep(ctx context.Context, keys extent.Range) *Page {
 		done[i] = sc.gather(ctx, cuts[i])
 		mu.Lock()
 		defer mu.Unlock()
-		held += max(done[i].held, done[i].decoded/rolledRows)
+		held += max(done[i].held, done[i].work()/rolledRows)
 		return begun < len(cuts)
 	})
 	return sc.assemble(done[:begun], cuts)
@@ -169,10 +169,12 @@ func (sc *scan) slice(keys extent.Range) (cuts []extent.Range, total int64) {
 		total, series = total+m.rows, max(series, m.series)
 	}
 	workers, pageRows := int64(sc.cfg.Workers), sc.pageRows
+	share := total / (4 * workers)
 	if sc.table != nil {
 		pageRows *= rolledRows
+		share = min(share, pageRows/workers/(1+sc.sel.Plan.Passes()/pointsPerRow))
 	}
-	target := max(1, min(max(minSliceRows, total/(4*workers)), pageRows/workers))
+	target := max(1, min(max(minSliceRows, share), pageRows/workers))
 	if plan := sc.sel.Plan; sc.table != nil && (plan.Op == pushdown.None || plan.Without || len(plan.Grouping) > 0) {
 		// Each series may add a group, and a slice that has reached the table cannot be cut short.
 		groups := sc.pageRows * rowBytes / workers / (int64(plan.Steps) * int64(unsafe.Sizeof(pushdown.Aggregate{})))

@@ -53,20 +53,24 @@ func (r *Scanner) Scan(ctx context.Context, req *Request) (*Page, error) {
 // EvaluateTwins joins all the series of a selection, and adds them to a table that has its plan's steps, on several
 // cores. It changes their rows. Each time that the table has grown it calls grown, whose error ends it.
 func (r *Scanner) EvaluateTwins(ctx context.Context, sel *Selection, all []Series, table *pushdown.Accumulator, grown func() error) error {
+	var (
+		decoded int64
+		visited atomic.Int64
+	)
 	series := make([]pairs.Series, len(all))
 	for i := range all {
 		s := &all[i]
 		if slices.ContainsFunc(s.Extras, rows.IsHistogram) {
 			return pushdown.ErrDeclined
 		}
-		series[i] = pairs.Series{Labels: s.Labels, Samples: &s.Samples}
+		series[i], decoded = pairs.Series{Labels: s.Labels, Samples: &s.Samples}, decoded+int64(s.Len())
 	}
 	chunks := slices.Collect(slices.Chunk(pairs.Group(series, sel.Plan.ReplicaLabel), twinsPerTask))
 	evaluate := func(chunk []pairs.Twins) error {
 		turn := r.cfg.Shares.Turn(sel.Tenant)
-		pause := func() error {
+		pause := func(points int64) error {
 			turn.Yield(ctx)
-			return ctx.Err()
+			return cmp.Or(ctx.Err(), r.checkPace(sel, visited.Add(points), decoded))
 		}
 		evaluator := table.NewEvaluatorOf(sel.Plan, pause)
 		if err := turn.Begin(ctx); err != nil {
@@ -75,7 +79,7 @@ func (r *Scanner) EvaluateTwins(ctx context.Context, sel *Selection, all []Serie
 		defer turn.End()
 		defer evaluator.Flush()
 		for _, twins := range chunk {
-			if err := cmp.Or(evaluator.AddTwins(twins), pause()); err != nil {
+			if err := cmp.Or(evaluator.AddTwins(twins), pause(0)); err != nil {
 				return err
 			}
 		}

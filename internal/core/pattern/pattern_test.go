@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -106,4 +107,29 @@ func TestASlowMatcherEnds(t *testing.T) {
 	found, err := Guard(nested).Matches(strings.Repeat("a", 100), allowing(1<<20))
 	require.NoError(t, err)
 	require.False(t, found)
+}
+
+func TestUnicodeClassesCountAsTerms(t *testing.T) {
+	_, err := Compile(strings.Repeat(`\pL`, 1000))
+	require.ErrorIs(t, err, ErrRepeats)
+}
+
+func TestGroupsAndTemplatesArePaidFor(t *testing.T) {
+	text := strings.Repeat("a", 1000)
+	for group, want := range map[string]error{"(?:a*)": nil, "(a*)": errSpent} {
+		re, err := Compile(strings.Repeat(group, 200))
+		require.NoError(t, err)
+		_, err = re.Find(text, allowing(1<<20))
+		require.Equal(t, want, err, group)
+	}
+	re, err := Compile("a")
+	require.NoError(t, err)
+	_, err = re.ReplaceAll(text, strings.Repeat("$9", 1000), 1<<20, allowing(1<<20)) // which writes nothing
+	require.ErrorIs(t, err, errSpent)
+}
+
+func TestManyQuickMatchersArePaidFor(t *testing.T) {
+	quick := labels.MustNewMatcher(labels.MatchRegexp, "l", "[ab]*")
+	_, err := GuardAll(slices.Repeat([]*labels.Matcher{quick}, 1000)).Matches(func(string) string { return strings.Repeat("a", 1000) }, allowing(1<<20))
+	require.ErrorIs(t, err, errSpent)
 }

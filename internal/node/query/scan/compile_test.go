@@ -71,3 +71,11 @@ func TestATenantsPatternsLeaveMemoryForTheOthers(t *testing.T) {
 		require.Equal(t, 2, compiled("second"))
 	})
 }
+
+func TestTheRepetitionsOfALongPatternAreChargedUncounted(t *testing.T) {
+	long := strings.Repeat("w.b|", FreeTerms)
+	for _, more := range []string{".{1000}", `\pL`, `\PL`} {
+		ms := matchers{{Type: labels.MatchRegexp, Name: "job", Value: long + more}}
+		require.Greater(t, ms.compiledBytes(), CompiledBytes(len(long)+100), more)
+	}
+}

@@ -1,0 +1,29 @@
+package prom
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
+	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
+)
+
+func TestRepetitionsAreCharged(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 2 << 20})
+	f.fails(`query?time=0&query=up{job=~"`+strings.Repeat(".{1000}", 60)+`"}`, http.StatusUnprocessableEntity, "2.0 MiB in memory")
+}
+
+// The match would take several minutes.
+func TestASlowMatchEndsItsScanWithItsRequest(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, engine.Config{})
+	f.Write(minutely(labels.FromStrings("__name__", "x", "url", strings.Repeat("a", 1_000_000)), 1))
+	f.fails(`query?time=0&timeout=1&query=x{url=~"`+strings.Repeat("a*b*", 5000)+`"}`, http.StatusServiceUnavailable, "timed out")
+	scans := func(n *querytest.Node) bool { return n.Reader.Scanner.Scans("t") > 0 }
+	require.Eventually(t, func() bool { return !slices.ContainsFunc(f.Nodes, scans) }, 15*time.Second, time.Millisecond)
+}

@@ -34,6 +34,8 @@ type queried struct {
 	// onAnswer and onRecord, if set, may delay or fail a query once it has its answer, and a write before it begins.
 	onAnswer func(ctx context.Context, h *sim.Host, text string) error
 	onRecord func(ctx context.Context, h *sim.Host, samples promql.Vector) error
+	// old passes for a node of 0.7.0 from its next start on.
+	old *sim.Host
 	// notices has all that was sent to Alertmanager.
 	notices    []drawn.Notice
 	registries []*prometheus.Registry
@@ -52,6 +54,9 @@ func tellQueried(s *story, tell func(*queried)) {
 }
 
 func (q *queried) adapt(h *sim.Host, cfg *ruler.Config) {
+	if h == q.old {
+		cfg.Runtime = &unnumbered{Runtime: cfg.Runtime}
+	}
 	registry := prometheus.NewRegistry()
 	cfg.Metrics, q.registries = registry, append(q.registries, registry)
 	cfg.Query = func(ctx context.Context, _, text string, at time.Time) (promql.Vector, []string, error) {

@@ -49,7 +49,9 @@ func (o *ownRows) restoreAlerts(ctx context.Context) {
 				continue
 			}
 		}
-		a.Annotations = valueless.annotations(ctx, o.rule.alerting, promql.Sample{Metric: a.Labels, F: a.Value})
+		if !own || !o.describeAsBegun(a) {
+			a.Annotations = valueless.annotations(ctx, o.rule.alerting, promql.Sample{Metric: a.Labels, F: a.Value})
+		}
 		if slot := time.UnixMilli(e.slot); a.State == rules.StateFiring && (a.FiredAt.Before(slot) || !own) {
 			a.LastSentAt = slot.Add(resendDelay) // Alertmanager has the true text for a while yet
 		}
@@ -98,6 +100,9 @@ func (o *ownRows) carryOver(noted map[uint64]*rules.Alert) (alerts []*rules.Aler
 		ended := o.trace.byRule[o.rule].marked[hash]
 		if !o.isAfterNote(ended) && len(o.ends) > 0 {
 			ended = dating{o.ends[0].slot, o.ends[0].T}
+		}
+		if o.isAfterNote(ended) && a.ResolvedAt.IsZero() && o.rivals.writeAt(ended.at) && o.answerAt(ended.at).has(o.rule.hashOf(a.Labels)) {
+			ended = dating{} // on 0.7.0, a rival may have marked it
 		}
 		if o.isAfterNote(ended) && a.State == rules.StateFiring {
 			a.State, a.ResolvedAt = rules.StateInactive, time.UnixMilli(ended.slot).UTC()
@@ -149,6 +154,21 @@ func (o *ownRows) describe(a *rules.Alert, last int64) bool {
 		lacked = at
 	}
 	return false
+}
+
+// describeAsBegun gives an alert the text with which it fired or became pending, and reports whether that answer still has it.
+func (o *ownRows) describeAsBegun(a *rules.Alert) bool {
+	const maxAnswers = 32 // the group's other rules need time for theirs
+	at := o.rowTime(millis(cmp.Or(a.FiredAt, a.ActiveAt)))
+	hash, answer := o.rule.hashOf(a.Labels), o.answers[at]
+	if len(o.answers) < maxAnswers {
+		answer = o.answerAt(at)
+	}
+	if !answer.has(hash) {
+		return false
+	}
+	a.Value, a.Annotations = answer.values[hash], answer.annotations[a.Labels.Hash()]
+	return true
 }
 
 // settleDoubts keeps the doubted alerts that an answer has, by their hashes, and drops the others with no notice.

@@ -61,7 +61,7 @@ type outline struct {
 	head
 	schedule
 	outputs []output
-	// reads has the metrics that its rules select.
+	// reads has the metrics that its rules may select.
 	reads map[string]bool
 }
 

@@ -7,10 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
 )
 
@@ -79,25 +78,22 @@ func (g *group) noteHaste(ctx context.Context, now int64) {
 	g.haste.needed = g.haste.read && old
 }
 
-// anyMetric stands for the names of a selector that has no single one.
+// anyMetric stands for the metrics of a selector that has no name before its braces.
 const anyMetric = ""
 
+// metricsReadBy returns the words of a group's queries that may be metrics. Parsing would compile their regular expressions.
 func metricsReadBy(g *rulefile.Group) map[string]bool {
-	names := map[string]bool{}
+	words := map[string]bool{}
 	for i := range g.Rules {
-		expr, err := rulefile.Parser.ParseExpr(string(g.Rules[i].Expr))
-		if err != nil {
-			continue
-		}
-		for _, s := range selectorsOf(expr) {
-			name := anyMetric
-			for _, m := range s.matchers {
-				if m.Name == rows.MetricName && m.Type == labels.MatchEqual {
-					name = strings.Clone(m.Value)
-				}
+		var item, last parser.Item
+		for lexer := parser.Lex(string(g.Rules[i].Expr)); item.Typ != parser.EOF && item.Typ != parser.ERROR; last = item {
+			switch lexer.NextItem(&item); {
+			case item.Typ == parser.LEFT_BRACE && last.Typ != parser.IDENTIFIER && last.Typ != parser.METRIC_IDENTIFIER:
+				words[anyMetric] = true
+			case item.Typ != parser.STRING && item.Val != "":
+				words[strings.Clone(item.Val)] = true
 			}
-			names[name] = true
 		}
 	}
-	return names
+	return words
 }

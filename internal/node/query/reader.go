@@ -119,7 +119,7 @@ func New(cfg Config) *Reader {
 	}}
 	r.rations.paidAt = map[string]time.Duration{}
 	r.borrowers = cfg.Shares.NewHalves(maxBorrowers)
-	r.large, r.long = cfg.Shares.NewHalvesOfTheRest(max(largePages, int(cfg.ScanBytes/largePageBytes))), cfg.Shares.NewSingle()
+	r.large, r.long = cfg.Shares.NewHalvesOfTheRest(r.allRoom()), cfg.Shares.NewSingle()
 	r.results = results.New(r.rt, cfg.Endpoint, cfg.Memory, cmp.Or(cfg.ScanBytes/resultsShare, defaultResultBytes))
 	r.unsummarized = lru.New[results.Key, time.Duration](maxUnsummarized)
 	askMethod.Handle(cfg.Endpoint, catching(r.rt, r.admitAsk))

@@ -13,10 +13,18 @@ import (
 // There is room for largePages, or for one in each largePageBytes of the memory for scans.
 const largePages, largePageBytes = 8, 64 << 20
 
-// tryRoom takes room for the next page, if there is any.
+// keptRoom of that is only for reads that have met a large page. The others may be slow for any reason, and not need theirs.
+const keptRoom = 2
+
+func (r *Reader) allRoom() int { return max(largePages, int(r.cfg.ScanBytes/largePageBytes)) }
+
+// tryRoom takes room for the next page, if there is any to spare.
 func (s *shardRead) tryRoom(ctx context.Context) {
-	if !s.room.Held() {
-		s.room, _ = s.large.TakeWithin(ctx, s.sel.Tenant, 0)
+	if s.room.Held() {
+		return
+	}
+	if s.room, _ = s.large.TakeWithin(ctx, s.sel.Tenant, 0); s.room.Held() && s.large.Taken() > s.allRoom()-keptRoom {
+		s.room.Leave()
 	}
 }
 

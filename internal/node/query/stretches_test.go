@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -21,8 +23,8 @@ import (
 )
 
 // wave returns a series of metric x with a row for each second from noon on.
-func wave(tenant string, seconds int, labels ...string) *rows.Batch {
-	batch, series := new(rows.Batch), rows.NewSeries(tenant, rowstest.Labels("x", labels...))
+func wave(tenant string, seconds int, more ...string) *rows.Batch {
+	batch, series := new(rows.Batch), rows.NewSeries(tenant, rowstest.Labels("x", more...))
 	for i := range seconds {
 		batch.Add(series, noon+1000*int64(i), math.Float64bits(math.Sin(float64(i)+float64(series.Key.Lo%100))), "")
 	}
@@ -67,6 +69,37 @@ func TestSlowEvaluationsLetOtherTenantsReadBetweenTheirPages(t *testing.T) {
 			require.InDelta(t, c.series*c.seconds, table.Groups()[0].Aggregates[0].Value, 0)
 		})
 	}
+}
+
+// besideSlowMatches has five tenants match one label for minutes, in queries that would have large pages or not. Meanwhile another reads a large page.
+func besideSlowMatches(t *testing.T, steps int, patience time.Duration) {
+	cluster := querytest.New(t, sched.Real, querytest.Options{ScanBytes: 64 << 20, Workers: 2})
+	defer cluster.Close()
+	cluster.Write(wave("0", 30_000))
+	var slow sync.WaitGroup
+	defer slow.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	reader, plan := cluster.Nodes[0].Reader, &pushdown.Plan{Start: noon, Step: 1, Steps: steps, Window: hour, Op: pushdown.Max}
+	for tenant := range 5 {
+		req := waves(fmt.Sprint(1 + tenant))
+		req.Matchers = append(req.Matchers, labels.MustNewMatcher(labels.MatchRegexp, "url", strings.Repeat("a*b*", 1000)))
+		for pod := range 17 {
+			cluster.Write(wave(req.Tenant, 1, "pod", fmt.Sprint(pod), "url", strings.Repeat("a", 200_000)))
+		}
+		for range 8 {
+			slow.Go(func() { _, _, _ = reader.Rollup(ctx, req, plan) })
+		}
+	}
+	time.Sleep(300 * time.Millisecond) // for them to take their places
+	ctx, stop := context.WithTimeout(ctx, patience)
+	defer stop()
+	_, err := reader.Select(ctx, waves("0"))
+	require.NoError(t, err, "the large page had no room")
+}
+
+func TestSlowReadsOfSmallPagesLeaveRoomForALargeOne(t *testing.T) {
+	besideSlowMatches(t, 1, 20*time.Second)
 }
 
 func TestStretchesOfStepsChangeNoResultAndNoCount(t *testing.T) {

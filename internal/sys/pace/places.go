@@ -166,6 +166,13 @@ func (p *Places) TakeWithin(ctx context.Context, tenant string, limit time.Durat
 	return Place{}, ctx.Err()
 }
 
+// Taken returns how many places are held, less those that a tenant took beyond its share while it was alone.
+func (p *Places) Taken() int {
+	p.shares.mu.Lock()
+	defer p.shares.mu.Unlock()
+	return p.counted - p.surplus
+}
+
 func (p *Places) lineOf(a *account) *line {
 	l := p.lines[a]
 	if l == nil {

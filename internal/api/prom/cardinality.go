@@ -57,8 +57,8 @@ func (a *API) takeCensus(c *call, usualLimit int, names []string) (*census, erro
 			if err != nil {
 				return badParam("selector", err)
 			}
-			l.selectors = c.Filters().Narrow(selector)
-			return nil
+			l.selectors, err = c.Narrow(selector)
+			return err
 		})
 	}
 	if err != nil {

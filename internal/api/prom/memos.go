@@ -83,9 +83,13 @@ func (a *API) exemplars(c *call) error {
 	}); err != nil {
 		return err
 	}
+	narrowed, err := c.Narrow(parser.ExtractSelectors(expr)...)
+	if err != nil {
+		return err
+	}
 	var bySeries [][]memo.Exemplar
 	for _, view := range c.Views() {
-		selectors := view.Selectors(c.Filters().Narrow(parser.ExtractSelectors(expr)...))
+		selectors := view.Selectors(narrowed)
 		if len(selectors) == 0 {
 			continue
 		}

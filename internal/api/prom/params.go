@@ -176,5 +176,6 @@ func (a *API) parseLookup(ctx context.Context, c *call, matchRequired bool) (loo
 		}
 		selectors = [][]*labels.Matcher{nil}
 	}
-	return lookup{selectors: c.Filters().Narrow(selectors...), minT: start.UnixMilli(), maxT: end.UnixMilli(), limit: limit}, nil
+	selectors, err := c.Narrow(selectors...)
+	return lookup{selectors: selectors, minT: start.UnixMilli(), maxT: end.UnixMilli(), limit: limit}, err
 }

@@ -27,3 +27,19 @@ func TestASlowMatchEndsItsScanWithItsRequest(t *testing.T) {
 	scans := func(n *querytest.Node) bool { return n.Reader.Scanner.Scans("t") > 0 }
 	require.Eventually(t, func() bool { return !slices.ContainsFunc(f.Nodes, scans) }, 15*time.Second, time.Millisecond)
 }
+
+func TestManyShortExpressionsAreCharged(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 4 << 20})
+	for matcher, count := range map[string]int{`b=~"[a-p][a-p]",`: 500, `b=~"a*",`: 5000} {
+		f.fails("series?match[]=up{"+strings.Repeat(matcher, count)+"}", http.StatusUnprocessableEntity, "4.0 MiB in memory")
+	}
+}
+
+func TestAFilterIsChargedForEachSelector(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 4 << 20})
+	filter := "&extra_filters[]={" + strings.Repeat(`b="",`, 1000) + "}"
+	f.answers("series?match[]=up"+filter, "success")
+	for _, request := range []string{"series?match[]=up" + strings.Repeat("&match[]=up", 100), "query_exemplars?query=up" + strings.Repeat("-up", 100)} {
+		f.fails(request+filter, http.StatusUnprocessableEntity, "4.0 MiB in memory")
+	}
+}

@@ -66,7 +66,8 @@ func CheckQuery(text string) error {
 	if err := CheckOperators(text, MaxOperators); err != nil {
 		return errors.Unwrap(errors.Unwrap(err)) // it is no parameter
 	}
-	return checkRepeats(repeatedTerms([]string{text}))
+	repeated, _ := addedTerms([]string{text})
+	return checkRepeats(repeated)
 }
 
 // Evaluate makes one attempt at a query. Its notes are the call's by the time that use gets the result.

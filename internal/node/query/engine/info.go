@@ -14,7 +14,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/pattern"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
-	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 )
 
 // info is unlike other functions. Its second argument looks like a selector, but is a filter. It selects series of its
@@ -211,7 +210,7 @@ func ofInfoSelector(in footprint) footprint {
 	var f footprint
 	for _, name := range identifying {
 		values := min(in.series, in.countGroups(&parser.AggregateExpr{Grouping: []string{name}}))
-		bytes := scan.TermBytes * (values + min(values*in.longest(name), in.totalLength(name)))
+		bytes := pattern.TermBytes * (values + min(values*in.longest(name), in.totalLength(name)))
 		if f.held += bytes; in.mayNeedEscapes(name) { // a bare list is not compiled
 			bytes *= compilingGrowth
 		}

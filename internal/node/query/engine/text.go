@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/strutil"
 
@@ -64,25 +66,21 @@ func (e *Engine) AdmitText(tenant string, length int, body io.ReadCloser) (*Text
 // chargeText pays for compiling all of the call's PromQL, and parses its filters.
 func (c *Call) chargeText(ctx context.Context) (err error) {
 	texts, length := c.Texts, 0
-	pay := func(terms int) error {
-		paid := c.compiledBytes()
-		c.terms += terms
-		return cmp.Or(c.charge(query.Cost{Bytes: c.compiledBytes() - paid}), context.Cause(ctx))
-	}
+	pay := func(terms int) error { return cmp.Or(c.payTerms(terms), context.Cause(ctx)) }
 	for _, text := range texts {
 		length += len(text)
 	}
 	if err := pay(length); err != nil {
 		return err
 	}
-	var repeated int
-	if err := c.InTurn(ctx, func() error { repeated = repeatedTerms(texts); return nil }); err != nil {
+	var repeated, more int
+	if err := c.InTurn(ctx, func() error { repeated, more = addedTerms(texts); return nil }); err != nil {
 		return err
 	}
 	if err := checkRepeats(repeated); err != nil {
 		return &Error{http.StatusBadRequest, "bad_data", err}
 	}
-	if err := pay(repeated); err != nil || c.ParseFilters == nil {
+	if err := pay(repeated + more); err != nil || c.ParseFilters == nil {
 		return err
 	}
 	return c.InTurn(ctx, func() error {
@@ -111,16 +109,44 @@ func (c *Call) InTurn(ctx context.Context, parse func() error) error {
 	return parse()
 }
 
-// repeatedTerms takes each string in some PromQL for a regular expression. It stops counting past the limit.
-func repeatedTerms(texts []string) (terms int) {
+// addedTerms takes each string in some PromQL for a regular expression. It returns what their repetitions add, and what more
+// they take as matchers. It stops counting past the limit on the former.
+func addedTerms(texts []string) (repeated, more int) {
 	for _, text := range texts {
 		var item parser.Item
-		for lexer := parser.Lex(text); item.Typ != parser.EOF && item.Typ != parser.ERROR && terms <= pattern.MaxRepeatedTerms; {
+		for lexer := parser.Lex(text); item.Typ != parser.EOF && item.Typ != parser.ERROR && repeated <= pattern.MaxRepeatedTerms; {
 			if lexer.NextItem(&item); item.Typ == parser.STRING {
 				expr, _ := strutil.Unquote(item.Val)
-				terms += pattern.RepeatedTerms(expr)
+				if repeated += pattern.RepeatedTerms(expr); repeated <= pattern.MaxRepeatedTerms {
+					more += pattern.MatcherTerms(expr)
+				}
 			}
 		}
 	}
+	return repeated, more
+}
+
+// Narrow returns some selectors within the call's filters. Each gets a copy of every filter, so the call first pays for those.
+func (c *Call) Narrow(selectors ...[]*labels.Matcher) ([][]*labels.Matcher, error) {
+	if len(c.filters) > 0 {
+		defer c.turn.Pause(c.attempt)() // it may wait for memory
+		if err := c.payTerms(max(len(selectors)-1, 0)*termsOf(c.filters) + (len(c.filters)-1)*termsOf(selectors)); err != nil {
+			return nil, err
+		}
+	}
+	return c.filters.Narrow(selectors...), nil
+}
+
+// termsOf returns about the length of some selectors' text.
+func termsOf(selectors [][]*labels.Matcher) (terms int) {
+	for _, m := range slices.Concat(selectors...) {
+		terms += len(m.Name) + len(`="",`) + len(m.Value)
+	}
 	return terms
+}
+
+func (c *Call) payTerms(terms int) error {
+	paid := c.compiledBytes()
+	c.terms += terms
+	return c.charge(query.Cost{Bytes: c.compiledBytes() - paid})
 }

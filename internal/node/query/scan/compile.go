@@ -12,21 +12,24 @@ import (
 const (
 	// FreeTerms of a request are not charged for, so that ordinary ones never wait. Each byte of its text is a term.
 	FreeTerms = 4096
-	// TermBytes is the memory of a compiled term.
-	TermBytes = 64
 	// patternShare is the size of each budget for them, as a denominator of Limits.ScanBytes.
 	patternShare = 2
 )
 
 // CompiledBytes returns the memory that is charged for so many terms.
-func CompiledBytes(terms int) int64 { return TermBytes * int64(max(terms-FreeTerms, 0)) }
+func CompiledBytes(terms int) int64 { return pattern.TermBytes * int64(max(terms-FreeTerms, 0)) }
 
 // compiledBytes bounds the memory that is charged for compiling the matchers.
 func (ms matchers) compiledBytes() int64 {
-	length, repeated := 0, 0
+	length, repeated, more := 0, 0, 0
 	for _, m := range ms {
 		if m.Type != labels.MatchRegexp && m.Type != labels.MatchNotRegexp {
 			continue
+		}
+		if len(m.Value) <= FreeTerms {
+			more += pattern.MatcherTerms(m.Value)
+		} else {
+			more += pattern.MostMatcherTerms(m.Value)
 		}
 		if length += len(m.Value); length <= FreeTerms {
 			repeated += pattern.RepeatedTerms(m.Value)
@@ -34,7 +37,7 @@ func (ms matchers) compiledBytes() int64 {
 			repeated = pattern.MaxRepeatedTerms // counting them would take memory too
 		}
 	}
-	return CompiledBytes(length + min(repeated, pattern.MaxRepeatedTerms))
+	return CompiledBytes(length + more + min(repeated, pattern.MaxRepeatedTerms))
 }
 
 // Compile makes a selection from another node ready for use. One with long regular expressions waits for their memory, and

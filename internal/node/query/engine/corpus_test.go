@@ -115,7 +115,7 @@ type corpusStorage struct {
 }
 
 func (s *corpusStorage) newCall() *Call {
-	return &Call{reader: s.cluster.Nodes[s.through].Reader, tenant: "t", budget: newUsage(nil, DefaultMemoryBytes, nil).newBudget("t", Limits{})}
+	return &Call{origin: context.Background(), reader: s.cluster.Nodes[s.through].Reader, tenant: "t", budget: newUsage(nil, DefaultMemoryBytes, nil).newBudget("t", Limits{})}
 }
 
 func (s *corpusStorage) Querier(minT, maxT int64) (storage.Querier, error) {

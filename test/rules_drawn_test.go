@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/api/rulesapi"
@@ -32,24 +33,27 @@ import (
 )
 
 func TestDrawnRulesStayRightInAlertmanagerThroughFaults(t *testing.T) {
-	const groupCount, faultLasts, changing = 200, 12 * time.Second, 90 * time.Second
+	const faultLasts, changing = 12 * time.Second, 90 * time.Second
+	groupCount := 200
+	if race {
+		groupCount = 80
+	}
 	cuts, done := inOwnNetwork(t)
 	if done {
 		return
 	}
+	groups := drawn.Draw(rand.New(rand.NewPCG(1, 0)), drawn.Place{Tenant: "acme", Namespace: "app"}, groupCount)
 	alertmanager, told := runAlertmanager(t.Context(), t)
 	witness, posted := fakeAlertmanager(t) // the real one hides a start that moves
 	limits := filepath.Join(t.TempDir(), "limits.yml")
 	require.NoError(t, os.WriteFile(limits, []byte("tenants: {acme: {labels_per_series: 5}}\n"), 0o600)) // too few for any alert
 	f := start(t, harness.Config{Edit: harness.Island(island), NodeFlags: []string{"--alertmanager-url", "http://" + alertmanager, "--alertmanager-url", witness, "--limits", limits}}, oneTenant)
 
-	groups := drawn.Draw(rand.New(rand.NewPCG(1, 0)), drawn.Place{Tenant: "acme", Namespace: "app"}, groupCount)
 	succeed(t, f.operator("rules", "load", "--tenant", "acme", ruleFile(t, groups.File)))
 	begin := time.Now().Add(12 * time.Second)
 	groups.Begin, groups.Changing = begin, changing
 	f.writeInputs(groups.Inputs.In(begin.UnixMilli(), begin.Add(patience).UnixMilli(), nil))
-	reference := groups.RunPrometheus(t, begin.Add(patience))
-	succeed(t, f.operator("tenants", "limits", "acme", "--active-series", fmt.Sprint(len(groups.Inputs)+len(reference.Recorded("[a-z].*")))))
+	succeed(t, f.operator("tenants", "limits", "acme", "--active-series", fmt.Sprint(groups.MostSeries())))
 	loadgen.Sleep(f.ctx, time.Until(begin.Add(faultLasts)))
 
 	suffer := func(mend func() error) {
@@ -74,10 +78,12 @@ func TestDrawnRulesStayRightInAlertmanagerThroughFaults(t *testing.T) {
 
 	until := time.Now()
 	f.awaitNoDebts(until)
-	f.must(reference.CheckAlerts(asSent(posted()), time.Now()))
-	f.must(reference.CheckRows(".+:.+", f.exported(`{__name__=~".+:.+"}`), until))
-	f.must(drawn.CheckTotals(f.exported("total")))
-	f.must(harness.Await(f.ctx, "Alertmanager to agree", time.Second, func(context.Context) error { return agrees(told("acme"), asSent(posted()), reference) }))
+	sent, recorded, totals := asSent(posted()), f.exported(`{__name__=~".+:.+"}`), f.exported("total")
+	reference := groups.RunPrometheus(t, begin.Add(max(time.Since(begin), changing+time.Minute)))
+	f.must(reference.CheckAlerts(sent, time.Now()))
+	f.must(reference.CheckRows(".+:.+", recorded, until))
+	f.must(drawn.CheckTotals(totals))
+	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.NoError(t, agrees(told("acme"), asSent(posted()), reference)) }, patience/2, time.Second)
 }
 
 // agrees requires that Alertmanager has resolved only what it was told to, and has all that Prometheus leaves firing.
@@ -105,7 +111,7 @@ func asSent(posted []sentAlert) (all []drawn.Sent) {
 		set := maps.Clone(a.Labels)
 		delete(set, "tenant")
 		sent := drawn.Sent{Labels: labels.FromMap(set), Annotations: labels.FromMap(a.Annotations), FiredAt: a.StartsAt}
-		if a.EndsAt.Before(time.Now()) {
+		if !a.EndsAt.After(a.Arrived) {
 			sent.ResolvedAt = a.EndsAt
 		}
 		all = append(all, sent)

@@ -54,7 +54,8 @@ func inOwnNetwork(t *testing.T) (cuts, done bool) {
 	if exec.Command("unshare", "--net", "nft", "list", "tables").Run() != nil {
 		return false, false
 	}
-	again := exec.CommandContext(parallel(t), os.Args[0], "-test.run=^"+t.Name()+"$")
+	t.Parallel()
+	again := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 	again.Env = append(os.Environ(), rerun+"=1")
 	output, err := again.CombinedOutput()
 	require.NoError(t, err, "%s", output)

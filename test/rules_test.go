@@ -55,6 +55,7 @@ type sentAlert struct {
 	Tenant              string
 	Labels, Annotations map[string]string
 	StartsAt, EndsAt    time.Time
+	Arrived             time.Time
 }
 
 // fakeAlertmanager returns its URL, and a function that lists what it has been sent.
@@ -71,7 +72,7 @@ func fakeAlertmanager(t *testing.T) (url string, sent func() []sentAlert) {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, a := range alerts {
-			a.Tenant = r.Header.Get(tenant.Header)
+			a.Tenant, a.Arrived = r.Header.Get(tenant.Header), time.Now()
 			all = append(all, a)
 		}
 	}))

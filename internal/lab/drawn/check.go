@@ -41,7 +41,7 @@ func (r *Reference) CheckRows(metrics string, ours []promql.Series, until time.T
 		}
 		return texts
 	}
-	return Same(describe(r.Recorded(metrics)), describe(ours))
+	return Same(describe(r.recorded(metrics)), describe(ours))
 }
 
 // CheckTotals requires that those of the rules that read themselves never fall. Missed slots keep them below Prometheus's.

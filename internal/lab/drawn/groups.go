@@ -126,3 +126,8 @@ func Draw(random *rand.Rand, place Place, n int) *Groups {
 	g.File = file.String()
 	return g
 }
+
+// MostSeries returns how many the inputs and the recording rules can have. Each of those rules has one, or with topk one for either pod.
+func (g *Groups) MostSeries() int {
+	return len(g.Inputs) + strings.Count(g.File, "record: ") + strings.Count(g.File, "topk(")
+}

@@ -100,8 +100,8 @@ func (r *Reference) query(service, text string, at time.Time) (promql.Vector, er
 	})
 }
 
-// Recorded returns the series whose metrics match a regular expression.
-func (r *Reference) Recorded(metrics string) (all []promql.Series) {
+// recorded returns the series whose metrics match a regular expression.
+func (r *Reference) recorded(metrics string) (all []promql.Series) {
 	named := labels.MustNewMatcher(labels.MatchRegexp, rows.MetricName, metrics)
 	for _, of := range r.series {
 		for _, s := range of {

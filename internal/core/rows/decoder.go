@@ -91,8 +91,9 @@ func (d *Decoder) Decode(buf []byte) (*Packed, error) {
 		return nil, err
 	}
 	p := &Packed{Series: make([]*Handle, c.Items())}
-	if p.refs, err = d.name(c, p.Series, unnumbered); err == nil {
-		err = p.setSamples(c.Rest)
+	var long longTally
+	if p.refs, err = d.name(c, p.Series, unnumbered, &long); err == nil {
+		p.longBytes, err = long.bytes, p.setSamples(c.Rest)
 	}
 	if err != nil {
 		return nil, err
@@ -101,7 +102,7 @@ func (d *Decoder) Decode(buf []byte) (*Packed, error) {
 }
 
 // name reads the sender's refs, fills series, and returns the encoding of their own refs.
-func (d *Decoder) name(c *cursor, series, unnumbered []*Handle) ([]byte, error) {
+func (d *Decoder) name(c *cursor, series, unnumbered []*Handle, long *longTally) ([]byte, error) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	var own runWriter
@@ -120,6 +121,7 @@ func (d *Decoder) name(c *cursor, series, unnumbered []*Handle) ([]byte, error) 
 				series[i] = known.first.after(i)
 			}
 			own.add(known.ref, n)
+			long.add(known.first)         // a long series is a span by itself
 			d.table.touch(known.first, n) // or the table would drop them, and the next definition would make a copy
 			series, ref, count = series[n:], ref+uint64(n), count-n
 		}

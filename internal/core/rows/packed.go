@@ -32,6 +32,25 @@ type Packed struct {
 	// samples is well formed, and has rowWindowBytes of capacity to spare.
 	samples    []byte
 	minT, maxT int64
+	// longBytes is the memory of its long series.
+	longBytes int64
+}
+
+// longTally adds up the distinct series whose labels are too long for a page. The zero value is empty.
+type longTally struct {
+	seen  map[*Handle]bool
+	bytes int64
+}
+
+func (t *longTally) add(h *Handle) {
+	if h.count != spelledOut || len(h.spelled().labels) <= maxPagedBytes || t.seen[h] {
+		return
+	}
+	if t.seen == nil {
+		t.seen = map[*Handle]bool{}
+	}
+	t.seen[h] = true
+	t.bytes += h.OwnBytes()
 }
 
 // Pack encodes a batch. The result shares no memory with it.
@@ -40,10 +59,12 @@ func (b *Batch) Pack() *Packed {
 	p := &Packed{Series: slices.Clone(b.Series)}
 	p.minT, p.maxT = b.Bounds()
 	var refs runWriter
+	var long longTally
 	var previous int64
 	buf := make([]byte, 0, usualRowBytes*b.Len()+2*rowWindowBytes)
 	for i, t := range b.Times {
 		refs.add(b.Series[i].Ref(), 1)
+		long.add(b.Series[i])
 		flags, size := len(buf), 8-bits.TrailingZeros64(b.Values[i])/8
 		buf = binary.BigEndian.AppendUint64(append(buf, byte(size)), b.Values[i])[:flags+1+size]
 		if t != previous {
@@ -55,7 +76,7 @@ func (b *Batch) Pack() *Packed {
 			buf = fields.AppendSized(buf, extra)
 		}
 	}
-	p.refs, p.samples = refs.finish(), slices.Grow(buf, rowWindowBytes)
+	p.refs, p.samples, p.longBytes = refs.finish(), slices.Grow(buf, rowWindowBytes), long.bytes
 	return p
 }
 
@@ -70,8 +91,10 @@ func (p *Packed) Bounds() (minT, maxT int64) {
 	return p.minT, p.maxT
 }
 
-// Bytes returns the memory that the rows take. Series are shared, and not counted.
-func (p *Packed) Bytes() int64 { return int64(8*len(p.Series) + len(p.refs) + len(p.samples)) }
+// Bytes returns the memory that the rows take. Series are shared, and count only if their labels are long.
+func (p *Packed) Bytes() int64 {
+	return int64(8*len(p.Series)+len(p.refs)+len(p.samples)) + p.longBytes
+}
 
 // Unpack is the inverse of [Batch.Pack].
 func (p *Packed) Unpack() *Batch {

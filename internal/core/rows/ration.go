@@ -6,7 +6,7 @@ const (
 	// While memory is rationed, new series may still take about rationShare of a table's bound, by its denominator,
 	// and one tenant's may take tenantShare of that. So one tenant's flood does not shut out the others' new pods.
 	rationShare, tenantShare = 32, 8
-	// storedSeriesBytes is about what a new series takes, in the table and in a head.
+	// storedSeriesBytes is about what a new series takes, in the table and in a head. One with longer labels counts as several.
 	storedSeriesBytes = 512
 )
 
@@ -30,6 +30,9 @@ func (t *SeriesTable) Ration(on bool) {
 	}
 }
 
+// Rationed reports whether there is such a shortage.
+func (t *SeriesTable) Rationed() bool { return t.unwelcomeFrom.Load() != 0 }
+
 // Welcomes reports false if memory is rationed, and the series that are new since then are more than
 // their tenants' rations. Otherwise it counts them against those.
 func (t *SeriesTable) Welcomes(series []*Handle) bool {
@@ -41,8 +44,9 @@ func (t *SeriesTable) Welcomes(series []*Handle) bool {
 	byTenant := map[string]int64{}
 	for _, s := range series {
 		if s.Ref() >= from {
-			byTenant[s.Tenant()]++
-			all++
+			weight := max(s.OwnBytes()/storedSeriesBytes, 1)
+			byTenant[s.Tenant()] += weight
+			all += weight
 		}
 	}
 	return all == 0 || t.ration.take(all, byTenant, t.maxBytes/rationShare/storedSeriesBytes)

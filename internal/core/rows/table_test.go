@@ -234,3 +234,15 @@ func TestConcurrentInternsAgree(t *testing.T) {
 		}
 	}
 }
+
+func TestLongLabelsCountByTheirSize(t *testing.T) {
+	const labelBytes = 60_000
+	table, batch := rows.NewSeriesTable(32<<20), new(rows.Batch)
+	table.Ration(true)
+	for i := range int64(30) {
+		batch.Add(table.Intern("a", rowstest.Labels("m", "long", fmt.Sprintf("%*d", labelBytes, i%3))), i, 0, "")
+	}
+	require.InEpsilon(t, 3*labelBytes, batch.Pack().Bytes(), 0.02)
+	require.False(t, table.Welcomes(batch.Series[:3]))
+	require.True(t, table.Welcomes(batch.Series[:1]))
+}

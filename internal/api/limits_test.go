@@ -161,6 +161,20 @@ func TestAProcessShortOfMemoryRefusesEveryProtocol(t *testing.T) {
 	require.Empty(t, f.saved)
 }
 
+func TestOnlyASmallWriteOutwaitsABriefShortageOfMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ends := time.Now().Add(time.Second)
+		f := newFront(api.Config{Overloaded: func() error {
+			if time.Now().Before(ends) {
+				return memory.ErrOverloaded
+			}
+			return nil
+		}})
+		requireReply(t, f.write(make([]byte, 1<<20)), http.StatusServiceUnavailable, "--memory-bytes")
+		requireReply(t, f.write(v1(t, one(now, "up"))), http.StatusNoContent)
+	})
+}
+
 func TestAnImportTakesMemoryByItsLongestLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFront(api.Config{WriteMemoryBytes: 16 << 20})

@@ -3,10 +3,21 @@ package api
 import (
 	"net/http"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/corvane-telemetry/stemma/internal/node/ingest"
 	"github.com/corvane-telemetry/stemma/internal/sys/memory"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// While the process is short of memory, so many requests may wait that need less than so many bytes each.
+	maxLingering, lingeringBytes = 128, 256 << 10
+	// Each waits for up to maxLinger in all, and looks every lingerStep.
+	maxLinger, lingerStep = 3 * time.Second, 20 * time.Millisecond
 )
 
 // memoryBudget bounds the memory of the writes in progress. A request that does not
@@ -15,6 +26,8 @@ type memoryBudget struct {
 	*memory.Class
 	// overloaded speaks for the memory of the whole process.
 	overloaded func() error
+	// lingering counts the requests that wait for that.
+	lingering atomic.Int64
 
 	mu sync.Mutex
 	// parked is the memory that waiting imports keep.
@@ -42,6 +55,8 @@ type lease struct {
 	budget *memoryBudget
 	tenant string
 	bytes  int64
+	// linger, if set, waits a moment for the process's memory, and reports false once it has waited enough.
+	linger func() bool
 }
 
 // grow adds to the lease, or returns a *shortage and adds nothing.
@@ -52,7 +67,7 @@ func (l *lease) grow(bytes int64) error {
 			"the request needs more memory than the limit of %s, half of --write-memory-bytes: send smaller requests", humanize.IBytes(uint64(b.share())))
 		return &shortage{refusal, l, l.bytes + bytes}
 	}
-	if err := b.overloaded(); err != nil {
+	if err := l.awaitProcess(bytes); err != nil {
 		return &shortage{unavailable("%v", err), l, l.bytes + bytes}
 	}
 	if !b.Take(l.tenant, l.bytes, bytes) {
@@ -60,6 +75,31 @@ func (l *lease) grow(bytes int64) error {
 	}
 	l.bytes += bytes
 	return nil
+}
+
+// awaitProcess fails if the process has no memory for more rows. In another tenant's flood that often lasts
+// only until the next collection, so a few small requests may wait for it.
+func (l *lease) awaitProcess(more int64) error {
+	b := l.budget
+	err := b.overloaded()
+	if err == nil || l.linger == nil || l.bytes+more >= lingeringBytes {
+		return err
+	}
+	defer b.lingering.Add(-1)
+	for mayWait := b.lingering.Add(1) <= maxLingering; mayWait && err != nil && l.linger(); {
+		err = b.overloaded()
+	}
+	return err
+}
+
+// lingerer returns a lease's linger for the request, which has no processor meanwhile.
+func (q *request) lingerer() func() bool {
+	var waited time.Duration
+	return func() bool {
+		defer ingest.Pause(q.writeContext())()
+		waited += lingerStep
+		return waited <= maxLinger && sched.Sleep(q.Context(), sched.Real, lingerStep)
+	}
 }
 
 // shrink gives back part of the lease.

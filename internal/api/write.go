@@ -187,6 +187,7 @@ func (s *server) writeBody(q *request, encoding string, parse func(body []byte) 
 	if err := q.overRate(q.quota.Wait()); err != nil {
 		return err
 	}
+	q.lease.linger = q.lingerer()
 	body, err := q.readBody()
 	if err != nil {
 		return err

@@ -37,6 +37,9 @@ type coordination struct {
 // coordinate starts a write at rec's epoch. It does not block.
 func (r *Router) coordinate(rec *quorum.Record, day extent.Day, batch *rows.Packed) (*coordination, error) {
 	// Only here does a refusal save work. A replica that refused would have to fetch the rows later.
+	if batch.Len() > 0 && r.isGlutted(batch.Series[0].Tenant()) {
+		return nil, errBusy
+	}
 	if !r.cfg.Table.Welcomes(batch.Series) {
 		return nil, errNoRoom
 	}
@@ -89,6 +92,7 @@ func (r *Router) spread(p *parcel, replicas []*replica) {
 // noteCommit accounts for a write that has been queued in the log. The caller holds no lock.
 func (r *Router) noteCommit(write rows.Write) {
 	r.rowsCommitted.Add(float64(write.Batch.Len()))
+	r.noteGlut(write)
 	if r.cfg.OnCommit != nil {
 		r.cfg.OnCommit(write)
 	}
@@ -189,6 +193,10 @@ func (r *Router) serveForward(ctx context.Context, msg *shipment) (*receipt, err
 		return nil, err // the router has given up, and has handed the writes to another member
 	}
 	if len(msg.Items) > 0 { // a ping never waits
+		if r.isGlutted(msg.Line) {
+			r.busy.Inc()
+			return nil, errBusy
+		}
 		place := r.forwarded.enter(ctx, msg.Line, len(msg.Bytes))
 		if place == nil {
 			r.turnAway()

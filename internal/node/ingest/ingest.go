@@ -106,6 +106,7 @@ type Router struct {
 	relayRoom            relayRoom
 	senders              senders
 	refusals             refusals
+	gluts                gluts
 	// forwarded and relayed bound what other routers have this node do.
 	forwarded, relayed *intake
 	// Shipments of each kind take turns of their own to be decoded, so that new writes do not crowd out those that are half saved.
@@ -145,6 +146,7 @@ func New(life context.Context, cfg Config) *Router {
 		forwardTurns:   sched.NewSemaphore(cfg.Runtime, cores),
 		replicateTurns: sched.NewSemaphore(cfg.Runtime, cores),
 		peers:          map[quorum.NodeID]*peer{},
+		gluts:          gluts{byTenant: map[string]*glut{}},
 		relaying:       hedging{linger: relayTick},
 		pools:          pools{byTenant: map[string]*pool{}},
 		relayRoom:      relayRoom{cfg.Memory.Class("relays", cmp.Or(cfg.RelayBytes, DefaultRelayBytes))},

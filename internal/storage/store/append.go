@@ -53,6 +53,11 @@ func (s *Store) noteFullness() {
 	s.nearlyFull.Store(s.headBytes >= s.cfg.MaxHeadBytes-s.cfg.MaxHeadBytes/4)
 }
 
+// HeadRoom returns the bound on unflushed rows, and whether they are near it. It takes no lock.
+func (s *Store) HeadRoom() (bound int64, nearlyFull bool) {
+	return s.cfg.MaxHeadBytes, s.nearlyFull.Load()
+}
+
 // HeadsFull reports whether writes are refused until a flush has made room.
 func (s *Store) HeadsFull() (full bool) {
 	s.locked(func() { full = s.headsFull() })

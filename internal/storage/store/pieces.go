@@ -195,8 +195,10 @@ func (s *Store) dueAt(h *dayHead) time.Duration {
 // shortBytes returns the size of all heads at which memory counts as short. A repair freezes them all, and their successors
 // soon have every series again. That growth ends by itself, so it is given more room. The caller holds s.mu.
 func (s *Store) shortBytes() int64 {
-	if slices.ContainsFunc(s.allHeads(), func(h *dayHead) bool { return h.pieced.Load() }) {
-		return s.shortBytesInRepair()
+	for _, d := range s.days { // each step of a flush asks, and a backfill has too many heads to list them each time
+		if slices.ContainsFunc(d.heads, func(h *dayHead) bool { return h.pieced.Load() }) {
+			return s.shortBytesInRepair()
+		}
 	}
 	return s.cfg.MaxHeadBytes / 2
 }

@@ -1,0 +1,90 @@
+package ingest
+
+import (
+	"maps"
+	"math"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+)
+
+// A node whose heads or memory are full refuses every tenant's rows. So once either is nearly full,
+// it coordinates no more for a tenant that is filling them fast. That tenant's routers wait, as for any busy member.
+
+const (
+	// glutTime is the time constant with which the memory that a tenant's writes took is forgotten.
+	glutTime = 5 * time.Second
+	// glutShare is the part of the heads' bound that a tenant must have taken in that time, by its denominator.
+	glutShare = 8
+	// lateWriteBytes is about what a write on a closed day takes apart from its rows, since it usually begins a head.
+	lateWriteBytes = 8 << 10
+	// writerFor is how long after its last write a tenant counts as present.
+	writerFor = 30 * time.Second
+)
+
+// gluts has what each tenant has lately added to the heads.
+type gluts struct {
+	// shortTill is the uptime until which memory counts as short. In a flood, that changes with each collection.
+	shortTill atomic.Int64
+
+	mu       sync.Mutex
+	byTenant map[string]*glut
+	sweepAt  time.Duration
+}
+
+type glut struct {
+	bytes float64
+	at    time.Duration // uptime
+}
+
+func (g *glut) left(now time.Duration) float64 {
+	return g.bytes * math.Exp(-float64(now-g.at)/float64(glutTime))
+}
+
+func (g *gluts) add(tenant string, bytes int64, now time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if now >= g.sweepAt {
+		g.sweepAt = now + glutTime
+		maps.DeleteFunc(g.byTenant, func(_ string, old *glut) bool { return now-old.at > writerFor })
+	}
+	own := g.byTenant[tenant]
+	if own == nil {
+		own = &glut{at: now}
+		g.byTenant[strings.Clone(tenant)] = own // or it would keep a page of series
+	}
+	own.bytes, own.at = own.left(now)+float64(bytes), now
+}
+
+// exceeds reports whether a tenant has added more than so many bytes, and is not alone.
+func (g *gluts) exceeds(tenant string, bytes int64, now time.Duration) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	own := g.byTenant[tenant]
+	return own != nil && len(g.byTenant) > 1 && own.left(now) > float64(bytes)
+}
+
+// noteGlut accounts for a write that has been queued in the log.
+func (r *Router) noteGlut(write rows.Write) {
+	if write.Batch.Len() == 0 {
+		return
+	}
+	bytes := write.Batch.Bytes()
+	if write.Day < r.view.History().Open {
+		bytes += lateWriteBytes
+	}
+	r.gluts.add(write.Batch.Series[0].Tenant(), bytes, r.rt.Uptime())
+}
+
+// isGlutted reports whether a tenant's writes must wait for the node's memory.
+func (r *Router) isGlutted(tenant string) bool {
+	now := r.rt.Uptime()
+	if r.cfg.Table.Rationed() {
+		r.gluts.shortTill.Store(int64(now + glutTime))
+	}
+	bound, nearlyFull := r.cfg.Store.HeadRoom()
+	return (nearlyFull || int64(now) < r.gluts.shortTill.Load()) && r.gluts.exceeds(tenant, bound/glutShare, now)
+}

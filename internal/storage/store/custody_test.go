@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -36,5 +37,22 @@ func TestALostPartIsInCustodyWhileTheLogHasIt(t *testing.T) {
 		n.scrub()
 		requireExtent(t, ids(1, 3), n.wants())
 		requireExtent(t, ids(1, 3), n.custody())
+	})
+}
+
+func TestABadBlockStaysOnlyForTheWritesThatNobodyHasConfirmed(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n, name, _ := w.onePart()
+		intact := slices.Clone(n.disk.Bytes("bucket", name))
+		n.disk.Flip("bucket", name, 20)
+		n.scrub()
+		bad := n.wants().Keys()
+		require.NoError(t, n.Drop(ctx, extent.ByDay{}.With(today, ids(1, 2))))
+		n.start()
+		requireExtent(t, ids(3, 3).ClipTo(bad), n.custody().ClipTo(bad))
+
+		n.disk.Put("bucket", name, intact)
+		n.scrub()
+		require.True(t, n.Held(extent.All, today, today).On(today).Contains(ids(3, 3)), "the block can be read again")
 	})
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -101,15 +100,17 @@ func (s *Store) dropping(d *day, e extent.Extent) (index.Day, extent.Extent) {
 		keep := has.Subtract(e).Keys()
 		entry := p.entry()
 		entry.Extent = p.Extent.ClipTo(keep)
-		staying = append(staying, has.ClipTo(keep))
+		left := entry.Extent
+		if p.Quarantined { // a bad block that stays for some writes no longer answers for those of e
+			entry.Damage = &index.Damage{Cause: p.damage.Cause, Whole: p.whole().ClipTo(keep).Subtract(e).Union(entry.Extent)}
+			left = has.Intersect(entry.Damage.Whole)
+		}
+		staying = append(staying, left)
 		switch {
-		case slices.Equal(keep, has.Keys()):
+		case left.Equal(has):
 		case len(keep) == 0:
 			edit.Removed = append(edit.Removed, p.file.id)
 		default:
-			if p.Quarantined {
-				entry.Damage = &index.Damage{Cause: p.damage.Cause, Whole: p.whole().ClipTo(keep)}
-			}
 			if !entry.Extent.Equal(p.Extent) {
 				entry.ID = s.newID()
 				claims = append(claims, s.claim(lineage.Release, []lineage.PartID{p.ID}, lineage.Output{Part: entry.ID, Keys: keep}))

@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/commit"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -149,7 +150,11 @@ func (s *Store) log(writes []rows.Write) ([]segment.Entry, error) {
 	// Numbers are spent even on failure, because the writes may yet turn up at a start.
 	first := s.lastNumber + 1
 	s.lastNumber += uint64(len(writes))
-	return s.writer.Commit(writes, first)
+	entries, err := s.writer.Commit(writes, first)
+	if disk.Full(err) { // the reserve is whole, and has room for the parts that let the log go
+		s.Cut(extent.All)
+	}
+	return entries, err
 }
 
 // addToHead makes a durable write readable. It returns the head, or nil if the day has expired.

@@ -51,3 +51,26 @@ func TestANodeThatTakesWritesAlsoRepairs(t *testing.T) {
 		s.True(holdsAll(s.c, s.a), "the nearly full node lacks rows")
 	}, partsOnly)
 }
+
+func TestAStandInLeavesATwentiethOfItsDiskFree(t *testing.T) {
+	t.Parallel()
+	for name, cycleBytes := range map[string]int64{"in one cycle": 0, "in many": 1} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.saveParts(100, s.a, s.b, s.c)
+				standIn, older := s.outsiders()[0], s.b.Node.Store.Stats().Bytes
+				s.a.Stop()
+				s.Sleep(4 * time.Minute)
+				standIn.Disk.Put("other", "program", make([]byte, 32<<20))
+				capacity := (standIn.Disk.Used() + older/4) * 100 / 95
+				standIn.Disk.SetFaults(simdisk.Faults{Capacity: capacity})
+				s.Sleep(5 * time.Minute)
+				s.NotZero(held(standIn))
+				s.Less(standIn.Node.Store.Stats().Bytes, older/2)
+				standIn.Disk.SetFaults(simdisk.Faults{})
+				s.Sleep(time.Minute)
+				s.True(holdsAll(standIn, s.b))
+			}, nodes(4), partsOnly, idleCompactor, waitedForLong, func(s *sim.Settings) { s.Tuning.RepairCycleBytes = cycleBytes })
+		})
+	}
+}

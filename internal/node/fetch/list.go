@@ -52,6 +52,9 @@ func (f *Fetcher) keepListing(ctx context.Context) {
 		}
 		if wants[len(wants)-1].Urgency == Bulk {
 			stats := f.store.Stats()
+			f.mu.Lock()
+			f.queue.bulkFloor = stats.PartsTotalBytes / 100 * minFreePercent
+			f.mu.Unlock()
 			f.roomForBulk.Store(stats.FreeBytes >= stats.TotalBytes/100*minFreePercent)
 			f.changed.Notify()
 		}

@@ -30,8 +30,8 @@ const (
 type queue struct {
 	// budget is the bytes of jobs above which no more are planned, or started.
 	budget int64
-	// room is the bytes of parts that the disk can take.
-	room int64
+	// room is the bytes of parts that the disk can take. Bulk leaves bulkFloor of them.
+	room, bulkFloor int64
 	// waiting and cycles have the most urgent first.
 	waiting []*Want
 	cycles  []*cycle
@@ -237,7 +237,7 @@ func (d *deal) give(j job, perSource, inAll int) bool {
 // batchFor returns a new batch that can take j, if there is or may be one.
 func (d *deal) batchFor(j job, perSource, inAll int) *batch {
 	node, kind, urgency := j.from.node, j.kind(), j.cycle.want.Urgency
-	if kind != byID && d.bytes+j.bytes > d.room {
+	if left := d.room - d.bytes - j.bytes; kind != byID && left < 0 || urgency == Bulk && left < d.bulkFloor {
 		return nil
 	}
 	for _, b := range d.batches {

@@ -30,6 +30,8 @@ type lag struct {
 	deferred bool
 	// deferralEnds is the uptime from which a stand-in defers only while the brake is on. It is 0 until it first defers.
 	deferralEnds time.Duration
+	// history is what it lacks of the rows from before it came to its seat.
+	history extent.ByDay
 }
 
 // copyOf is a partner's last answer, and how far it can be relied on.
@@ -94,11 +96,11 @@ func (r *Repairer) Wants(ctx context.Context) []fetch.Want {
 		}
 		r.mu.Lock()
 		copies := r.copies(rec)
-		supplied, deferralEnds := r.isSupplied(rec), r.lagging[rec.Keys].deferralEnds
+		supplied, last := r.isSupplied(rec), r.lagging[rec.Keys]
 		r.mu.Unlock()
 		bulk := r.view.Bulk()
-		overdue := deferralEnds > 0 && r.rt.Uptime() >= deferralEnds && !bulk.Braked
-		why := lapses{refilling, r.returned(rec), bulk.Paused(), supplied, overdue}
+		overdue := last.deferralEnds > 0 && r.rt.Uptime() >= last.deferralEnds && !bulk.Braked
+		why := lapses{refilling, r.returned(rec), bulk.Paused(), supplied, overdue, last.history}
 		wants, l := wantsOf(rec, self, r.openCells(rec.Keys), copies, max(r.view.PurgeLine(), r.view.History().Open), why)
 		if lags[rec.Keys] = l; len(wants) > 0 {
 			all, still = append(all, wants...), append(still, rec.Keys)
@@ -152,6 +154,8 @@ type lapses struct {
 	supplied bool
 	// overdue says that it stands in, and has waited long enough for the node that has the older rows.
 	overdue bool
+	// history is that of its last lag. It has missed none of that, whichever older rows it has copied since.
+	history extent.ByDay
 }
 
 // wantsOf compares a node's cells with its partners', from a day on.
@@ -196,7 +200,8 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 			if seat.For == "" && (why.refilling || why.rebuilding || allPresent(rec, copies)) {
 				safe = live.Thrice // a former holder that has them may have left another seat
 			}
-			history = historyIn(supply.Intersect(safe), rec, seat, mine, copies)
+			history = historyIn(supply.Intersect(safe), why.history.On(day), rec, seat, mine, copies)
+			l.history = l.history.With(day, history)
 		}
 		w := fetch.Want{Day: day, Extent: supply.Subtract(history), Within: rec.Keys, Urgency: fetch.TwoCopies, Holders: holders}
 		if !atRisk.IsEmpty() {
@@ -227,8 +232,8 @@ func allPresent(rec *quorum.Record, copies []copyOf) bool {
 // what was written before it came. That is what it inherited, less what was written during the move.
 // Neither the leaver nor the joiner got those writes, so they are on two disks only. Nor did a leaver that has
 // left the record get anything that is still lacked, or it has been lost: either way there are only two copies.
-func historyIn(lacked extent.Extent, rec *quorum.Record, seat *quorum.Member, mine store.Cell, copies []copyOf) extent.Extent {
-	history := lacked.Intersect(mine.Known.Extent).Subtract(sinceFirstHeld(mine.Held))
+func historyIn(lacked, earlier extent.Extent, rec *quorum.Record, seat *quorum.Member, mine store.Cell, copies []copyOf) extent.Extent {
+	history := lacked.Intersect(mine.Known.Extent).Subtract(sinceFirstHeld(mine.Held).Subtract(earlier))
 	var left extent.Extent
 	var heard int
 	for _, c := range copies {

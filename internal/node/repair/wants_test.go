@@ -47,6 +47,13 @@ func TestWants(t *testing.T) {
 		wants, _ := wantsOf(moved, "a", joined, []copyOf{b, c}, 0, lapses{})
 		require.Equal(t, []fetch.Want{{Extent: writes(1, 10), Urgency: fetch.Bulk, Holders: []quorum.NodeID{"b", "c"}}}, wants)
 	})
+	t.Run("history stays history once its first writes are copied", func(t *testing.T) {
+		rec := &quorum.Record{Members: [3]quorum.Member{standIn, {Node: "b"}, {Node: "c"}}}
+		_, l := wantsOf(rec, "a", joined, []copyOf{b, c}, 0, lapses{})
+		begun := cells(writes(1, 20), writes(1, 3).Union(writes(11, 20)))
+		wants, _ := wantsOf(rec, "a", begun, []copyOf{b, c}, 0, lapses{overdue: true, history: l.history})
+		require.Equal(t, []fetch.Want{{Extent: writes(4, 10), Urgency: fetch.Bulk, Holders: []quorum.NodeID{"b", "c"}}}, wants)
+	})
 	t.Run("once the leaver has gone, what is left has only two copies", func(t *testing.T) {
 		wants, _ := wantsWith(newcomer, joined, b, c)
 		require.Equal(t, []fetch.Want{{Extent: writes(1, 10), Urgency: fetch.TwoCopies, Holders: []quorum.NodeID{"b", "c"}}}, wants)

@@ -1,0 +1,10 @@
+# A stand-in's copy of older rows took the last 5% of its disk
+
+- **Found by:** a review of the code.
+- **Showed as:** a stand-in with room above the floor for a quarter of the older rows copied all of them.
+- **Causes:** free space was compared with the floor once a second, and whatever was planned meanwhile could start.
+  And a new member took every write after the first that it held for one that it had missed. So once it had copied some early rows, the rest became a repair, which has no floor and no throttle.
+- **Fix:** each job of a bulk copy must fit above the floor. A member remembers which of its wants are from before its time. Both hold for moves too.
+- **Cost:** a move of the open days now keeps to the throttle until its end, and so can take longer. That was not measured.
+- **Left:** that memory ends with a restart or a split of the shard. The rest is then fetched as a repair, which stops at the reserve.
+- **Tests:** `TestAStandInLeavesATwentiethOfItsDiskFree`, and a case of `TestWants`.

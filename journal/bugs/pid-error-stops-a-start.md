@@ -4,4 +4,4 @@
 - **Cause:** only a corrupt inode and a full disk were excused, though the lock does not rest on that file.
 - **Fix:** so is `EIO`.
 - **Cost:** the file then does not name the process.
-- **Test:** `TestAPidFileWithACorruptInodeDoesNotStopAStart`.
+- **Test:** the `EIO` case of `TestAPidFileWithACorruptInodeDoesNotStopAStart`, which fails without the fix.

@@ -66,13 +66,14 @@ func (c *Cluster) difference(present hostSet, before time.Duration) string {
 	return ""
 }
 
-// replicasOf returns a row's keepers, or its members if its day is open. A stand-in is no replica of the rows from before its time.
+// replicasOf returns a row's keepers, or its members if its day is open.
+// Under the brake, a stand-in is no replica of the rows from before its time.
 func (c *Cluster) replicasOf(r *Row, rec *quorum.Record, history quorum.History) hostSet {
 	isReplica := func(h *Host) bool {
 		if history.Closed(r.day()) {
 			return history.Shelves.At(r.series.Key).Keeps(h.ID)
 		}
-		return rec.Counts(h.ID) && rec.Member(h.ID).For == ""
+		return rec.Counts(h.ID) && (rec.Member(h.ID).For == "" || h.Serving() && !h.Node.View.Bulk().Braked)
 	}
 	return setOf(slices.DeleteFunc(slices.Clone(c.Hosts), func(h *Host) bool { return !isReplica(h) }))
 }

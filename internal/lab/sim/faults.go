@@ -330,13 +330,19 @@ func (s *storm) harmPart() {
 	}
 }
 
+// startSuccessor starts a node's new machine until it serves. If just one disk remembers the cluster, that takes an operator.
+func (s *storm) startSuccessor(h *Host) {
+	for h.Start(); !h.Serving(); h.Start() {
+		s.Sleep(10 * pollEvery)
+		s.Control.identifyIfNeeded()
+	}
+}
+
 // replace gives a node a new machine while the old one is frozen, and then lets the old one wake.
 func (s *storm) replace() {
 	s.hold(s.victims, func(h *Host) {
 		twin := h.Replace()
-		for h.Start(); !h.Serving(); h.Start() {
-			s.Sleep(10 * pollEvery)
-		}
+		s.startSuccessor(h)
 		s.rest(s.ctx, time.Second)
 		twin.Process.Resume()
 		s.linger()

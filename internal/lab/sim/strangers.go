@@ -113,9 +113,7 @@ func (s *storm) bootDisplaced() {
 	s.hold(s.victims, func(h *Host) {
 		twin := h.Replace()
 		twin.PowerCut()
-		for h.Start(); !h.Serving(); h.Start() {
-			s.Sleep(10 * pollEvery)
-		}
+		s.startSuccessor(h)
 		s.keepStarting(h, twin)
 		twin.Scrap()
 	})

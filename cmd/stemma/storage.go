@@ -12,12 +12,23 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/dirlock"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
 // reserveBytes is the least room that a node keeps for when its disk is full. The store adds what its index and log need.
 const reserveBytes = 4 << 20
+
+// openParts returns how many parts may stay open between reads, so that most descriptors are left for work.
+func openParts() int {
+	const share = 4
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return store.DefaultOpenParts
+	}
+	return int(min(limit.Cur/share, store.DefaultOpenParts))
+}
 
 // openStorage fills in cfg's directories and bucket. The caller has locked --dir.
 // The function that it returns unlocks the bucket and the seal.

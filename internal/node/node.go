@@ -91,6 +91,10 @@ type Tuning struct {
 	RepairFlushRows int64
 	// RepairShareBytes is the size above which repair fetches one cell from two sources at once.
 	RepairShareBytes int64
+	// Deferral is how long a stand-in leaves the older rows to the node that it awaits.
+	Deferral time.Duration
+	// OpenParts bounds the parts that are kept open between reads.
+	OpenParts int
 	// LinkRows is the most rows that wait to be sent to one peer.
 	LinkRows int
 	// SpanShards is the most of a large tenant's shards that share a relay.
@@ -192,7 +196,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		RemoteBucket: cfg.RemoteBucket, BucketAway: places.BucketAway, BucketDir: cfg.BucketDir, ReserveBytes: cfg.ReserveBytes,
 		MaxHeadBytes: cfg.MaxHeadBytes, MaxPartBytes: cfg.MaxPartBytes, BlockBytes: cfg.BlockBytes,
 		CacheBytes: cfg.CacheBytes, CatalogClaims: cfg.CatalogClaims, Workers: cfg.Workers, Changed: changed.Notify,
-		Budget: n.Budget, ClusterVersion: n.View.ClusterVersion,
+		Budget: n.Budget, ClusterVersion: n.View.ClusterVersion, OpenParts: cfg.OpenParts,
 		Flushed: func(ctx context.Context, f store.Flush) { n.labeller.Flushed(ctx, f) },
 	})
 	if err != nil {
@@ -235,7 +239,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	n.Repairer = repair.New(repair.Config{
 		Runtime: background, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Fetcher: n.Fetcher, Keeper: n.Keeper, Log: log, Metrics: cfg.Metrics,
 		Writes: n.Router, Refilling: n.mayHaveLostRows, TakesWork: n.Vitals.TakesWork,
-		Propose: n.Session.Propose, StoreChanged: changed, SyncInterval: cfg.SyncInterval,
+		Propose: n.Session.Propose, StoreChanged: changed, SyncInterval: cfg.SyncInterval, Deferral: cfg.Deferral,
 	})
 	n.Compactor = compact.New(compact.Config{
 		Runtime: background, Store: n.Store, Log: log, Metrics: cfg.Metrics,

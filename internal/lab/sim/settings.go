@@ -84,7 +84,8 @@ func randomSettings(r *rand.Rand) Settings {
 			BlockBytes: pick[int64](r, 1, 200, 0), RepairCycleBytes: pick[int64](r, 1, 2000, 2000, 0, 0, 0),
 			CatalogClaims: pick(r, 1, 8, 0), Workers: pick(r, 1, 2, 4), PageRows: pick[int64](r, 20, 200, 0),
 			CacheBytes: pick[int64](r, 1, 0), IndexBytes: pick[int64](r, 1, 0, 0),
-			SpanShards: 2, // any tenant that has split is relayed
+			SpanShards: 2,      // any tenant that has split is relayed
+			Deferral:   15 * s, // so that stand-ins copy older rows in storms too
 		},
 		Policy: placement.Policy{
 			StandInAfter: pick(r, 2*s, 5*s, 0), ReplaceAfter: pick(r, 6*s, 20*s, 0), Settle: pick(r, s, 0),

@@ -61,6 +61,8 @@ type Config struct {
 	Metrics      prometheus.Registerer
 	// SyncInterval is how often partners are surveyed when no event calls for it.
 	SyncInterval time.Duration
+	// Deferral, if set, is how long a stand-in leaves the older rows to the node that it awaits.
+	Deferral time.Duration
 }
 
 // Repairer runs a node's side of anti-entropy.

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -15,8 +16,8 @@ import (
 const (
 	// firstAnswerWait is how long Wants waits for partners that have not answered yet.
 	firstAnswerWait = 25 * time.Millisecond
-	// maxDeferral is how long a stand-in leaves the older rows to the node that it awaits. That outlasts most reboots.
-	maxDeferral = 5 * time.Minute
+	// defaultDeferral outlasts most reboots.
+	defaultDeferral = 5 * time.Minute
 )
 
 // lag is the state of a shard that has wants.
@@ -130,7 +131,7 @@ func (r *Repairer) noteLags(mine []*quorum.Record, examined map[extent.Range]lag
 			l.since = r.rt.Uptime()
 		}
 		if l.deferralEnds = old.deferralEnds; l.deferred && l.deferralEnds == 0 {
-			l.deferralEnds = r.rt.Uptime() + maxDeferral
+			l.deferralEnds = r.rt.Uptime() + cmp.Or(r.cfg.Deferral, defaultDeferral)
 		}
 		if l.wants > 0 && rec.Member(r.view.Self()) != nil {
 			lagging[rec.Keys] = l

@@ -31,6 +31,7 @@ const (
 	DefaultKeepLogBytes        = 2 << 30
 	DefaultCacheBytes          = 128 << 20
 	DefaultCatalogClaims       = 512
+	DefaultOpenParts           = 512
 	DefaultWorkers             = 4
 )
 
@@ -73,6 +74,8 @@ type Config struct {
 	BlockBytes   int64
 	// CacheBytes bounds the blocks kept for queries.
 	CacheBytes int64
+	// OpenParts bounds the files that are kept open. Pinned ones stay open beyond it.
+	OpenParts int
 	// CatalogClaims is the number of claims beyond which a day's catalog is folded.
 	CatalogClaims int
 	// Workers is the number of tasks that share a start or a scrub.
@@ -103,6 +106,7 @@ func (c Config) withDefaults() Config {
 	c.BlockBytes = cmp.Or(c.BlockBytes, min(part.DefaultBlockBytes, c.MaxPartBytes/4+1))
 	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)
 	c.CatalogClaims = cmp.Or(c.CatalogClaims, DefaultCatalogClaims)
+	c.OpenParts = cmp.Or(c.OpenParts, DefaultOpenParts)
 	c.Workers = cmp.Or(c.Workers, DefaultWorkers)
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	if c.Table == nil {

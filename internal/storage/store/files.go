@@ -149,7 +149,7 @@ func (s *Store) unpinAll(parts []*Part) {
 			s.locked(func() { s.collect(f) })
 		}
 	}
-	if len(parts) > 0 && s.readers.tooMany.Load() {
+	if len(parts) > 0 && s.readers.count.Load() > int64(s.cfg.OpenParts) {
 		s.wakeJanitor.Notify()
 	}
 }

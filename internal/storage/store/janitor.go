@@ -69,7 +69,7 @@ func (s *Store) deleteGarbage(ctx context.Context) (next time.Duration) {
 	}
 	s.mu.Unlock()
 
-	s.closeReaders(maxOpenParts)
+	s.closeReaders(s.cfg.OpenParts)
 	groups := byPack(due)
 	if err := sched.Each(s.rt, len(groups), deletesAtOnce, func(i int) error { return s.deleteFiles(ctx, groups[i]) }); err != nil {
 		return sooner(next, retryInterval)

@@ -10,16 +10,14 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 )
 
-// maxOpenParts bounds the files that are kept open. Pinned ones stay open beyond it.
-const maxOpenParts = 512
-
 // readers has the files that are open. Its lock may be taken under Store.mu, and no commit needs it.
 type readers struct {
 	mu     sync.Mutex
 	opened []*file
 	// uses counts the calls of open, to find the file used least recently.
-	uses    uint64
-	tooMany atomic.Bool
+	uses uint64
+	// count is the length of opened.
+	count atomic.Int64
 	// leftBytes is the memory of the reads that their queries have left behind.
 	leftBytes atomic.Int64
 }
@@ -50,7 +48,7 @@ func (r *readers) share(f *file, object bucket.Object) bucket.Object {
 	}
 	if len(f.objects) == 0 {
 		r.opened = append(r.opened, f)
-		r.tooMany.Store(len(r.opened) > maxOpenParts)
+		r.count.Store(int64(len(r.opened)))
 	}
 	f.object, f.objects = object, append(f.objects, object)
 	return nil
@@ -81,7 +79,7 @@ func (s *Store) closeReaders(keep int) {
 		excess--
 		return true
 	})
-	r.tooMany.Store(len(r.opened) > maxOpenParts)
+	r.count.Store(int64(len(r.opened)))
 	r.mu.Unlock()
 	for _, object := range objects {
 		_ = object.Close() // only read

@@ -2,9 +2,7 @@ package control
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
@@ -15,10 +13,7 @@ import (
 const formatV6 = 3
 
 // cannotDescribeItself reports whether err is how a control process of release 0.6 answers describe.
-func cannotDescribeItself(err error) bool {
-	_, remote := errors.AsType[*rpc.RemoteError](err)
-	return remote && strings.Contains(err.Error(), "does not serve")
-}
+func cannotDescribeItself(err error) bool { return rpc.NotServed(err) }
 
 // The rest is for tables of rules that have no History. Undoing a deletion only keeps rows, so
 // it does not wait until the rules are confirmed (rule 15). If they came from old

@@ -12,6 +12,10 @@
 An independent test then hung control's disk. Control took counts from memory, so they were never lodged. Its answer now says whether a count is stored, and whether storing has taken over a second.
 A node repeats its last count until it is stored. `TestRule9ACountThatControlTakesAndCannotStoreIsLodged`.
 
+Partners first kept the counts in memory, so a power cut of the site lost them, and the simulator showed a short answer on six nodes. They now store them, in an edit of the index that counts as no commit,
+and give them out even before they have registered. A start with no seal waits up to 15 s while partners in more than one zone are silent. A lost node or zone adds no wait.
+That costs a witness up to one fsync for each count. `TestRule9LodgedCountsOutliveAPowerCutOfTheSite`, `TestStoringALodgedCountLodgesNoOther`.
+
 ## What no design can notice
 
 In a cluster of three, let control and the third member be down while two members save a write. Only their two disks and two seals change. Put the disks back and reboot both machines.
@@ -29,7 +33,8 @@ The last needs four faults at once, two of them an operator's restores, so it st
 
 | Option | Why not |
 |---|---|
-| Partners store the counts | It would cover a restart of all three. Each store is a commit, which has to be lodged in turn. Nor can a start wait for a witness that is down, so after a site's restart it would be a race |
+| Wait for the witnesses without a limit | Two dead nodes would keep every partner of theirs from starting |
+| Heed a witness that answers after the start | It would end the short answers, and not prevent them. It needs a doubt about members that are already proven, and was not tried |
 | Witness each commit before its acknowledgement | It would close the last seconds, but makes every write wait for a third machine |
 
 ## A commit after hearing one partner

@@ -106,3 +106,41 @@ func TestNoCountIsLodgedOrRepeatedWhileControlIsWell(t *testing.T) {
 		s.Zero(counts.calls)
 	})
 }
+
+func TestRule9LodgedCountsOutliveAPowerCutOfTheSite(t *testing.T) {
+	t.Parallel()
+	for name, lead := range map[string]time.Duration{"all start together": 0, "the old disks start first": 10 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.save(s.a)
+				s.Sleep(time.Minute)
+				s.Control.Kill()
+				putBack := s.saveWithoutControl()
+				s.Sleep(3 * time.Second)
+				putBack()
+				for _, h := range s.Hosts {
+					h.PowerCut()
+				}
+				s.Control.Start()
+				s.startAll(s.a, s.b, s.c)
+				s.Sleep(lead)
+				s.startAll(s.Hosts...)
+				s.Sleep(time.Minute)
+				s.refused(s.Hosts...)
+			}, nodes(6), manyShards)
+		})
+	}
+}
+
+func TestStoringALodgedCountLodgesNoOther(t *testing.T) {
+	play(t, func(s *story) {
+		s.Sleep(time.Minute)
+		s.Control.Kill()
+		s.save(s.a)
+		s.Sleep(10 * time.Second)
+		lodged := s.countTraffic("member.lodge")
+		s.Sleep(10 * time.Second)
+		s.Zero(lodged.calls)
+		s.Control.Start()
+	})
+}

@@ -3,7 +3,9 @@ package member
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,7 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// A node whose count of commits does not reach control lodges it with a few partners, which keep it in memory.
+// A node whose count of commits does not reach control lodges it with a few partners, which store it.
 // Its next start collects it and shows it to control, so a disk from that time is known to be old (rule 9).
 
 const (
@@ -23,23 +25,51 @@ const (
 	lodgings, maxLodgings = 3, 8
 	// lodgeTimeout bounds those calls, which a start and a stop wait for.
 	lodgeTimeout = 500 * time.Millisecond
+	// collectPatience is how long a start waits while partners in several zones are silent, as when a whole site starts.
+	collectPatience = 15 * time.Second
 )
 
 var (
 	lodgeCount   = rpc.NewMethod[control.LodgedCount, control.Empty]("member.lodge")
-	collectCount = rpc.NewMethod[quorum.NodeID, control.LodgedCount]("member.lodged")
+	collectCount = rpc.NewMethod[quorum.NodeID, control.LodgedCount]("member.lodged").Always()
 )
 
 // lodgedCounts is the latest count that each other node has lodged here.
 type lodgedCounts struct {
 	mu sync.Mutex
 	of map[quorum.NodeID]control.LodgedCount
+	changed sched.Signal
 }
 
-func serveLodgedCounts(endpoint *rpc.Endpoint) {
-	l := &lodgedCounts{of: map[quorum.NodeID]control.LodgedCount{}}
+func serveLodgedCounts(endpoint *rpc.Endpoint, stored []byte) *lodgedCounts {
+	l := &lodgedCounts{of: map[quorum.NodeID]control.LodgedCount{}, changed: sched.NewSignal()}
+	if counts, err := rpc.Decode[[]control.LodgedCount](stored); err == nil {
+		for _, count := range *counts {
+			l.of[count.Node] = count
+		}
+	}
 	lodgeCount.Handle(endpoint, l.take)
 	collectCount.Handle(endpoint, l.give)
+	return l
+}
+
+func (l *lodgedCounts) encode() ([]byte, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return rpc.Encode(slices.SortedFunc(maps.Values(l.of), func(a, b control.LodgedCount) int { return cmp.Compare(a.Node, b.Node) }))
+}
+
+// rememberLodged keeps the counts of other nodes on the disk, so that they outlive a power cut.
+func (s *Session) rememberLodged(ctx context.Context) {
+	for ctx.Err() == nil && s.rt.Wait(ctx, s.lodged.changed, sched.Forever) {
+		_ = s.persevere(ctx, "store the counts of partners", func() error { // it fails only if the node is stopping
+			counts, err := s.lodged.encode()
+			if err != nil {
+				return err
+			}
+			return s.Store.SetLodged(counts)
+		})
+	}
 }
 
 func (l *lodgedCounts) take(_ context.Context, count *control.LodgedCount) (*control.Empty, error) {
@@ -47,6 +77,7 @@ func (l *lodgedCounts) take(_ context.Context, count *control.LodgedCount) (*con
 	defer l.mu.Unlock()
 	if compareCounts(*count, l.of[count.Node]) > 0 {
 		l.of[count.Node] = *count
+		l.changed.Notify()
 	}
 	return &control.Empty{}, nil
 }
@@ -105,7 +136,18 @@ func (s *Session) lodgeOnce(ctx context.Context) uint64 {
 }
 
 // collectLodged raises latest to what an earlier start has lodged with some partners, and returns those that did not answer.
-func (s *Session) collectLodged(ctx context.Context, partners []quorum.Node, latest *control.LodgedCount) (silent []quorum.Node) {
+// Until the uptime patience, it goes on while those are in more than one zone.
+func (s *Session) collectLodged(ctx context.Context, partners []quorum.Node, latest *control.LodgedCount, patience time.Duration) []quorum.Node {
+	for pause := sched.Backoff(0); ; {
+		partners = s.askLodged(context.WithoutCancel(ctx), partners, latest) // a start that is told to stop still registers
+		several := slices.ContainsFunc(partners, func(n quorum.Node) bool { return !strings.EqualFold(n.Zone, partners[0].Zone) })
+		if !several || s.rt.Uptime() >= patience || !sched.Sleep(ctx, s.rt, pause.Next(firstRetry, lodgeTimeout)) {
+			return partners
+		}
+	}
+}
+
+func (s *Session) askLodged(ctx context.Context, partners []quorum.Node, latest *control.LodgedCount) (silent []quorum.Node) {
 	ctx, cancel := s.rt.WithTimeout(ctx, lodgeTimeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -113,9 +155,9 @@ func (s *Session) collectLodged(ctx context.Context, partners []quorum.Node, lat
 		count, err := collectCount.Call(ctx, s.View.endpoint, rpc.Address(partners[i]), &s.Self.ID)
 		mu.Lock()
 		defer mu.Unlock()
-		if err != nil {
+		if err != nil && !rpc.NotServed(err) {
 			silent = append(silent, partners[i])
-		} else if compareCounts(*count, *latest) > 0 {
+		} else if err == nil && compareCounts(*count, *latest) > 0 {
 			*latest = *count
 		}
 		return nil

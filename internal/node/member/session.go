@@ -78,6 +78,8 @@ type Session struct {
 	countStored atomic.Uint64
 	// countedAt is the uptime at which it last took one, and expected to store it.
 	countedAt atomic.Int64
+	// lodged has the counts of other nodes.
+	lodged *lodgedCounts
 	// heavy and shelvesHeard are what the last heartbeat was told. Only heartbeats use them.
 	heavy        placement.Heavy
 	shelvesHeard uint64
@@ -115,7 +117,7 @@ func NewSession(cfg SessionConfig) *Session {
 	control.Hello.Handle(cfg.View.endpoint, s.serveHello)
 	control.Inquire.Handle(cfg.View.endpoint, s.serveInquire)
 	tellTenure.Handle(cfg.View.endpoint, s.serveTenure)
-	serveLodgedCounts(cfg.View.endpoint)
+	s.lodged = serveLodgedCounts(cfg.View.endpoint, cfg.Store.Lodged())
 	return s
 }
 
@@ -150,10 +152,13 @@ func (s *Session) Join(ctx context.Context) error {
 	ctx, cancel := s.outlast(stopping, farewellTimeout)
 	defer cancel()
 	var registered *control.Registered
-	unheard := s.firstPartners(&s.remembered)
+	unheard, patience := s.firstPartners(&s.remembered), s.rt.Uptime()
+	if len(unheard) >= quorum.Replicas { // with only two partners, proof waits for both anyway (rule 3)
+		patience += collectPatience
+	}
 	err := s.persevere(stopping, "register", func() (err error) {
 		if (boot.Mirror == nil || boot.Adrift) && !req.Insists {
-			unheard = s.collectLodged(ctx, unheard, &req.Lodged)
+			unheard = s.collectLodged(stopping, unheard, &req.Lodged, patience)
 		}
 		req.Nonce, req.Clock = s.nonce, s.rt.Now().UnixMilli()
 		registered, err = ask(ctx, s, control.Register, req, callTimeout)
@@ -221,7 +226,7 @@ func (s *Session) Run(ctx context.Context) error {
 	tasks := sched.NewGroup(s.rt)
 	for _, task := range []func(context.Context){
 		s.beat, s.count, s.route, s.propose, s.remember, s.rememberShelves, s.mirror, s.meet, s.overhear, s.watchBucket,
-		s.rememberTenants, s.announce, s.lookAround, s.lodge,
+		s.rememberTenants, s.announce, s.lookAround, s.lodge, s.rememberLodged,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

@@ -101,6 +101,7 @@ type Store struct {
 	meta        []byte
 	shelves     []byte
 	tenantRules []byte
+	lodged      []byte
 	horizon     extent.Day
 	scrubbed    int64
 	scrubStep   uint64

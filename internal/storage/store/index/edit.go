@@ -35,6 +35,8 @@ type Edit struct {
 	Unread []uint64 `cbor:"12,keyasint,omitzero" json:"unread,omitzero"`
 	// Distrusted is the last day whose time bounds may be too narrow. An index of release 0.6.0 or earlier never has it.
 	Distrusted *extent.Day `cbor:"13,keyasint,omitzero" json:"distrusted,omitzero"`
+	// Lodged is opaque to the store, and may be dropped.
+	Lodged []byte `cbor:"14,keyasint,omitzero" json:"lodged,omitzero"`
 
 	// Bulk is not stored. It says that the edit comes with a heal or a hand-over, which a checkpoint would hold up.
 	Bulk bool `cbor:"-" json:"-"`

@@ -138,7 +138,7 @@ func (f *fixture) awaitNoDebts(until time.Time) {
 			return err
 		}
 		for _, g := range state.Data.Groups {
-			if g.LastEvaluation.Before(until.Add(5 * time.Second)) {
+			if g.Name != "anchors" && g.LastEvaluation.Before(until.Add(5*time.Second)) { // that one records nothing
 				return fmt.Errorf("%s was last evaluated at %v", g.Name, g.LastEvaluation)
 			}
 		}

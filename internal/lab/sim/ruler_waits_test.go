@@ -288,6 +288,29 @@ func TestARecordingLooksBackOnTheRecordingsOfASlowGroup(t *testing.T) {
 	})
 }
 
+func TestASlowSpellDoesNotLetARecordingReadAGapThatWillBeFilled(t *testing.T) {
+	for outage, spell := range map[time.Duration]time.Duration{0: 40 * time.Second, 20 * time.Second: 2 * time.Minute} {
+		t.Run(spell.String(), func(t *testing.T) {
+			playQueried(t, func(q *queried) {
+				q.gauge("up", 1)
+				q.load(`{name: g, interval: 2s, rules: [{record: all, expr: sum(up)}, {record: rows, expr: 'count_over_time(all[1h])'}]}`)
+				if q.Sleep(takeover); outage > 0 {
+					q.down(outage, q.a, q.b)
+					q.Sleep(15 * time.Second)
+				}
+				q.slowQueries("sum", 5*time.Second)
+				q.Sleep(spell)
+				q.onAnswer = nil
+				q.Sleep(takeover)
+				q.oneAtEverySlot("rows", 2*time.Second)
+				for i, v := range q.valuesOf("rows") {
+					q.InDelta(i+1, v.F, 0)
+				}
+			})
+		})
+	}
+}
+
 // loadReader loads a group whose alert looks back, through a recording, on what it makes of another group's.
 func (q *queried) loadReader() {
 	q.Sleep(15 * time.Second)

@@ -20,6 +20,9 @@ const saveEvery = time.Second
 // maxBlocked is how long alerts wait for missed recordings. They then go by the gap, as in Prometheus, and at once if it is from a slow group.
 const maxBlocked = 5 * time.Minute
 
+// slowSpell is how long recordings wait for the slots that a group misses by becoming slow.
+const slowSpell = time.Minute
+
 var errInterrupted = &RefusedError{Err: errors.New("the group has changed, or has passed to another node"), waits: true}
 
 var errFailedElsewhere = errors.New("the rule's last evaluation failed, before its group passed to this node")
@@ -105,7 +108,11 @@ func (g *group) evaluate(ctx context.Context, slot int64) {
 	}
 	g.finished = slot
 	g.locked(func() { g.began, g.took = began, g.r.rt.Uptime()-uptime })
-	if g.overruns++; g.took < g.stored.Every()*9/10 || slices.ContainsFunc(p.results, func(r result) bool { return isOutage(r.err) }) {
+	inTime := g.took < g.stored.Every()*9/10
+	if inTime && !slices.ContainsFunc(p.results, func(r result) bool { return r.inherited || (isRefusal(r.err) && !isWait(r.err)) }) {
+		g.quick = slot
+	}
+	if g.overruns++; inTime || slices.ContainsFunc(p.results, func(r result) bool { return isOutage(r.err) }) {
 		g.overruns = 0
 	}
 	g.r.metrics.iterations.Inc()
@@ -224,11 +231,15 @@ func (p *pass) awaits(i, j int, reach int64) error {
 	if cause := refusalOf(p.results[j].err); cause != nil || (p.results[j].inherited && p.owes(j, p.slot)) {
 		return wait(cause, "which could not be evaluated")
 	}
-	if p.overruns > 1 && p.slot == p.evaluated { // the gaps would never be filled, and Prometheus has them too
+	// The gaps of a group that stays slow would never be filled, and Prometheus has them too.
+	slowFor := func(d time.Duration) bool {
+		return p.overruns > 1 && p.slot == p.evaluated && p.slot-p.quick > d.Milliseconds()
+	}
+	if slowFor(maxBlocked) {
 		return nil
 	}
 	r := p.rules[i]
-	if p.lacks(j, p.slot, reach, r.recording != nil) {
+	if p.lacks(j, p.slot, reach, r.recording != nil && !slowFor(slowSpell)) {
 		p.results[i].lacked, r.blocked = true, cmp.Or(r.blocked, p.slot)
 		neverPays := 2*min(p.rules[j].took, p.results[j].took) >= p.stored.Every()
 		if r.alerting != nil && (neverPays || p.slot-r.blocked >= maxBlocked.Milliseconds()) {

@@ -58,6 +58,8 @@ type group struct {
 	finished int64
 	// overruns counts the last evaluations that, with no refusal, have left no time for making up.
 	overruns int
+	// quick is the last slot whose evaluation, with no refusal, has left time for that.
+	quick int64
 	// written is the time up to which a version with a shorter query_offset has dated rows. Its recordings are not saved for those times again.
 	written int64
 	// debts are in order. refusedSlot is that of the one at which refusals have ended the last making up, or 0.

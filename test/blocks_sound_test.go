@@ -71,13 +71,19 @@ func TestAnImportMixesNoSeriesOfBlocksThatOverlap(t *testing.T) {
 	}
 }
 
+func staleMarker(f *fixture, at time.Time) func(storage.Appender) {
+	return func(a storage.Appender) {
+		_, err := a.Append(0, labels.FromStrings("__name__", "m"), at.UnixMilli(), math.Float64frombits(value.StaleNaN))
+		f.must(err)
+	}
+}
+
 func TestAnImportJoinsASeriesThatBeginsAtAnothersStaleMarker(t *testing.T) {
 	f, at := start(t, harness.Config{}, oneTenant), time.Now().Add(-time.Hour)
 	report := f.importBlocks(writeBlock(t, t.TempDir(), func(a storage.Appender) {
 		oneRowEach(f, at.Add(-time.Second), "")(a)
 		oneRowEach(f, at, "prod")(a)
-		_, err := a.Append(0, labels.FromStrings("__name__", "m"), at.UnixMilli(), math.Float64frombits(value.StaleNaN))
-		f.must(err)
+		staleMarker(f, at)(a)
 	}), "--label=cluster=prod")
 	require.Equal(t, []int{1, 1}, []int{report.Imported, report.Joined})
 }
@@ -87,8 +93,7 @@ func TestAnImportedStaleMarkerDoesNotEndTheSeriesThatIsJoinedToItsOwn(t *testing
 	report := f.importBlocks(writeBlock(t, t.TempDir(), func(a storage.Appender) {
 		oneRowEach(f, at.Add(-time.Minute), "")(a)
 		oneRowEach(f, at.Add(-5*time.Second), "prod")(a)
-		_, err := a.Append(0, labels.FromStrings("__name__", "m"), at.UnixMilli(), math.Float64frombits(value.StaleNaN))
-		f.must(err)
+		staleMarker(f, at)(a)
 	}), "--label=cluster=prod")
 	require.Equal(t, []int{1, 1}, []int{report.Imported, report.Joined})
 	found, err := f.d.Client.Query(f.ctx, f.victim.URL, "default", "m", at.Add(time.Second).UnixMilli())
@@ -98,10 +103,7 @@ func TestAnImportedStaleMarkerDoesNotEndTheSeriesThatIsJoinedToItsOwn(t *testing
 
 func TestAStaleMarkerInAnotherBlockDoesNotEndAJoinedSeries(t *testing.T) {
 	f, at := start(t, harness.Config{}, oneTenant), time.Now().Add(-time.Hour).Truncate(time.Second)
-	marker := func(a storage.Appender) {
-		_, err := a.Append(0, labels.FromStrings("__name__", "m"), at.UnixMilli(), math.Float64frombits(value.StaleNaN))
-		f.must(err)
-	}
+	marker := staleMarker(f, at)
 	row := func(after time.Duration, cluster string) func(storage.Appender) {
 		return oneRowEach(f, at.Add(after), cluster)
 	}
@@ -135,6 +137,19 @@ func TestAStaleMarkerInAnotherBlockDoesNotEndAJoinedSeries(t *testing.T) {
 		f.must(err)
 		require.Len(t, found, c.want, name)
 	}
+}
+
+func TestAStaleMarkerWaitsForANeighbourThatCannotBeRead(t *testing.T) {
+	f, dir, at := start(t, harness.Config{}, oneTenant), t.TempDir(), time.Now().Add(-time.Hour)
+	index := filepath.Join(writeBlock(t, dir, oneRowEach(f, at.Add(-5*time.Second), "prod")), "index")
+	writeBlock(t, dir, staleMarker(f, at))
+	f.must(os.Rename(index, index+".away"))
+	require.Len(t, f.importBlocks(dir, "--label=cluster=prod").Failures, 2)
+	f.must(os.Rename(index+".away", index))
+	require.Equal(t, 2, f.importBlocks(dir, "--label=cluster=prod").Imported)
+	found, err := f.d.Client.Query(f.ctx, f.victim.URL, "default", "m", at.Add(time.Second).UnixMilli())
+	f.must(err)
+	require.Len(t, found, 1)
 }
 
 func TestAnImportGivesEveryDirectoryAVerdict(t *testing.T) {

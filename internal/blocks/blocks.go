@@ -198,7 +198,9 @@ func (r *run) importBlock(ctx context.Context, s *span, b *block, stored tally) 
 		if err != nil {
 			return err
 		}
-		b.dropOvertakenMarkers(want, s.previews)
+		if err := b.dropOvertakenMarkers(want, s.previews); err != nil {
+			return err
+		}
 		held, err := r.held(ctx, s, from, want, stored)
 		if err != nil {
 			return err

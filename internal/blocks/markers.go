@@ -2,6 +2,7 @@ package blocks
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -17,7 +18,7 @@ const lookback = 5 * time.Minute
 // preview reads a block out of its turn, at most once.
 type preview struct {
 	times   interval
-	origins func() origins
+	origins func() (origins, error)
 }
 
 // previews returns those of a tenant's blocks. Without --label none is needed, since the source joins what the import joins.
@@ -27,14 +28,16 @@ func (r *run) previews(ctx context.Context, blocks []*block) (all []preview) {
 	}
 	for _, b := range blocks {
 		unchanged := *b // its own turn hides some markers
-		all = append(all, preview{b.times(), sync.OnceValue(func() origins {
+		all = append(all, preview{b.times(), sync.OnceValues(func() (origins, error) {
 			var c contents
-			// A block that cannot be read fails in its own turn, and must not take its neighbours with it.
-			_ = unchanged.read(ctx, r.Source, func(from *reader) (err error) {
+			err := unchanged.read(ctx, r.Source, func(from *reader) (err error) {
 				c, err = from.survey(ctx, from.times())
 				return err
 			})
-			return c.origins
+			if err != nil {
+				return nil, fmt.Errorf("with --label, its stale markers depend on %s; try again, or move that block away: %w", b.name(), err)
+			}
+			return c.origins, nil
 		})})
 	}
 	return all
@@ -52,14 +55,18 @@ func bearingOn(times interval, all []preview) (near []preview) {
 }
 
 // dropOvertakenMarkers leaves out each stale marker that would end another series, which is joined to its own.
-func (b *block) dropOvertakenMarkers(c contents, near []preview) {
+func (b *block) dropOvertakenMarkers(c contents, near []preview) error {
 	b.overtaken = map[storage.SeriesRef][]int64{}
 	for id, own := range c.origins {
 		for _, o := range own {
 			for _, at := range o.markers {
 				joined := slices.Clip(own)
 				for _, p := range near {
-					joined = append(joined, p.origins()[id]...)
+					theirs, err := p.origins()
+					if err != nil {
+						return err
+					}
+					joined = append(joined, theirs[id]...)
 				}
 				if o.isOvertaken(at, joined) {
 					b.overtaken[o.ref] = append(b.overtaken[o.ref], at)
@@ -68,6 +75,7 @@ func (b *block) dropOvertakenMarkers(c contents, near []preview) {
 			}
 		}
 	}
+	return nil
 }
 
 // isOvertaken reports whether the latest row of some joined series, as of a time, is another's.

@@ -40,7 +40,7 @@ var (
 	heavy = regexp.MustCompile(`^Test(HistoryKeeps|ScenariosOnS3)`)
 	// long ones start before the rest, so that the run does not end by waiting for them.
 	long = regexp.MustCompile(`WideSplit|NodeHeals|FloodOfNewSeries|RollingUpgrade|Release|ClosureOf|BackupRestoreAndSalvage|ToS3|` +
-		`Overloaded|RandomRestarts|RuleGroupsAreRestored|RulesGiveWhat|BenchRecovers|IsDrained|ShortSoak|VerifyOfLongSeries|HealOfHistograms`)
+		`Overloaded|DrawnRules|RandomRestarts|RuleGroupsAreRestored|RulesGiveWhat|BenchRecovers|IsDrained|ShortSoak|VerifyOfLongSeries|HealOfHistograms`)
 	// Likewise among packages.
 	longPackage = regexp.MustCompile(`/(engine|store|api|prom|compact|verify|shelving|query)$`)
 	knownBug    = regexp.MustCompile(`^TestKnown`)

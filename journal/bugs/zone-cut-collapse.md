@@ -59,3 +59,5 @@ Both that converged had every saved row once. The cores are full while seats mov
 In the run of 258, links stopped 25,000 times though their probes were answered in 0.2 s, and control's etcd timed out, so no seat moved back. In the next, about eight threads of each node were in system calls, and its surveys waited for the log.
 So commits were probably slow because hundreds of starved processes shared one file system's journal. Also, each node lets garbage grow within its own budget, and those budgets add up to five times the cap.
 The last run changed both, so it does not show which matters.
+
+[A thousand nodes](threads-grow-in-a-zones-outage.md) showed two more causes.

@@ -27,6 +27,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/api/parse"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/sys/memory"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched/schedtest"
 	"github.com/corvane-telemetry/stemma/internal/sys/memory/memorytest"
 )
 
@@ -164,12 +166,15 @@ func TestAProcessShortOfMemoryRefusesEveryProtocol(t *testing.T) {
 func TestOnlyASmallWriteOutwaitsABriefShortageOfMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ends := time.Now().Add(time.Second)
-		f := newFront(api.Config{Overloaded: func() error {
+		shares := pace.NewShares(schedtest.InBubble(), 2)
+		f := newFront(api.Config{Shares: shares, Overloaded: func() error {
 			if time.Now().Before(ends) {
 				return memory.ErrOverloaded
 			}
 			return nil
 		}})
+		requireReply(t, f.write(v1(t, one(now, "up"))), http.StatusServiceUnavailable, "--memory-bytes") // its tenant is alone
+		shares.Standing("another")
 		requireReply(t, f.write(make([]byte, 1<<20)), http.StatusServiceUnavailable, "--memory-bytes")
 		requireReply(t, f.write(v1(t, one(now, "up"))), http.StatusNoContent)
 	})

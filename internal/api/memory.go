@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/node/ingest"
 	"github.com/corvane-telemetry/stemma/internal/sys/memory"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -92,10 +93,13 @@ func (l *lease) awaitProcess(more int64) error {
 	return err
 }
 
-// lingerer returns a lease's linger for the request, which has no processor meanwhile.
-func (q *request) lingerer() func() bool {
+// lingerer returns a lease's linger for the request, which has no processor meanwhile. A tenant that is alone does not wait.
+func (s *server) lingerer(q *request) func() bool {
 	var waited time.Duration
 	return func() bool {
+		if s.Shares.Standing(q.lease.tenant) == pace.Alone {
+			return false
+		}
 		defer ingest.Pause(q.writeContext())()
 		waited += lingerStep
 		return waited <= maxLinger && sched.Sleep(q.Context(), sched.Real, lingerStep)

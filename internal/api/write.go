@@ -187,7 +187,7 @@ func (s *server) writeBody(q *request, encoding string, parse func(body []byte) 
 	if err := q.overRate(q.quota.Wait()); err != nil {
 		return err
 	}
-	q.lease.linger = q.lingerer()
+	q.lease.linger = s.lingerer(q)
 	body, err := q.readBody()
 	if err != nil {
 		return err

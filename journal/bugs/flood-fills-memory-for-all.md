@@ -12,9 +12,12 @@ and each step of a flush listed all heads. A long label counted for nothing unti
 Its routers wait, as for any busy member. A write on a closed day counts 8 KiB more, and long labels count by their size.
 
 The guard often relents at the next collection, so up to 128 small writes wait 3 s for it. A write that a member's guard refuses is tried again as slowly as at full heads.
+A tenant that is alone does neither. While it did, a flood of new series under the race detector once ran out of its four minutes.
 
 **Cost.** That tenant's rate: 3,520 of the long series were saved in 20 s, where about 5,100 had been. The backfill was no slower. The cost to ordinary writes, one more lock and look-up for each, was not measured.
 
 **Tests.** `TestKnownOthersAreServedBesideAFloodOfLongLabels` and `TestKnownOthersAreServedBesideAndAfterABackfillOfDecades`. Without the fix 144 and 4 writes failed, and with it none in three runs of each.
 
 **Failed attempt.** Counting long labels by their size changed little by itself: 294 writes still failed in 30 s.
+
+**What remains.** The flood of long labels still took a node to 261 MiB in one run, from 365. No test checks that peak.

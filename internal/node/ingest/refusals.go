@@ -9,6 +9,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/memory"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
 // refusingFor is how long a shard counts as refusing after a write to it has failed in every round.
@@ -18,10 +19,12 @@ const refusingFor = 2 * time.Second
 // encoded and decoded before it is refused, and quick ones would take the processors from the flush that they wait for.
 const flushPauses, longestFlushPause = 16, 2 * time.Second
 
-// awaitsFlush reports whether a write has met full heads or full memory. A peer's failure arrives only as text.
-func awaitsFlush(err error) bool {
-	text := err.Error()
-	return strings.Contains(text, store.ErrBusy.Error()) || strings.Contains(text, memory.ErrOverloaded.Error())
+// awaitsFlush reports whether a write has met full heads. A peer's failure arrives only as text.
+func awaitsFlush(err error) bool { return strings.Contains(err.Error(), store.ErrBusy.Error()) }
+
+// awaitsMemory reports whether it has met memory that another tenant may have filled. A lone tenant's waiting rows would only keep that full.
+func (r *Router) awaitsMemory(tenant string, err error) bool {
+	return strings.Contains(err.Error(), memory.ErrOverloaded.Error()) && r.cfg.Shares.Standing(tenant) != pace.Alone
 }
 
 // refusals remembers the shards that save nothing for now, as when two members' disks are full. A write to one

@@ -104,7 +104,7 @@ func (r *Router) persist(ctx context.Context, p piece, round int) error {
 		next, pause = r.refusals.next(p.record.Ref(), round, r.rt.Uptime())
 		if errors.Is(err, errBusy) { // it waits for room, or for the shard to be split or moved, as long as its request may
 			next, pause = round, busyFor/4
-		} else if awaitsFlush(err) {
+		} else if awaitsFlush(err) || r.awaitsMemory(p.batch.Series[0].Tenant(), err) {
 			pause = min(flushPauses*pause, longestFlushPause)
 		}
 		pause = sched.Jitter(r.rt, pause)

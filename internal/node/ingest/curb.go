@@ -7,7 +7,7 @@ import (
 
 // The window takes a slow request that others overtake for one that a fault holds up, and lets another in. But if the whole fleet is
 // short of CPU, those are the requests of the tenant that overloads it: they all time out, and the others' queue behind them at each member.
-// So that tenant is curbed to a few, and earns one more with each that is saved promptly.
+// So that tenant is curbed to a few, and earns one more with each that is saved without having been stuck.
 
 const (
 	// leastCurb is how many requests a curbed tenant may always have under way.

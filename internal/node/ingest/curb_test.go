@@ -33,7 +33,7 @@ func overtaken(t *testing.T, contended bool) *admission {
 func TestATenantThatOverloadsTheFleetEarnsItsRequestsAgain(t *testing.T) {
 	a, now := overtaken(t, true), writeTimeout
 	var rounds []int
-	for _, took := range []time.Duration{windowTime, windowTime, windowTime / 10, windowTime / 10, windowTime / 10} {
+	for _, took := range []time.Duration{replicateTimeout, replicateTimeout, windowTime / 10, windowTime + windowTime/10, windowTime / 10} {
 		begun := flood(a, now)
 		rounds, now = append(rounds, len(begun)), now+took
 		for _, each := range begun {

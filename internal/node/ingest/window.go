@@ -174,6 +174,7 @@ func (w *window) uncount(t *ticket) {
 }
 
 func (w *window) remove(t *ticket, now time.Duration, saved bool) {
+	wasStuck := t.state == stuck
 	if t.state == counted {
 		w.uncount(t)
 	}
@@ -185,7 +186,7 @@ func (w *window) remove(t *ticket, now time.Duration, saved bool) {
 		w.age(now)
 		w.saved += float64(t.cost())
 		took := now - t.began
-		if took < windowTime || !w.contended.Load() {
+		if !wasStuck && took < replicateTimeout || !w.contended.Load() {
 			w.curbs.loosen(t.tenant)
 		}
 		if w.dip.observe(t, took, w.tickets.Len()) || t.alone || took < w.alone {

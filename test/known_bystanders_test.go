@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 )
 
@@ -41,7 +42,9 @@ func (f *fixture) requireServedIn(d deluge, perSecond float64) {
 	f.must(stopLarge())
 	time.Sleep(aftermath)
 	f.must(stop())
-	require.Positive(f.t, large.Ledger.Rows())
+	if d.tenantSenders == 0 { // or all its requests may have timed out
+		require.Positive(f.t, large.Ledger.Rows())
+	}
 	for _, s := range []loadgen.Summary{f.d.Writes.Summarize(nil), f.d.Queries.Summarize(nil)} {
 		f.t.Logf("%+v", s)
 		require.Zero(f.t, s.Failed, "other tenants' requests failed")
@@ -65,4 +68,20 @@ func TestKnownOthersAreServedBesideAndAfterABackfillOfDecades(t *testing.T) {
 		plan:     loadgen.Plan{Span: days, Senders: 16},
 		lasts:    25 * time.Second,
 	}, 20)
+}
+
+// The nodes share one core, and the new tenant needs many times that.
+func TestKnownOthersAreServedBesideAVeryLargeNewTenant(t *testing.T) {
+	known.MayFail(t, "large-new-tenant", "other tenants' requests failed", func(t *testing.T) {
+		core, takeBack, err := harness.DealCPUs(1, 1)
+		require.NoError(t, err)
+		t.Cleanup(takeBack)
+		others := smallTenants(100)
+		start(t, harness.Config{Nodes: 9, NodeCPUs: core, NodeFlags: []string{"--cores=2", "--memory-bytes=512MiB"}}, others).requireServedIn(deluge{
+			workload: loadgen.Config{Lone: "new", Series: 1_500_000, Start: others.Start},
+			plan:     loadgen.Plan{Rate: 400_000},
+			queries:  300, tenantSenders: 3000,
+			lasts: 20 * time.Second,
+		}, 25)
+	})
 }

@@ -27,9 +27,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/api/parse"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/sys/memory"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory/memorytest"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched/schedtest"
-	"github.com/corvane-telemetry/stemma/internal/sys/memory/memorytest"
 )
 
 // endless yields one byte for ever.

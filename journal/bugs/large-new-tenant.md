@@ -154,7 +154,7 @@ It soon saved next to nothing, and more of the others' requests failed with each
 **The window let the tenant's failures multiply.** A request that a later one overtakes stops counting after 2 s, so that a dead shard does not fill the window. The small tenants overtook all of the large one's,
 so each router let another window of those in every two seconds. They all timed out, and the others queued behind them at the members.
 
-While calls between nodes are late and several tenants are present, such a request now curbs its tenant, if that has 24 under way (`ingest/curb.go`). It may have two, and earns another with each that is saved within a second.
+While calls between nodes are late and several tenants are present, such a request now curbs its tenant, if that has 24 under way (`ingest/curb.go`). It may have two, and earns another with each that is saved [without having been stuck](curb-never-lifts.md).
 A router that refuses a curbed tenant also rations queries. A tenant with fewer under way is left alone, since [slowness while seats move](../overload.md#wrong-guesses) is no overload.
 
 | Build, in alternate runs | The others' failed requests, of 5,800 | Their worst p99 in ten seconds |
@@ -166,10 +166,23 @@ The cost is the curbed tenant's rate, until its requests are prompt again. `Test
 
 ## What remains
 
-- In that scene the others still take seconds, a few of them fail, and control evicts one or two nodes as slow. No test in the project has nodes that short of CPU.
+- In that scene the others still take seconds, a few of them fail, and control evicts one or two nodes as slow.
 - A member that is sent no writes at all rations nothing, so queries alone can still bury it.
 - `TestSwampedMembersShedOnlyAFloodOfQueriesAndAreSparedIt` has planted bugs for the ration and the pause, and a unit test covers the moves. No test covers the rule of 64 scans, the hurried index or the pause for relays.
 - A request needs all its shards, so the tenant saves little until the last piece has two members with time to spare.
 - Placement sees the rows that were committed, not those that were refused, so it underestimates the tenant at first.
 - The intake is of a fixed size. A node whose writes take two seconds coordinates at most about 256 KiB a second for each core, for one tenant of other nodes' routers.
 - In the large run, status once said that control was down. [Three causes](status-says-control-is-down.md) were found later.
+
+## Three more attempts
+
+The scene of 24 capped nodes ran for 25 s, two at a time. The others' failures are mostly writes that time out in the first 20 s. None of these changes was kept.
+
+| Change | The others' failed requests, of about 2,500, in each run |
+|---|---|
+| None | 0, 1, 0 |
+| A heavy tenant is curbed as soon as calls are late | 0, 2, 1 |
+| Queries are rationed from that moment | 1, 1, 0 |
+| Both | 1, 0, 0 |
+
+The next thing to try is to let small tenants' writes pass a large one's on each link. `TestKnownOthersAreServedBesideAVeryLargeNewTenant` has a smaller scene, and may fail.

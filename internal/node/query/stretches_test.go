@@ -71,8 +71,9 @@ func TestSlowEvaluationsLetOtherTenantsReadBetweenTheirPages(t *testing.T) {
 	}
 }
 
-// besideSlowMatches has five tenants match one label for minutes, in queries that would have large pages or not. Meanwhile another reads a large page.
-func besideSlowMatches(t *testing.T, steps int, patience time.Duration) {
+// Five tenants' matches would take minutes, and give small pages.
+func TestSlowReadsOfSmallPagesLeaveRoomForALargeOne(t *testing.T) {
+	const patience = 20 * time.Second
 	cluster := querytest.New(t, sched.Real, querytest.Options{ScanBytes: 64 << 20, Workers: 2})
 	defer cluster.Close()
 	cluster.Write(wave("0", 30_000))
@@ -80,7 +81,7 @@ func besideSlowMatches(t *testing.T, steps int, patience time.Duration) {
 	defer slow.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	reader, plan := cluster.Nodes[0].Reader, &pushdown.Plan{Start: noon, Step: 1, Steps: steps, Window: hour, Op: pushdown.Max}
+	reader, plan := cluster.Nodes[0].Reader, &pushdown.Plan{Start: noon, Step: 1, Steps: 1, Window: hour, Op: pushdown.Max}
 	for tenant := range 5 {
 		req := waves(fmt.Sprint(1 + tenant))
 		req.Matchers = append(req.Matchers, labels.MustNewMatcher(labels.MatchRegexp, "url", strings.Repeat("a*b*", 1000)))
@@ -92,14 +93,10 @@ func besideSlowMatches(t *testing.T, steps int, patience time.Duration) {
 		}
 	}
 	time.Sleep(300 * time.Millisecond) // for them to take their places
-	ctx, stop := context.WithTimeout(ctx, patience)
+	soon, stop := context.WithTimeout(ctx, patience)
 	defer stop()
-	_, err := reader.Select(ctx, waves("0"))
+	_, err := reader.Select(soon, waves("0"))
 	require.NoError(t, err, "the large page had no room")
-}
-
-func TestSlowReadsOfSmallPagesLeaveRoomForALargeOne(t *testing.T) {
-	besideSlowMatches(t, 1, 20*time.Second)
 }
 
 func TestStretchesOfStepsChangeNoResultAndNoCount(t *testing.T) {

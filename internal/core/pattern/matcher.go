@@ -68,14 +68,18 @@ func searchDepth(re *syntax.Regexp) (depth int) {
 	own := 0
 	for _, sub := range re.Sub {
 		depth = max(depth, searchDepth(sub))
-		for sub.Op == syntax.OpCapture {
-			sub = sub.Sub[0]
-		}
-		if re.Op == syntax.OpConcat && (sub.Op == syntax.OpStar || sub.Op == syntax.OpPlus || sub.Op == syntax.OpQuest) {
+		if re.Op == syntax.OpConcat && isWildcard(sub) {
 			own = 1
 		}
 	}
 	return depth + own
+}
+
+func isWildcard(re *syntax.Regexp) bool {
+	for re.Op == syntax.OpCapture {
+		re = re.Sub[0]
+	}
+	return re.Op == syntax.OpStar || re.Op == syntax.OpPlus || re.Op == syntax.OpQuest
 }
 
 // IsQuick reports whether the plain matcher judges any value of some length within QuickSteps.

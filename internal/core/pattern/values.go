@@ -2,6 +2,7 @@ package pattern
 
 import (
 	"regexp/syntax"
+	"slices"
 	"strings"
 )
 
@@ -23,19 +24,30 @@ func MatcherTerms(expr string) int {
 	}
 	if strings.ContainsAny(expr, `[(\`) {
 		if tree, err := syntax.Parse(expr, syntax.Perl); err == nil {
-			count, longest := valuesOf(tree)
-			return programTerms + count*(valueBytes+longest)/TermBytes
+			return programTerms + listedBytes(tree)/TermBytes
 		}
 	}
 	return programTerms
 }
 
-// MostMatcherTerms takes the place of MatcherTerms for an expression that would take much memory to parse.
-func MostMatcherTerms(expr string) int {
-	if isList(expr) && strings.Count(expr, "|")-strings.Count(expr, `\|`) > mostValues {
+// listedBytes returns the memory of the lists of an expression, or else of its parts. Wildcards around a part do not keep it from being listed.
+func listedBytes(re *syntax.Regexp) (bytes int) {
+	switch re.Op {
+	case syntax.OpConcat:
+		re = &syntax.Regexp{Op: re.Op, Sub: slices.DeleteFunc(slices.Clone(re.Sub), isWildcard)}
+	case syntax.OpAlternate, syntax.OpCapture, syntax.OpCharClass:
+	default:
 		return 0
 	}
-	return programTerms + mostValues*(valueBytes+len(expr))/TermBytes
+	if count, longest := valuesOf(re); count > 1 {
+		return count * (valueBytes + longest)
+	}
+	for _, sub := range re.Sub {
+		if sub.Op != syntax.OpCharClass {
+			bytes += listedBytes(sub)
+		}
+	}
+	return bytes
 }
 
 // valuesOf returns how many values an expression matches, and the length of the longest. The count is 0 if they are not listed.

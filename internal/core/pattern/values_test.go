@@ -16,7 +16,10 @@ func TestTermsCoverTheMemoryOfAMatcher(t *testing.T) {
 		runtime.ReadMemStats(&stats)
 		return int(stats.HeapAlloc)
 	}
-	for _, expr := range []string{"a*", `\w`, "[a-p][a-p]", "^" + strings.Repeat("(a|bc)", 8) + "$", `\d\d` + strings.Repeat("x", 1000)} {
+	for _, expr := range []string{
+		"a*", `\w`, "[a-p][a-p]", "^" + strings.Repeat("(a|bc)", 8) + "$", `\d\d` + strings.Repeat("x", 1000),
+		"A[a-p][a-p]|B[a-p][a-p]|C[a-p][a-p]", ".*[a-p][a-p](.+)", "x(A[a-p][a-p].*|B[a-p][a-p])",
+	} {
 		before, all := live(), make([]*labels.Matcher, 100)
 		for i := range all {
 			all[i] = labels.MustNewMatcher(labels.MatchRegexp, "l", expr)
@@ -24,7 +27,6 @@ func TestTermsCoverTheMemoryOfAMatcher(t *testing.T) {
 		each := (live() - before) / len(all)
 		runtime.KeepAlive(all)
 		require.Less(t, each, 3*TermBytes*(len(expr)+MatcherTerms(expr))/2, "%.50s", expr)
-		require.LessOrEqual(t, MatcherTerms(expr), MostMatcherTerms(expr), "%.50s", expr)
 	}
 	require.Equal(t, programTerms, MatcherTerms("web-[0-9]+"))
 }

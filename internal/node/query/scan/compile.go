@@ -19,17 +19,12 @@ const (
 // CompiledBytes returns the memory that is charged for so many terms.
 func CompiledBytes(terms int) int64 { return pattern.TermBytes * int64(max(terms-FreeTerms, 0)) }
 
-// compiledBytes bounds the memory that is charged for compiling the matchers.
-func (ms matchers) compiledBytes() int64 {
-	length, repeated, more := 0, 0, 0
+// compiledBytes bounds the memory that is charged for compiling the matchers, given the terms that only parsing them shows.
+func (ms matchers) compiledBytes(more int) int64 {
+	length, repeated := 0, 0
 	for _, m := range ms {
 		if m.Type != labels.MatchRegexp && m.Type != labels.MatchNotRegexp {
 			continue
-		}
-		if len(m.Value) <= FreeTerms {
-			more += pattern.MatcherTerms(m.Value)
-		} else {
-			more += pattern.MostMatcherTerms(m.Value)
 		}
 		if length += len(m.Value); length <= FreeTerms {
 			repeated += pattern.RepeatedTerms(m.Value)
@@ -43,27 +38,46 @@ func (ms matchers) compiledBytes() int64 {
 // Compile makes a selection from another node ready for use. One with long regular expressions waits for their memory, and
 // holds it until release is called. Reads that borrow have memory of their own, or nodes could wait for each other's.
 func (r *Scanner) Compile(ctx context.Context, sel *Selection, borrows bool) (release func(), err error) {
-	release = func() {}
-	if bytes := sel.Matchers.compiledBytes(); bytes > 0 {
-		from := r.patterns
-		if borrows {
-			from = r.borrowersPatterns
-		}
-		if release, err = from.reserve(ctx, sel.Tenant, bytes); err != nil {
-			return nil, err
-		}
-		turn := r.cfg.Shares.Turn(sel.Tenant)
-		if err := turn.Begin(ctx); err != nil {
-			release()
-			return nil, err
-		}
-		defer turn.End()
+	from, ms := r.patterns, sel.Matchers
+	if borrows {
+		from = r.borrowersPatterns
 	}
-	for i, m := range sel.Matchers {
-		if sel.Matchers[i], err = labels.NewMatcher(m.Type, m.Name, m.Value); err != nil {
-			release()
-			return nil, err
+	var more int
+	if release, err = r.withMemory(ctx, from, sel.Tenant, ms.compiledBytes(0), func() error {
+		for _, m := range ms {
+			if m.Type == labels.MatchRegexp || m.Type == labels.MatchNotRegexp {
+				more += pattern.MatcherTerms(m.Value)
+			}
 		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	release() // to wait for more while holding some could deadlock
+	return r.withMemory(ctx, from, sel.Tenant, ms.compiledBytes(more), func() (err error) {
+		for i := 0; i < len(ms) && err == nil; i++ {
+			ms[i], err = labels.NewMatcher(ms[i].Type, ms[i].Name, ms[i].Value)
+		}
+		return err
+	})
+}
+
+// withMemory does some work, in the tenant's turn if it needs any bytes. Unless it fails, those are held until release is called.
+func (r *Scanner) withMemory(ctx context.Context, from *claims, tenant string, bytes int64, work func() error) (release func(), err error) {
+	if bytes == 0 {
+		return func() {}, work()
+	}
+	if release, err = from.reserve(ctx, tenant, bytes); err != nil {
+		return nil, err
+	}
+	turn := r.cfg.Shares.Turn(tenant)
+	defer turn.End()
+	if err = turn.Begin(ctx); err == nil {
+		err = work()
+	}
+	if err != nil {
+		release()
+		return nil, err
 	}
 	return release, nil
 }

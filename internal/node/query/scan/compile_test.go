@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/core/pattern"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched/schedtest"
 )
@@ -78,13 +77,19 @@ func TestTheRepetitionsOfALongPatternAreChargedUncounted(t *testing.T) {
 	long := strings.Repeat("w.b|", FreeTerms)
 	for _, more := range []string{".{1000}", `\pL`, `\PL`} {
 		ms := matchers{{Type: labels.MatchRegexp, Name: "job", Value: long + more}}
-		require.Greater(t, ms.compiledBytes(), CompiledBytes(len(long)+pattern.MostMatcherTerms(long)+100), more)
+		require.Greater(t, ms.compiledBytes(0), CompiledBytes(len(long)+100), more)
 	}
 }
 
 func TestTheValuesThatPatternsListAreCharged(t *testing.T) {
 	short := slices.Repeat(matchers{{Type: labels.MatchRegexp, Value: "[a-p][a-p]"}}, 200)
 	long := matchers{{Type: labels.MatchRegexp, Value: "[a-p][a-p]" + strings.Repeat("x", 16_000)}}
-	require.Greater(t, short.compiledBytes(), int64(4e6))
-	require.Greater(t, long.compiledBytes(), int64(4e6))
+	synctest.Test(t, func(t *testing.T) {
+		for _, ms := range []matchers{short, long} {
+			r := newCompiler(1 << 30)
+			_, err := r.Compile(t.Context(), &Selection{Matchers: ms}, false)
+			require.NoError(t, err)
+			require.Greater(t, r.patterns.Held(), int64(4e6))
+		}
+	})
 }

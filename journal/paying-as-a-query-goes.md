@@ -24,3 +24,8 @@ the label's length may exceed 134 million, or beside `info`. A bound of 17 milli
 ## What is still not interrupted
 
 One step of one operator or aggregation runs to its end. Its work is in proportion to labels that have been charged for.
+
+## Each guard has a test
+
+Thirty-nine checks, charges and pauses that bound regular expressions were taken out, one at a time. The tests near them missed fourteen, such as the pause within a
+scan's match and the limit on a rule's repetitions. Each of those now has a test that fails without it.

@@ -29,7 +29,21 @@ A review of 0.7.0 named places that share a cause with known bugs, without runni
 | The cache's key lacked the release | Fixed with the same bug. |
 | Two empty members passed for a reading of the limits | [Fixed](bugs/restart-forgets-raised-limit.md). |
 
-## One difference that stays
+## Where Prometheus gives two answers
 
-With a window such as `[300.0005]` under an `@`, an instant query and the same step of a graph can differ in the sixth digit. Prometheus's engine rounds the half millisecond by the
-sign of the distance from its first step. Each answer is the one that Prometheus gives, so making them agree would make one differ from it.
+Random queries beside Prometheus 3.16 differ about once in 30,000, by more than one part in ten million. Those that were traced are of two kinds, and Prometheus differs from itself in both.
+
+With a window such as `[300.0005]` under an `@`, an instant query and the same step of a graph can differ in the sixth digit. The engine rounds the half millisecond by the
+sign of the distance from its first step. Making the two agree would make one differ from Prometheus. For one counter:
+
+| `rate(x_total[300.0005] @ T)` | Prometheus | Stemma |
+|---|---|---|
+| At the instant T | 0.06666655555574075 | The same |
+| At T, in a graph that begins ten minutes before | 0.0666667777775926 | The same |
+
+Where the spread is tiny beside the mean, `stddev` depends on the order of its series, and Prometheus takes them in the order in which they were first written. For six values below 1:
+
+| `stddev(x - 1799460360)` | Prometheus | Stemma |
+|---|---|---|
+| Written in the order of their labels | 0.2536553356809634 | The same |
+| Written in the opposite order | 0.25365538822567146 | 0.2536553356809634 |

@@ -1,7 +1,12 @@
 package main
 
+import "regexp"
+
 // drawnStory and drawnTest put the same drawn rule groups through faults, in the simulator and on real processes.
 const drawnStory, drawnTest = "TestDrawnRulesStayRightThroughFaults", "TestDrawnRulesStayRightInAlertmanagerThroughFaults"
+
+// drawnVerdict finds the complaints of their checks. Real processes may also fail for want of time, which catches nothing.
+var drawnVerdict = regexp.MustCompile(`(an alert has [a-z ]+)|(\{__name__=.* differs)`)
 
 // drawnBugs has one of each kind that those must catch.
 var drawnBugs = []bug{

@@ -42,7 +42,7 @@ func main() {
 	seeds := flag.Int("seeds", 0, "also count how many of this many random seeds catch each bug")
 	flag.Parse()
 	if *onProcesses {
-		bugs = drawnBugs
+		bugs, verdict = drawnBugs, drawnVerdict
 	}
 	chosen, err := choose(bugs, *only)
 	if err == nil {
@@ -144,7 +144,7 @@ func (b bug) hunt(ctx context.Context, tests string, number, seeds int) error {
 		return string(out)
 	}
 	out := run("-test.run", "^"+b.caughtBy+"$", "-test.failfast", verbose)
-	if !strings.Contains(out, "--- FAIL: "+b.caughtBy) {
+	if !strings.Contains(out, "--- FAIL: "+b.caughtBy) || (*onProcesses && !verdict.MatchString(out)) {
 		return fmt.Errorf("NOT CAUGHT by %s, which ended:\n%s", b.caughtBy, out[max(len(out)-*shownBytes, 0):])
 	}
 	report := fmt.Sprintf("caught: %s\n    by %s", b.name, b.caughtBy)

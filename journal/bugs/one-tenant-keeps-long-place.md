@@ -8,6 +8,7 @@
   those keys a stretch of steps at a time, with a quarter as many steps at each try. Tenants that wait for such a place take turns: by use alone, one whose work is done on other nodes would always go first.
   Rows that the asker evaluates itself leave their room once they are charged. And some room is kept for reads that have met a large page, since the others take theirs in case, and may then be slow in a match or on S3.
 - **Also found:** `rate` adds up a window's resets, and a gauge has one at every other row. That loop had no pause. It has now.
+- **A first fix** cut no plan of 16 steps or fewer. An independent test showed that those take as long if each step sorts its window (`TestAFewStepsThatSortAreCutToo`).
 - **Cost:** each stretch polls, and decodes its rows, again. A message gains an optional field, so an older asker or replica goes on as before.
 - **Rejected:** more places, which would take more memory and only need more tenants to fill. Breaking off the slow scan, which a steady stream of quick ones would starve.
 - **Tests:** `TestSlowEvaluationsLetOtherTenantsReadBetweenTheirPages`, `TestStretchesOfStepsChangeNoResultAndNoCount`, `TestSlowReadsOfSmallPagesLeaveRoomForALargeOne`, `TestTenantsTakeTurnsAtPlacesThatBoundMemory` and `TestALongEvaluationEndsWithItsCaller`.

@@ -154,3 +154,17 @@ func TestStretchesOfStepsChangeNoResultAndNoCount(t *testing.T) {
 		}
 	}
 }
+
+// With a NaN among its values, each window is sorted.
+func TestAFewStepsThatSortAreCutToo(t *testing.T) {
+	tell(t, querytest.Options{PageRows: 100}, func(s *story) {
+		batch := wave("t", 10_000)
+		batch.Values[0] = math.Float64bits(math.NaN())
+		s.Write(batch)
+		plan := &pushdown.Plan{Start: noon + 3*hour, Step: 1, Steps: 15, Window: 3*hour + 1000, Func: "quantile_over_time", Param: 0.5}
+		table, _, err := s.a.Reader.Rollup(context.Background(), waves("t"), plan)
+		require.NoError(t, err)
+		require.Len(t, table.Groups()[0].Aggregates, plan.Steps)
+		require.GreaterOrEqual(t, s.count(s.a, "pages"), plan.Steps)
+	})
+}

@@ -12,13 +12,13 @@ var ErrSlow = errors.New("the plan has too many steps for one page")
 const (
 	// pointsPerRow is how many points of windows take as long to look at as one row to decode.
 	pointsPerRow = 4
-	// fewSteps are not cut, since each stretch decodes its rows again.
-	fewSteps = 16
+	// fewPasses over the rows are not cut, since each stretch decodes them again.
+	fewPasses = 16
 )
 
 // checkPace returns ErrSlow if a task that has looked at so many points of so many rows should not go on.
 func (r *Scanner) checkPace(sel *Selection, points, rows int64) error {
-	if sel.MayPostpone && sel.Plan.Steps > fewSteps && points > max(fewSteps*rows, pageOverrun*rolledRows*pointsPerRow*r.cfg.PageRows) {
+	if sel.MayPostpone && sel.Plan.Steps > 1 && points > max(fewPasses*rows, pageOverrun*rolledRows*pointsPerRow*r.cfg.PageRows) {
 		return ErrSlow
 	}
 	return nil

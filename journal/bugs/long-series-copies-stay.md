@@ -17,3 +17,10 @@
 That test sends a series in four stretches of time, and again as four interleaved combs. Each comb shares rows with each stretch. A write's rows of one series lie in one part,
 so the only layout without duplicates has all eight in one block. Its size is that of the whole series, and the limit on blocks is what keeps merges, backups and restores [within memory](long-series-memory.md).
 Closing this takes parts with several blocks for one series, which 0.7.0 cannot read, and so a new cluster version.
+
+## Tried without a new format
+
+| Attempt | Outcome |
+|---|---|
+| Merge any two long parts that share rows, whatever the size of the result | Built, and dropped. The test above passes, with a block of 8.3 MiB against a limit of 4. With 16 stretches and combs the block has 33 MiB, and an eighth of the rows are still there twice. Merges, erasures and backups hold a block whole, so it trades space for a crash |
+| Cut a part by time, and give each piece the writes that its time bounds place there | Only reasoned. Bounds are kept by the quarter hour, and a comb spans them all. Bounds that are [too narrow](old-bounds-stay-narrow.md) would give short answers |

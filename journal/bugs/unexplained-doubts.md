@@ -10,3 +10,11 @@ The simulator fails a run if a doubt names nodes whose faults do not account for
 
 0.7.0 listed needless doubts after two restores of control with a node cut off, and kept no steps. About 800 simulated runs of that raised none. They varied the cluster (3 to 5 nodes), which node was cut off and when,
 which backup was used each time, the pauses (0.5 s to a minute), and restarts before and between the restores.
+
+## Reproduced (open)
+
+`TestSeedsWithRivalRules` empties and restores control about ten times while nodes miss its news. It restarts no node, so any doubt in it is needless. Of seeds 1 to 199, 163 and 172 end with one.
+
+- **Cause,** from the doubts' texts and the code: a rebuild marks a node that it does not hear, or whose start it cannot place before the copy came back (`testimonies.unchecked`). Two marks on a shard are a doubt. The two runs were not traced step by step.
+- **Not fixed:** those marks are what notices an old disk that an old control has admitted, so a wrong exception gives short answers. None was tried.
+- **Test:** `TestKnownNodesThatNeverRestartedAreNotInDoubt` is expected to fail. A change to the code can redraw its schedule, so it may pass.

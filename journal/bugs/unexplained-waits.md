@@ -32,6 +32,12 @@ So seats came to rest at once, and shelves only nearly. Flushes and merges chang
 
 The observations were of larger fleets or longer runs, which were not repeated. No test fails for them.
 
+## The rows on two copies
+
+The record does not say that a row waited half a minute. It says that status showed a shortage twice, half a minute after the rebuild. A move of a seat does that by design: in its first epoch a write goes to two members (rule 6).
+Such rows could then wait 20 s or more, which `TestLateRowsOfAMoveGetTheirThirdCopyAtOnce` now rules out.
+`TestNoRowWaitsForItsThirdCopyAfterARebuild` plays the whole sequence: a backfill, a wipe, and 45 rounds of fresh and late rows with a move among them. Each round must have three copies within 6 s. It has never been seen to fail.
+
 ## Three more, from the runs on 408 nodes
 
 These were only reviewed, since [that fleet](../fleet-on-many-machines.md) took many machines.

@@ -27,8 +27,7 @@ func TestSeedsWithRivalRules(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			playSeed(t, seed, func(s *story) {
-				r := &rivalry{story: s, random: rand.New(rand.NewPCG(seed, 0)), lifts: map[*sim.Host]func(){}}
-				r.run()
+				newRivalry(s, seed).run()
 			}, namesakes, oneControl, patientControl)
 		})
 	}
@@ -46,7 +45,12 @@ type rivalry struct {
 
 var rivalTenants = [2]string{sim.Doomed, sim.Namesake}
 
-func (r *rivalry) run() {
+func newRivalry(s *story, seed uint64) *rivalry {
+	return &rivalry{story: s, random: rand.New(rand.NewPCG(seed, 0)), lifts: map[*sim.Host]func(){}}
+}
+
+// rage takes the random steps, and then leaves a minute of calm.
+func (r *rivalry) rage() {
 	r.save(r.a)
 	r.Sleep(time.Minute)
 	r.mayShow, r.backups = [2]bool{true, true}, [][]control.Entry{r.Control.Backup()}
@@ -57,7 +61,10 @@ func (r *rivalry) run() {
 	}
 	r.heal()
 	r.Sleep(time.Minute)
-	if len(r.Holes(r.a).Doubts) > 0 { // an old copy of control cannot tell that no node has restarted
+}
+
+func (r *rivalry) run() {
+	if r.rage(); len(r.Holes(r.a).Doubts) > 0 { // an old copy of control cannot tell that no node has restarted
 		r.dismiss()
 	}
 	r.Converge()

@@ -1,0 +1,17 @@
+package sim_test
+
+import (
+	"testing"
+
+	knownbug "github.com/corvane-telemetry/stemma/internal/lab/known"
+)
+
+func TestKnownNodesThatNeverRestartedAreNotInDoubt(t *testing.T) {
+	const history = 163
+	knownbug.MayFail(t, "needless-doubts", "no node has restarted", func(t *testing.T) {
+		playSeed(t, history, func(s *story) {
+			newRivalry(s, history).rage()
+			s.Empty(s.Holes(s.a).Doubts, "no node has restarted")
+		}, namesakes, oneControl, patientControl)
+	})
+}

@@ -36,8 +36,8 @@ var (
 
 // lodgedCounts is the latest count that each other node has lodged here.
 type lodgedCounts struct {
-	mu sync.Mutex
-	of map[quorum.NodeID]control.LodgedCount
+	mu      sync.Mutex
+	of      map[quorum.NodeID]control.LodgedCount
 	changed sched.Signal
 }
 

@@ -12,7 +12,8 @@ and each step of a flush listed all heads. A long label counted for nothing unti
 Its routers wait, as for any busy member. A write on a closed day counts 8 KiB more, and long labels count by their size.
 
 The guard often relents at the next collection, so up to 128 small writes wait 3 s for it. A write that a member's guard refuses is tried again as slowly as at full heads.
-A tenant that is alone does neither. While it did, a flood of new series under the race detector once ran out of its four minutes.
+A tenant that is alone does neither. A flood of new series under the race detector had run out of its four minutes, but the waits were not shown to be the cause.
+On a busy machine that test ran out with them, without them, and at 6b15ecc6, in one run each.
 
 **Cost.** That tenant's rate: 3,520 of the long series were saved in 20 s, where about 5,100 had been. The backfill was no slower. The cost to ordinary writes, one more lock and look-up for each, was not measured.
 

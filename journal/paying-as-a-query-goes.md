@@ -18,6 +18,16 @@ A query pauses between steps, between series and within slow matches, and is cha
 
 Only the arithmetic is slower in every pair of runs, since a pause reads the clock at each step.
 
+ad5f56a9 later ran beside dc5bc7ff, twice in turn on three cores. Time ran out before the largest query, and before one run of the last.
+
+| Query | dc5bc7ff | ad5f56a9 |
+|---|---|---|
+| A sum of 969 rates, on the replicas | 19, 19 | 18, 20 |
+| A selector with a regular expression | 23, 26 | 27, 29 |
+| Arithmetic on no series | 0.28, 0.26 | 0.40, 0.44 |
+| A function and two operators on 969 series | 170, 156 | 151, 171 |
+| `label_replace` on 969 series | 39 | 42, 39 |
+
 The paced `label_replace` and `label_join` are far dearer in a graph: the last query took 17 to 22 s with them. So they are used only where series times terms times
 the label's length may exceed 134 million, or beside `info`. A bound of 17 million would have paced that ordinary query.
 

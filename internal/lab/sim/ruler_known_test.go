@@ -20,3 +20,27 @@ func TestKnownRecordingsHaveTheBacklogOfASenderThatWasSilentForFiveMinutes(t *te
 		})
 	})
 }
+
+func TestKnownAnAlertOnARecordingResumesAMinuteAfterAnOutageThatEndsASeries(t *testing.T) {
+	bug.Fails(t, "silent-series-delays-alerts", "the alert still waits", func(t *testing.T) {
+		playQueried(t, func(q *queried) {
+			q.gauge("up", 1)
+			q.load(`{name: g, interval: 5s, rules: [{record: seen, expr: 'sum(count_over_time(up[10s])) or vector(0)'}, {alert: Gone, expr: seen == 0}]}`)
+			q.silenceInAnOutage()
+			q.Sleep(time.Minute + takeover)
+			q.NotEmpty(q.notices, "the alert still waits")
+		})
+	})
+}
+
+func TestKnownARuleWaitsForALaterRulesHeldRecording(t *testing.T) {
+	bug.Fails(t, "earlier-rule-reads-held-recording", "an alert has fired falsely", func(t *testing.T) {
+		playQueried(t, func(q *queried) {
+			q.gauge("up", 1)
+			q.load(`{name: g, interval: 5s, rules: [{alert: Unrecorded, expr: 'absent_over_time(all[20s])', for: 15s}, {record: all, expr: sum(up)}]}`)
+			q.silenceInAnOutage()
+			q.Sleep(2 * time.Minute)
+			q.Empty(q.notices, "an alert has fired falsely")
+		})
+	})
+}

@@ -104,14 +104,6 @@ func recordedIn(ctx context.Context, reader *query.Reader, from, to int64, match
 	if err != nil {
 		return nil, err
 	}
-	drafts, _ := query.UnsavedOf(ctx).Select(from, to, func(series string) (bool, error) { return drawn.MatchesAll(rows.DecodeLabels(series), matchers), nil })
-	for _, draft := range drafts {
-		if i := slices.IndexFunc(answer.Series, func(s query.Series) bool { return s.Labels == draft.Labels }); i >= 0 {
-			answer.Series[i].Merge(&draft.Samples)
-		} else {
-			answer.Series = append(answer.Series, draft)
-		}
-	}
 	for _, s := range answer.Series {
 		s.OnePerTime()
 		series := promql.Series{Metric: rows.DecodeLabels(s.Labels)}

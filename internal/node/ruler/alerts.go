@@ -206,7 +206,7 @@ func (p *pass) templateAwaits(ctx context.Context, i int, text string) error {
 		}
 		selectors := selectorsOf(expr)
 		for j, earlier := range p.rules[:i] {
-			if reach, reads := m.reach(selectors, earlier.output); reads && (reach > 0 || p.results[i].drafted[source{p.ID, j}] == nil) {
+			if reach, reads := m.reach(selectors, earlier.output); reads {
 				err = cmp.Or(err, p.awaits(i, j, reach))
 			}
 		}

@@ -55,36 +55,6 @@ func (b *backlog) holdsUntil(wait catchUp) int64 {
 	return min(max(wait.holdsUntil(), b.gained+wait.For), wait.From+makeUpSpan.Milliseconds())
 }
 
-// senders is the kind that a recording rule waits for, or 0 if it waits for none.
-type senders uint8
-
-const (
-	// awaited ones are delivering, or have not had the time to retry.
-	awaited senders = iota + 1
-	// mute ones have had that, and may have gone.
-	mute
-)
-
-func (g *group) sendersOf(r *rule, now int64) senders {
-	b, wait := &r.backlog, g.longestWaitOf(r, now)
-	switch {
-	case r.recording == nil || len(r.inputs) == 0 || g.haste.needed:
-		return 0
-	case now < wait.end():
-		return awaited
-	case b.began != wait.Began || b.looked == 0 || b.caughtUp || b.reached == math.MaxInt64 || len(g.debts) == 0:
-		return 0
-	case b.looked-b.moved < min(lagSlack.Milliseconds(), wait.For/4) || now < b.gained+wait.For:
-		return awaited
-	}
-	return mute
-}
-
-func (g *group) hasMuteSenders() bool {
-	now := g.r.wallTime().UnixMilli()
-	return slices.ContainsFunc(g.rules, func(r *rule) bool { return g.sendersOf(r, now) == mute })
-}
-
 // holdsBack reports whether a rule's answer for the slot that is due would lack what an outage has delayed.
 func (g *group) holdsBack(ctx context.Context, i int, slot int64) bool {
 	r, now := g.rules[i], g.r.wallTime().UnixMilli()
@@ -135,7 +105,7 @@ func (g *group) probe(ctx context.Context, r *rule, now int64) error {
 		if err != nil {
 			return err
 		}
-		b.reached, b.moved, b.usual = oldest, now, began-oldest
+		b.reached, b.usual = oldest, began-oldest
 	}
 	// A query sees a series only for the lookback, so that is the longest step.
 	for at := int64(0); at < now; {
@@ -229,7 +199,7 @@ func (g *group) sourcesAreHeld(ctx context.Context, i int, wait catchUp, now int
 	m := g.newPayment(0)
 	sources, _ := m.askSources(ctx, i) // awaitSources gives the error
 	switch {
-	case m.anyHeld(sources):
+	case slices.ContainsFunc(sources, func(s source) bool { return m.standings[s].held }):
 		b.heldAt = now
 	case b.heldAt == 0 && len(sources) > 0 && now < wait.From+maxBlocked.Milliseconds(): // it may have been, just before
 		b.heldAt = now

@@ -40,8 +40,6 @@ type pass struct {
 	waiting []int
 	// unnoted has the rules whose alerts have moved on since their last note.
 	unnoted []*rule
-	// drafter is nil until an alert needs it.
-	drafter *drafter
 }
 
 // result is what a pass has made of one rule.
@@ -60,8 +58,6 @@ type result struct {
 	pledged bool
 	// unconfirmed says that a recording's write has failed, and may be stored all the same.
 	unconfirmed bool
-	// drafted has the recordings whose drafts an alert has read.
-	drafted map[source]*draftRun
 }
 
 func answer(samples promql.Vector) rules.QueryFunc {
@@ -75,7 +71,6 @@ func (g *group) newPass(slot int64) *pass {
 // evaluate evaluates every rule for the slot that is due.
 func (g *group) evaluate(ctx context.Context, slot int64) {
 	p, began, uptime := g.newPass(slot), g.r.wallTime(), g.r.rt.Uptime()
-	defer p.dropDrafts()
 	g.evaluated, g.hasState = slot, true
 	g.ran.Store(true)
 	saved := uptime
@@ -153,23 +148,14 @@ func (p *pass) evaluate(ctx context.Context, i int) {
 	if result.answered = err == nil; result.answered {
 		r.outage.end(p.slot, now, p.interval())
 	}
-	tooSoon := !p.resumes && p.waits(r, p.slot, now)
 	switch {
 	case err != nil:
-	case tooSoon:
+	case !p.resumes && p.waits(r, p.slot, now):
 		err = errResuming
 	case p.holdsBack(ctx, i, p.slot):
 		err = errBacklog
 	case p.outrunsSources(ctx, i, p.slot):
 		err = errSourceLimited
-	}
-	if r.alerting != nil && isWait(err) && !refusalOf(err).Limit && !tooSoon && p.interrupted(ctx) == nil && (result.answered || p.hasMuteSenders()) {
-		if drafted, found, failure := p.askOnDrafts(ctx, i); failure == nil {
-			ctx, samples, err = drafted, found, nil
-		}
-	}
-	switch {
-	case err != nil:
 	case r.recording != nil:
 		samples, err = p.record(ctx, r, samples)
 	default:

@@ -61,8 +61,6 @@ type RuleState struct {
 	OwedFrom int64 `cbor:",omitempty"`
 	// Held says that it has yet to record its last slot, since its group waits for senders.
 	Held bool `cbor:",omitempty"`
-	// Senders says what kind of senders it waits for.
-	Senders uint8 `cbor:",omitempty"`
 }
 
 // AlertState is an alert that is pending or firing.
@@ -102,7 +100,7 @@ func (g *group) state() GroupState {
 	for i, r := range g.rules {
 		state := &s.Rules[i]
 		state.Evaluated, state.Took, state.Warnings = millis(r.began), r.took, slices.Concat(g.warnings, r.warnings)
-		state.OwedFrom, state.Held, state.Senders = r.owedFrom, r.held, uint8(r.senders)
+		state.OwedFrom, state.Held = r.owedFrom, r.held
 		if err := cmp.Or(r.err, g.trouble); err != nil {
 			state.Error = err.Error()
 		}

@@ -24,14 +24,13 @@ func (g *group) resumeAlerts(ctx context.Context) bool {
 		return false
 	}
 	defer place.Leave()
-	defer p.dropDrafts()
 	var resumed []int
 	p.resumes = true
 	for i, r := range g.rules {
 		switch {
 		case g.owes(i, p.slot):
 			p.results[i].err = errResuming
-		case waited(r) && m.now >= g.waitOf(r, m.now).end() && (m.awaitSources(ctx, i, p.slot) == nil || m.anyHeld(m.sources[i])):
+		case waited(r) && m.now >= g.waitOf(r, m.now).end() && m.awaitSources(ctx, i, p.slot) == nil:
 			p.evaluate(ctx, i)
 			resumed = append(resumed, i)
 		case r.alerting != nil:

@@ -55,10 +55,9 @@ type rule struct {
 	written int64
 	// blocked is the slot since which it has waited for recordings to be made up, or 0.
 	blocked int64
-	// owedFrom, held and senders are those of its standing.
+	// owedFrom and held are those of its standing.
 	owedFrom int64
 	held     bool
-	senders  senders
 	outcome
 }
 

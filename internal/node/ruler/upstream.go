@@ -22,8 +22,7 @@ type standing struct {
 	// owedFrom is the time of the first rows that it has yet to record. worked is when its last evaluation began, unless that failed.
 	owedFrom, worked int64
 	// held says that it has yet to record its last slot, since its group waits for senders.
-	held    bool
-	senders senders
+	held bool
 }
 
 // untold is the owedFrom of a rule on a node of 0.7.0.
@@ -31,11 +30,10 @@ const untold = math.MaxInt64
 
 // noteOwed leaves each rule's for reports.
 func (g *group) noteOwed() {
-	now := g.r.wallTime().UnixMilli()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, r := range g.rules {
-		r.owedFrom, r.held, r.senders = g.rowTime(g.done+g.interval()), false, g.sendersOf(r, now)
+		r.owedFrom, r.held = g.rowTime(g.done+g.interval()), false
 	}
 	resuming := slices.ContainsFunc(g.rules, func(r *rule) bool { return errors.Is(r.err, errBacklog) || errors.Is(r.err, errResuming) })
 	for _, d := range g.debts {
@@ -62,7 +60,7 @@ func (r *Ruler) standingsOf(ctx context.Context, tenant string, groups []outline
 	}
 	for id, state := range r.askEvaluators(ctx, tenant, heads) {
 		for i, rule := range state.Rules {
-			s := standing{owedFrom: rule.OwedFrom, held: rule.Held, senders: senders(rule.Senders)}
+			s := standing{owedFrom: rule.OwedFrom, held: rule.Held}
 			if rule.OwedFrom == 0 && state.Evaluated != 0 && !state.Waits {
 				s.owedFrom = untold
 			}
@@ -112,10 +110,6 @@ func (m *payment) askSources(ctx context.Context, i int) ([]source, error) {
 		m.standings, err = m.r.standingsOf(ctx, m.Tenant, m.others)
 	}
 	return sources, err
-}
-
-func (m *payment) anyHeld(sources []source) bool {
-	return slices.ContainsFunc(sources, func(s source) bool { return m.standings[s].held })
 }
 
 // awaitSources returns a refusal while another group has yet to record what a rule reads at a slot.

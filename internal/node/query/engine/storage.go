@@ -98,9 +98,6 @@ func (c *Call) read(ctx context.Context, req query.Request, matchers []*labels.M
 		read = append(read, pairs.Series{Labels: s.Labels, Samples: &s.Samples})
 		return nil
 	})
-	if err == nil {
-		read, err = c.addUnsaved(ctx, req, matchers, read)
-	}
 	if err != nil {
 		return err
 	}

@@ -92,7 +92,7 @@ func (s *Selection) needs(key extent.Key) bool {
 
 // covers checks a series by its identity, since keys are only hashes. It leaves out the matchers.
 func (s *Selection) covers(series *rows.Series) bool {
-	return (series.Tenant == s.Tenant || s.Tenant == rows.EveryAnnex && rows.IsAnnex(series.Tenant)) && s.Subset.Has(series.Labels)
+	return (series.Tenant == s.Tenant || s.Tenant == rows.EveryAnnex && rows.IsAnnex(series.Tenant)) && s.Subset.has(series.Labels)
 }
 
 // Overlaps reports whether the selection has any of the given times.

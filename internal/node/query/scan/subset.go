@@ -18,8 +18,7 @@ type Subset struct {
 	ReplicaLabel string `cbor:"3,keyasint,omitempty"`
 }
 
-// Has reports whether a series is in it, by its encoded labels. A nil Subset has all.
-func (s *Subset) Has(labels string) bool {
+func (s *Subset) has(labels string) bool {
 	if s == nil {
 		return true
 	}

@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	promrules "github.com/prometheus/prometheus/rules"
-
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 )
 
@@ -27,48 +25,7 @@ func (q *queried) seenIsWhole() {
 	}
 }
 
-func TestAnAlertOnARecordingResumesAMinuteAfterAnOutageThatEndsASeries(t *testing.T) {
-	playQueried(t, func(q *queried) {
-		q.gauge("up", 1)
-		q.load(`{name: g, interval: 5s, rules: [{record: seen, expr: 'sum(count_over_time(up[10s])) or vector(0)'}, {alert: Gone, expr: seen == 0}]}`)
-		q.silenceInAnOutage()
-		q.Sleep(time.Minute + takeover)
-		q.NotEmpty(q.notices, "the alert still waits")
-
-		q.delivered = q.World.Now
-		q.Sleep(takeover)
-		q.NotEmpty(q.sentAs(promrules.StateInactive))
-		q.seenIsWhole()
-	})
-}
-
-func TestAlertsReadDraftsThroughAChainOfGroups(t *testing.T) {
-	for _, interval := range []string{"5s", "1m"} {
-		t.Run(interval, func(t *testing.T) {
-			playQueried(t, func(q *queried) {
-				q.gauge("up", 1)
-				q.load(seenGroup)
-				q.Sleep(15 * time.Second)
-				q.load(`{name: between, interval: 3s, rules: [{record: twice, expr: 2 * seen}, {record: alive, expr: twice > 0}]}`)
-				q.Sleep(15 * time.Second)
-				q.load(`{name: alerts, interval: %s, rules: [
-					{alert: Gone, expr: 'max_over_time(twice[30s]) == 0', annotations: {seen: '{{ query "seen" | first | value }}'}},
-					{alert: Ended, expr: absent(alive)},
-					{alert: Gap, expr: 'count_over_time(seen[100s]) != 20 and seen == 0'},
-					{alert: Unrecorded, expr: 'absent_over_time(twice[20s])'}]}`, interval)
-				q.silenceInAnOutage()
-				q.Sleep(time.Minute + takeover)
-				q.Equal([]string{`{alertname="Ended"}`, `{alertname="Gone"}`}, q.sentAs(promrules.StateFiring))
-				q.Equal("0", q.stateOf("alerts").Rules[0].Alerts[0].Annotations["seen"])
-				q.Sleep(4 * time.Minute)
-				q.Len(q.sentAs(promrules.StateFiring), 2)
-				q.Empty(q.sentAs(promrules.StateInactive))
-			})
-		})
-	}
-}
-
-func TestAnAlertReadsNoDraftsWhileASenderGains(t *testing.T) {
+func TestAnAlertOnARecordingWaitsWhileASenderGains(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		q.gauge("up", 1)
 		q.load(seenGroup)

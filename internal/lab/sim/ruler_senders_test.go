@@ -48,7 +48,7 @@ func TestSeriesWithNoSteadyPaceDoNotPassForASlowSenders(t *testing.T) {
 			return nil
 		}
 		q.load(`{name: sender, interval: 1s, rules: [{record: event, expr: vector(1), labels: {of: a}}, {record: event, expr: vector(2), labels: {of: b}}]}`)
-		q.load(`{name: g, interval: 2s, rules: [{record: events, expr: 'sum(count_over_time(event[1h]))'}]}`)
+		q.load(`{name: g, interval: 2s, rules: [{record: events, expr: 'sum(count_over_time(event[1h])) or vector(0)'}]}`)
 		q.Sleep(2 * time.Minute)
 		quiet = true
 		q.down(10*time.Second, q.Hosts...)

@@ -18,7 +18,7 @@ func TestANodeThatMissesADeletionAndItsUndoBringsBackNoMemos(t *testing.T) {
 		memos := map[*sim.Host]*memo.Service{}
 		for _, h := range s.Hosts {
 			peers := ask.Peers{Runtime: h.Process, Endpoint: h.Node.Endpoint, View: h.Node.View}
-			memos[h] = memo.New(memo.Config{Peers: peers, Holders: h.Node.Quota.Members})
+			memos[h] = memo.New(memo.Config{Peers: peers, Holders: h.Node.Quota.Members, AskControl: h.Node.Session.PresentTenants})
 			h.Process.Go(func() { memos[h].Run(context.Background()) })
 		}
 		send := func(name string) (b memo.Batch) {
@@ -50,9 +50,24 @@ func TestANodeThatMissesADeletionAndItsUndoBringsBackNoMemos(t *testing.T) {
 				return err
 			}))
 		}
+		alone := func() (got memo.Batch, warnings []string, err error) {
+			err = s.c.Do(func(ctx context.Context, _ *node.Node) (err error) {
+				got, warnings, err = memos[s.c].Find(ctx, memo.Query{Tenant: sim.Doomed})
+				return err
+			})
+			return got, warnings, err
+		}
+		_, _, err := alone()
+		s.ErrorContains(err, "may have been deleted")
 		s.heal()
 		s.Converge()
 		shown(memo.Batch{})
 		shown(send("after"))
+		s.a.Kill()
+		s.b.Kill()
+		got, warnings, err := alone()
+		s.NoError(err, "control stands in for a second holder")
+		s.Len(got.Metadata, 1)
+		s.Len(warnings, 1)
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/memory"
@@ -112,6 +113,8 @@ type Config struct {
 	ask.Peers
 	// Holders returns the nodes that keep a tenant's.
 	Holders func(tenant string) []quorum.NodeID
+	// AskControl returns what a table lacks of the present rules, or nil.
+	AskControl func(context.Context, tenant.Rules) (*tenant.News, error)
 	// MemoryBytes bounds what the node keeps.
 	MemoryBytes int64
 	Memory      *memory.Pool
@@ -209,6 +212,9 @@ func (s *Service) Find(ctx context.Context, q Query) (all Batch, warnings []stri
 	case 0:
 		return all, nil, errors.New("none of the nodes that keep the tenant's metadata and exemplars answered")
 	case 1:
+		if stale, err := s.missedDeletion(ctx, q, undone); err != nil || stale {
+			return Batch{}, nil, err
+		}
 		warnings = append(warnings, fmt.Sprintf("some may be missing, since %v did not answer", silent))
 	}
 	if cut {
@@ -217,4 +223,17 @@ func (s *Service) Find(ctx context.Context, q Query) (all Batch, warnings []stri
 	slices.SortFunc(all.Metadata, Metadata.compare)
 	slices.SortFunc(all.Exemplars, Exemplar.compare)
 	return Batch{Metadata: slices.Compact(all.Metadata), Exemplars: slices.Compact(all.Exemplars)}, warnings, nil
+}
+
+// missedDeletion asks control whether the tenant has been deleted since what an answer went by. A lone holder need not have heard of that.
+func (s *Service) missedDeletion(ctx context.Context, q Query, undone quorum.Epoch) (bool, error) {
+	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	own := s.cfg.View.Tenants()
+	news, err := s.cfg.AskControl(ctx, own)
+	if err != nil {
+		return false, errors.New("only one of the nodes that keep the tenant's metadata and exemplars answered, and control did not, so the tenant may have been deleted")
+	}
+	rule := own.Take(news).Of(q.Tenant)
+	return rule.Deletion != nil || rule.Undone > undone || rule.KeptFrom() > q.MinTime, nil
 }

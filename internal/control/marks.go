@@ -24,7 +24,7 @@ type MarkRequest struct {
 	Tenant  string
 	// Settle ends the marks that losses leave on rule groups and limits.
 	Settle bool `cbor:",omitempty"`
-	// Basis, for Abandon and Settle, is the Epoch of an Overview.
+	// Basis is the Epoch of an Overview.
 	Basis *quorum.Epoch `cbor:",omitempty"`
 }
 
@@ -58,7 +58,7 @@ func (d *draft) markRestores(req *MarkRequest) (records []*quorum.Record, err er
 		switch r := req.ApplyTo(old, d.latest); {
 		case len(r.Losses) > max(maxShardLosses, len(old.Losses)):
 			return nil, fmt.Errorf("%w: shard %v would have more than %d marks; end some restores first", ErrRefused, r.Keys, maxShardLosses)
-		case d.changedSince(req.Basis, old.Epoch) && !r.SameMarks(old):
+		case d.changedSince(req.Basis, req.contested(old, d.Lifted)) && !r.SameMarks(old):
 			return nil, ErrLate
 		case begins || !r.SameMarks(old):
 			before, after = append(before, old), append(after, r)
@@ -73,7 +73,19 @@ func (d *draft) markRestores(req *MarkRequest) (records []*quorum.Record, err er
 		r.Epoch = d.nextEpoch()
 		d.replace(before[i], r)
 	}
+	if len(after) > 0 && (req.Abandon || len(req.Lift) > 0) {
+		d.Lifted = d.Epoch
+	}
 	return append(records, after...), nil
+}
+
+// contested returns the last epoch at which a record may have had a change that the request could undo.
+// A restore can undo only a lifting, and must not wait for all shards to stand still.
+func (req *MarkRequest) contested(r *quorum.Record, lifted quorum.Epoch) quorum.Epoch {
+	if req.Abandon || req.Settle {
+		return r.Epoch
+	}
+	return min(r.Epoch, lifted)
 }
 
 // ApplyTo returns a copy of a record with the changes made, at the time now.

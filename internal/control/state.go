@@ -62,6 +62,8 @@ type head struct {
 	Throttled quorum.Epoch `cbor:"19,keyasint,omitempty"`
 	// UndoneAfter is the version of the rules before deletions were undone early, until they are confirmed.
 	UndoneAfter *quorum.Epoch `cbor:"33,keyasint,omitempty"`
+	// Lifted is the epoch at which marks of a restore were last lifted or abandoned.
+	Lifted quorum.Epoch `cbor:"63,keyasint,omitempty"`
 	// Digest covers every other entry. See checksums.
 	Digest uint64 `cbor:"40,keyasint,omitempty"`
 }

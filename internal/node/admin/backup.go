@@ -85,11 +85,14 @@ func (r remoteServer) Announce(ctx context.Context, inv *salvage.Inventory) (*sa
 }
 
 func (r remoteServer) Mark(ctx context.Context, req *control.MarkRequest) (*salvage.Marked, error) {
-	if !req.Abandon {
+	if !req.Abandon && len(req.Add) == 0 { // a lifting stays true however late it comes
 		return stepAround[salvage.Marked](ctx, r.detour, markPath, req)
 	}
 	basis, err := r.via.Load().prepare(ctx, markCommand, nil)
 	if err != nil {
+		if !req.Abandon {
+			_, _ = r.Outline(ctx, &backup.Inquiry{}) // finds another node for the next attempt
+		}
 		return nil, err
 	}
 	based := *req

@@ -7,5 +7,7 @@
 - **Fix.** A site is *behind* if control has begun another tenure, and the members do not know of some writes that the backup has. It is then marked as another cluster is: for gaps, for damage and for the days to come.
   Otherwise it gets only the accepted losses that it lacks. Any restore lifts the marks whose very writes it gives.
 - **Cost.** Restoring a site that is behind needs control. A `restore` token may now ask which writes the members know.
-  Writes that a doubt took look like a rollback if all of control has restarted too, so a partial backup's gaps are then marked. A rollback that took none of the backup's writes is not noticed.
+  Writes that a doubt took look like a rollback if all of control has restarted too, so a partial backup's gaps are then marked.
+- **A bug in that fix,** from the same test. A later backup listed the mark of a damaged file without its writes, so the restore that gave them renewed it. It lists them now: `TestARestoreRenewsNoMarkOfWritesThatItGives`.
+- **Left.** A site that has all of a partial backup's writes looks like one whose doubt was dismissed, and is not marked. `TestKnownADoubtIsMarkedInASiteThatHasAllOfItsBackupsWrites` is expected to fail.
 - **Tests.** `TestASiteThatWasPutBackIsMarkedForWhatItsRestoreHasNotGiven` and `TestASiteThatWasPutBackGetsItsMarksAgain`.

@@ -107,6 +107,9 @@ func (s *shardRead) recordedLacks() (lacks []Lack) {
 			for _, loss := range losses {
 				lack.Writes, lack.Accepted = loss.Extent.ClipTo(s.keys), !loss.IsMark() || !loss.Unrestored.Pending
 				lack.Settled, lack.RecordedAt = loss.Settled, loss.RecordedAt()
+				if loss.IsMark() && loss.Unrestored.Restore.Source == s.cfg.Endpoint.Cluster() {
+					lack.Writes = loss.Unrestored.Writes.ClipTo(s.keys)
+				}
 			}
 			lacks = append(lacks, lack)
 		}

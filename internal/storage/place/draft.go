@@ -80,6 +80,11 @@ func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, lines Lines,
 	if d.last = last; last.ID.History() == id.History() {
 		d.faulty = slices.Concat(last.strandedGaps(), d.listing.mayStrand(last))
 	}
+	unlisted, err := d.unlisted(ctx)
+	if err != nil {
+		return nil, err
+	}
+	d.faulty = append(d.faulty, unlisted...)
 	return d, p.put(ctx, string(id)+begunSuffix, nil)
 }
 

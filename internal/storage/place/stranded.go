@@ -1,9 +1,11 @@
 package place
 
 import (
+	"context"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // A backup drops a faulty file, and copies its writes again. If the site was put back to before them, it neither supplies
@@ -17,10 +19,35 @@ func (g Gap) isStranded() bool { return g.Cause == causeStranded }
 func (l *listing) mayStrand(m *Manifest) (gaps []Gap) {
 	for _, f := range Checked(m.Files) {
 		if l.fault(f) != "" && f.MinTime <= f.MaxTime {
-			gaps = append(gaps, Gap{MinTime: f.MinTime, MaxTime: f.MaxTime, Cause: causeStranded, Writes: f.Extent})
+			gaps = append(gaps, f.strandedGap())
 		}
 	}
 	return gaps
+}
+
+// unlisted returns a gap for each file that a draft cannot reuse, because a manifest that may list it was passed over for an earlier one.
+func (d *Draft) unlisted(ctx context.Context) ([]Gap, error) {
+	l := d.listing
+	if newest, _ := l.newest(); newest == "" || newest == d.last.ID {
+		return nil, nil
+	}
+	var files []File
+	for _, name := range l.names {
+		if writer, day, ok := parseRowsName(name); ok && writer < l.floor && day >= d.manifest.Horizon {
+			files = append(files, File{Name: name, Size: l.sizes[name], Day: day})
+		}
+	}
+	gaps := make([]Gap, len(files))
+	return gaps, sched.Each(d.place.Runtime, len(files), filesAtOnce, func(i int) error {
+		if f := &files[i]; d.place.describeFile(ctx, d.manifest.Cluster, f) == nil && f.MinTime <= f.MaxTime {
+			gaps[i] = f.strandedGap()
+		}
+		return ctx.Err()
+	})
+}
+
+func (f File) strandedGap() Gap {
+	return Gap{MinTime: f.MinTime, MaxTime: f.MaxTime, Cause: causeStranded, Writes: f.Extent}
 }
 
 // stranded returns what is left of such gaps beside m's files, and beside the losses that its cluster has accepted.

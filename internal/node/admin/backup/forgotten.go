@@ -47,12 +47,11 @@ func keysOf(writes extent.Extent, shard extent.Range) extent.Ranges {
 }
 
 // forgottenMarks returns marks for the losses that the backup's own cluster had recorded, and has forgotten by being put back.
-// Unless it is behind, a mark that it lacks has been lifted.
 func (r *restoration) forgottenMarks() []quorum.Loss {
 	m, why := r.newMarker(), fmt.Sprintf("backup %s lists their loss", r.manifest.ID)
 	m.maxTime = math.MaxInt64 // the next backup takes a doubt for settled if only its rows are marked
 	for _, gap := range r.manifest.Gaps {
-		if !gap.IsAcceptedLoss() && (!gap.IsMark() || !r.behind) {
+		if !r.mayHaveForgotten(gap) {
 			continue
 		}
 		u := quorum.Unrestored{Keys: keysOf(gap.Writes, gap.Keys)}
@@ -68,6 +67,12 @@ func (r *restoration) forgottenMarks() []quorum.Loss {
 		}
 	}
 	return m.lacking
+}
+
+// mayHaveForgotten reports whether only the records of the backup's own cluster can say if a gap stands.
+// Unless it is behind, a mark that it lacks has been lifted. One that names its writes is judged by those.
+func (r *restoration) mayHaveForgotten(gap place.Gap) bool {
+	return gap.IsAcceptedLoss() || gap.IsMark() && r.behind && gap.Writes.IsEmpty()
 }
 
 // unrecorded returns the selected keys on which the cluster has no loss for all the times that a gap and its mark share.

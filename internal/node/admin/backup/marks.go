@@ -54,7 +54,7 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 		m.lacking = r.forgottenMarks()
 	}
 	for _, gap := range r.manifest.Gaps {
-		if r.sameCluster() && (gap.IsAcceptedLoss() || gap.IsMark()) {
+		if r.sameCluster() && r.mayHaveForgotten(gap) {
 			continue
 		}
 		for _, p := range r.manifest.TimesOf(gap, newest) {

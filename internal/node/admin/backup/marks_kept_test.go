@@ -6,8 +6,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
@@ -212,5 +215,32 @@ func TestASiteThatWasPutBackIsMarkedForWhatItsRestoreHasNotGiven(t *testing.T) {
 		id = site.mustBackUp()
 		s.NoError(restore())
 		s.Empty(site.record.Losses, "any backup that gives the writes lifts their mark")
+	})
+}
+
+func TestARestoreRenewsNoMarkOfWritesThatItGives(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newCluster(threeDays...)
+		site.mustBackUp()
+		mark := query.Gap{Shard: extent.All, MinTime: firstDay.Start(), MaxTime: firstDay.End(), Cause: "the backup that was restored lacks them", Accepted: true}
+		site.saved, site.doubts, site.outline.Lost = threeDays[1:], []query.Lack{{Gap: mark, Writes: writeOf(firstDay)}}, &[]place.Region{}
+		site.mustRestore(site.mustBackUp())
+		s.Equal(threeDays, site.rows["acme"])
+		s.Empty(site.record.Losses)
+	})
+}
+
+func TestKnownADoubtIsMarkedInASiteThatHasAllOfItsBackupsWrites(t *testing.T) {
+	known.Fails(t, "whole-backup-first-hides-doubt", "the doubt is not marked", func(t *testing.T) {
+		var marks []quorum.Loss
+		play(t, func(s *scene) {
+			site := s.newCluster(threeDays...)
+			site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "the last writes on a and b are in doubt"}}}
+			partial := site.mustBackUp()
+			site.doubts, site.outline.Lost = nil, &[]place.Region{} // it was put back, and given an earlier backup with the same files
+			site.mustRestore(partial)
+			marks = site.record.Losses
+		})
+		require.NotEmpty(t, marks, "the doubt is not marked")
 	})
 }

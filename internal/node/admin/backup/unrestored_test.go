@@ -145,3 +145,23 @@ func TestWhatARollbackTookOutlivesAFaultOfItsFile(t *testing.T) {
 		})
 	}
 }
+
+func TestABackupThatCannotReadTheLastManifestKeepsWhatARollbackTook(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newCluster(threeDays...)
+		site.mustBackUp()
+		manifest := site.mustBackUp() + ".backup"
+		s.NoError(s.expireToOne())
+		site.saved = threeDays[:1]
+		s.disk.SetHook(func(op simdisk.Op) error {
+			if op.Name == manifest {
+				return syscall.EIO
+			}
+			return nil
+		})
+		site.mustBackUp()
+		s.disk.SetHook(nil)
+		s.NoError(s.expireToOne())
+		s.Equal(threeDays, s.allRowsOf("")["acme"])
+	})
+}

@@ -49,7 +49,13 @@ The second is the one to build, and it needs a new cluster version. Raising the 
 - A backup records a raised floor as a purge. A restore then leaves out every change below it, including those that a loss or a rollback took and that the reading never saw.
   Telling the two floors apart is a new field, whose absence loses groups.
 
-Until then the cost is disk space, and a head that grows by three rows with each change.
+The first was then tried. Each node read the heads, and had the tenants' eraser drop the texts of versions that a later one had replaced for some time. It was not kept:
+
+- A part then claims a write and lacks its row, with no floor to say so. The simulator's audit of disks failed on that. So did `verify` through a real node of 0.7.0, to which any process may go back.
+- Repairs, salvages and restores skip the writes that are claimed. If the later versions are lost, the earlier one counts again, and no backup would give its text back. Today it is there: `TestABackupHasAGroupWhoseLaterVersionsAreLost`.
+
+Until then the cost is disk space. A change adds its text and three rows, and a deletion two rows. With the default limits a tenant can make 5,000 changes in a day, of at most 256 KiB each.
+Texts in one part compress together: 1,000 versions of a group of 2.6 kB, which differed in a build number, took 100 kB on a replica.
 
 ## What went wrong
 

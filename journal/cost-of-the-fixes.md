@@ -96,3 +96,14 @@ The p99s swung tenfold or more with the host's load on both builds, so they show
 | Thousand rows for a CPU-second | 618, 680, 474 | 510, 664, 487 | 437, 534, 327 | 511, 383, 273 |
 
 [Queries](paying-as-a-query-goes.md) and [imports](checking-an-import.md) have their own figures.
+
+## A small heal beside dc5bc7ff
+
+`stemma bench heal --fault kill --backlog 150 --before 10 --span 10 --skip-proof` ran in three alternating pairs on eight cores of a busy machine. The new build is about fa4646b7. Every request was served. The figures of three earlier pairs were not kept.
+
+| Figure | dc5bc7ff | New |
+|---|---|---|
+| The heal, in seconds | 0.36, 0.19, 0.28 | 0.28, 0.20, 0.31 |
+| Thousand rows for a CPU-second | 781, 796, 847 | 743, 907, 933 |
+| p99 of writes while healing, in ms | 10.6, 10.5, 20.2 | 25.6, 9.1, 25.3 |
+| p99 of queries while healing, in ms | 5.0, 4.7, 6.3 | 5.8, 4.0, 5.7 |

@@ -37,6 +37,8 @@ type Draft struct {
 	lost    []Region
 	// faulty has the writes of its files that cannot be used (stranded.go).
 	faulty []Gap
+	// untold names a file whose writes are unknown. A backup with no gap would let it expire.
+	untold sched.FirstError
 
 	mu       sync.Mutex
 	manifest Manifest
@@ -288,6 +290,9 @@ func RootClaim(id lineage.PartID, writes extent.Extent, from string) lineage.Cla
 
 // Finish makes the backup one that can be restored. The cuts are from some version of the tenants' rules.
 func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum.Epoch) (Summary, error) {
+	if err := d.untold.Err(); err != nil && len(gaps) == 0 {
+		return Summary{}, err
+	}
 	p, m := d.place, &d.manifest
 	m.Gaps, m.Cuts, m.Rules, m.Files = gaps, cuts, rules, append(withoutRedundant(m.Files), d.unread...)
 	m.Purges = d.purges.list()

@@ -43,3 +43,8 @@ func (g Gap) IsAcceptedLoss() bool {
 func (g Gap) IsMark() bool {
 	return strings.HasPrefix(g.Cause, "the backup that was restored lacks them")
 }
+
+// IsPending reports whether a restore had yet to give the rows.
+func (g Gap) IsPending() bool {
+	return strings.HasPrefix(g.Cause, "they are being restored")
+}

@@ -2,6 +2,7 @@ package place
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -39,7 +40,10 @@ func (d *Draft) unlisted(ctx context.Context) ([]Gap, error) {
 	}
 	gaps := make([]Gap, len(files))
 	return gaps, sched.Each(d.place.Runtime, len(files), filesAtOnce, func(i int) error {
-		if f := &files[i]; d.place.describeFile(ctx, d.manifest.Cluster, f) == nil && f.MinTime <= f.MaxTime {
+		f := &files[i]
+		if err := d.place.describeFile(ctx, d.manifest.Cluster, f); err != nil {
+			d.untold.Set(fmt.Errorf("neither the newest manifest nor %s can be read, which may have the only copy of some rows; try again, or move it away: %w", f.Name, err))
+		} else if f.MinTime <= f.MaxTime {
 			gaps[i] = f.strandedGap()
 		}
 		return ctx.Err()

@@ -110,8 +110,7 @@ func create(ctx context.Context, from Cluster, to place.Place, learnt *lessons, 
 	c := &creation{rt: rt, from: from, to: to, outline: outline, draft: draft, progress: progress, turns: sched.NewSemaphore(rt, slicesAtOnce)}
 	c.learnt = learnt
 	err = draft.FindIfAhead(ctx, func(files []place.File) (bool, error) {
-		surely, perhaps, err := isBehind(ctx, rt, from, outline, files)
-		return surely || perhaps, err // the next backup asks again
+		return isBehind(ctx, rt, from, outline, files)
 	})
 	if err != nil {
 		return place.Summary{}, err

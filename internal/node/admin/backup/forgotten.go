@@ -81,24 +81,20 @@ func (r *restoration) unrecorded(gap place.Gap, mark quorum.Loss) extent.Ranges 
 	return gap.Unrecorded(keys, extent.Period{MinTime: max(gap.MinTime, mark.MinTime), MaxTime: min(gap.MaxTime, mark.MaxTime)}, *r.target.Lost)
 }
 
-// isBehind reports whether a cluster does not know of some files' writes, on the days that it shows. Only a shard that is vouched for surely does not.
-func isBehind(ctx context.Context, rt sched.Runtime, c Cluster, outline *Outline, files []place.File) (surely, perhaps bool, _ error) {
-	var vouched, unvouched atomic.Bool
+// isBehind reports whether a cluster does not know of some files' writes, on the days that it shows. A shard that nobody vouches for counts too, since nothing shows it once the rows are given.
+func isBehind(ctx context.Context, rt sched.Runtime, c Cluster, outline *Outline, files []place.File) (bool, error) {
+	var behind atomic.Bool
 	var failure sched.FirstError
 	writes := place.Held(slices.DeleteFunc(slices.Clone(files), func(f place.File) bool { return f.Day < outline.Horizon }))
 	err := failure.Each(rt, len(outline.Shards), slicesAtOnce, func(i int) error {
 		keys := outline.Shards[i]
 		needs, err := insist(ctx, rt, c.Survey, &Holdings{Keys: keys, Horizon: outline.Horizon})
-		switch {
-		case err != nil || len(writes.Clip(keys).Subtract(writesOf(needs.Cells))) == 0:
-		case needs.Unvouched:
-			unvouched.Store(true)
-		default:
-			vouched.Store(true)
+		if err == nil && len(writes.Clip(keys).Subtract(writesOf(needs.Cells))) > 0 {
+			behind.Store(true)
 		}
 		return err
 	})
-	return vouched.Load(), unvouched.Load(), err
+	return behind.Load(), err
 }
 
 func isOwnMark(l place.Region) bool { return l.Backup != "" }
@@ -107,9 +103,37 @@ func isOwnMark(l place.Region) bool { return l.Backup != "" }
 func (r *restoration) findIfBehind(ctx context.Context) (err error) {
 	r.behind = r.target.Restoring || slices.ContainsFunc(*r.target.Lost, func(l place.Region) bool { return l.Backup == r.manifest.ID })
 	if !r.behind && r.manifest.MayBeAhead(r.target.Tenure) {
-		r.behind, _, err = isBehind(ctx, r.rt, r.to, r.target, r.manifest.Files)
+		r.behind, err = isBehind(ctx, r.rt, r.to, r.target, r.manifest.Files)
 	}
 	return err
+}
+
+// rank returns the name under which a restore marks and lifts. A backup that names no tenure may not have handed on what its site
+// had forgotten, and so must sort before those whose marks stand there.
+func (r *restoration) rank() string {
+	id := string(r.manifest.ID)
+	if r.behind && r.manifest.Tenure == 0 {
+		for _, of := range r.markedBy {
+			if of < r.manifest.ID {
+				id = min(id, string(of[:len(of)-1]))
+			}
+		}
+	}
+	return id
+}
+
+// markUnended notes what another restore had yet to give to this site when the backup was made. That one can still end the marks.
+func (r *restoration) markUnended(m *marker) {
+	oldest := *m
+	oldest.restore.Backup = ""
+	why := fmt.Sprintf("backup %s was made during another restore; run that again, or end it with `stemma restore --abandon`", r.manifest.ID)
+	var marks []quorum.Loss
+	for _, gap := range r.manifest.Gaps {
+		if r.sameCluster() && gap.IsPending() {
+			marks = append(marks, oldest.mark(quorum.Unrestored{Pending: true, Keys: extent.Ranges{gap.Keys}}, gap.MinTime, gap.MaxTime, why)...)
+		}
+	}
+	m.lacking = append(m.lacking, fewer(marks, r.target.Shards, maxGapMarks)...)
 }
 
 // markOwn marks what the backup's own cluster has forgotten. One that is behind cannot tell what it lacks, and so is marked as another is.
@@ -121,6 +145,11 @@ func (r *restoration) markOwn(ctx context.Context, days []dayPlan) error {
 		return err
 	}
 	if r.behind {
+		for _, l := range *r.target.Lost {
+			if isOwnMark(l) {
+				r.markedBy = append(r.markedBy, l.Backup)
+			}
+		}
 		r.target.Lost = new(slices.DeleteFunc(slices.Clone(*r.target.Lost), isOwnMark)) // this restore may lift those
 		return r.markAll(ctx, days)
 	}

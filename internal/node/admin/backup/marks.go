@@ -37,7 +37,7 @@ type marker struct {
 
 func (r *restoration) newMarker() *marker {
 	m := &marker{
-		restore: quorum.Restore{Source: r.manifest.Cluster, Backup: string(r.manifest.ID), Tenant: r.req.Tenant, Deleted: r.req.IncludeDeleted},
+		restore: quorum.Restore{Source: r.manifest.Cluster, Backup: r.rank(), Tenant: r.req.Tenant, Deleted: r.req.IncludeDeleted},
 		minTime: max(r.req.MinTime, max(r.manifest.Horizon, r.target.PurgeLine).Start()), maxTime: r.req.MaxTime, liftedAt: r.rt.Uptime(),
 	}
 	if len(r.sources) > 1 && !r.sameCluster() {
@@ -54,7 +54,7 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 		m.lacking = r.forgottenMarks()
 	}
 	for _, gap := range r.manifest.Gaps {
-		if r.sameCluster() && r.mayHaveForgotten(gap) {
+		if r.sameCluster() && (r.mayHaveForgotten(gap) || gap.IsPending()) {
 			continue
 		}
 		for _, p := range r.manifest.TimesOf(gap, newest) {
@@ -68,6 +68,7 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 		return err
 	}
 	m.lacking = fewer(m.lacking, r.target.Shards, maxGapMarks)
+	r.markUnended(m)
 	if err := r.markUndoable(ctx, m, days, newest); err != nil {
 		return err
 	}

@@ -77,6 +77,8 @@ type restoration struct {
 	leftOut []dayPlan
 	// behind says that the target is the backup's own site, and has been put back to before it.
 	behind bool
+	// markedBy has its own backups whose marks it has then.
+	markedBy []place.ID
 	// givenApart has the days of which some rows are given under new ids.
 	givenApart map[extent.Day]bool
 	// turns is held by each file that is being given, and lifting while marks are lifted.

@@ -165,3 +165,20 @@ func TestABackupThatCannotReadTheLastManifestKeepsWhatARollbackTook(t *testing.T
 		s.Equal(threeDays, s.allRowsOf("")["acme"])
 	})
 }
+
+func TestABackupFailsIfItCanReadNeitherTheLastManifestNorItsFiles(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newCluster(threeDays...)
+		site.mustBackUp()
+		manifest, file := site.mustBackUp()+".backup", s.firstDaysFile()
+		s.NoError(s.expireToOne())
+		s.disk.SetHook(func(op simdisk.Op) error {
+			if op.Name == manifest || op.Name == file {
+				return syscall.EIO
+			}
+			return nil
+		})
+		_, err := site.backUp()
+		s.ErrorContains(err, file)
+	})
+}

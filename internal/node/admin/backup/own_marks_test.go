@@ -1,0 +1,77 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"math"
+	"testing"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+)
+
+// showMarks brings the outline up to date with the records.
+func (c *cluster) showMarks() {
+	c.outline.Lost, c.outline.Restoring = backup.LostIn(quorum.Table{&c.record}, c.outline.Cluster)
+}
+
+// unproven is a cluster whose members cannot vouch yet.
+type unproven struct{ *cluster }
+
+func (u unproven) Survey(ctx context.Context, h *backup.Holdings) (*query.Needs, error) {
+	needs, err := u.cluster.Survey(ctx, h)
+	needs.Unvouched = true
+	return needs, err
+}
+
+func TestASiteThatWasPutBackIsMarkedBeforeItsMembersVouch(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newCluster(threeDays...)
+		site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "the last writes on a and b are in doubt"}}}
+		id := site.mustBackUp()
+		site.saved, site.doubts = nil, nil
+		site.showMarks()
+		_, err := backup.Restore(t.Context(), s.place, unproven{site}, backup.Request{Backup: id, MaxTime: math.MaxInt64}, func(int64) {})
+		s.NoError(err)
+		s.Equal(threeDays[:1], site.marked("acme"))
+	})
+}
+
+func TestABackupOfAnEarlierReleaseLiftsNoLossThatItCouldNotHandOn(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newCluster(threeDays...)
+		earlier, later := site.mustBackUp(), site.mustBackUp() // they name no tenure
+		site.saved = nil
+		site.record.Mark(quorum.Loss{MinTime: firstDay.Start(), MaxTime: firstDay.End(), Unrestored: &quorum.Unrestored{
+			Restore: quorum.Restore{Source: site.outline.Cluster, Backup: string(earlier)}, Keys: extent.Ranges{extent.All},
+		}})
+		site.showMarks()
+		site.mustRestore(later)
+		s.Equal(threeDays[:1], site.marked("acme"))
+	})
+}
+
+func TestABackupAmidARestoreLeavesNoLastingMark(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newCluster(threeDays...)
+		first := site.mustBackUp()
+		site.saved, site.onGive = nil, func(extent.Day) error { return errors.New("interrupted") }
+		site.showMarks()
+		_, err := site.restore(first, "")
+		s.Error(err)
+
+		site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "they are being restored"}}}
+		amid := site.mustBackUp()
+		site.doubts, site.onGive = nil, nil
+		site.showMarks()
+		site.mustRestore(amid)
+		s.Equal(threeDays[:1], site.marked("acme"), "it may lack the first one's rows")
+
+		site.saved = threeDays
+		site.showMarks()
+		site.mustRestore(first)
+		s.Empty(site.record.Losses)
+	})
+}

@@ -45,7 +45,7 @@ func TestABackupOfAnEarlierReleaseLiftsNoLossThatItCouldNotHandOn(t *testing.T) 
 		earlier, later := site.mustBackUp(), site.mustBackUp() // they name no tenure
 		site.saved = nil
 		site.record.Mark(quorum.Loss{MinTime: firstDay.Start(), MaxTime: firstDay.End(), Unrestored: &quorum.Unrestored{
-			Restore: quorum.Restore{Source: site.outline.Cluster, Backup: string(earlier)}, Keys: extent.Ranges{extent.All},
+			Restore: quorum.Restore{Source: site.outline.Cluster, Backup: earlier}, Keys: extent.Ranges{extent.All},
 		}})
 		site.showMarks()
 		site.mustRestore(later)

@@ -37,7 +37,7 @@ var (
 
 	history = regexp.MustCompile(`^TestHistoryKeeps`)
 	// heavy tests of test/ get wideCores, and start first.
-	heavy = regexp.MustCompile(`^Test(HistoryKeeps|ScenariosOnS3|AFloodOfNewSeries)`)
+	heavy = regexp.MustCompile(`^Test(HistoryKeeps|ScenariosOnS3)`)
 	// long ones start before the rest, so that the run does not end by waiting for them.
 	long = regexp.MustCompile(`WideSplit|NodeHeals|FloodOfNewSeries|RollingUpgrade|Release|ClosureOf|BackupRestoreAndSalvage|ToS3|` +
 		`Overloaded|DrawnRules|RandomRestarts|RuleGroupsAreRestored|RulesGiveWhat|BenchRecovers|IsDrained|ShortSoak|VerifyOfLongSeries|HealOfHistograms`)

@@ -140,7 +140,9 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 	files = slices.DeleteFunc(files, func(f File) bool { return d.manifest.isPurged(f) || l.fault(f) != "" })
 	err = sched.Each(d.place.Runtime, len(files), filesAtOnce, func(i int) error {
 		if !listed[files[i].Name] {
-			_ = d.place.describeFile(ctx, d.manifest.Cluster, &files[i]) // its rows are then copied again
+			if err := d.place.describeFile(ctx, d.manifest.Cluster, &files[i]); err != nil { // its rows are then copied again
+				d.noteUntold(l, base.ID, files[i].Name, err)
+			}
 		}
 		return ctx.Err()
 	})

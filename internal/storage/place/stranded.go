@@ -42,12 +42,19 @@ func (d *Draft) unlisted(ctx context.Context) ([]Gap, error) {
 	return gaps, sched.Each(d.place.Runtime, len(files), filesAtOnce, func(i int) error {
 		f := &files[i]
 		if err := d.place.describeFile(ctx, d.manifest.Cluster, f); err != nil {
-			d.untold.Set(fmt.Errorf("neither the newest manifest nor %s can be read, which may have the only copy of some rows; try again, or move it away: %w", f.Name, err))
+			d.noteUntold(l, d.last.ID, f.Name, err)
 		} else if f.MinTime <= f.MaxTime {
 			gaps[i] = f.strandedGap()
 		}
 		return ctx.Err()
 	})
+}
+
+// noteUntold notes that a file cannot be read, if the newest manifest could not either.
+func (d *Draft) noteUntold(l *listing, base ID, name string, err error) {
+	if newest, _ := l.newest(); newest != "" && newest != base {
+		d.untold.Set(fmt.Errorf("neither the newest manifest nor %s can be read, which may have the only copy of some rows; try again, or move it away: %w", name, err))
+	}
 }
 
 func (f File) strandedGap() Gap {

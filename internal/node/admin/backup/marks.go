@@ -26,6 +26,8 @@ const liftEvery = time.Minute
 // marker keeps the marks of one restore.
 type marker struct {
 	restore quorum.Restore
+	// ownID, if set, is the backup that its lasting marks name, though it lifts under a lower rank.
+	ownID string
 	// minTime and maxTime bound the rows that the restore answers for. It leaves out those before shown, since the cluster hides their days.
 	minTime, shown, maxTime int64
 	// lacking has the marks that outlast the restore.
@@ -39,6 +41,9 @@ func (r *restoration) newMarker() *marker {
 	m := &marker{
 		restore: quorum.Restore{Source: r.manifest.Cluster, Backup: r.rank(), Tenant: r.req.Tenant, Deleted: r.req.IncludeDeleted},
 		minTime: max(r.req.MinTime, max(r.manifest.Horizon, r.target.PurgeLine).Start()), maxTime: r.req.MaxTime, liftedAt: r.rt.Uptime(),
+	}
+	if r.behind {
+		m.ownID = string(r.manifest.ID)
 	}
 	if len(r.sources) > 1 && !r.sameCluster() {
 		m.restore.Backup += "+" // it has more rows than that backup alone, and so sorts after it
@@ -140,6 +145,9 @@ func (m *marker) mark(u quorum.Unrestored, minTime, maxTime int64, why string) [
 	u.Restore, minTime, maxTime = m.restore, max(minTime, m.minTime), min(maxTime, m.maxTime)
 	if len(u.Keys) == 0 || minTime > maxTime {
 		return nil
+	}
+	if m.ownID != "" && !u.Pending {
+		u.Restore.Backup = m.ownID
 	}
 	return []quorum.Loss{{MinTime: minTime, MaxTime: maxTime, Reason: why, Unrestored: &u}}
 }

@@ -75,3 +75,20 @@ func TestABackupAmidARestoreLeavesNoLastingMark(t *testing.T) {
 		s.Empty(site.record.Losses)
 	})
 }
+
+func TestAnEarlierBackupLiftsNoMarkOfOneThatNamesNoTenure(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newCluster(threeDays...)
+		var ids []string
+		for _, day := range threeDays[:2] {
+			site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MinTime: day.Start(), MaxTime: day.End(), Cause: "no member answered"}}}
+			ids = append(ids, site.mustBackUp())
+		}
+		site.saved, site.doubts = nil, nil
+		for _, id := range []string{ids[0], ids[1], ids[0]} {
+			site.showMarks()
+			site.mustRestore(id)
+		}
+		s.Equal(threeDays[:2], site.marked("acme"))
+	})
+}

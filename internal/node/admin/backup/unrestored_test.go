@@ -167,18 +167,22 @@ func TestABackupThatCannotReadTheLastManifestKeepsWhatARollbackTook(t *testing.T
 }
 
 func TestABackupFailsIfItCanReadNeitherTheLastManifestNorItsFiles(t *testing.T) {
-	play(t, func(s *scene) {
-		site := s.newCluster(threeDays...)
-		site.mustBackUp()
-		manifest, file := site.mustBackUp()+".backup", s.firstDaysFile()
-		s.NoError(s.expireToOne())
-		s.disk.SetHook(func(op simdisk.Op) error {
-			if op.Name == manifest || op.Name == file {
-				return syscall.EIO
+	for earlier := range 2 {
+		play(t, func(s *scene) {
+			site := s.newCluster(threeDays...)
+			for range earlier {
+				site.mustBackUp()
 			}
-			return nil
+			manifest, file := site.mustBackUp()+".backup", s.firstDaysFile()
+			s.NoError(s.expireToOne())
+			s.disk.SetHook(func(op simdisk.Op) error {
+				if op.Name == manifest || op.Name == file {
+					return syscall.EIO
+				}
+				return nil
+			})
+			_, err := site.backUp()
+			s.ErrorContains(err, file)
 		})
-		_, err := site.backUp()
-		s.ErrorContains(err, file)
-	})
+	}
 }

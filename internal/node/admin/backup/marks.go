@@ -45,7 +45,7 @@ func (r *restoration) newMarker() *marker {
 	if r.behind {
 		m.ownID = string(r.manifest.ID)
 	}
-	if len(r.sources) > 1 && !r.sameCluster() {
+	if len(r.sources) > 1 && (r.behind || !r.sameCluster()) {
 		m.restore.Backup += "+" // it has more rows than that backup alone, and so sorts after it
 	}
 	m.shown = max(m.minTime, r.target.Horizon.Start())

@@ -92,3 +92,26 @@ func TestAnEarlierBackupLiftsNoMarkOfOneThatNamesNoTenure(t *testing.T) {
 		s.Equal(threeDays[:2], site.marked("acme"))
 	})
 }
+
+// beginRestore runs one that ends before it has given a row.
+func (c *cluster) beginRestore(id string) {
+	c.onGive = func(extent.Day) error { return errors.New("interrupted") }
+	c.showMarks()
+	_, err := c.restore(id, "")
+	c.Error(err)
+	c.onGive = nil
+	c.showMarks()
+}
+
+func TestOneHistoryLiftsNoMarkOfARestoreOfSeveralInItsOwnSite(t *testing.T) {
+	play(t, func(s *scene) {
+		site, newest := s.inANewHistory((firstDay + 2).Start())
+		site.beginRestore("")
+		site.mustRestore(newest)
+		s.Subset(site.marked("other"), threeDays[1:])
+		site.showMarks()
+		site.mustRestore("")
+		s.Equal(threeDays, site.rows["other"])
+		s.Empty(site.record.Losses)
+	})
+}

@@ -38,7 +38,18 @@ func providerOf(source string) (credentials.Provider, error) {
 
 // fileKeys reads AWS's shared credentials file again every keyFileInterval, so
 // that keys rotate without a restart.
-type fileKeys struct{ credentials.Expiry }
+type fileKeys struct {
+	credentials.Expiry
+	readAt time.Time
+}
+
+// IsExpired also holds if the clock has gone back since the reading. Past the year 2157 a time has no monotonic part to prevent that.
+func (f *fileKeys) IsExpired() bool { return f.Expiry.IsExpired() || time.Now().Before(f.readAt) }
+
+func (f *fileKeys) noteRead(now time.Time) {
+	f.readAt = now
+	f.SetExpiration(now.Add(keyFileInterval), 0)
+}
 
 func (f *fileKeys) Retrieve() (credentials.Value, error) { return f.RetrieveWithCredContext(nil) }
 
@@ -56,7 +67,7 @@ func (f *fileKeys) RetrieveWithCredContext(*credentials.CredContext) (credential
 			SessionToken: profile.Key("aws_session_token").Value(), SignerType: credentials.SignatureV4,
 		}
 		if keys.AccessKeyID != "" && keys.SecretAccessKey != "" {
-			f.SetExpiration(time.Now().Add(keyFileInterval), 0)
+			f.noteRead(time.Now())
 			return keys, nil
 		}
 	}

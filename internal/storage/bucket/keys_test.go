@@ -34,6 +34,12 @@ func TestFileKeysRotate(t *testing.T) {
 	require.Equal(t, "new", afterWriting("new"))
 }
 
+func TestFileKeysRotateAfterAFarClock(t *testing.T) {
+	provider := new(fileKeys)
+	provider.noteRead(time.Now().AddDate(150, 0, 0))
+	require.True(t, provider.IsExpired())
+}
+
 func keyFile(t *testing.T, text string) string {
 	file := filepath.Join(t.TempDir(), "keys")
 	require.NoError(t, os.WriteFile(file, []byte(text), 0o600))

@@ -6,4 +6,4 @@
 - **Fix.** Such a backup fails, and names the file.
 - **Cost.** With a manifest and a footer damaged for good, backups fail until that file is moved away.
 - **Test.** `TestABackupFailsIfItCanReadNeitherTheLastManifestNorItsFiles`.
-- **Left.** A backup that lists a gap still finishes, as `TestALastCopyOutlivesAnExpiryThatFollowsAFaultOfThePlace` requires. By the code, a rolled-back site that also has a gap can therefore still lose such a file. That was not run.
+- **Left.** A backup that lists a gap still finishes, as `TestALastCopyOutlivesAnExpiryThatFollowsAFaultOfThePlace` requires. An expiry keeps the file if a gap covers it, but not if the gaps are on other days: `TestKnownAnUnreadLastCopyOutlivesABackupWithAGapOnAnotherDay` is expected to fail.

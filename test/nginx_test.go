@@ -26,6 +26,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 )
 
@@ -255,4 +256,39 @@ func TestBehindNginxSilentExportsTakeNoNodeAway(t *testing.T) {
 	require.Contains(t, string(complaints), "timed out")
 	_, err = f.d.Client.Get(f.ctx, url, "default", "status/buildinfo", nil)
 	require.NoError(t, err)
+}
+
+func TestKnownBehindNginxAnImportEndsWhenItsNodeFreezes(t *testing.T) {
+	if *everywhereTLS {
+		t.Skip("it speaks plain HTTP")
+	}
+	known.Fails(t, "nginx-frozen-import", "it still waits", func(t *testing.T) {
+		f := start(t, harness.Config{}, oneTenant)
+		manual, err := os.ReadFile("../deploy/nginx.conf")
+		f.must(err)
+		// The nodes are one stand-in, which freezes once an import has reached it. If it waits only for minutes, that is cut to one second.
+		reached, thaw := make(chan struct{}, 1), make(chan struct{})
+		standIn := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost {
+				reached <- struct{}{}
+			}
+			if len(reached) > 0 {
+				<-thaw
+			}
+			_, _ = io.WriteString(w, `{"status":"success","data":{}}`)
+		}))
+		defer standIn.Close()
+		defer close(thaw)
+		site := regexp.MustCompile(`(?s)location ~ /api/v1/import.*?}`).ReplaceAllStringFunc(string(manual), func(imports string) string {
+			return regexp.MustCompile(`_timeout \d+[sm];`).ReplaceAllString(imports, "_timeout 1s;")
+		})
+		url, _ := startNginx(f, regexp.MustCompile(`127\.0\.0\.1:94\d\d`).ReplaceAllString(site, standIn.Listener.Addr().String()))
+		ctx, cancel := context.WithTimeout(f.ctx, 4*time.Second)
+		defer cancel()
+		r, err := http.NewRequestWithContext(ctx, http.MethodPost, url+"/api/v1/import", strings.NewReader("\n"))
+		f.must(err)
+		reply, err := http.DefaultClient.Do(r)
+		require.NoError(t, err, "it still waits")
+		f.must(reply.Body.Close())
+	})
 }

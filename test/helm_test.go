@@ -135,7 +135,9 @@ func TestTheHelmChartsCommandsFormACluster(t *testing.T) {
 	client, err := config.NewClientFromConfig(config.HTTPClientConfig{TLSConfig: config.TLSConfig{CAFile: ca, ServerName: node.address}}, "kubelet")
 	require.NoError(t, err)
 	for _, p := range pods {
-		for _, probe := range []probe{p.Liveness, p.Readiness} {
+		whole := p.Readiness
+		whole.Get.Path = "/-/ready" // a node's own probe leaves out S3
+		for _, probe := range []probe{p.Liveness, p.Readiness, whole} {
 			url := fmt.Sprintf("%s://%s:%d%s", probe.Get.Scheme, p.address, p.Ports[0].Number, probe.Get.Path)
 			require.NoError(t, harness.Await(ctx, url, 100*time.Millisecond, func(context.Context) error {
 				reply, err := client.Get(url)

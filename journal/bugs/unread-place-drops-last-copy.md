@@ -6,4 +6,5 @@
 - **Fix.** Such a backup fails, and names the file.
 - **Cost.** With a manifest and a footer damaged for good, backups fail until that file is moved away.
 - **Test.** `TestABackupFailsIfItCanReadNeitherTheLastManifestNorItsFiles`.
-- **Left.** A backup that lists a gap still finishes, as `TestALastCopyOutlivesAnExpiryThatFollowsAFaultOfThePlace` requires. An expiry keeps the file if a gap covers it, but not if the gaps are on other days: `TestKnownAnUnreadLastCopyOutlivesABackupWithAGapOnAnotherDay` is expected to fail.
+- **A second way.** A backup that lists a gap still finishes, and an expiry kept the file only while a gap covered it. The manifest now names such files. An expiry keeps them, and each later backup tries them again.
+  A file that is damaged for good makes `expire` exit 1 until it is deleted or its day is purged. Test: `TestAnUnreadLastCopyOutlivesABackupWithAGap`.

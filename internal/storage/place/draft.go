@@ -37,7 +37,7 @@ type Draft struct {
 	lost    []Region
 	// faulty has the writes of its files that cannot be used (stranded.go).
 	faulty []Gap
-	// untold names a file whose writes are unknown. A backup with no gap would let it expire.
+	// untold names a file that has just become so (untold.go). It fails a backup with no gap, which would pass for whole.
 	untold sched.FirstError
 
 	mu       sync.Mutex
@@ -138,10 +138,11 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 		}
 	}
 	files = slices.DeleteFunc(files, func(f File) bool { return d.manifest.isPurged(f) || l.fault(f) != "" })
+	passedOver := l.passesOver(base.ID)
 	err = sched.Each(d.place.Runtime, len(files), filesAtOnce, func(i int) error {
 		if !listed[files[i].Name] {
-			if err := d.place.describeFile(ctx, d.manifest.Cluster, &files[i]); err != nil { // its rows are then copied again
-				d.noteUntold(l, base.ID, files[i].Name, err)
+			if err := d.place.describeFile(ctx, d.manifest.Cluster, &files[i]); err != nil && passedOver { // its rows are copied again
+				d.noteUntold(files[i].Name, err)
 			}
 		}
 		return ctx.Err()

@@ -30,7 +30,7 @@ func (p Place) lastCopies(
 	for _, name := range names {
 		_, day, isRows := parseRowsName(name)
 		onDay := func(g Gap) bool { return g.MinTime <= day.End() && day.Start() <= g.MaxTime }
-		if isRows && !listed[name] && day >= m.Horizon && slices.ContainsFunc(m.Gaps, onDay) {
+		if isRows && !listed[name] && day >= m.Horizon && (m.isUntold(name) || slices.ContainsFunc(m.Gaps, onDay)) {
 			files = append(files, File{Name: name, Size: l.sizes[name], Day: day})
 		}
 	}
@@ -47,7 +47,7 @@ func (p Place) lastCopies(
 	for i, f := range files {
 		if failures[i] != nil {
 			untold = append(untold, f.Name)
-		} else if f.fills(m.Gaps, held) {
+		} else if f.fills(m.Gaps, held) || m.isUntold(f.Name) && !held.On(f.Day).Contains(f.Extent) {
 			last = append(last, f)
 		}
 	}
@@ -229,7 +229,7 @@ func (p Place) lessLastCopies(ctx context.Context, l *listing, names []string) (
 	switch {
 	case err != nil:
 		withheld = []string{fmt.Sprintf("no rows were deleted, since the newest backup may lack any of them: %v", err)}
-	case len(m.Gaps) == 0:
+	case len(m.Gaps) == 0 && len(m.Untold) == 0:
 		return names, nil, nil
 	default:
 		var last []File

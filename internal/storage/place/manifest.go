@@ -64,6 +64,8 @@ type Manifest struct {
 	Tenure uint64 `json:"tenure,omitempty" cbor:"16,keyasint,omitempty"`
 	// Ahead says that the site had been put back, and did not know of some writes that the place has.
 	Ahead bool `json:"ahead,omitempty" cbor:"17,keyasint,omitempty"`
+	// Untold has the sorted names of files whose writes are unknown, and which may be last copies (untold.go).
+	Untold []string `json:"untold,omitempty" cbor:"18,keyasint,omitempty"`
 }
 
 // Cut says that the cluster had deleted a tenant's rows before a time. Files may still have them.

@@ -1,12 +1,9 @@
 package place
 
 import (
-	"context"
-	"fmt"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // A backup drops a faulty file, and copies its writes again. If the site was put back to before them, it neither supplies
@@ -24,37 +21,6 @@ func (l *listing) mayStrand(m *Manifest) (gaps []Gap) {
 		}
 	}
 	return gaps
-}
-
-// unlisted returns a gap for each file that a draft cannot reuse, because a manifest that may list it was passed over for an earlier one.
-func (d *Draft) unlisted(ctx context.Context) ([]Gap, error) {
-	l := d.listing
-	if newest, _ := l.newest(); newest == "" || newest == d.last.ID {
-		return nil, nil
-	}
-	var files []File
-	for _, name := range l.names {
-		if writer, day, ok := parseRowsName(name); ok && writer < l.floor && day >= d.manifest.Horizon {
-			files = append(files, File{Name: name, Size: l.sizes[name], Day: day})
-		}
-	}
-	gaps := make([]Gap, len(files))
-	return gaps, sched.Each(d.place.Runtime, len(files), filesAtOnce, func(i int) error {
-		f := &files[i]
-		if err := d.place.describeFile(ctx, d.manifest.Cluster, f); err != nil {
-			d.noteUntold(l, d.last.ID, f.Name, err)
-		} else if f.MinTime <= f.MaxTime {
-			gaps[i] = f.strandedGap()
-		}
-		return ctx.Err()
-	})
-}
-
-// noteUntold notes that a file cannot be read, if the newest manifest could not either.
-func (d *Draft) noteUntold(l *listing, base ID, name string, err error) {
-	if newest, _ := l.newest(); newest != "" && newest != base {
-		d.untold.Set(fmt.Errorf("neither the newest manifest nor %s can be read, which may have the only copy of some rows; try again, or move it away: %w", name, err))
-	}
 }
 
 func (f File) strandedGap() Gap {

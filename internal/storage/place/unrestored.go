@@ -17,6 +17,12 @@ func (p Place) hasUnrestoredRows(ctx context.Context, l *listing, h History, new
 	if lastDay, _ := l.of(h).lastDay(); newest.PurgeLine == nil || *newest.PurgeLine > lastDay {
 		return "", nil
 	}
+	if old, err := p.latest(ctx, l.of(h)); err != nil {
+		return "", err
+	} else if i := slices.IndexFunc(old.Untold, l.has); i >= 0 {
+		return fmt.Sprintf("a superseded history stays, since no backup could read %s, which may have the only copy of some rows; "+
+			"to give those up, delete it", old.Untold[i]), nil
+	}
 	// If the history's newest manifest is damaged, its files still tell.
 	others, _, err := p.Beyond(ctx, newest)
 	i := slices.IndexFunc(others, func(m *Manifest) bool { return m.ID.History() == h })

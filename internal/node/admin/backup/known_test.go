@@ -1,14 +1,12 @@
 package backup_test
 
 import (
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/lab/known"
-	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
@@ -36,31 +34,6 @@ func TestKnownAnOlderBackupEndsNoMarkOfRowsStillToCome(t *testing.T) {
 			marked = site.marked("acme")
 		})
 		require.Contains(t, marked, day, "the day is not marked")
-	})
-}
-
-func TestKnownAnUnreadLastCopyOutlivesABackupWithAGapOnAnotherDay(t *testing.T) {
-	known.Fails(t, "unread-place-drops-last-copy", "the last copy is gone", func(t *testing.T) {
-		var files int
-		play(t, func(s *scene) {
-			site, day := s.newCluster(threeDays...), threeDays[2]
-			manifest, file := site.mustBackUp()+".backup", s.firstDaysFile()
-			site.saved = threeDays[1:]
-			site.doubts = []query.Lack{{Gap: query.Gap{
-				Shard: extent.All, MinTime: day.Start(), MaxTime: day.End(), Cause: "an operator accepted their loss", Accepted: true,
-			}}}
-			s.disk.SetHook(func(op simdisk.Op) error {
-				if op.Name == manifest || op.Name == file {
-					return syscall.EIO
-				}
-				return nil
-			})
-			_, _ = site.backUp() // it may refuse
-			s.disk.SetHook(nil)
-			_ = s.expireToOne() // it may keep more
-			files = s.filesWith("acme")
-		})
-		require.GreaterOrEqual(t, files, len(threeDays), "the last copy is gone")
 	})
 }
 

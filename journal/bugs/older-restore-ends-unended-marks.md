@@ -1,9 +1,9 @@
-# Restoring an older backup ends the marks of an interrupted restore
-
-Open.
+# Restoring an older backup ended the marks of an interrupted restore
 
 - **Found by** a review of the code, and shown by an independent test of backups.
-- **How it shows.** A restore into a rolled-back site is killed. The site is backed up to another place, and that is restored. Then a backup from before the rollback is restored. An export gives 20 of 5,020 rows as whole.
-- **Cause.** The second restore replaces the first one's marks with some that [sort before every backup](backup-amid-restore-marks-for-good.md).
-- **Fix.** None has been tried. The marks would have to keep the first restore's rank, which a manifest's gaps do not store.
-- **Test.** `TestKnownAnOlderBackupEndsNoMarkOfRowsStillToCome` is expected to fail.
+- **How it showed.** A restore into a rolled-back site is killed. The site is backed up to another place, and that is restored. Then a backup from before the rollback is restored. An export gives 20 of 5,020 rows as whole.
+- **Cause.** The second restore replaced the first one's marks with some that [sorted before every backup](backup-amid-restore-marks-for-good.md).
+- **Fix.** A gap of rows that are still to come names the backup that is being restored, and its marks bear that id again. If it names none, they bear the id of the backup that has the gap.
+  Also, a backup that was made in the present tenure, and was not ahead of its site, no longer takes another restore's marks as a sign that it is. So it lifts none.
+- **Cost.** If a node of 0.7.0 made the second backup, its marks need `restore --abandon` after the first restore has ended.
+- **Tests.** `TestAnOlderBackupEndsNoMarkOfRowsStillToCome` and `TestABackupToAnotherPlaceEndsNoMarkOfARestoreThatBeganAfterIt`.

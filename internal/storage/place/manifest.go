@@ -106,6 +106,8 @@ type Gap struct {
 	Settled bool `json:"settled,omitempty" cbor:"7,keyasint,omitempty"`
 	// At is when the cluster recorded the loss, in Unix milliseconds, or 0 if that is not known.
 	At int64 `json:"recorded_at,omitempty" cbor:"8,keyasint,omitempty"`
+	// Awaits is the cluster's own backup whose restore had yet to give the rows, as its marks name it, if that is known.
+	Awaits string `json:"awaits,omitempty" cbor:"9,keyasint,omitempty"`
 }
 
 func (m *Manifest) began() time.Time { return time.UnixMilli(m.Began).UTC() }

@@ -221,10 +221,7 @@ func (c *creation) copyShard(ctx context.Context, s *shard, held extent.ByDay) e
 	before := slices.Clone(cells)
 	s.gaps, s.done, s.advanced = nil, !needs.Unvouched, false
 	for _, g := range needs.Gaps {
-		s.gaps = append(s.gaps, place.Gap{
-			Keys: g.Shard, MinTime: g.MinTime, MaxTime: g.MaxTime, Cause: g.Cause, Accepted: g.Accepted,
-			Writes: g.Writes, Settled: g.Settled, At: g.RecordedAt,
-		})
+		s.gaps = append(s.gaps, gapOf(g))
 	}
 	refusals := make([]error, len(cells))
 	err = c.failure.Each(c.rt, len(cells), slicesAtOnce, func(i int) error {
@@ -246,6 +243,13 @@ func (c *creation) copyShard(ctx context.Context, s *shard, held extent.ByDay) e
 		}
 	}
 	return err
+}
+
+func gapOf(l query.Lack) place.Gap {
+	return place.Gap{
+		Keys: l.Shard, MinTime: l.MinTime, MaxTime: l.MaxTime, Cause: l.Cause, Accepted: l.Accepted,
+		Writes: l.Writes, Settled: l.Settled, At: l.RecordedAt, Awaits: l.Awaits,
+	}
 }
 
 // stillOwed returns the needs that the backup must meet. A write that two members no longer know was never saved.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -101,8 +102,11 @@ func isOwnMark(l place.Region) bool { return l.Backup != "" }
 
 // findIfBehind notes whether the backup's own site has been put back. It no longer looks so once a restore has begun, but has its marks.
 func (r *restoration) findIfBehind(ctx context.Context) (err error) {
+	if !r.manifest.MayBeAhead(r.target.Tenure) { // such as one that has since gone to another place: it has none of the rows that are to come
+		return nil
+	}
 	r.behind = r.target.Restoring || slices.ContainsFunc(*r.target.Lost, func(l place.Region) bool { return l.Backup == r.manifest.ID })
-	if !r.behind && r.manifest.MayBeAhead(r.target.Tenure) {
+	if !r.behind {
 		r.behind, err = isBehind(ctx, r.rt, r.to, r.target, r.manifest.Files)
 	}
 	return err
@@ -122,16 +126,22 @@ func (r *restoration) rank() string {
 	return id
 }
 
-// markUnended notes what another restore had yet to give to this site when the backup was made. That one can still end the marks.
+// markUnended notes what other restores had yet to give to this site when the backup was made. The marks bear the latest of their backups,
+// so that one can end them, and no earlier one. If the gaps do not name it, only this backup's id is known to be late enough.
 func (r *restoration) markUnended(m *marker) {
-	oldest := *m
-	oldest.restore.Backup = ""
-	why := fmt.Sprintf("backup %s was made during another restore; run that again, or end it with `stemma restore --abandon`", r.manifest.ID)
+	gaps := slices.DeleteFunc(slices.Clone(r.manifest.Gaps), func(g place.Gap) bool { return !r.sameCluster() || !g.IsPending() })
+	unended, id := *m, string(r.manifest.ID)
+	unended.restore.Backup = ""
+	for _, gap := range gaps {
+		unended.restore.Backup = max(unended.restore.Backup, cmp.Or(gap.Awaits, id))
+	}
+	why := fmt.Sprintf("backup %s was made during another restore; run that again, or end it with `stemma restore --abandon`", id)
+	if unended.restore.Backup == id {
+		why = fmt.Sprintf("backup %s was made during another restore; run that again, and then `stemma restore --abandon`", id)
+	}
 	var marks []quorum.Loss
-	for _, gap := range r.manifest.Gaps {
-		if r.sameCluster() && gap.IsPending() {
-			marks = append(marks, oldest.mark(quorum.Unrestored{Pending: true, Keys: extent.Ranges{gap.Keys}}, gap.MinTime, gap.MaxTime, why)...)
-		}
+	for _, gap := range gaps {
+		marks = append(marks, unended.mark(quorum.Unrestored{Pending: true, Keys: extent.Ranges{gap.Keys}}, gap.MinTime, gap.MaxTime, why)...)
 	}
 	m.lacking = append(m.lacking, fewer(marks, r.target.Shards, maxGapMarks)...)
 }

@@ -10,33 +10,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
-func TestKnownAnOlderBackupEndsNoMarkOfRowsStillToCome(t *testing.T) {
-	known.Fails(t, "older-restore-ends-unended-marks", "the day is not marked", func(t *testing.T) {
-		var marked []extent.Day
-		day := threeDays[2]
-		play(t, func(s *scene) {
-			site := s.newCluster(firstDay)
-			oldest := site.mustBackUp()
-			site.saved = threeDays
-			newest := site.mustBackUp()
-			site.saved = threeDays[:1]
-			site.beginRestore(newest)
-
-			usual := s.place
-			s.place = s.anotherPlace()
-			site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MinTime: day.Start(), MaxTime: day.End(), Cause: "they are being restored"}}}
-			site.mustRestore(site.mustBackUp())
-			s.Contains(site.marked("acme"), day)
-
-			s.place = usual
-			site.showMarks()
-			site.mustRestore(oldest)
-			marked = site.marked("acme")
-		})
-		require.Contains(t, marked, day, "the day is not marked")
-	})
-}
-
 func TestKnownASiteThatWasPutBackGetsItsMarksAgainThoughItLacksNoWrite(t *testing.T) {
 	known.Fails(t, "whole-backup-first-hides-doubt", "the mark is gone", func(t *testing.T) {
 		var marked []extent.Day

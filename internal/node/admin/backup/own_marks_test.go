@@ -62,7 +62,7 @@ func TestABackupAmidARestoreLeavesNoLastingMark(t *testing.T) {
 		_, err := site.restore(first, "")
 		s.Error(err)
 
-		site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "they are being restored"}}}
+		site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "they are being restored"}, Awaits: first}}
 		amid := site.mustBackUp()
 		site.doubts, site.onGive = nil, nil
 		site.showMarks()
@@ -113,5 +113,54 @@ func TestOneHistoryLiftsNoMarkOfARestoreOfSeveralInItsOwnSite(t *testing.T) {
 		site.mustRestore("")
 		s.Equal(threeDays, site.rows["other"])
 		s.Empty(site.record.Losses)
+	})
+}
+
+func TestAnOlderBackupEndsNoMarkOfRowsStillToCome(t *testing.T) {
+	for _, named := range []bool{true, false} { // a node of 0.7.0 does not say which restore it awaits
+		play(t, func(s *scene) {
+			site, day := s.newCluster(firstDay), threeDays[2]
+			oldest := site.mustBackUp()
+			site.saved = threeDays
+			newest := site.mustBackUp()
+			site.saved = threeDays[:1]
+			site.beginRestore(newest)
+
+			usual := s.place
+			s.place = s.anotherPlace()
+			site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MinTime: day.Start(), MaxTime: day.End(), Cause: "they are being restored"}}}
+			if named {
+				site.doubts[0].Awaits = newest
+			}
+			site.mustRestore(site.mustBackUp())
+			s.Contains(site.marked("acme"), day)
+
+			s.place = usual
+			site.showMarks()
+			site.mustRestore(oldest)
+			s.Contains(site.marked("acme"), day)
+
+			site.showMarks()
+			site.mustRestore(newest)
+			s.Equal(named, len(site.record.Losses) == 0)
+			_, err := backup.Abandon(t.Context(), site, "")
+			s.NoError(err)
+			s.Empty(site.record.Losses)
+		})
+	}
+}
+
+func TestABackupToAnotherPlaceEndsNoMarkOfARestoreThatBeganAfterIt(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newCluster(threeDays...)
+		site.outline.Tenure = 1
+		full, usual, other := site.mustBackUp(), s.place, s.anotherPlace()
+		site.saved, site.outline.Tenure, s.place = threeDays[:1], 2, other
+		short := site.mustBackUp()
+		s.place = usual
+		site.beginRestore(full)
+		s.place = other
+		site.mustRestore(short)
+		s.Subset(site.marked("acme"), threeDays[1:])
 	})
 }

@@ -4,6 +4,13 @@
 
 **How it showed.** A restore into a rolled-back site was killed, and resumed through a node of 0.7.0. It exited 0, but exports stayed partial, rule groups got a 503 and backups exited 1. Restoring again on 0.7.1 clears that.
 
-**Cause.** `markOwn` returns early if the node's survey lists no losses.
+**Cause.** `markOwn` returned early if the node's outline lists no losses, as none from 0.7.0 does.
 
-**Open.** No fix was tried, and it has no test.
+**Fix.** The command then surveys the shards, as a backup does. If rows are still to come, it takes the site to be behind, and reads its losses from the gaps.
+
+**Cost.** One survey of each shard, in every restore of a cluster's own backup through a node of 0.7.0.
+
+**Tests.** `TestARestoreThatIsResumedThroughTheLastReleaseEndsItsMarks` and `TestARestoreThroughTheLastReleaseLiftsNoLossThatItCouldNotHandOn`.
+
+**Left.** Release 0.7.0 refuses a survey to a `restore` token, and no step that it allows shows the marks. To lift blindly would also end the marks of rows that are lost.
+`TestKnownARestoreWithATokenEndsItsMarksThroughTheLastRelease` is expected to fail.

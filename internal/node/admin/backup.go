@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
@@ -61,7 +63,11 @@ func (r remoteServer) Outline(ctx context.Context, req *backup.Inquiry) (*backup
 }
 
 func (r remoteServer) Survey(ctx context.Context, h *backup.Holdings) (*query.Needs, error) {
-	return stepAround[query.Needs](ctx, r.detour, surveyPath, h)
+	needs, err := stepAround[query.Needs](ctx, r.detour, surveyPath, h)
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Code == http.StatusForbidden {
+		err = fmt.Errorf("%w: %w", backup.ErrForbidden, err)
+	}
+	return needs, err
 }
 
 func (r remoteServer) Read(ctx context.Context, need *query.Need) (*backup.Slices, error) {

@@ -32,6 +32,9 @@ const (
 	pause    = 500 * time.Millisecond
 )
 
+// ErrForbidden says that the caller's token does not allow a step.
+var ErrForbidden = errors.New("the token does not allow that")
+
 // Cluster is the steps of a backup and of a restore. A Server takes them, and an admin client sends them to one.
 // All may be repeated.
 type Cluster interface {
@@ -120,12 +123,12 @@ func firstOutline(ctx context.Context, of Cluster) (*Outline, error) {
 	return outline, err
 }
 
-// insist takes a step until it succeeds, or has failed for patience.
+// insist takes a step until it succeeds, is forbidden, or has failed for patience.
 func insist[Req, Reply any](
 	ctx context.Context, rt sched.Runtime, step func(context.Context, *Req) (*Reply, error), req *Req,
 ) (*Reply, error) {
 	reply, err := step(ctx, req)
-	for deadline := rt.Uptime() + patience; err != nil && rt.Uptime() < deadline && sched.Sleep(ctx, rt, pause); {
+	for deadline := rt.Uptime() + patience; err != nil && !errors.Is(err, ErrForbidden) && rt.Uptime() < deadline && sched.Sleep(ctx, rt, pause); {
 		reply, err = step(ctx, req)
 	}
 	return reply, err

@@ -149,7 +149,9 @@ func (r *restoration) markUnended(m *marker) {
 // markOwn marks what the backup's own cluster has forgotten. One that is behind cannot tell what it lacks, and so is marked as another is.
 func (r *restoration) markOwn(ctx context.Context, days []dayPlan) error {
 	if r.target.Lost == nil {
-		return nil
+		if err := r.surveyMarks(ctx); err != nil || !r.target.Restoring {
+			return err
+		}
 	}
 	if err := r.findIfBehind(ctx); err != nil {
 		return err

@@ -26,3 +26,18 @@ func TestKnownASiteThatWasPutBackGetsItsMarksAgainThoughItLacksNoWrite(t *testin
 		require.Equal(t, threeDays[:1], marked, "the mark is gone")
 	})
 }
+
+func TestKnownARestoreWithATokenEndsItsMarksThroughTheLastRelease(t *testing.T) {
+	known.Fails(t, "going-back-keeps-pending-marks", "the marks stay", func(t *testing.T) {
+		var marked []extent.Day
+		play(t, func(s *scene) {
+			site := s.newCluster(threeDays...)
+			id := site.mustBackUp()
+			site.saved = nil
+			site.beginRestore(id)
+			goneBack{cluster: site, withToken: true}.mustRestore(id)
+			marked = site.marked("acme")
+		})
+		require.Empty(t, marked, "the marks stay")
+	})
+}

@@ -6,4 +6,4 @@
 - **Fix.** It does in a rolled-back site too.
 - **Cost.** Such a restore must be resumed without `--backup`, as it was begun.
 - **Test.** `TestOneHistoryLiftsNoMarkOfARestoreOfSeveralInItsOwnSite`.
-- **Left.** By the code, its lasting marks, as for damage, still bear the plain id.
+- **A second way,** from another such test. The marks of damaged blocks still bore the plain id, so naming the backup lifted them. They sort after it too now: `TestOneHistoryLiftsNoMarkOfAnothersDamageInItsOwnSite`.

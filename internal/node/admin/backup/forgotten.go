@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
@@ -24,7 +25,7 @@ func lostIn(table quorum.Table, own quorum.ClusterID) (_ *[]place.Region, restor
 			keys := keysOf(loss.Extent, rec.Keys)
 			var of place.ID
 			if loss.IsMark() && loss.Unrestored.Restore.Source == own {
-				of, restoring = place.ID(loss.Unrestored.Restore.Backup), restoring || loss.Unrestored.Pending
+				of, restoring = place.ID(strings.TrimSuffix(loss.Unrestored.Restore.Backup, andOthers)), restoring || loss.Unrestored.Pending
 			}
 			if loss.IsMark() && (loss.Unrestored.Pending || len(loss.Unrestored.Keys) == 0) {
 				continue

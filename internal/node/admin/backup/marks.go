@@ -23,6 +23,9 @@ import (
 // liftEvery is the least time between two liftings while a restore runs. Each gives the shards a new epoch.
 const liftEvery = time.Minute
 
+// andOthers follows the id of a backup that is restored with other histories. That has more rows than it alone, and so sorts after it.
+const andOthers = "+"
+
 // marker keeps the marks of one restore.
 type marker struct {
 	restore quorum.Restore
@@ -42,11 +45,12 @@ func (r *restoration) newMarker() *marker {
 		restore: quorum.Restore{Source: r.manifest.Cluster, Backup: r.rank(), Tenant: r.req.Tenant, Deleted: r.req.IncludeDeleted},
 		minTime: max(r.req.MinTime, max(r.manifest.Horizon, r.target.PurgeLine).Start()), maxTime: r.req.MaxTime, liftedAt: r.rt.Uptime(),
 	}
-	if r.behind {
-		m.ownID = string(r.manifest.ID)
-	}
+	var suffix string
 	if len(r.sources) > 1 && (r.behind || !r.sameCluster()) {
-		m.restore.Backup += "+" // it has more rows than that backup alone, and so sorts after it
+		suffix = andOthers
+	}
+	if m.restore.Backup += suffix; r.behind {
+		m.ownID = string(r.manifest.ID) + suffix
 	}
 	m.shown = max(m.minTime, r.target.Horizon.Start())
 	return m

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -80,11 +81,12 @@ func TestAnEarlierBackupLiftsNoMarkOfOneThatNamesNoTenure(t *testing.T) {
 	play(t, func(s *scene) {
 		site := s.newCluster(threeDays...)
 		var ids []string
-		for _, day := range threeDays[:2] {
+		for i, day := range threeDays[:2] {
+			site.outline.Tenure = uint64(1 - i) // the earlier one names its tenure, and so lifts under its own id
 			site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MinTime: day.Start(), MaxTime: day.End(), Cause: "no member answered"}}}
 			ids = append(ids, site.mustBackUp())
 		}
-		site.saved, site.doubts = nil, nil
+		site.saved, site.doubts, site.outline.Tenure = nil, nil, 2
 		for _, id := range []string{ids[0], ids[1], ids[0]} {
 			site.showMarks()
 			site.mustRestore(id)
@@ -162,5 +164,27 @@ func TestABackupToAnotherPlaceEndsNoMarkOfARestoreThatBeganAfterIt(t *testing.T)
 		s.place = other
 		site.mustRestore(short)
 		s.Subset(site.marked("acme"), threeDays[1:])
+	})
+}
+
+func TestOneHistoryLiftsNoMarkOfAnothersDamageInItsOwnSite(t *testing.T) {
+	play(t, func(s *scene) {
+		site, newest := s.inANewHistory((firstDay + 2).Start())
+		var file string
+		for _, f := range s.disk.Files(placeDir) {
+			if strings.Contains(f.Name, "_"+threeDays[2].String()) {
+				file = f.Name
+			}
+		}
+		s.disk.Flip(placeDir, file, 10)
+		for _, id := range []string{"", newest} {
+			site.showMarks()
+			site.mustRestore(id)
+			s.Equal(threeDays[2:], site.marked("other"))
+		}
+		s.disk.Flip(placeDir, file, 10)
+		site.showMarks()
+		site.mustRestore("")
+		s.Empty(site.record.Losses)
 	})
 }

@@ -9,5 +9,9 @@
 - **Cost.** Restoring a site that is behind needs control. A `restore` token may now ask which writes the members know.
   Writes that a doubt took look like a rollback if all of control has restarted too, so a partial backup's gaps are then marked.
 - **A bug in that fix,** from the same test. A later backup listed the mark of a damaged file without its writes, so the restore that gave them renewed it. It lists them now: `TestARestoreRenewsNoMarkOfWritesThatItGives`.
-- **Left.** A site that has all of a partial backup's writes looks like one whose doubt was dismissed, and is not marked. `TestKnownADoubtIsMarkedInASiteThatHasAllOfItsBackupsWrites` is expected to fail.
+- **A site that lacks no write.** If it had all of a partial backup's writes, it looked like one whose doubt was dismissed, and was not marked.
+  A manifest now has control's eras and epoch, and a site is behind too if its control went on from an earlier epoch: `TestASiteThatWasPutBackIsMarkedThoughItLacksNoWrite`.
+  The cost is that a control which alone was put back counts too, so an earlier partial backup's gaps are then marked.
+- **Left.** Backups of 0.7.0 and earlier have no eras, so nothing tells the two apart: `TestKnownADoubtIsMarkedInASiteThatHasAllOfItsBackupsWrites` is expected to fail.
+  Nor do the eras tell once control has been rebuilt, or all of it has restarted eight times.
 - **Tests.** `TestASiteThatWasPutBackIsMarkedForWhatItsRestoreHasNotGiven` and `TestASiteThatWasPutBackGetsItsMarksAgain`.

@@ -66,6 +66,8 @@ type Manifest struct {
 	Ahead bool `json:"ahead,omitempty" cbor:"17,keyasint,omitempty"`
 	// Untold has the sorted names of files whose writes are unknown, and which may be last copies (untold.go).
 	Untold []string `json:"untold,omitempty" cbor:"18,keyasint,omitempty"`
+	// Eras are the cluster's when the backup ended.
+	Eras Eras `json:"eras,omitempty" cbor:"19,keyasint,omitempty"`
 }
 
 // Cut says that the cluster had deleted a tenant's rows before a time. Files may still have them.

@@ -80,6 +80,8 @@ type Outline struct {
 	Deletions place.Deletions
 	// Tenure is that of control which the node follows. A site that is put back begins another.
 	Tenure uint64
+	// Eras show that too, even if the site lacks no write.
+	Eras place.Eras `cbor:",omitempty"`
 	// Lost is what the shards' accepted losses cover. It is nil from release 0.7.0.
 	Lost *[]place.Region `cbor:",omitempty"`
 	// Restoring says that a restore of one of its own backups has marked rows, and has not ended.

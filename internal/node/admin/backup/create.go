@@ -130,6 +130,7 @@ func create(ctx context.Context, from Cluster, to place.Place, learnt *lessons, 
 		gaps = append(gaps, purged...)
 		draft.NotePurgeLine(last.PurgeLine)
 		draft.NotePurges(last.decidedPurges())
+		draft.NoteEras(last.Eras)
 		if last.Lost != nil {
 			draft.NoteLosses(*last.Lost)
 		}

@@ -40,6 +40,18 @@ func lostIn(table quorum.Table, own quorum.ClusterID) (_ *[]place.Region, restor
 	return &regions, restoring
 }
 
+// erasOf returns those that led to a table.
+func erasOf(tenure control.Tenure, table quorum.Table) place.Eras {
+	eras := place.Eras{{ID: tenure.Era}}
+	for _, rec := range table {
+		eras[0].Until = max(eras[0].Until, rec.Epoch)
+	}
+	for _, past := range tenure.Past {
+		eras = append(eras, place.Era{ID: past.Era, Until: past.Until})
+	}
+	return eras
+}
+
 // keysOf returns those of some lost writes, or all of their shard's if the writes are not known.
 func keysOf(writes extent.Extent, shard extent.Range) extent.Ranges {
 	if writes.IsEmpty() {
@@ -106,7 +118,8 @@ func (r *restoration) findIfBehind(ctx context.Context) (err error) {
 	if !r.manifest.MayBeAhead(r.target.Tenure) { // such as one that has since gone to another place: it has none of the rows that are to come
 		return nil
 	}
-	r.behind = r.target.Restoring || slices.ContainsFunc(*r.target.Lost, func(l place.Region) bool { return l.Backup == r.manifest.ID })
+	r.behind = r.target.Restoring || r.manifest.Eras.UndoneIn(r.target.Eras) ||
+		slices.ContainsFunc(*r.target.Lost, func(l place.Region) bool { return l.Backup == r.manifest.ID })
 	if !r.behind {
 		r.behind, err = isBehind(ctx, r.rt, r.to, r.target, r.manifest.Files)
 	}

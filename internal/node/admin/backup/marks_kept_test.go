@@ -236,7 +236,7 @@ func TestKnownADoubtIsMarkedInASiteThatHasAllOfItsBackupsWrites(t *testing.T) {
 		play(t, func(s *scene) {
 			site := s.newCluster(threeDays...)
 			site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "the last writes on a and b are in doubt"}}}
-			partial := site.mustBackUp() // through 0.7.0, which names no eras
+			partial := site.mustBackUp()                            // through 0.7.0, which names no eras
 			site.doubts, site.outline.Lost = nil, &[]place.Region{} // it was put back, and given an earlier backup with the same files
 			site.mustRestore(partial)
 			marks = site.record.Losses

@@ -1,9 +1,13 @@
-# A rule reads the wait of a later rule's recording as an absence (open)
+# A rule read the wait of a later rule's recording as an absence
 
 **Found** by an independent test of the fixes to rules.
 
-**How it shows.** After an outage, an alert that stands before the recording that it reads fires or resolves falsely. A recording in that place is short for good.
+**How it showed.** After an outage, an alert that stood before the recording that it reads fired or resolved falsely. A recording in that place was short for good.
 
-**Cause.** By the code, a rule waits only for earlier rules and for other groups. No fix has been tried.
+**Cause.** A rule waited only for earlier rules and for other groups.
 
-**Test.** `TestKnownARuleWaitsForALaterRulesHeldRecording` is expected to fail.
+**Fix.** A rule, and each query of its templates, also waits for a later rule: while that waits for senders, and while it owes a slot that the query would see. For an instant selector that is the slot before. The bounds are those of the wait for earlier rules. A rule only ever waits for a later rule's *older* slots, so two that read each other cannot block each other.
+
+**Cost.** Such an alert now [shares its recording's delay](silent-series-delays-alerts.md). Such a recording has a gap for the length of the wait, since a rule that reads a later one is never made up.
+
+**Tests.** `TestARuleWaitsForALaterRulesHeldRecording` and `TestALabelsTemplateWaitsForALaterRulesHeldRecording`. `TestRulesThatReadEachOtherResumeAfterAnOutage` and `TestASourceThatIsAlwaysRefusedHoldsUpAnEarlierReaderForFiveMinutes` show that the waits end.

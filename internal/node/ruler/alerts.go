@@ -95,7 +95,7 @@ type expansion struct {
 	cost    int
 	// unable, if set, is the error of every query.
 	unable error
-	// awaits, if set, returns why a query would be short of what the group's earlier rules record.
+	// awaits, if set, returns why a query would be short of what the group's other rules record.
 	awaits func(ctx context.Context, text string) error
 	// err fails the rule. Any other mistake shows in the text, as in Prometheus.
 	err error
@@ -193,7 +193,7 @@ func (p *pass) evaluateAlerts(ctx context.Context, i int, samples promql.Vector)
 	return samples, err
 }
 
-// templateAwaits is awaits for the earlier rules that a query of a rule's template reads. The engine has taken its text.
+// templateAwaits is awaits for the rules that a query of a rule's template reads. The engine has taken its text.
 func (p *pass) templateAwaits(ctx context.Context, i int, text string) error {
 	if len(p.debts) == 0 && !slices.ContainsFunc(p.results[:i], func(r result) bool { return isRefusal(r.err) }) {
 		return nil
@@ -205,8 +205,8 @@ func (p *pass) templateAwaits(ctx context.Context, i int, text string) error {
 			return
 		}
 		selectors := selectorsOf(expr)
-		for j, earlier := range p.rules[:i] {
-			if reach, reads := m.reach(selectors, earlier.output); reads {
+		for j, other := range p.rules {
+			if reach, reads := m.reach(selectors, other.output); reads {
 				err = cmp.Or(err, p.awaits(i, j, reach))
 			}
 		}

@@ -191,7 +191,7 @@ func (p *pass) ask(ctx context.Context, i int) (promql.Vector, error) {
 		p.save()
 	}
 	err := p.interrupted(ctx)
-	for _, j := range r.reads {
+	for _, j := range slices.Concat(r.reads, r.readsAhead) {
 		err = cmp.Or(err, p.awaits(i, j, r.reach[j]))
 	}
 	if err != nil {
@@ -214,8 +214,13 @@ func (p *pass) awaits(i, j int, reach int64) error {
 	wait := func(cause *RefusedError, why string) error {
 		return &RefusedError{Err: fmt.Errorf("it reads the rule %.100q, %s", p.rules[j].name, why), Limit: cause != nil && cause.Limit, waits: true}
 	}
-	if cause := refusalOf(p.results[j].err); cause != nil || (p.results[j].inherited && p.owes(j, p.slot)) {
+	switch cause := refusalOf(p.results[j].err); {
+	case j == i:
+		return nil
+	case j < i && (cause != nil || (p.results[j].inherited && p.owes(j, p.slot))):
 		return wait(cause, "which could not be evaluated")
+	case j > i && p.rules[j].held && p.owes(j, p.slot-p.interval()):
+		return wait(nil, "which waits for senders")
 	}
 	// The gaps of a group that stays slow would never be filled, and Prometheus has them too.
 	slowFor := func(d time.Duration) bool {
@@ -224,10 +229,16 @@ func (p *pass) awaits(i, j int, reach int64) error {
 	if slowFor(maxBlocked) {
 		return nil
 	}
-	r := p.rules[i]
-	if p.lacks(j, p.slot, reach, r.recording != nil && !slowFor(slowSpell)) {
+	r, took := p.rules[i], p.rules[j].took
+	overrun := r.recording != nil && !slowFor(slowSpell)
+	if j < i {
+		took = min(took, p.results[j].took)
+	} else if reach == 0 {
+		reach, overrun = lastSlot, false
+	}
+	if p.lacks(j, p.slot, reach, overrun) {
 		p.results[i].lacked, r.blocked = true, cmp.Or(r.blocked, p.slot)
-		neverPays := 2*min(p.rules[j].took, p.results[j].took) >= p.stored.Every()
+		neverPays := 2*took >= p.stored.Every()
 		if r.alerting != nil && (neverPays || p.slot-r.blocked >= maxBlocked.Milliseconds()) {
 			return nil
 		}

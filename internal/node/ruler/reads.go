@@ -173,14 +173,16 @@ func (m matching) link(rules []*rule) {
 			return m.mayRead(s, output{metrics: alertMetrics}) || slices.ContainsFunc(rules, func(other *rule) bool { return m.mayRead(s, other.output) })
 		})
 		for j, other := range rules {
-			switch reach, reads := m.reach(r.selectors, other.output); {
+			reach, reads := m.reach(r.selectors, other.output)
+			switch {
 			case !reads:
 			case j >= i:
 				r.readsAhead = append(r.readsAhead, j)
 			default:
-				if r.reads = append(r.reads, j); reach > 0 {
-					r.reach[j] = reach
-				}
+				r.reads = append(r.reads, j)
+			}
+			if reach > 0 {
+				r.reach[j] = reach
 			}
 		}
 	}

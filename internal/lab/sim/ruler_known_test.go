@@ -32,16 +32,3 @@ func TestKnownAnAlertOnARecordingResumesAMinuteAfterAnOutageThatEndsASeries(t *t
 		})
 	})
 }
-
-func TestKnownAnAlertFiresThoughItsTemplateAsksForAHeldRecording(t *testing.T) {
-	bug.Fails(t, "template-keeps-alert-blind", "the alert still waits", func(t *testing.T) {
-		playQueried(t, func(q *queried) {
-			q.gauge("up", 1)
-			q.load(`{name: g, interval: 5s, rules: [{record: all, expr: sum(up)},
-				{alert: Gone, expr: 'absent_over_time(up[10s])', annotations: {all: '{{ query "all" | first | value }}'}}]}`)
-			q.silenceInAnOutage()
-			q.Sleep(time.Minute + takeover)
-			q.NotEmpty(q.notices, "the alert still waits")
-		})
-	})
-}

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	promrules "github.com/prometheus/prometheus/rules"
+
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 )
 
@@ -54,5 +56,33 @@ func TestSeriesWithNoSteadyPaceDoNotPassForASlowSenders(t *testing.T) {
 		q.down(10*time.Second, q.Hosts...)
 		q.Sleep(time.Minute)
 		q.oneAtEverySlot("events", 2*time.Second)
+	})
+}
+
+func TestAnAlertDoesNotWaitForAHeldRecordingThatOnlyItsAnnotationReads(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.gauge("up", 1)
+		const annotations = `{all: '{{ query "all" | first | value }}', plain: text}`
+		q.load(`{name: g, interval: 5s, rules: [{record: all, expr: sum(up) or vector(0)},
+			{alert: Gone, expr: 'absent_over_time(up[10s])', annotations: %[1]s}, {alert: Lasting, expr: vector(1), annotations: %[1]s},
+			{alert: InLabel, expr: 'absent_over_time(up[10s])', labels: {all: '{{ query "all" | first | value }}'}}]}`, annotations)
+		q.silenceInAnOutage()
+		q.Sleep(time.Minute + takeover)
+		q.Equal([]string{`{alertname="Gone"}`, `{alertname="Lasting"}`}, q.sentAs(promrules.StateFiring))
+		for _, sent := range q.notices {
+			q.Equal("text", sent.Annotations.Get("plain"))
+			if sent.Labels.Get("alertname") == "Gone" {
+				q.Contains(sent.Annotations.Get("all"), "waits for senders")
+			} else {
+				q.Equal("1", sent.Annotations.Get("all"))
+			}
+		}
+		q.Sleep(3 * time.Minute)
+		q.notices = nil
+		q.Sleep(90 * time.Second)
+		q.Contains(q.sentAs(promrules.StateFiring), `{alertname="Gone"}`)
+		for _, sent := range q.notices {
+			q.NotContains(sent.Annotations.Get("all"), "error")
+		}
 	})
 }

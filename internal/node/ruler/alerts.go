@@ -3,10 +3,12 @@ package ruler
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/url"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -26,6 +28,8 @@ const (
 	// alertBytes is the memory of an alert and its two series, beside their labels and its annotations.
 	alertBytes = 512
 )
+
+var errHeld = &RefusedError{Err: errors.New("after an outage, a recording that the template reads waits for senders"), waits: true}
 
 // alerting is an alerting rule. Its templates are expanded here, within bounds, and Prometheus's rule gets the
 // finished labels. That also lets it be given the alerts that another node has left.
@@ -85,6 +89,15 @@ func (a *alerting) all() (alerts []*rules.Alert) {
 	return alerts
 }
 
+// activeAnnotations returns those of the alerts that are pending or firing, by the hash of their labels.
+func (a *alerting) activeAnnotations() map[uint64]labels.Labels {
+	annotations := map[uint64]labels.Labels{}
+	for _, alert := range a.state.ActiveAlerts() {
+		annotations[alert.Labels.Hash()] = alert.Annotations
+	}
+	return annotations
+}
+
 func byLabels(a, b *rules.Alert) int { return labels.Compare(a.Labels, b.Labels) }
 
 // expansion is the expanding of one rule's templates at one time.
@@ -97,17 +110,24 @@ type expansion struct {
 	unable error
 	// awaits, if set, returns why a query would be short of what the group's other rules record.
 	awaits func(ctx context.Context, text string) error
+	// held has the queries for which it has returned errHeld, and incomplete says that one of the last annotations has asked such a query.
+	held       map[string]bool
+	incomplete bool
 	// err fails the rule. Any other mistake shows in the text, as in Prometheus.
 	err error
 }
 
 func (g *group) expansionAt(slot int64) *expansion {
-	return &expansion{group: g, at: time.UnixMilli(slot)}
+	return &expansion{group: g, at: time.UnixMilli(slot), held: map[string]bool{}}
 }
 
 func (e *expansion) query(ctx context.Context, text string, at time.Time) (promql.Vector, error) {
 	if samples, asked := e.answers[text]; asked || e.unable != nil {
 		return samples, e.unable
+	}
+	if e.held[text] {
+		e.err = errHeld
+		return nil, errHeld
 	}
 	if len(e.answers) == maxRuleQueries {
 		e.err = fmt.Errorf("the rule's templates are over the limit of %d queries for all its alerts", maxRuleQueries)
@@ -116,6 +136,7 @@ func (e *expansion) query(ctx context.Context, text string, at time.Time) (promq
 	samples, _, err := e.group.query(ctx, text, at)
 	if err == nil && e.awaits != nil {
 		err = e.awaits(ctx, text)
+		e.held[text] = errors.Is(err, errHeld)
 	}
 	if isRefusal(err) {
 		e.err = err // in a label, the error would resolve the alert and fire another
@@ -151,9 +172,15 @@ func (e *expansion) expand(ctx context.Context, fields []field, s promql.Sample,
 	}
 }
 
+// annotations expands an alert's. One that reads a held recording has the error as its text, since the alert must not wait for it.
 func (e *expansion) annotations(ctx context.Context, a *alerting, s promql.Sample) labels.Labels {
 	built := labels.NewScratchBuilder(len(a.annotations))
-	e.expand(ctx, a.annotations, s, built.Add)
+	e.incomplete = false
+	for k := 0; k < len(a.annotations) && e.err == nil; k++ {
+		if e.expand(ctx, a.annotations[k:k+1], s, built.Add); errors.Is(e.err, errHeld) {
+			e.err, e.incomplete = nil, true
+		}
+	}
 	return built.Labels()
 }
 
@@ -206,8 +233,12 @@ func (p *pass) templateAwaits(ctx context.Context, i int, text string) error {
 		}
 		selectors := selectorsOf(expr)
 		for j, other := range p.rules {
-			if reach, reads := m.reach(selectors, other.output); reads {
-				err = cmp.Or(err, p.awaits(i, j, reach))
+			if reach, reads := m.reach(selectors, other.output); !reads {
+				continue
+			} else if wait := p.awaits(i, j, reach); wait != nil && other.held {
+				err = errHeld
+			} else {
+				err = cmp.Or(err, wait)
 			}
 		}
 	})
@@ -230,7 +261,7 @@ func (e *expansion) label(ctx context.Context, a *alerting, samples promql.Vecto
 		}
 		defer turn.End()
 	}
-	builder := labels.NewBuilder(labels.EmptyLabels())
+	builder, active := labels.NewBuilder(labels.EmptyLabels()), sync.OnceValue(a.activeAnnotations)
 	for i, s := range samples {
 		turn.Yield(ctx)
 		builder.Reset(s.Metric)
@@ -240,6 +271,11 @@ func (e *expansion) label(ctx context.Context, a *alerting, samples promql.Vecto
 			return 0, rules.ErrDuplicateAlertLabelSet
 		}
 		notes := e.annotations(ctx, a, s)
+		if e.incomplete {
+			if last, found := active()[set.Hash()]; found {
+				notes = last
+			}
+		}
 		annotations[set.Hash()], samples[i].Metric = notes, set
 		if bytes += bytesOf(set, notes); e.err != nil || bytes > e.r.memory.most {
 			return 0, cmp.Or(e.err, errNoMemory)

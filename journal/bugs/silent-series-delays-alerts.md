@@ -14,4 +14,7 @@
 - Drafts took the series to end from a repeated answer, which late rows had changed.
 - The drafts of a rule that reads itself did not build on each other.
 
+**Why the first cannot be fixed.** Take the alert `seen == 0` on a recording, and two histories with the same outage. In one, the series has ended. In the other, its sender retries two minutes after the outage, with every row. For those two minutes the cluster has received the same requests in both.
+So whatever fires the alert sooner in the first fires it falsely in the second. Only the bound can be chosen, and a shorter one makes [short recordings](late-backlog-short-recordings.md) more common.
+
 **Tests.** `TestSeriesWithNoSteadyPaceDoNotPassForASlowSenders`. `TestKnownAnAlertOnARecordingResumesAMinuteAfterAnOutageThatEndsASeries` is expected to fail.

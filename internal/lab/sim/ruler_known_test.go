@@ -32,3 +32,22 @@ func TestKnownAnAlertOnARecordingResumesAMinuteAfterAnOutageThatEndsASeries(t *t
 		})
 	})
 }
+
+func TestKnownASeriesThatEndsInAGapHasOneMarker(t *testing.T) {
+	bug.Fails(t, "second-stale-marker", "a marker follows a marker", func(t *testing.T) {
+		playQueried(t, func(q *queried) {
+			set := q.gauge("up", 0)
+			q.load(`{name: g, interval: 2s, rules: [{record: down, expr: up == 0}]}`)
+			q.Sleep(takeover)
+			q.refuseQueries("up")
+			set(1)
+			ended := q.World.Now().UnixMilli()
+			q.Sleep(10 * time.Second)
+			q.onAnswer = nil
+			q.Sleep(10 * time.Second)
+			rows := q.rowsOf("down")
+			q.Zero(current(rows, ended+3000), "the series has not ended in time")
+			q.Len(rows[0].Floats, len(q.valuesOf("down"))+1, "a marker follows a marker")
+		})
+	})
+}

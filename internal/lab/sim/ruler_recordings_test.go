@@ -334,3 +334,29 @@ func TestARefusedRuleThatWasQuietIsMadeUpAfterATakeover(t *testing.T) {
 		}
 	})
 }
+
+func TestAKillBeforeAWriteCostsOnlyItsSlotAndOnlyIfTheAnswerHasChanged(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.deliverLate()
+		q.busyPods()
+		q.load(`{name: g, interval: 2s, rules: [{record: changed, expr: max(timestamp(load))}, {record: same, expr: count(load)}]}`)
+		q.Sleep(takeover)
+		var lost *sim.Host
+		var slot int64
+		q.onRecord = func(ctx context.Context, h *sim.Host, samples promql.Vector) error {
+			q.onRecord, lost, slot = nil, h, samples[0].T
+			sched.Sleep(ctx, h.Process, takeover)
+			return errStoryRefuses
+		}
+		for lost == nil {
+			q.Sleep(time.Second)
+		}
+		lost.Kill()
+		q.Sleep(takeover)
+		q.oneAtEverySlot("same", 2*time.Second)
+		values := q.valuesOf("changed")
+		q.Len(values, int(values[len(values)-1].T-values[0].T)/2000)
+		q.False(slices.ContainsFunc(values, func(v promql.FPoint) bool { return v.T == slot }))
+		q.InDelta(1, q.counted("iterations_given_up"), 0)
+	})
+}

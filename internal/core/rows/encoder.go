@@ -3,7 +3,6 @@ package rows
 import (
 	"encoding/binary"
 	"sync"
-	"unsafe"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
@@ -141,27 +140,34 @@ func (e *editor) append(buf []byte, s *Handle) []byte {
 // appendEdit writes how to turn from into to: the lengths of the prefix and
 // suffix to keep, and the bytes between them.
 func appendEdit(buf []byte, from, to string) []byte {
-	shorter := min(len(from), len(to))
-	prefix := 0
-	for prefix+8 <= shorter && wordAt(from, prefix) == wordAt(to, prefix) {
-		prefix += 8
-	}
-	for prefix < shorter && from[prefix] == to[prefix] {
-		prefix++
-	}
-	from, to, shorter = from[prefix:], to[prefix:], shorter-prefix
-	suffix := 0
-	for suffix+8 <= shorter && wordAt(from, len(from)-suffix-8) == wordAt(to, len(to)-suffix-8) {
-		suffix += 8
-	}
-	for suffix < shorter && from[len(from)-suffix-1] == to[len(to)-suffix-1] {
-		suffix++
-	}
+	prefix := sharedPrefix(from, to)
+	from, to = from[prefix:], to[prefix:]
+	suffix := sharedSuffix(from, to)
 	buf = binary.AppendUvarint(binary.AppendUvarint(buf, uint64(prefix)), uint64(suffix))
 	return fields.AppendSized(buf, to[:len(to)-suffix])
 }
 
-// wordAt returns eight bytes of a text. Comparing them as strings would take a call.
-func wordAt(text string, at int) uint64 {
-	return binary.LittleEndian.Uint64(unsafe.Slice(unsafe.StringData(text), len(text))[at : at+8])
+// Texts are compared longStep bytes at a time, then a quarter of that, and so on down to one.
+const longStep = 64
+
+// sharedPrefix returns the number of bytes with which both texts begin.
+func sharedPrefix(a, b string) (n int) {
+	shorter := min(len(a), len(b))
+	for step := longStep; step > 0; step /= 4 {
+		for n+step <= shorter && a[n:][:step] == b[n:][:step] {
+			n += step
+		}
+	}
+	return n
+}
+
+// sharedSuffix returns the number of bytes with which both texts end.
+func sharedSuffix(a, b string) (n int) {
+	shorter := min(len(a), len(b))
+	for step := longStep; step > 0; step /= 4 {
+		for n+step <= shorter && a[len(a)-n-step:][:step] == b[len(b)-n-step:][:step] {
+			n += step
+		}
+	}
+	return n
 }

@@ -117,7 +117,7 @@ func (h *Handle) LabelBytes() (n int) {
 	}
 	p := h.page()
 	for _, s := range h.symbols[:h.count] {
-		n += len(p.text(s))
+		n += int(p.starts[s] - p.starts[s+1])
 	}
 	return n
 }
@@ -200,8 +200,10 @@ func Prefetch(series []*Handle) {
 		}
 	}
 	for _, h := range firsts {
+		p := h.page()
+		all := p.asBytes()
 		for _, s := range h.symbols[:h.count] {
-			prefetch.String(h.page().text(s))
+			prefetch.Slice(all[p.starts[s+1]:p.starts[s]])
 		}
 	}
 }

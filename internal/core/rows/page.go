@@ -89,6 +89,8 @@ func (p *header) takeUsed() (n int) {
 	return n
 }
 
+func (p *page) asBytes() *[pageBytes]byte { return (*[pageBytes]byte)(unsafe.Pointer(p)) }
+
 func (p *page) text(s symbol) string {
 	start := p.starts[s+1]
 	return unsafe.String((*byte)(unsafe.Add(unsafe.Pointer(p), start)), p.starts[s]-start)
@@ -99,15 +101,12 @@ type spelling [maxPagedBytes + strideBytes]byte
 
 // spell joins the texts of some symbols in out, which must have strideBytes to spare.
 func (p *page) spell(symbols []symbol, out []byte) []byte {
-	type stride [strideBytes / 16][16]byte // the compiler would call memmove for more than 16
-	n := 0
+	all, n := p.asBytes(), 0
 	for _, s := range symbols {
 		from, end := int(p.starts[s+1]), int(p.starts[s])
 		for ; from < end; from, n = from+strideBytes, n+strideBytes {
-			text, to := (*stride)(unsafe.Add(unsafe.Pointer(p), from)), (*stride)(unsafe.Pointer((*[strideBytes]byte)(out[n:])))
-			to[0] = text[0]
-			to[1] = text[1]
-			to[2] = text[2]
+			stride := [strideBytes]byte(all[from:]) // for a direct copy, the compiler would call memmove
+			*(*[strideBytes]byte)(out[n:]) = stride
 		}
 		n -= from - end
 	}
@@ -171,7 +170,7 @@ func (w *pageWriter) symbolOf(text string, guess symbol) symbol {
 		slot := &w.byHash[i%uint64(len(w.byHash))]
 		if *slot == 0 {
 			start := int(w.starts[w.symbols]) - len(text)
-			copy((*[pageBytes]byte)(unsafe.Pointer(w.page))[start:], text)
+			copy(w.asBytes()[start:], text)
 			w.symbols++
 			w.starts[w.symbols], *slot = uint16(start), w.symbols
 		} else if w.text(*slot-1) != text {

@@ -12,14 +12,14 @@ import (
 const unreadEvery = 30 * time.Second
 
 // dropUnread gives up the files whose contents the store does not know, whenever no saved row is short of a copy.
-// That includes the rows whose loss has been accepted, which may be in those very files.
+// It keeps those that may have rows whose loss has been accepted.
 func (n *Node) dropUnread(ctx context.Context, log *slog.Logger) {
 	for sched.Sleep(ctx, n.rt, unreadEvery) {
 		if len(n.Store.Unread()) == 0 {
 			continue
 		}
-		if s := n.Admin.Status(ctx); s.Accounted() && s.Losses == 0 {
-			if err := n.Store.DropUnread(ctx); err != nil && ctx.Err() == nil {
+		if lost, accounted := n.Admin.LostTimes(ctx); accounted {
+			if err := n.Store.DropUnread(ctx, lost...); err != nil && ctx.Err() == nil {
 				log.Warn("could not give up the files that cannot be read", "error", err)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
@@ -73,12 +74,19 @@ func (s *Store) fileNamed(name string) *file {
 }
 
 // DropUnread tries once more to read the Unread files, and deletes those that it still cannot.
-// The caller has just seen three copies of every saved row in the cluster.
-func (s *Store) DropUnread(ctx context.Context) error {
+// The caller has just seen three copies of every saved row in the cluster, except at the times that are lost.
+// A file that may have rows of those times stays. Only a part's name says which day its rows are of.
+func (s *Store) DropUnread(ctx context.Context, lost ...extent.Period) error {
 	if !s.isRunning() {
 		return ErrClosed
 	}
-	return errors.Join(s.dropUnreadSegments(ctx), s.dropUnreadObjects(ctx))
+	if len(lost) == 0 {
+		return errors.Join(s.dropUnreadSegments(ctx), s.dropUnreadObjects(ctx, func(string) bool { return true }))
+	}
+	return s.dropUnreadObjects(ctx, func(name string) bool {
+		day, _, isPart := part.ParseName(name)
+		return isPart && !slices.ContainsFunc(lost, func(p extent.Period) bool { return p.MinTime <= day.End() && day.Start() <= p.MaxTime })
+	})
 }
 
 func (s *Store) dropUnreadSegments(ctx context.Context) error {
@@ -107,9 +115,9 @@ func (s *Store) dropUnreadSegments(ctx context.Context) error {
 	return s.edit(&pendingEdit{Edit: edit})
 }
 
-func (s *Store) dropUnreadObjects(ctx context.Context) error {
-	var none bool
-	if s.locked(func() { none = len(s.unreadObjects) == 0 }); none {
+func (s *Store) dropUnreadObjects(ctx context.Context, mayGo func(name string) bool) error {
+	var names []string
+	if s.locked(func() { names = slices.Sorted(maps.Keys(s.unreadObjects)) }); !slices.ContainsFunc(names, mayGo) {
 		return nil
 	}
 	if err := s.scrubbing.Acquire(ctx); err != nil {
@@ -123,7 +131,7 @@ func (s *Store) dropUnreadObjects(ctx context.Context) error {
 	s.locked(func() { unread = maps.Clone(s.unreadObjects) })
 	var errs []error
 	for _, name := range slices.Sorted(maps.Keys(unread)) {
-		if s.rt.Uptime() >= unread[name].since+s.cfg.KeepUnread {
+		if mayGo(name) && s.rt.Uptime() >= unread[name].since+s.cfg.KeepUnread {
 			errs = append(errs, s.dropUnreadObject(ctx, name))
 		}
 	}

@@ -367,3 +367,19 @@ func TestAStartWaitsOutAStalledRead(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUnreadPackStaysForALossOfAnyDay(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n, source, name := w.onePack()
+		n.kill()
+		n.disk.SpoilInode("bucket", name, syscall.EUCLEAN)
+		n.start()
+		w.sleep(time.Second)
+		n.heal(source)
+		require.NoError(t, n.Sweep(ctx, always))
+
+		w.sleep(store.DefaultKeepUnread)
+		require.NoError(t, n.DropUnread(ctx, extent.Period{MinTime: (today - 9).Start(), MaxTime: (today - 9).End()}))
+		require.Equal(t, []string{name}, n.Stats().Unread)
+	})
+}

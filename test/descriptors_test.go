@@ -9,15 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 )
 
 func TestANodeWorksWithMorePartsThanDescriptors(t *testing.T) {
-	known.MayFail(t, "flush-runs-out-of-descriptors", "flush on n", workWithMorePartsThanDescriptors)
-}
-
-func workWithMorePartsThanDescriptors(t *testing.T) {
 	const descriptors = 400
 	f := start(t, harness.Config{NodeFlags: []string{"--max-part-bytes=1024"}}, loadgen.Config{Series: 3000, Tenants: 30, Even: true})
 	f.write(10)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
-	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/dirlock"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
@@ -20,14 +19,14 @@ import (
 // reserveBytes is the least room that a node keeps for when its disk is full. The store adds what its index and log need.
 const reserveBytes = 4 << 20
 
-// openParts returns how many parts may stay open between reads, so that most descriptors are left for work.
+// openParts returns how many parts may be open, so that most descriptors are left for work.
 func openParts() int {
 	const share = 4
 	var limit unix.Rlimit
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
-		return store.DefaultOpenParts
+		return 0
 	}
-	return int(min(limit.Cur/share, store.DefaultOpenParts))
+	return int(limit.Cur / share)
 }
 
 // openStorage fills in cfg's directories and bucket. The caller has locked --dir.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -31,7 +32,6 @@ const (
 	DefaultKeepLogBytes        = 2 << 30
 	DefaultCacheBytes          = 128 << 20
 	DefaultCatalogClaims       = 512
-	DefaultOpenParts           = 512
 	DefaultWorkers             = 4
 )
 
@@ -74,7 +74,7 @@ type Config struct {
 	BlockBytes   int64
 	// CacheBytes bounds the blocks kept for queries.
 	CacheBytes int64
-	// OpenParts bounds the files that are kept open. Pinned ones stay open beyond it.
+	// OpenParts bounds the local files that are open. Only reads that are under way go beyond it. Zero sets no bound.
 	OpenParts int
 	// CatalogClaims is the number of claims beyond which a day's catalog is folded.
 	CatalogClaims int
@@ -106,7 +106,7 @@ func (c Config) withDefaults() Config {
 	c.BlockBytes = cmp.Or(c.BlockBytes, min(part.DefaultBlockBytes, c.MaxPartBytes/4+1))
 	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)
 	c.CatalogClaims = cmp.Or(c.CatalogClaims, DefaultCatalogClaims)
-	c.OpenParts = cmp.Or(c.OpenParts, DefaultOpenParts)
+	c.OpenParts = cmp.Or(c.OpenParts, math.MaxInt)
 	c.Workers = cmp.Or(c.Workers, DefaultWorkers)
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	if c.Table == nil {

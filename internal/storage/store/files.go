@@ -9,7 +9,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
-	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -50,10 +49,8 @@ type file struct {
 	// overdue counts the reads that RetryUnreadable has stopped waiting for, and that have not ended.
 	overdue int
 
-	// Store.readers.mu guards the rest.
-	object  bucket.Object   // nil unless it is open
-	objects []bucket.Object // that one, and any that earlier readers may still be using
-	used    uint64
+	// handle is nil unless it is open. Store.readers.mu guards it.
+	handle *handle
 }
 
 // fileKey is what a file's name says.
@@ -149,7 +146,7 @@ func (s *Store) unpinAll(parts []*Part) {
 			s.locked(func() { s.collect(f) })
 		}
 	}
-	if len(parts) > 0 && s.readers.count.Load() > int64(s.cfg.OpenParts) {
+	if len(parts) > 0 && s.readers.count.Load() > int64(s.idleParts()) {
 		s.wakeJanitor.Notify()
 	}
 }
@@ -197,7 +194,7 @@ type access func(io.ReaderAt) io.ReaderAt
 func asUsual(file io.ReaderAt) io.ReaderAt { return file }
 
 // readerOf returns an object for the work of ctx to read, through the page cache if it has one.
-func (s *Store) readerOf(ctx context.Context, object bucket.Object, how access) io.ReaderAt {
+func (s *Store) readerOf(ctx context.Context, object io.ReaderAt, how access) io.ReaderAt {
 	paced := pace.ReaderAt(ctx, s.cfg.Budget.Watch(ctx, how(object)))
 	if local, ok := object.(disk.Evicter); ok {
 		return part.CachedFile{ReaderAt: paced, Evict: local.Evict}

@@ -69,7 +69,7 @@ func (s *Store) deleteGarbage(ctx context.Context) (next time.Duration) {
 	}
 	s.mu.Unlock()
 
-	s.closeReaders(s.cfg.OpenParts)
+	s.closeReaders(s.idleParts())
 	groups := byPack(due)
 	if err := sched.Each(s.rt, len(groups), deletesAtOnce, func(i int) error { return s.deleteFiles(ctx, groups[i]) }); err != nil {
 		return sooner(next, retryInterval)

@@ -29,7 +29,14 @@ Every byte of the site is then what it would be had the write never been sent, a
 
 The last needs four faults at once, two of them an operator's restores, so it stays. `TestKnownTwoRollbacksToATimeWhenControlWasDownAreNoticed` shows it.
 
-## What was left out
+## What is merely unfixed
+
+That argument holds only if no other machine could hear of the write. It does not cover these two cases, which have no test of their own:
+
+- A third machine was up, but the disks go back by only the last one to three seconds, whose counts it had yet to store.
+- A partner has stored the count, but does not answer before the start ends its wait. The evidence exists, and is not used.
+
+Each has a possible fix, which was left out:
 
 | Option | Why not |
 |---|---|

@@ -18,5 +18,5 @@ which backup was used each time, the pauses (0.5 s to a minute), and restarts be
 - **Cause,** from the doubts' texts and the code: a rebuild marks a node that it does not hear, or whose start it cannot place before the copy came back (`testimonies.unchecked`). Two marks on a shard are a doubt. The two runs were not traced step by step.
 - **Not fixed:** those marks are what notices an old disk that an old control has admitted, so a wrong exception gives short answers. None was tried.
 - **What no design can avoid:** while two members are silent, a restored control sees the same whether they have run on, or were put back and admitted by an old copy of its data. It cannot clear them during that silence.
-- **What is merely unfixed:** the doubt stays once they answer. A process that has run since before the copy was taken is evidence that tells the two histories apart, so nothing shows that this needs an operator.
+- **What is merely unfixed:** the doubt stays once they answer. A process that has run since before the copy was taken may tell the two histories apart, so nothing shows that this needs an operator.
 - **Test:** `TestKnownNodesThatNeverRestartedAreNotInDoubt` is expected to fail. A change to the code can redraw its schedule, so it may pass.

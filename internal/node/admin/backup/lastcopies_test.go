@@ -294,3 +294,17 @@ func TestAnUnsoundFileOfTheNewestBackupStandsForNoHiddenDay(t *testing.T) {
 		s.ErrorContains(s.expireToOne(), "only hidden")
 	})
 }
+
+func TestARestoreNamesTheHiddenDaysThatItLeavesOut(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.newCluster(threeDays...)
+		source.mustBackUp()
+		source.outline.Horizon += 2
+		id := source.mustBackUp()
+		source.outline.PurgeLine++
+		report, err := source.restore(id, "")
+		s.NoError(err)
+		s.Equal(threeDays[1:2], report.Expired)
+		s.Equal(threeDays[2:], source.rows["acme"])
+	})
+}

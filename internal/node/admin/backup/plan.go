@@ -152,7 +152,8 @@ func (r *restoration) plan(ctx context.Context) (days []dayPlan) {
 			continue
 		}
 		// Of a day that was hidden the backup may have only some rows. They can still fill a hole, once their own cluster shows the day again.
-		wanted := d.day >= r.manifest.Horizon || (r.sameCluster() && d.day >= r.target.Horizon)
+		covered := d.day >= r.manifest.Horizon
+		wanted := covered || (r.sameCluster() && d.day >= min(r.target.PurgeLine, r.target.Horizon))
 		if d.files = d.sel.among(files); len(d.files) == 0 || !wanted {
 			continue
 		}
@@ -160,7 +161,9 @@ func (r *restoration) plan(ctx context.Context) (days []dayPlan) {
 		from, shown := d.sel.from(tenant), cutOf(r.target.Cuts, tenant)
 		if d.day < r.target.Horizon {
 			if r.hasRows(ctx, d, from, d.sel.maxTime) {
-				r.report.Expired, r.leftOut = append(r.report.Expired, d.day), append(r.leftOut, d)
+				if r.report.Expired = append(r.report.Expired, d.day); covered {
+					r.leftOut = append(r.leftOut, d)
+				}
 			}
 			continue
 		}

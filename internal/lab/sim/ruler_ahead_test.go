@@ -1,10 +1,15 @@
 package sim_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/promql"
 	promrules "github.com/prometheus/prometheus/rules"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler"
 )
 
 func TestARuleWaitsForALaterRulesHeldRecording(t *testing.T) {
@@ -85,4 +90,35 @@ func TestALabelsTemplateWaitsForALaterRulesHeldRecording(t *testing.T) {
 		q.Equal([]string{`{alertname="Always", rows="1"}`}, q.sentAs(promrules.StateFiring))
 		q.Empty(q.sentAs(promrules.StateInactive))
 	})
+}
+
+func TestRulesThatReadEachOtherWaitAtMostFiveMinutesForASlotThatIsNeverMadeUp(t *testing.T) {
+	for name, befall := range map[string]func(*queried){
+		"since it stays refused": func(q *queried) {
+			var refused int64
+			q.onRecord = func(_ context.Context, _ *sim.Host, samples promql.Vector) error {
+				if samples[0].Metric.Get("__name__") == "second" && (refused == 0 || refused == samples[0].T) {
+					refused = samples[0].T
+					return &ruler.RefusedError{Err: errStoryRefuses, Limit: true}
+				}
+				return nil
+			}
+		},
+		"since the rule is too slow": func(q *queried) {
+			q.refuseQueries("max")
+			q.Sleep(10 * time.Second)
+			q.slowQueries("max", 25*time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playQueried(t, func(q *queried) {
+				q.load(`{name: g, interval: 10s, rules: [{record: first, expr: '(second + 1) or on () vector(0)'}, {record: second, expr: max(first)}]}`)
+				q.Sleep(takeover)
+				befall(q)
+				q.Sleep(7 * time.Minute)
+				values := q.valuesOf("second")
+				q.WithinDuration(q.World.Now(), time.UnixMilli(values[len(values)-1].T), time.Minute)
+			})
+		})
+	}
 }

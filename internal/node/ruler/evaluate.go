@@ -239,12 +239,20 @@ func (p *pass) awaits(i, j int, reach int64) error {
 	if p.lacks(j, p.slot, reach, overrun) {
 		p.results[i].lacked, r.blocked = true, cmp.Or(r.blocked, p.slot)
 		neverPays := 2*took >= p.stored.Every()
-		if r.alerting != nil && (neverPays || p.slot-r.blocked >= maxBlocked.Milliseconds()) {
+		if r.alerting != nil && (neverPays || r.isBlockedTooLong(p.slot)) {
+			return nil
+		}
+		// A later rule that reads this one would wait with it, and so pass the wait on from slot to slot.
+		if j > i && r.isBlockedTooLong(p.slot) && p.dependsOn(j, i) {
 			return nil
 		}
 		return wait(p.rules[j].lastRefusal, "whose missed recordings have yet to be made up")
 	}
 	return nil
+}
+
+func (r *rule) isBlockedTooLong(slot int64) bool {
+	return r.blocked != 0 && slot-r.blocked >= maxBlocked.Milliseconds()
 }
 
 func (p *pass) record(ctx context.Context, r *rule, samples promql.Vector) (promql.Vector, error) {

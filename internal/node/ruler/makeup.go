@@ -247,9 +247,7 @@ func (m *payment) valuesOf(ctx context.Context, p *pass, d *debt, i int) (promql
 
 // holdsUp reports whether a recording rule has waited for maxBlocked to look back on another's missed slots, or on what is made from them.
 func (m *payment) holdsUp(i int) bool {
-	heldUp := func(r *rule) bool {
-		return r.recording != nil && r.blocked != 0 && m.done-r.blocked >= maxBlocked.Milliseconds()
-	}
+	heldUp := func(r *rule) bool { return r.recording != nil && r.isBlockedTooLong(m.done) }
 	readers := []int{i}
 	for j, r := range m.rules {
 		if !slices.ContainsFunc(r.reads, func(read int) bool { return slices.Contains(readers, read) }) {

@@ -187,3 +187,17 @@ func (m matching) link(rules []*rule) {
 		}
 	}
 }
+
+// dependsOn reports whether one rule may read another's series, or what is made from them.
+func (g *group) dependsOn(reader, source int) bool {
+	seen := make([]bool, len(g.rules))
+	var leads func(int) bool
+	leads = func(i int) bool {
+		if i == source || seen[i] {
+			return i == source
+		}
+		seen[i] = true
+		return slices.ContainsFunc(g.rules[i].reads, leads) || slices.ContainsFunc(g.rules[i].readsAhead, leads)
+	}
+	return leads(reader)
+}

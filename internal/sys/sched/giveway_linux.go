@@ -32,15 +32,19 @@ const (
 type turn struct {
 	ends  int64
 	tasks [3]metrics.Sample
-	event *os.File
+	event *os.File // opened at the first wait
 }
+
+// latestEnd is the end of the slice that began last. A new turn goes on with that slice, since the pool
+// may drop a turn at any time: under the race detector, it does so at every fourth call.
+var latestEnd atomic.Int64
 
 var turns = sync.Pool{New: func() any {
 	return &turn{
+		ends: latestEnd.Load(),
 		tasks: [3]metrics.Sample{
 			{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/not-in-go:goroutines"},
 		},
-		event: pollable(unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)),
 	}
 }}
 
@@ -66,6 +70,7 @@ func (goRuntime) GiveWay(patience time.Duration) {
 		line.length.Add(-1)
 	}
 	t.ends = nanotime() + int64(slice)
+	latestEnd.Store(t.ends)
 }
 
 func scale[N ~int64](d time.Duration, times, per N) time.Duration {
@@ -112,6 +117,9 @@ var line = struct {
 
 // awaitIdle returns once no other task waits for a processor, or at the deadline.
 func (t *turn) awaitIdle(deadline time.Time, processors int64) {
+	if t.event == nil {
+		t.event = pollable(unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC))
+	}
 	idleAfter := func(file *os.File, set func(fd int) error) bool {
 		if setAndWait(file, set, deadline) != nil {
 			return true

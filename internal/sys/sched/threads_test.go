@@ -26,3 +26,18 @@ func TestGivingWayOnABusyMachineStartsFewThreads(t *testing.T) {
 	work.Wait()
 	require.Less(t, threads.Count()-before, tasks/8)
 }
+
+// On a busy machine each yield gives the core to another process. The race detector makes pools lose what is put in them.
+func TestATaskYieldsItsCoreAtMostOnceInASlice(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	defer func(usual func()) { schedYield = usual }(schedYield)
+	var yields int
+	schedYield = func() { yields++ }
+	runtime.GC() // two collections empty the pool of other tests' turns
+	runtime.GC()
+	began := time.Now()
+	for range 10_000 {
+		Real.GiveWay(Slice)
+	}
+	require.LessOrEqual(t, yields, int(time.Since(began)/Slice)+1)
+}

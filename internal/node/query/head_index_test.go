@@ -96,3 +96,20 @@ func TestTheIndexOfAHeadKeepsToItsMemory(t *testing.T) {
 		require.Zero(t, s.metric(s.a, "index_bytes"))
 	})
 }
+
+func TestASmallNodeIndexesABacklogOfSeriesInSeveralPasses(t *testing.T) {
+	const pods = 40_000
+	tell(t, querytest.Options{IndexBytes: 4 << 20}, func(s *story) {
+		s.Write(internedScrape(s.a.Table, 0, pods, noon))
+		var before float64
+		for range 2 {
+			s.a.Follow()
+			after := float64(s.metric(s.a, "index_bytes"))
+			require.Greater(t, after, before)
+			before = after
+			for _, pod := range []int{0, 1<<15 - 1, 1 << 15, pods - 1} {
+				require.Len(t, s.whole(s.a, onePod(fmt.Sprint(pod))), 1)
+			}
+		}
+	})
+}

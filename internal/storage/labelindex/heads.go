@@ -101,7 +101,7 @@ func (b *Builder) RunHeads(ctx context.Context) {
 	}
 }
 
-// Follow brings the index of each head up to date, but for a few series. Calls must not overlap.
+// Follow brings the index of each head up to date, but for a few series or a small node's backlog. Calls must not overlap.
 func (b *Builder) Follow(ctx context.Context) {
 	x, paced := b.cfg.Index, b.cfg.Budget.For(ctx, pace.Blocking)
 	b.listHeads(paced)
@@ -236,9 +236,13 @@ func (f *followed) hasLostAFile() bool {
 	return slices.ContainsFunc(f.bases, func(s base) bool { return s.discarded.Load() })
 }
 
-// advance indexes the series that have come since the last call.
+// advance indexes the series that have come since the last call. With little memory it takes at most backlogSeries,
+// since it keeps alive any head that is flushed meanwhile, and in a flood the next head needs that room.
 func (b *Builder) advance(ctx context.Context, f *followed) error {
 	next := int(f.SeriesCount())
+	if b.drafts == 1 {
+		next = min(next, f.cursor+backlogSeries)
+	}
 	series := f.Arrivals(f.cursor, next)
 	places := make([]int16, len(series))
 	for first := 0; first < len(series); first += stepSeries {

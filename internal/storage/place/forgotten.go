@@ -73,7 +73,7 @@ func (d *Draft) FindIfAhead(ctx context.Context, lacksAny func([]File) (bool, er
 	if d.last.ID == "" || !d.last.MayBeAhead(d.manifest.Tenure) {
 		return nil
 	}
-	others, _, err := d.place.Beyond(ctx, d.last)
+	others, _, err := d.place.Beyond(ctx, d.last.WithHiddenDays())
 	if err != nil {
 		return err
 	}

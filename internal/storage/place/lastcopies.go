@@ -202,8 +202,8 @@ func (p Place) lastWithHidden(ctx context.Context, l *listing, m *Manifest, firs
 	return -1
 }
 
-// withHiddenDays returns the backup as one that has the days which are only hidden too, in a gap. Nothing says that the cluster has their rows.
-func (m Manifest) withHiddenDays() *Manifest {
+// WithHiddenDays returns the backup as one that has the days which are only hidden too, in a gap. Nothing says that the cluster has their rows.
+func (m Manifest) WithHiddenDays() *Manifest {
 	if m.PurgeLine != nil && *m.PurgeLine < m.Horizon {
 		m.Gaps = append(slices.Clip(m.Gaps), Gap{Keys: extent.All, MinTime: m.PurgeLine.Start(), MaxTime: m.Horizon.Start() - 1})
 		m.Horizon = *m.PurgeLine
@@ -223,7 +223,7 @@ func (p Place) lessLastCopies(ctx context.Context, l *listing, names []string) (
 		m, err = p.manifest(ctx, l, id)
 	}
 	if err == nil {
-		m = m.withHiddenDays()
+		m = m.WithHiddenDays()
 		m.Gaps = slices.Concat(m.Gaps, m.strandedGaps())
 	}
 	switch {

@@ -24,7 +24,7 @@ func (p Place) hasUnrestoredRows(ctx context.Context, l *listing, h History, new
 			"to give those up, delete it", old.Untold[i]), nil
 	}
 	// If the history's newest manifest is damaged, its files still tell.
-	others, _, err := p.Beyond(ctx, newest)
+	others, _, err := p.Beyond(ctx, newest.WithHiddenDays())
 	i := slices.IndexFunc(others, func(m *Manifest) bool { return m.ID.History() == h })
 	if err != nil || i < 0 {
 		return "", err

@@ -95,14 +95,15 @@ func (r *restoration) unrecorded(gap place.Gap, mark quorum.Loss) extent.Ranges 
 	return gap.Unrecorded(keys, extent.Period{MinTime: max(gap.MinTime, mark.MinTime), MaxTime: min(gap.MaxTime, mark.MaxTime)}, *r.target.Lost)
 }
 
-// isBehind reports whether a cluster does not know of some files' writes, on the days that it shows. A shard that nobody vouches for counts too, since nothing shows it once the rows are given.
+// isBehind reports whether a cluster does not know of some files' writes, on the days that it has not purged. A shard that nobody vouches for counts too, since nothing shows it once the rows are given.
 func isBehind(ctx context.Context, rt sched.Runtime, c Cluster, outline *Outline, files []place.File) (bool, error) {
 	var behind atomic.Bool
 	var failure sched.FirstError
-	writes := place.Held(slices.DeleteFunc(slices.Clone(files), func(f place.File) bool { return f.Day < outline.Horizon }))
+	first := min(outline.PurgeLine, outline.Horizon)
+	writes := place.Held(slices.DeleteFunc(slices.Clone(files), func(f place.File) bool { return f.Day < first }))
 	err := failure.Each(rt, len(outline.Shards), slicesAtOnce, func(i int) error {
 		keys := outline.Shards[i]
-		needs, err := insist(ctx, rt, c.Survey, &Holdings{Keys: keys, Horizon: outline.Horizon})
+		needs, err := insist(ctx, rt, c.Survey, &Holdings{Keys: keys, Horizon: first})
 		if err == nil && len(writes.Clip(keys).Subtract(writesOf(needs.Cells))) > 0 {
 			behind.Store(true)
 		}

@@ -104,12 +104,19 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 
 // markLeftOut notes the days that the cluster hides, since a longer retention would show them without their rows.
 func (r *restoration) markLeftOut(ctx context.Context, m *marker) error {
-	marks := make([][]quorum.Loss, len(r.leftOut))
+	marks, hidden := make([][]quorum.Loss, len(r.leftOut)), *m
+	if r.sameCluster() { // it may have files of days that were hidden when the backup was made
+		hidden.minTime = max(r.req.MinTime, r.target.PurgeLine.Start())
+	}
 	err := r.failure.Each(r.rt, len(marks), slicesAtOnce, func(i int) error {
 		d := r.leftOut[i]
 		keys, err := r.lackingKeys(ctx, d.day, place.ExtentOf(d.files))
 		why := fmt.Sprintf("the restore of backup %s left them out, since the retention was shorter; run it again", r.manifest.ID)
-		marks[i] = m.mark(quorum.Unrestored{Keys: keys}, d.day.Start(), d.day.End(), why)
+		u := quorum.Unrestored{Keys: keys}
+		if r.sameCluster() { // so any backup that gives them lifts the mark
+			u.Writes = place.ExtentOf(d.files).ClipTo(keys)
+		}
+		marks[i] = hidden.mark(u, d.day.Start(), d.day.End(), why)
 		return err
 	})
 	m.lacking = append(m.lacking, slices.Concat(marks...)...)

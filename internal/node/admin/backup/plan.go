@@ -152,8 +152,7 @@ func (r *restoration) plan(ctx context.Context) (days []dayPlan) {
 			continue
 		}
 		// Of a day that was hidden the backup may have only some rows. They can still fill a hole, once their own cluster shows the day again.
-		covered := d.day >= r.manifest.Horizon
-		wanted := covered || (r.sameCluster() && d.day >= min(r.target.PurgeLine, r.target.Horizon))
+		wanted := d.day >= r.manifest.Horizon || (r.sameCluster() && d.day >= min(r.target.PurgeLine, r.target.Horizon))
 		if d.files = d.sel.among(files); len(d.files) == 0 || !wanted {
 			continue
 		}
@@ -161,9 +160,7 @@ func (r *restoration) plan(ctx context.Context) (days []dayPlan) {
 		from, shown := d.sel.from(tenant), cutOf(r.target.Cuts, tenant)
 		if d.day < r.target.Horizon {
 			if r.hasRows(ctx, d, from, d.sel.maxTime) {
-				if r.report.Expired = append(r.report.Expired, d.day); covered {
-					r.leftOut = append(r.leftOut, d)
-				}
+				r.report.Expired, r.leftOut = append(r.report.Expired, d.day), append(r.leftOut, d)
 			}
 			continue
 		}
@@ -188,7 +185,11 @@ func (r *restoration) plan(ctx context.Context) (days []dayPlan) {
 
 // span adds to the newest backup the writes that only the place's other histories have.
 func (r *restoration) span(ctx context.Context) error {
-	others, damage, err := r.from.Beyond(ctx, r.manifest)
+	newest := r.manifest
+	if r.sameCluster() {
+		newest = newest.WithHiddenDays()
+	}
+	others, damage, err := r.from.Beyond(ctx, newest)
 	for _, fault := range damage {
 		r.noteDamage(fault)
 	}

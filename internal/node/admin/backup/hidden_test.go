@@ -1,0 +1,52 @@
+package backup_test
+
+import (
+	"testing"
+)
+
+func TestASupersededHistoryStaysForTheRowsOfAHiddenDay(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newCluster(threeDays...)
+		site.purge("acme", (firstDay + 2).Start())
+		site.mustBackUp()
+		site.putBack()
+		site.saved, site.outline.Horizon = threeDays[1:], firstDay+1
+		site.mustBackUp()
+		s.ErrorContains(s.expireSuperseded(), "the only copy")
+
+		site.showMarks()
+		site.mustRestore("")
+		s.Equal(threeDays[:1], site.marked("other"))
+
+		site.outline.PurgeLine++
+		site.mustBackUp()
+		s.NoError(s.expireSuperseded())
+	})
+}
+
+func TestASiteThatWasPutBackIsMarkedOnAHiddenDay(t *testing.T) {
+	for backups := range 3 {
+		for _, putBack := range []bool{true, false} {
+			play(t, func(s *scene) {
+				site := s.newCluster(threeDays...)
+				site.outline.Tenure = 1
+				site.mustBackUp()
+				if site.outline.Tenure, site.outline.Horizon = 2, firstDay+1; putBack {
+					site.saved = threeDays[1:]
+				}
+				for range backups {
+					site.mustBackUp()
+				}
+				site.showMarks()
+				site.mustRestore("")
+				s.Equal(putBack, len(site.marked("acme")) == 1)
+
+				site.outline.Horizon = firstDay
+				site.showMarks()
+				site.mustRestore("")
+				s.Equal(threeDays, site.rows["acme"])
+				s.Empty(site.record.Losses)
+			})
+		}
+	}
+}

@@ -1,0 +1,8 @@
+# A restore into a rolled-back site left a hidden day unmarked
+
+- **Found by** an independent test of the operator's tools. Release 0.7.0 is short too.
+- **How it showed.** The rollback took rows of a day that was then hidden. After a restore, and under a longer retention, an export gave 20 of 5,020 rows as whole.
+- **Cause.** A day that was hidden when the backup was made got no mark. And a site that lacked writes of hidden days alone did not count as behind.
+- **Fix.** Both now go by the purge line. Such a mark names its writes, so any restore that gives them lifts it.
+- **Cost.** The survey that tells whether a site is behind covers the hidden days too.
+- **Test.** `TestASiteThatWasPutBackIsMarkedOnAHiddenDay`.

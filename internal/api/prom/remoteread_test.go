@@ -142,3 +142,28 @@ func TestARemoteReadHoldsLittleWhileMemoryIsShort(t *testing.T) {
 	require.Equal(t, want, got)
 	require.Less(t, most-sendBytes, int64(512<<10), "a usual batch aims at 1 MiB")
 }
+
+func TestARemoteReadOfSamplesKeepsTheSignOfZero(t *testing.T) {
+	minusZero := math.Copysign(0, -1)
+	f := newFixture(t, querytest.Options{}, engine.Config{})
+	f.Write(minutely(labels.FromStrings("__name__", "m", "job", "api"), minusZero, 0, -1))
+	raw, err := (&prompb.ReadRequest{Queries: []*prompb.Query{{EndTimestampMs: 1e9, Matchers: []*prompb.LabelMatcher{{Name: "job", Value: "api"}}}}}).Marshal()
+	require.NoError(t, err)
+	status, body := f.read(http.Post(f.url+"read", "", bytes.NewReader(snappy.Encode(nil, raw))))
+	require.Equal(t, http.StatusOK, status)
+	raw, err = snappy.Decode(nil, []byte(body))
+	require.NoError(t, err)
+	var answer prompb.ReadResponse
+	require.NoError(t, answer.Unmarshal(raw))
+	var got []float64
+	for _, s := range answer.Results[0].Timeseries[0].Samples {
+		got = append(got, s.Value)
+	}
+	require.Equal(t, "[-0 0 -1]", fmt.Sprint(got))
+
+	raw, err = new(withSigns(prompb.Histogram{Sum: minusZero, ZeroThreshold: minusZero})).Marshal()
+	require.NoError(t, err)
+	var h prompb.Histogram
+	require.NoError(t, h.Unmarshal(raw))
+	require.Equal(t, "-0 -0", fmt.Sprint(h.Sum, h.ZeroThreshold))
+}

@@ -12,4 +12,8 @@ The first 21 rounds, on three cores under the race detector, in one run each:
 | | Before | With the fix |
 |---|---|---|
 | Alone, where runs differ by as much | 20 s | 16 s |
-| Beside three busy processes | 47 s | 36 s |
+| Beside the heal scenarios, as in the gate | 31 s | 28 s |
+| Beside three processes that only compute | 47 s | 36 s |
+
+This is only part of the cause. In the failed run every scenario took about twice its usual time, and the rest of the profile is flat: SeaweedFS has a quarter of it.
+With no `sched_yield` at all, the last row took 25 s, and the one before it gained nothing. So a host that is slow enough can still fail the test.

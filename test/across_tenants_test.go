@@ -74,3 +74,24 @@ func TestExperimentalPromQLNeedsItsFlag(t *testing.T) {
 		f.expect("acme", f.Nodes[0], path, "", http.StatusOK, phrase)
 	}
 }
+
+// Such labels are stored by importing an export of several tenants.
+func TestAQueryAcrossTenantsKeepsStoredTenantLabelsApart(t *testing.T) {
+	f := start(t, harness.Config{}, loadgen.Config{Series: 60})
+	for labels, value := range map[string]int{
+		`"original___tenant_id__":"r"`:                     1,
+		`"__tenant_id__":"r"`:                              20,
+		`"__tenant_id__":"r","original___tenant_id__":"s"`: 300,
+	} {
+		f.expect("a", f.Nodes[0], "/api/v1/import", line(`"__name__":"m",`+labels, value), http.StatusNoContent)
+	}
+	get := func(call, text, phrase string) {
+		t.Helper()
+		f.expect("a|b", f.Nodes[1], "/api/v1/"+call+url.QueryEscape(text), "", http.StatusOK, phrase)
+	}
+	get("query?query=", `sum(-m)`, `"-321"]`)
+	get("query?query=", `sum(m{original___tenant_id__="r"})`, `"320"]`)
+	get("series?match[]=", `{original_original___tenant_id__="r"}`, `[{"__name__":"m","__tenant_id__":"a","original_original___tenant_id__":"r"}]`)
+	get("labels", "", `["__name__","__tenant_id__","original___tenant_id__","original_original___tenant_id__"]`)
+	get("label/original_original___tenant_id__/values", "", `["r","s"]`)
+}

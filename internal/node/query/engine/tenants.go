@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// TenantLabel names each series' tenant in a call across several. A series' own label of that name becomes originalTenantLabel.
-	TenantLabel         = "__tenant_id__"
-	originalTenantLabel = "original_" + TenantLabel
+	// TenantLabel names each series' tenant in a call across several.
+	TenantLabel = "__tenant_id__"
+	// originalPrefix is put before a series' own label of that name, and again before one that has it already.
+	originalPrefix = "original_"
 
 	// severalTenants has the one fair share of all calls across tenants, or each new list of names would get another.
 	severalTenants = "[several]"
@@ -113,24 +114,40 @@ func (v View) Selectors(selectors [][]*labels.Matcher) (stored [][]*labels.Match
 	return stored
 }
 
+// isRenamed reports whether a name is TenantLabel after any number of originalPrefix.
+func isRenamed(name string) bool {
+	for strings.HasPrefix(name, originalPrefix) {
+		name = name[len(originalPrefix):]
+	}
+	return name == TenantLabel
+}
+
+// shownName is the inverse of StoredName, for a call with several tenants.
+func shownName(stored string) string {
+	if isRenamed(stored) {
+		return originalPrefix + stored
+	}
+	return stored
+}
+
 // StoredName returns the name under which a label of the call's is stored. It is "" for the one that the view adds.
 func (v View) StoredName(name string) string {
 	switch {
 	case v.read != nil && name == TenantLabel:
 		return ""
-	case v.read != nil && name == originalTenantLabel:
-		return TenantLabel
+	case v.read != nil && isRenamed(name):
+		return name[len(originalPrefix):]
 	}
 	return name
 }
 
 // Names returns the label names of some series as the call sees them. It may change the list.
 func (v View) Names(stored []string) []string {
-	switch {
-	case v.read == nil || len(stored) == 0:
+	if v.read == nil || len(stored) == 0 {
 		return stored
-	case slices.Contains(stored, TenantLabel):
-		return append(stored, originalTenantLabel)
+	}
+	for i, name := range stored {
+		stored[i] = shownName(name)
 	}
 	return append(stored, TenantLabel)
 }
@@ -140,9 +157,10 @@ func (v View) Label(stored string) string {
 	if v.read == nil {
 		return stored
 	}
-	b := labels.NewBuilder(rows.DecodeLabels(stored))
-	if own := b.Get(TenantLabel); own != "" {
-		b.Set(originalTenantLabel, own)
-	}
-	return rows.EncodeLabels(b.Set(TenantLabel, v.Tenant).Labels())
+	own := rows.DecodeLabels(stored)
+	b := labels.NewScratchBuilder(own.Len() + 1)
+	own.Range(func(l labels.Label) { b.Add(shownName(l.Name), l.Value) })
+	b.Add(TenantLabel, v.Tenant)
+	b.Sort()
+	return rows.EncodeLabels(b.Labels())
 }

@@ -86,6 +86,8 @@ type Outline struct {
 	Lost *[]place.Region `cbor:",omitempty"`
 	// Restoring says that a restore of one of its own backups has marked rows, and has not ended.
 	Restoring bool `cbor:",omitempty"`
+	// Awaits is the latest such backup, as the marks name it, if that is known.
+	Awaits string `cbor:",omitempty"`
 	// Shards tile all keys.
 	Shards []extent.Range
 	// URLs are those at which clients reach the nodes.

@@ -1,3 +1,5 @@
 package backup
 
 var LostIn = lostIn
+
+var AwaitedIn = awaitedIn

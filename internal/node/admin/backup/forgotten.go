@@ -40,6 +40,18 @@ func lostIn(table quorum.Table, own quorum.ClusterID) (_ *[]place.Region, restor
 	return &regions, restoring
 }
 
+// awaitedIn returns the latest of a cluster's own backups whose rows are still to come, as their marks name it.
+func awaitedIn(table quorum.Table, own quorum.ClusterID) (latest string) {
+	for _, rec := range table {
+		for _, loss := range rec.Losses {
+			if u := loss.Unrestored; loss.IsMark() && u.Pending && u.Restore.Source == own {
+				latest = max(latest, u.Restore.Backup)
+			}
+		}
+	}
+	return latest
+}
+
 // erasOf returns those that led to a table.
 func erasOf(tenure control.Tenure, table quorum.Table) place.Eras {
 	eras := place.Eras{{ID: tenure.Era}}
@@ -116,10 +128,12 @@ func isOwnMark(l place.Region) bool { return l.Backup != "" }
 
 // findIfBehind notes whether the backup's own site has been put back. It no longer looks so once a restore has begun, but has its marks.
 func (r *restoration) findIfBehind(ctx context.Context) (err error) {
-	if !r.manifest.MayBeAhead(r.target.Tenure) { // such as one that has since gone to another place: it has none of the rows that are to come
+	if !r.manifest.MayBeAhead(r.target.Tenure) {
 		return nil
 	}
-	r.behind = r.target.Restoring || r.manifest.Eras.UndoneIn(r.target.Eras) ||
+	// Another's marks say nothing of a later backup. That may have gone to another place since, and have none of the rows that are to come.
+	later := r.target.Awaits != "" && r.target.Awaits < string(r.manifest.ID) && r.manifest.Tenure != 0 && !r.manifest.Ahead
+	r.behind = r.target.Restoring && !later || r.manifest.Eras.UndoneIn(r.target.Eras) ||
 		slices.ContainsFunc(*r.target.Lost, func(l place.Region) bool { return l.Backup == r.manifest.ID })
 	if !r.behind {
 		r.behind, err = isBehind(ctx, r.rt, r.to, r.target, r.manifest.Files)

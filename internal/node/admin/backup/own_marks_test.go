@@ -16,6 +16,7 @@ import (
 // showMarks brings the outline up to date with the records.
 func (c *cluster) showMarks() {
 	c.outline.Lost, c.outline.Restoring = backup.LostIn(quorum.Table{&c.record}, c.outline.Cluster)
+	c.outline.Awaits = backup.AwaitedIn(quorum.Table{&c.record}, c.outline.Cluster)
 }
 
 // unproven is a cluster whose members cannot vouch yet.
@@ -162,8 +163,11 @@ func TestABackupToAnotherPlaceEndsNoMarkOfARestoreThatBeganAfterIt(t *testing.T)
 		s.place = usual
 		site.beginRestore(full)
 		s.place = other
-		site.mustRestore(short)
-		s.Subset(site.marked("acme"), threeDays[1:])
+		for range 2 {
+			site.mustRestore(short)
+			s.Subset(site.marked("acme"), threeDays[1:])
+			site.outline.Tenure++ // control restarts
+		}
 	})
 }
 
@@ -186,5 +190,26 @@ func TestOneHistoryLiftsNoMarkOfAnothersDamageInItsOwnSite(t *testing.T) {
 		site.showMarks()
 		site.mustRestore("")
 		s.Empty(site.record.Losses)
+	})
+}
+
+func TestARestoreOfSeveralHistoriesResumesAfterABackup(t *testing.T) {
+	play(t, func(s *scene) {
+		site, newest := s.inANewHistory((firstDay + 2).Start())
+		site.beginRestore("")
+		site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: threeDays[2].End(), Cause: "they are being restored"}, Awaits: site.outline.Awaits}}
+		site.mustBackUp()
+		_, err := s.newCluster().restore("", "")
+		s.ErrorContains(err, "is partial")
+
+		report, err := site.restore("", "")
+		s.NoError(err)
+		s.EqualValues(newest, report.Backup.ID)
+		s.Equal(threeDays, site.rows["other"])
+		s.Empty(site.record.Losses)
+
+		site.showMarks()
+		_, err = site.restore("", "")
+		s.ErrorContains(err, "is partial")
 	})
 }

@@ -93,7 +93,7 @@ type restoration struct {
 
 // Restore gives a cluster what it lacks of a backup, the newest days first. It can be run again after any failure.
 func Restore(ctx context.Context, from place.Place, to Cluster, req Request, progress Progress) (Restored, error) {
-	summary, manifest, err := from.Choose(ctx, req.Backup)
+	summary, manifest, err := choose(ctx, from, to, req.Backup)
 	if err != nil {
 		return Restored{}, err
 	}

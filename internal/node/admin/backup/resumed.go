@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -11,9 +12,27 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// A node of 0.7.0 tells of no losses or marks in its outline. A restore that is resumed through it must still end its marks.
+// choose returns the backup to restore. Only a restore that names none can end one of several histories, whose marks make
+// each later backup partial. So if that is why the newest is refused, it resumes the one that the cluster awaits.
+func choose(ctx context.Context, from place.Place, to Cluster, named string) (place.Summary, *place.Manifest, error) {
+	newest, manifest, refusal := from.Choose(ctx, named)
+	if refusal == nil || named != "" || !slices.ContainsFunc(newest.Gaps, place.Gap.IsPending) {
+		return newest, manifest, refusal
+	}
+	target, err := firstOutline(ctx, to)
+	if err != nil {
+		return newest, nil, err
+	}
+	if id, several := strings.CutSuffix(target.Awaits, andOthers); several && target.Cluster.String() == newest.Cluster {
+		if summary, manifest, err := from.Choose(ctx, id); err == nil {
+			return summary, manifest, nil
+		}
+	}
+	return newest, nil, refusal
+}
 
-// surveyMarks completes such an outline from the gaps that a backup would list, if a restore has not ended.
+// surveyMarks completes the outline of a node of 0.7.0, which tells of no losses or marks, if a restore has not ended.
+// It goes by the gaps that a backup would list.
 func (r *restoration) surveyMarks(ctx context.Context) error {
 	shards := r.target.Shards
 	found := make([][]place.Gap, len(shards))

@@ -117,7 +117,7 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 	}
 	outline.Shards = append(outline.Shards, unplaced...)
 	outline.Lost, outline.Restoring = lostIn(view.Table(), outline.Cluster)
-	outline.Eras = erasOf(view.Tenure(), view.Table())
+	outline.Eras, outline.Awaits = erasOf(view.Tenure(), view.Table()), awaitedIn(view.Table(), outline.Cluster)
 	return outline, nil
 }
 

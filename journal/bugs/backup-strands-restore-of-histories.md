@@ -1,0 +1,8 @@
+# After one backup, an interrupted restore of two histories could not end
+
+- **Found by** an independent test of the fixes to backups. It was a regression of [one of them](older-restore-ends-unended-marks.md), and was never released.
+- **How it showed.** The marks made the next backup partial, so `restore PLACE` was refused. No restore by name lifted them, and rule groups got a 503.
+- **Cause.** Only a restore with no `--backup` [sorts late enough](named-backup-lifts-other-history.md) to end those marks.
+- **Fix.** If the newest backup is refused and lists rows that are still to come, such a restore resumes the one of several histories that the cluster awaits.
+- **Cost.** None.
+- **Test.** `TestARestoreOfSeveralHistoriesResumesAfterABackup`.

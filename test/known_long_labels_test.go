@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,4 +39,20 @@ func TestKnownAVerifyAndAMergeOfLongLabelsKeepToTheBudget(t *testing.T) {
 		return nil
 	})
 	b.keepsToBudget(b.victim.Settle)
+}
+
+func TestKnownAFloodOfLongLabelsKeepsToTheBudget(t *testing.T) {
+	b := startBudgeted(t, 256)
+	b.keepsToBudget(func(ctx context.Context) error {
+		flood, err := b.Driver(loadgen.New(loadgen.Config{Series: 1_000_000, Padding: 60_000, RequestRows: 20, Start: time.Now().Add(-time.Hour)}))
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+		defer cancel()
+		err = flood.Send(ctx, loadgen.Plan{To: 1, Senders: 16})
+		t.Log(flood.Ledger.Rows(), "rows were saved")
+		require.Positive(t, flood.Ledger.Rows())
+		return err
+	})
 }

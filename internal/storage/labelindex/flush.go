@@ -14,6 +14,8 @@ import (
 const (
 	// stepSeries are looked up or encoded in one step of background work.
 	stepSeries = 1024
+	// stepBytes of labels end a step of encoding sooner, since what it writes stays in memory until then.
+	stepBytes = 1 << 20
 	// maxNeeds bounds the files that a query searches for one flush.
 	maxNeeds = 7
 	// A flush of less than briefMillis may not have seen every live series, and so does not show which are dead.
@@ -98,8 +100,10 @@ func (o *output) addSeries(ctx context.Context, series rows.Sequence, chosen fun
 		if len(some) < stepSeries && first+len(step) < series.Len() {
 			continue
 		}
-		if err := o.step(ctx, func() error { o.writer.Add(some); o.handles.Add(some); return nil }); err != nil {
-			return err
+		for _, few := range cutByLabelBytes(some) {
+			if err := o.step(ctx, func() error { o.writer.Add(few); o.handles.Add(few); return nil }); err != nil {
+				return err
+			}
 		}
 		for _, s := range some {
 			delta.Distinct, last = delta.Distinct && (last == nil || last.Key != s.Key), s
@@ -107,6 +111,19 @@ func (o *output) addSeries(ctx context.Context, series rows.Sequence, chosen fun
 		some = some[:0]
 	}
 	return o.step(ctx, func() error { o.writer.Rest(); return nil })
+}
+
+// cutByLabelBytes divides series into runs with about stepBytes of labels, or fewer.
+func cutByLabelBytes(series []*rows.Handle) (runs [][]*rows.Handle) {
+	var first int
+	var bytes int64
+	for i, s := range series {
+		if bytes >= stepBytes {
+			runs, first, bytes = append(runs, series[first:i]), i, 0
+		}
+		bytes += s.OwnBytes()
+	}
+	return append(runs, series[first:])
 }
 
 // use is how many series a file lists, and how many of those a flush has.

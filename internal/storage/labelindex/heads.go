@@ -315,10 +315,12 @@ func (b *Builder) newSegment(ctx context.Context, sorted []*rows.Handle, maxByte
 	w, handles := labelfile.NewMemoryWriter(), new(rows.HandleSet)
 	w.SectionBytes, w.Yield = b.draftBytes, b.giveWay
 	for some := range slices.Chunk(sorted, stepSeries) {
-		if err := pace.Compute(ctx, func() error { w.Add(some); handles.Add(some); return nil }); err != nil {
-			return segment{}, err
-		} else if w.Size() > maxBytes {
-			return segment{}, errFull
+		for _, few := range cutByLabelBytes(some) {
+			if err := pace.Compute(ctx, func() error { w.Add(few); handles.Add(few); return nil }); err != nil {
+				return segment{}, err
+			} else if w.Size() > maxBytes {
+				return segment{}, errFull
+			}
 		}
 	}
 	s := segment{Stored: &Stored{}}

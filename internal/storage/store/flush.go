@@ -21,6 +21,9 @@ import (
 // the flush looks again at the part's size and at how many workers it should use.
 const workerSeries, workerBytes = 1 << 14, 8 << 20
 
+// What the workers write waits in memory. Together they take at most flushWaveShare of the heads' bound, by its denominator, or leastFlushWaveBytes.
+const flushWaveShare, leastFlushWaveBytes = 16, 4 << 20
+
 // leastSeriesBytes is a low guess at what one series takes in a part.
 const leastSeriesBytes = 8
 
@@ -383,9 +386,10 @@ type headWriter struct {
 // fill writes one part, and returns its keys.
 func (w *headWriter) fill(ctx context.Context, out *part.Writer, written func() int64) (extent.Range, error) {
 	keys, limit := w.keys, w.store.cfg.MaxPartBytes
+	waveBytes := min(limit/4, max(w.store.cfg.MaxHeadBytes/flushWaveShare, leastFlushWaveBytes))
 	for !w.done && written() < limit-limit/2 {
 		width := pace.Width(ctx)
-		n := min(int(max(min(limit/4, int64(width)*workerBytes)/w.seriesBytes, 1)), width*workerSeries)
+		n := min(int(max(min(waveBytes, int64(width)*workerBytes)/w.seriesBytes, 1)), width*workerSeries)
 		end := min(w.next+n, w.series.Len())
 		for end < w.series.Len() && rows.KeyAt(w.series, end) == rows.KeyAt(w.series, end-1) {
 			end++

@@ -48,7 +48,7 @@ func TestKnownAFloodOfLongLabelsKeepsToTheBudget(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 		defer cancel()
 		err = flood.Send(ctx, loadgen.Plan{To: 1, Senders: 16})
 		t.Log(flood.Ledger.Rows(), "rows were saved")

@@ -21,4 +21,4 @@ On a busy machine that test ran out with them, without them, and at 6b15ecc6, in
 
 **Failed attempt.** Counting long labels by their size changed little by itself: 294 writes still failed in 30 s.
 
-**What remains.** The flood of long labels still took a node to 261 MiB in one run, from 365. No test checks that peak.
+The flood of long labels still took a node past its budget, which [a later fix](long-labels-flood-passes-the-budget.md) ended.

@@ -346,3 +346,33 @@ func TestASourceThatIsAlwaysRefusedHoldsUpItsReadersForFiveMinutes(t *testing.T)
 		q.Positive(q.counted("iterations_given_up"))
 	})
 }
+
+func TestASlowSpellCountsNeitherAnOutageNorTheTimeBeforeATakeover(t *testing.T) {
+	for name, befall := range map[string]func(*queried){
+		"a takeover": func(q *queried) {
+			q.refuseQueries("sum")
+			q.Sleep(20 * time.Second)
+			q.evaluatorOf("g").Kill()
+		},
+		"an outage": func(q *queried) {
+			q.refuseQueries("sum")
+			q.Sleep(6 * time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playQueried(t, func(q *queried) {
+				q.load(`{name: g, interval: 5s, rules: [{record: all, expr: sum(vector(1))}, {record: rows, expr: 'count_over_time(all[1h])'}]}`)
+				q.Sleep(takeover)
+				befall(q)
+				q.slowQueries("sum", 11*time.Second)
+				q.Sleep(90 * time.Second)
+				q.onAnswer = nil
+				q.Sleep(takeover)
+				q.oneAtEverySlot("rows", 5*time.Second)
+				for i, v := range q.valuesOf("rows") {
+					q.InDelta(i+1, v.F, 0)
+				}
+			})
+		})
+	}
+}

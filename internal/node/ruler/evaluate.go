@@ -101,13 +101,16 @@ func (g *group) evaluate(ctx context.Context, slot int64) {
 		g.r.metrics.skipped.Inc()
 		return
 	}
+	wasQuick := g.quick != 0 && g.quick >= g.finished
 	g.finished = slot
 	g.locked(func() { g.began, g.took = began, g.r.rt.Uptime()-uptime })
 	inTime := g.took < g.stored.Every()*9/10
-	if inTime && !slices.ContainsFunc(p.results, func(r result) bool { return r.inherited || (isRefusal(r.err) && !isWait(r.err)) }) {
+	whole := !slices.ContainsFunc(p.results, func(r result) bool { return r.inherited || (isRefusal(r.err) && !isWait(r.err)) })
+	inOutage := slices.ContainsFunc(p.results, func(r result) bool { return isOutage(r.err) })
+	if (inTime && whole) || (wasQuick && inOutage) {
 		g.quick = slot
 	}
-	if g.overruns++; inTime || slices.ContainsFunc(p.results, func(r result) bool { return isOutage(r.err) }) {
+	if g.overruns++; inTime || inOutage {
 		g.overruns = 0
 	}
 	g.r.metrics.iterations.Inc()

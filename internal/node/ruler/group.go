@@ -58,7 +58,7 @@ type group struct {
 	finished int64
 	// overruns counts the last evaluations that, with no refusal, have left no time for making up.
 	overruns int
-	// quick is the last slot whose evaluation, with no refusal, has left time for that.
+	// quick is the last slot whose evaluation, with no refusal, has left time for that. A takeover counts as one, and so does an outage that follows one.
 	quick int64
 	// written is the time up to which a version with a shorter query_offset has dated rows. Its recordings are not saved for those times again.
 	written int64

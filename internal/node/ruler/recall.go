@@ -92,6 +92,9 @@ func (g *group) recall(ctx context.Context) error {
 	if g.hasState = g.hasState || t.latest != 0; ran != 0 && unsure == nil && g.leased() {
 		g.giveUpBetween(cmp.Or(known.Settled, ran+g.interval()), first)
 	}
+	if ran > g.slotAt(changed)+g.interval() { // it may have been quick, unless it is new
+		g.quick = g.inherited
+	}
 	g.noteOutage(now, ran, changed, known)
 	return unsure
 }

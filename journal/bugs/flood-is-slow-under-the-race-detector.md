@@ -14,7 +14,7 @@ On a node of under about 2 GiB, a pass indexes at most 32,768 series of a head.
 
 **Cost.** Without the detector, defining a series to a peer or in the log takes about 0.35 µs where it took 0.14, and spelling one out 33 ns where it took 30.
 
-**Tests.** The flood's test is unchanged. `TestASmallNodeIndexesABacklogOfSeriesInSeveralPasses` fails without the bound on a pass. `TestTextsShareAllThatIsAroundTheirDifference` checks the new comparison.
+**Tests.** The flood's test is unchanged, and took 100, 114 and 108 s in the gate. `TestASmallNodeIndexesABacklogOfSeriesInSeveralPasses` fails without the bound on a pass. `TestTextsShareAllThatIsAroundTheirDifference` checks the new comparison.
 
 **Failed attempts.** Comparing by words after blocks of 64 bytes left 167 s. A lower bound on heads changed nothing.
 

@@ -32,7 +32,6 @@ const (
 type turn struct {
 	ends  int64
 	tasks [3]metrics.Sample
-	event *os.File // opened at the first wait
 }
 
 // latestEnd is the end of the slice that began last. A new turn goes on with that slice, since the pool
@@ -117,9 +116,6 @@ var line = struct {
 
 // awaitIdle returns once no other task waits for a processor, or at the deadline.
 func (t *turn) awaitIdle(deadline time.Time, processors int64) {
-	if t.event == nil {
-		t.event = pollable(unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC))
-	}
 	idleAfter := func(file *os.File, set func(fd int) error) bool {
 		if setAndWait(file, set, deadline) != nil {
 			return true
@@ -131,15 +127,44 @@ func (t *turn) awaitIdle(deadline time.Time, processors int64) {
 		runtime.Gosched()
 		return true
 	}
-	if line.length.Load() <= processors && idleAfter(t.event, setEvent) {
+	idleAfterEvent := func() bool {
+		event := takeEvent()
+		defer putEvent(event)
+		return idleAfter(event, setEvent)
+	}
+	if line.length.Load() <= processors && idleAfterEvent() {
 		return
 	}
 	if !Real.Wait(context.Background(), line.first.slots, max(time.Until(deadline), 0)) {
 		return
 	}
 	defer line.first.Release()
-	for idle := idleAfter(t.event, setEvent); !idle; {
+	for idle := idleAfterEvent(); !idle; {
 		idle = idleAfter(line.timer, setTimer)
+	}
+}
+
+// spareEvents has room for all that can be waited for at once: one for each processor, and the first in line's.
+// A sync.Pool would leave those that it drops open until a collection.
+var spareEvents = make(chan *os.File, runtime.NumCPU()+1)
+
+func takeEvent() *os.File {
+	select {
+	case event := <-spareEvents:
+		return event
+	default:
+		return pollable(unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC))
+	}
+}
+
+func putEvent(event *os.File) {
+	if event == nil {
+		return
+	}
+	select {
+	case spareEvents <- event:
+	default:
+		_ = event.Close() // it has no data
 	}
 }
 

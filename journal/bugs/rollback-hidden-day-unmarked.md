@@ -5,4 +5,5 @@
 - **Cause.** A day that was hidden when the backup was made got no mark. And a site that lacked writes of hidden days alone did not count as behind.
 - **Fix.** Both now go by the purge line. Such a mark names its writes, so any restore that gives them lifts it.
 - **Cost.** The survey that tells whether a site is behind covers the hidden days too.
-- **Test.** `TestASiteThatWasPutBackIsMarkedOnAHiddenDay`.
+- **A second way,** from a test of that fix. Once the day was shown again, a restore lifted its mark though the file was damaged. Such days now get the marks of damage, and of rows to come, too.
+- **Tests.** `TestASiteThatWasPutBackIsMarkedOnAHiddenDay` and `TestADayThatIsShownAgainIsMarkedUntilItIsRestored`.

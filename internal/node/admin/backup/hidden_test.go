@@ -50,3 +50,25 @@ func TestASiteThatWasPutBackIsMarkedOnAHiddenDay(t *testing.T) {
 		}
 	}
 }
+
+func TestADayThatIsShownAgainIsMarkedUntilItIsRestored(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newCluster(threeDays...)
+		site.outline.Tenure = 1
+		site.mustBackUp()
+		site.saved, site.outline.Tenure, site.outline.Horizon = threeDays[1:], 2, firstDay+1
+		id, file := site.mustBackUp(), s.firstDaysFile()
+		site.outline.Horizon = firstDay
+		site.beginRestore(id)
+		s.Contains(site.marked("acme"), firstDay, "it is still to come")
+
+		s.disk.Flip(placeDir, file, 10)
+		site.mustRestore(id)
+		s.Equal(threeDays[:1], site.marked("acme"), "it is damaged")
+
+		s.disk.Flip(placeDir, file, 10)
+		site.showMarks()
+		site.mustRestore(id)
+		s.Empty(site.record.Losses)
+	})
+}

@@ -33,6 +33,10 @@ type marker struct {
 	ownID string
 	// minTime and maxTime bound the rows that the restore answers for. It leaves out those before shown, since the cluster hides their days.
 	minTime, shown, maxTime int64
+	// filesFrom is minTime, or earlier in the backup's own cluster, which also takes the files of days that were hidden then.
+	filesFrom int64
+	// early has those days, if they are to be restored.
+	early []quorum.Restored
 	// lacking has the marks that outlast the restore.
 	lacking []quorum.Loss
 	// done has the days whose marks have yet to be lifted, and liftedAt is the uptime of the last lifting.
@@ -52,7 +56,10 @@ func (r *restoration) newMarker() *marker {
 	if m.restore.Backup += suffix; r.behind {
 		m.ownID = string(r.manifest.ID) + suffix
 	}
-	m.shown = max(m.minTime, r.target.Horizon.Start())
+	m.shown, m.filesFrom = max(m.minTime, r.target.Horizon.Start()), m.minTime
+	if r.sameCluster() {
+		m.filesFrom = max(r.req.MinTime, r.target.PurgeLine.Start())
+	}
 	return m
 }
 
@@ -81,6 +88,11 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 	if err := r.markUndoable(ctx, m, days, newest); err != nil {
 		return err
 	}
+	for _, d := range days {
+		if d.day < r.manifest.Horizon {
+			m.early = append(m.early, quorum.Restored{Restore: m.restore, MinTime: d.sel.minTime, MaxTime: d.sel.maxTime})
+		}
+	}
 	pending := make([][]quorum.Loss, len(days))
 	err := r.failure.Each(r.rt, len(days), slicesAtOnce, func(i int) error {
 		d := days[i]
@@ -92,7 +104,7 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 		}
 		keys, err := r.lackingKeys(ctx, d.day, place.ExtentOf(d.files))
 		why := fmt.Sprintf("the restore of backup %s has not ended; run it again, or end it with `stemma restore --abandon`", r.manifest.ID)
-		pending[i] = m.mark(quorum.Unrestored{Pending: true, Keys: keys}, d.day.Start(), last, why)
+		pending[i] = m.markFiles(quorum.Unrestored{Pending: true, Keys: keys}, d.day.Start(), last, why)
 		return err
 	})
 	if add := append(fewer(slices.Concat(pending...), r.target.Shards, maxPendingMarks), m.lacking...); err == nil && len(add) > 0 {
@@ -104,10 +116,7 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 
 // markLeftOut notes the days that the cluster hides, since a longer retention would show them without their rows.
 func (r *restoration) markLeftOut(ctx context.Context, m *marker) error {
-	marks, hidden := make([][]quorum.Loss, len(r.leftOut)), *m
-	if r.sameCluster() { // it may have files of days that were hidden when the backup was made
-		hidden.minTime = max(r.req.MinTime, r.target.PurgeLine.Start())
-	}
+	marks := make([][]quorum.Loss, len(r.leftOut))
 	err := r.failure.Each(r.rt, len(marks), slicesAtOnce, func(i int) error {
 		d := r.leftOut[i]
 		keys, err := r.lackingKeys(ctx, d.day, place.ExtentOf(d.files))
@@ -116,7 +125,7 @@ func (r *restoration) markLeftOut(ctx context.Context, m *marker) error {
 		if r.sameCluster() { // so any backup that gives them lifts the mark
 			u.Writes = place.ExtentOf(d.files).ClipTo(keys)
 		}
-		marks[i] = hidden.mark(u, d.day.Start(), d.day.End(), why)
+		marks[i] = m.markFiles(u, d.day.Start(), d.day.End(), why)
 		return err
 	})
 	m.lacking = append(m.lacking, slices.Concat(marks...)...)
@@ -153,7 +162,12 @@ func (r *restoration) markUndoable(ctx context.Context, m *marker, days []dayPla
 
 // mark returns a mark of the selected share of some times, if there is any.
 func (m *marker) mark(u quorum.Unrestored, minTime, maxTime int64, why string) []quorum.Loss {
-	u.Restore, minTime, maxTime = m.restore, max(minTime, m.minTime), min(maxTime, m.maxTime)
+	return m.markFiles(u, max(minTime, m.minTime), maxTime, why)
+}
+
+// markFiles is mark for rows that the backup has files of.
+func (m *marker) markFiles(u quorum.Unrestored, minTime, maxTime int64, why string) []quorum.Loss {
+	u.Restore, minTime, maxTime = m.restore, max(minTime, m.filesFrom), min(maxTime, m.maxTime)
 	if len(u.Keys) == 0 || minTime > maxTime {
 		return nil
 	}
@@ -221,7 +235,7 @@ func (r *restoration) endDay(ctx context.Context, d dayPlan, damaged []place.Fil
 	due := false
 	r.locked(func() {
 		if r.behind || !r.sameCluster() {
-			m.lacking = append(m.lacking, m.mark(u, minTime, maxTime, fmt.Sprintf("backup %s is damaged", r.manifest.ID))...)
+			m.lacking = append(m.lacking, m.markFiles(u, minTime, maxTime, fmt.Sprintf("backup %s is damaged", r.manifest.ID))...)
 		}
 		if r.givenApart[d.day] { // its other plans may be under way
 			return
@@ -249,6 +263,9 @@ func (r *restoration) lift(ctx context.Context, all bool) error {
 	}
 	defer r.lifting.Release()
 	r.locked(func() { req.Lift, req.Add, m.done = m.done, slices.Clone(m.lacking), nil })
+	if all {
+		req.Lift = append(req.Lift, m.early...)
+	}
 	if all && m.shown <= m.maxTime {
 		req.Lift = append(req.Lift, quorum.Restored{Restore: m.restore, MinTime: m.shown, MaxTime: m.maxTime})
 	}

@@ -376,3 +376,18 @@ func TestASlowSpellCountsNeitherAnOutageNorTheTimeBeforeATakeover(t *testing.T) 
 		})
 	}
 }
+
+func TestAnAlertWaitsForTheMissedSlotsOfARuleThatTakesMostOfItsInterval(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.slowQueries("sum", 2*time.Second)
+		q.load(`{name: g, interval: 3s, rules: [{record: all, expr: sum(vector(1))}, {alert: Few, expr: 'count_over_time(all[30s]) < 6'}]}`)
+		q.Sleep(2 * takeover)
+		q.notices = nil
+		q.refuseQueries("sum")
+		q.Sleep(20 * time.Second)
+		q.slowQueries("sum", 2*time.Second)
+		q.Sleep(90 * time.Second)
+		q.Empty(q.sentAs(promrules.StateFiring))
+		q.Empty(q.stateOf("g").Rules[1].Error)
+	})
+}

@@ -104,7 +104,7 @@ func (g *group) evaluate(ctx context.Context, slot int64) {
 	wasQuick := g.quick != 0 && g.quick >= g.finished
 	g.finished = slot
 	g.locked(func() { g.began, g.took = began, g.r.rt.Uptime()-uptime })
-	inTime := g.took < g.stored.Every()*9/10
+	inTime := g.leavesTime(g.took)
 	whole := !slices.ContainsFunc(p.results, func(r result) bool { return r.inherited || (isRefusal(r.err) && !isWait(r.err)) })
 	inOutage := slices.ContainsFunc(p.results, func(r result) bool { return isOutage(r.err) })
 	if (inTime && whole) || (wasQuick && inOutage) {
@@ -116,6 +116,9 @@ func (g *group) evaluate(ctx context.Context, slot int64) {
 	g.r.metrics.iterations.Inc()
 	g.r.metrics.delay.Observe(began.Add(g.took).Sub(time.UnixMilli(slot)).Seconds())
 }
+
+// leavesTime reports whether evaluations of some length leave time for making up.
+func (g *group) leavesTime(took time.Duration) bool { return took < g.stored.Every()*9/10 }
 
 // conclude gives a rule its result.
 func (p *pass) conclude(i int) {
@@ -241,7 +244,7 @@ func (p *pass) awaits(i, j int, reach int64) error {
 	}
 	if p.lacks(j, p.slot, reach, overrun) {
 		p.results[i].lacked, r.blocked = true, cmp.Or(r.blocked, p.slot)
-		neverPays := 2*took >= p.stored.Every()
+		neverPays := 2*took >= p.stored.Every() && !p.leavesTime(max(took, p.took))
 		if r.alerting != nil && (neverPays || r.isBlockedTooLong(p.slot)) {
 			return nil
 		}

@@ -1,6 +1,7 @@
 package parse
 
 import (
+	"cmp"
 	"encoding/hex"
 	"math"
 	"slices"
@@ -201,16 +202,19 @@ func (t *translator) addMetricMetadata(name string, m pmetric.Metric) {
 }
 
 // addPointExemplars gives the current series those of a point's exemplars whose values are above one bound, and up to another.
+// The lowest range has -Inf and NaN too.
 func (t *translator) addPointExemplars(all pmetric.ExemplarSlice, above, upTo float64) {
 	// A histogram's are looked through for each bucket.
 	const most = 256
 	for i := 0; i < min(all.Len(), most) && t.err == nil; i++ {
 		e := all.At(i)
-		value := e.DoubleValue() + float64(e.IntValue()) // it has only one
-		if !(above < value && value <= upTo) {
-			continue
+		value := e.DoubleValue()
+		if e.ValueType() == pmetric.ExemplarValueTypeInt {
+			value = float64(e.IntValue())
 		}
-		t.addExemplar(t.exemplarLabels(e), int64(e.Timestamp()/1e6), value)
+		if cmp.Compare(value, upTo) <= 0 && (above < value || math.IsInf(above, -1)) {
+			t.addExemplar(t.exemplarLabels(e), int64(e.Timestamp()/1e6), value)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package parse_test
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
@@ -66,4 +67,15 @@ func TestANativeHistogramsMetadataHasItsWholeName(t *testing.T) {
 		{LabelsRefs: []uint32{1, 3}, Metadata: kind, Samples: []writev2.Sample{{Value: 1, Timestamp: 1}}},
 	}})))
 	require.Equal(t, []memo.Metadata{{Metric: "retry_count", Type: "histogram"}, {Metric: "classic", Type: "histogram"}}, c.Memos().Metadata)
+}
+
+func TestAnOTLPExemplarKeepsAnyValue(t *testing.T) {
+	c := parse.NewCollector(rows.NewSeriesTable(0), anyTime)
+	defer c.Close()
+	require.NoError(t, c.OTLP(t.Context(), pointWithExemplars(`{"asDouble":"NaN"},{"asDouble":"-Infinity"},{"asDouble":-0.0},{"asInt":3}`), true))
+	var values []float64
+	for _, e := range c.Memos().Exemplars {
+		values = append(values, math.Float64frombits(e.Value))
+	}
+	require.Equal(t, "[NaN -Inf -0 3]", fmt.Sprint(values))
 }

@@ -35,6 +35,11 @@ func (c *Collector) OTLP(ctx context.Context, body []byte, isJSON bool) error {
 	if err := checkOTLPVersion(body, isJSON); err != nil {
 		return err
 	}
+	if !isJSON {
+		if err := checkPieces(body, piecedRequest); err != nil {
+			return err
+		}
+	}
 
 	t := translator{Collector: c, ctx: ctx, labelNames: map[string]string{}, owners: map[xxh3.Uint128]stream{}}
 	t.addResources(request.Metrics().ResourceMetrics())

@@ -19,3 +19,12 @@ On a node of under about 2 GiB, a pass indexes at most 32,768 series of a head.
 **Failed attempts.** Comparing by words after blocks of 64 bytes left 167 s. A lower bound on heads changed nothing.
 
 **What remains.** While live memory is above about two thirds of the budget, the collector runs almost without a pause. That is about a tenth of the CPU in this test.
+
+## In the gate
+
+After these fixes the test took 100 to 114 s on four cores of its own, and still reached its 240 s in one whole run of the gate, where every job took about 1.4 times its usual CPU.
+There it shared its cores with the simulator's jobs of idle priority, to which a node's background work yields. How much each of the two cost was not measured.
+The gate now runs it first, beside only the scenarios on S3, one of which had also run out of time once. Their limits, workloads and cores are the same, but the machine is quieter.
+The run without the race detector, which checks the budget, is still made among all the other jobs.
+
+In that run the simulator's quick tests also passed Go's default limit of ten minutes for a package. The README's command now sets an hour, as that for all the tests does.

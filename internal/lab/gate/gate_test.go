@@ -85,3 +85,11 @@ func TestDealingLosesNoTest(t *testing.T) {
 		require.False(t, slices.ContainsFunc(hands, func(hand []string) bool { return len(hand) == 0 }))
 	}
 }
+
+func TestAJobThatRunsApartEndsBeforeOthersBegin(t *testing.T) {
+	other, busy := script("a/other", "test -e ended"), script("a/busy", "sleep 0.2; touch ended")
+	busy.apart, busy.dir = true, t.TempDir()
+	other.dir = busy.dir
+	_, err := run(t, other, busy)
+	require.NoError(t, err)
+}

@@ -27,8 +27,11 @@ type job struct {
 	// untimed says that its result does not depend on its speed. With manyCores it
 	// takes none, and runs at the lowest priority wherever other jobs are waiting.
 	untimed bool
-	dir     string
-	args    []string
+	// apart says that it keeps its cores busy up to a deadline. Such jobs run first, and only beside each other:
+	// a node's background work yields its core even to an untimed job.
+	apart bool
+	dir   string
+	args  []string
 	// coresPerTest, if set, limits how many of a test program's tests run at once.
 	coresPerTest int
 	// mustRun names the tests that the log must show, since a program that runs none passes.
@@ -63,7 +66,7 @@ func allowedCores() (cores []int, err error) {
 	return cores, nil
 }
 
-// runAll starts the jobs in order, each as soon as enough cores are free, and
+// runAll starts the jobs that run apart and then the others, in order, each as soon as enough cores are free, and
 // prints a line for each as it ends. Only the end of ctx stops it early.
 func runAll(ctx context.Context, jobs []job, cores []int, logs string, progress io.Writer) (results []result) {
 	began, free, ended, running := time.Now(), slices.Clone(cores), make(chan result), 0
@@ -75,7 +78,11 @@ func runAll(ctx context.Context, jobs []job, cores []int, logs string, progress 
 		}
 		fmt.Fprintf(progress, "at %4.0f s: %v\n", time.Since(began).Seconds(), r)
 	}
-	for _, j := range jobs {
+	apart, others := partition(jobs, func(j job) bool { return j.apart })
+	for i, j := range append(apart, others...) {
+		for i == len(apart) && running > 0 {
+			collect()
+		}
 		if j.untimed = j.untimed && len(cores) >= manyCores; j.untimed {
 			j.args = append([]string{"chrt", "--idle", "0", "env", fmt.Sprint("GOMAXPROCS=", j.cores)}, j.args...)
 			running++

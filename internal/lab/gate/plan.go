@@ -38,6 +38,8 @@ var (
 	history = regexp.MustCompile(`^TestHistoryKeeps`)
 	// heavy tests of test/ get wideCores, and start first.
 	heavy = regexp.MustCompile(`^Test(HistoryKeeps|ScenariosOnS3)`)
+	// busy ones need much of their four minutes under the race detector.
+	busy = regexp.MustCompile(`^Test(AFloodOfNewSeries|ScenariosOnS3)`)
 	// long ones start before the rest, so that the run does not end by waiting for them.
 	long = regexp.MustCompile(`WideSplit|NodeHeals|FloodOfNewSeries|RollingUpgrade|Release|ClosureOf|BackupRestoreAndSalvage|ToS3|` +
 		`Overloaded|DrawnRules|RandomRestarts|RuleGroupsAreRestored|RulesGiveWhat|BenchRecovers|IsDrained|ShortSoak|VerifyOfLongSeries|HealOfHistograms`)
@@ -122,7 +124,7 @@ func plan(ctx context.Context, dir string, chosen []string) ([]job, error) {
 		// Only without the race detector can these check their limits on memory.
 		{name: "test/processes", cores: wideCores, args: goTest(processTests)},
 		{name: "test/packages", cores: laptopCores, args: goTest(without(plainUnits, processTests, simulator)...)},
-		{name: "quick/readme", cores: laptopCores, args: []string{"go", "test", "-short", "-count=1", "./..."}},
+		{name: "quick/readme", cores: laptopCores, args: []string{"go", "test", "-short", "-timeout=1h", "-count=1", "./..."}},
 	}
 	return slices.DeleteFunc(slices.Concat(untimed, first, whole, longClusters, shards, clusters), func(j job) bool { return !wants(j.stage()) }), nil
 }
@@ -165,7 +167,7 @@ func (s *suite) compile(ctx context.Context, flags ...string) error {
 func (s *suite) env() string { return "TESTED_STEMMA=" + s.binary }
 
 func (s *suite) job(name string, cores int, tests ...string) job {
-	j := job{name: name, cores: cores, dir: s.dir, mustRun: tests, args: []string{
+	j := job{name: name, cores: cores, dir: s.dir, mustRun: tests, apart: slices.ContainsFunc(tests, busy.MatchString), args: []string{
 		"env", s.env(), s.program, "-test.v", "-test.paniconexit0", "-test.timeout=" + timeout, "-test.run=^(" + strings.Join(tests, "|") + ")$",
 	}}
 	if s.binary != "" {

@@ -13,7 +13,7 @@ A block is read three times: to check it, to find its labels and a digest of eac
 |---|---|---|
 | Has the cluster every row? | Counts let live rows make up for missing ones. An exact comparison needs the block open during an export, and so either one export for each of Mimir's shards, or all of them on disk at once. | One export for all the blocks of a range, with a digest for each series. Only a series whose digests differ is compared row by row, with its block opened again. |
 | Has the record outlived a rollback? | A site that is rolled back whole keeps its identity, and cannot tell. One witness row for each block misses a rollback into the middle of it. | The record has the digest of the whole export, and a later run exports again. |
-| Is a live row the block's row? | They differ in empty buckets, starts and the type of a stale marker. | A row's hash leaves those out, and a row that the cluster has is not sent. |
+| Is a live row the block's row? | They differ in empty buckets, starts and the type of a stale marker. | A row's hash leaves those out, and a row that the cluster shows is [sent as the cluster has it](bugs/import-confirms-unsaved-rows.md). |
 
 ## What it costs
 

@@ -113,6 +113,9 @@ func (r *run) importAll(ctx context.Context) error {
 		return err
 	}
 	defer file.Close()
+	if err := r.revoke(record, spans, file); err != nil {
+		return err
+	}
 	r.note(func(*Report) { r.began = time.Now() })
 	return inParallel(ctx, r.Concurrency, len(spans), func(ctx context.Context, i int) error { return r.importSpan(ctx, spans[i], file) })
 }
@@ -155,14 +158,14 @@ func (r *run) importSpan(ctx context.Context, s *span, record io.Writer) error {
 	}
 	var whole int
 	for b, want := range sent {
-		if err := r.readBack(ctx, s, b, want, stored); err == nil {
+		if err := r.readBack(ctx, s, b, want, stored.tally); err == nil {
 			whole++
 		} else if err := r.judge(ctx, b.name(), err); err != nil {
 			return err
 		}
 	}
 	if r.note(func(report *Report) { report.Imported += whole }); whole == len(s.blocks) {
-		_, err = fmt.Fprintln(record, r.keyOf(s)+proofMark+proofOf(stored), s.Tenant, s.names())
+		_, err = fmt.Fprintln(record, r.keyOf(s)+proofMark+proofOf(stored.tally), s.Tenant, s.names())
 	}
 	return err
 }
@@ -185,8 +188,8 @@ func (r *run) followHorizon(ctx context.Context, s *span) (within bool, _ error)
 	return within, nil
 }
 
-// importBlock checks a block, and sends those of its rows that are not stored.
-func (r *run) importBlock(ctx context.Context, s *span, b *block, stored tally) (want contents, _ error) {
+// importBlock checks a block, and sends its rows.
+func (r *run) importBlock(ctx context.Context, s *span, b *block, stored inventory) (want contents, _ error) {
 	err := b.read(ctx, r.Source, func(from *reader) (err error) {
 		if err := from.check(ctx); err != nil {
 			return err
@@ -201,17 +204,8 @@ func (r *run) importBlock(ctx context.Context, s *span, b *block, stored tally) 
 		if err := b.dropOvertakenMarkers(want, s.previews); err != nil {
 			return err
 		}
-		held, err := r.held(ctx, s, from, want, stored)
-		if err != nil {
-			return err
-		}
-		sent, err := r.send(ctx, s, from, held)
-		r.note(func(report *Report) {
-			if report.Joined += joined; err == nil {
-				report.Saved += want.total().rows - sent
-			}
-		})
-		return err
+		r.note(func(report *Report) { report.Joined += joined })
+		return r.send(ctx, s, from, want, stored)
 	})
 	return want, err
 }

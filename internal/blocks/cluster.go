@@ -10,15 +10,13 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"time"
 
-	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/labels"
-	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 
 	"github.com/corvane-telemetry/stemma/internal/api/jsonl"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -103,9 +101,8 @@ func (r *run) retention(ctx context.Context, tenant string) (retention, error) {
 }
 
 // write saves a request. It fails if the cluster rejects any row.
-func (r *run) write(ctx context.Context, tenant string, req *writev2.Request) error {
+func (r *run) write(ctx context.Context, tenant string, body []byte) error {
 	const contentType = "application/x-protobuf;proto=io.prometheus.write.v2.Request"
-	body := snappy.Encode(nil, encode(req))
 	return r.persevere(ctx, func(ctx context.Context, _ func()) error {
 		resp, err := r.Node.AsTenant(ctx, tenant, http.MethodPost, "/api/v1/write", contentType, bytes.NewReader(body))
 		if err != nil {
@@ -116,7 +113,7 @@ func (r *run) write(ctx context.Context, tenant string, req *writev2.Request) er
 }
 
 // export visits the cluster's rows in a span's time, some of one series at a time. It calls begin before each attempt.
-func (r *run) export(ctx context.Context, s *span, begin func(), visit func(id seriesID, times interval, rows []rowID) error) error {
+func (r *run) export(ctx context.Context, s *span, begin func(), visit func(id seriesID, exported *rows.Samples, ids []rowID) error) error {
 	seconds := func(ms int64) []string { return []string{strconv.FormatFloat(float64(ms)/1000, 'f', 3, 64)} }
 	path := "/api/v1/export?" + url.Values{"match[]": {`{__name__!=""}`}, "start": seconds(s.times.Mint), "end": seconds(s.times.Maxt)}.Encode()
 	var visitErr error // it is not the cluster's, and no reason to try again
@@ -142,7 +139,7 @@ func (r *run) export(ctx context.Context, s *span, begin func(), visit func(id s
 				return err
 			}
 			if len(ids) > 0 {
-				visitErr = visit(idOf(labels.New(line.Labels...)), interval{Mint: slices.Min(line.Times), Maxt: slices.Max(line.Times)}, ids)
+				visitErr = visit(idOf(labels.New(line.Labels...)), &line.Samples, ids)
 			}
 		}
 		return lines.Err()

@@ -2,83 +2,97 @@ package blocks
 
 import (
 	"context"
-	"math"
 	"math/big"
 	"slices"
 
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
-// stored returns the tally of all that the cluster has in a span's time.
-func (r *run) stored(ctx context.Context, s *span) (found tally, _ error) {
-	err := r.export(ctx, s, func() { found = tally{} }, func(id seriesID, _ interval, rows []rowID) error {
-		d := found[id]
-		for _, row := range rows {
+// stored describes all that the cluster shows in a span's time. Some of it may be of failed writes.
+func (r *run) stored(ctx context.Context, s *span) (found inventory, _ error) {
+	err := r.export(ctx, s, func() { found = newInventory() }, func(id seriesID, exported *rows.Samples, ids []rowID) error {
+		d := found.tally[id]
+		for _, row := range ids {
 			d = d.plus(digest{1, row})
 		}
-		found[id] = d
+		if found.tally[id] = d; len(exported.Extras) > 0 {
+			found.withExtras[id] = true
+		}
 		return nil
 	})
 	return found, err
 }
 
-// held returns, by series, the rows of a block that the cluster has. The tallies settle that for a
-// series that is equal or absent. The others, which have live rows too or only some of the block's, are compared row by row.
-func (r *run) held(ctx context.Context, s *span, from *reader, want contents, stored tally) (map[storage.SeriesRef][]stretch, error) {
-	held, mixed := map[storage.SeriesRef][]stretch{}, map[seriesID]bool{}
-	for id, d := range want.tally {
-		if found, ok := stored[id]; found == d {
-			for _, o := range want.origins[id] {
-				held[o.ref] = []stretch{{interval: interval{Mint: math.MinInt64, Maxt: math.MaxInt64}}}
-			}
-		} else if ok {
-			mixed[id] = true
-		}
+// picks has some rows of a block, by series.
+type picks map[storage.SeriesRef][]stretch
+
+// held compares some series of a block row by row, and returns the rows that the cluster shows.
+// It calls begin before each attempt, and found with each such row of the export.
+func (r *run) held(
+	ctx context.Context, s *span, from *reader, want contents, compared map[seriesID]bool,
+	begin func(), found func(_ series, exported *rows.Samples, i int) error,
+) (held picks, _ error) {
+	if len(compared) == 0 {
+		return nil, nil
 	}
-	if len(mixed) == 0 {
-		return held, nil
-	}
-	return held, r.export(ctx, s, func() {}, func(id seriesID, times interval, rows []rowID) error {
-		if !mixed[id] {
+	err := r.export(ctx, s, func() { held = picks{}; begin() }, func(id seriesID, exported *rows.Samples, ids []rowID) error {
+		if !compared[id] {
 			return nil
 		}
-		slices.Sort(rows)
+		times := interval{Mint: slices.Min(exported.Times), Maxt: slices.Max(exported.Times)}
 		for _, o := range want.origins[id] {
 			series, err := from.series(o.ref)
 			if err != nil {
 				return err
 			}
-			found, err := from.among(series, times, rows)
+			picked, err := from.among(series, times, ids, func(i int) error { return found(series, exported, i) })
 			if err != nil {
 				return err
 			}
-			held[o.ref] = append(held[o.ref], found)
+			held[o.ref] = append(held[o.ref], picked)
 		}
 		return nil
 	})
+	return held, err
 }
 
-// among picks those of a series' rows that are among some sorted rows.
-func (r *reader) among(s series, within interval, rows []rowID) (stretch, error) {
-	picked, next := stretch{interval: within, but: new(big.Int)}, 0
+// among picks those of a series' rows that are among some rows, and calls found with the index of each.
+func (r *reader) among(s series, within interval, ids []rowID, found func(i int) error) (stretch, error) {
+	index := make(map[rowID]int, len(ids))
+	for i, id := range ids {
+		index[id] = i
+	}
+	picked, next := stretch{interval: within, but: new(big.Int)}, -1
 	return picked, r.eachRow(s, within, nil, func(kind chunkenc.ValueType, it chunkenc.Iterator) error {
-		if _, found := slices.BinarySearch(rows, identifyRead(kind, it)); !found {
-			picked.but.SetBit(picked.but, next, 1)
-		}
 		next++
+		if i, ok := index[identifyRead(kind, it)]; ok {
+			return found(i)
+		}
+		picked.but.SetBit(picked.but, next, 1)
 		return nil
 	})
 }
 
-// lacking opens a block again, and counts its rows that the cluster does not have.
+// lacking opens a block again, and counts its rows that the cluster does not have. The tallies settle that for a series that is equal or absent.
 func (r *run) lacking(ctx context.Context, s *span, b *block, want contents, stored tally) (short int64, _ error) {
+	mixed := map[seriesID]bool{}
+	for id, d := range want.tally {
+		if found, ok := stored[id]; ok && found != d {
+			mixed[id] = true
+		}
+	}
 	err := b.read(ctx, r.Source, func(from *reader) error {
-		held, err := r.held(ctx, s, from, want, stored)
+		held, err := r.held(ctx, s, from, want, mixed, func() {}, func(series, *rows.Samples, int) error { return nil })
 		if err != nil {
 			return err
 		}
 		return from.eachSeries(ctx, func(series series) error {
+			if id := idOf(series.labels); stored[id] == want.tally[id] {
+				return nil
+			}
 			return from.eachRow(series, s.times, held[series.ref], func(chunkenc.ValueType, chunkenc.Iterator) error {
 				short++
 				return nil

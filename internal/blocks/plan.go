@@ -113,12 +113,12 @@ func (r *run) checkDoubtful(ctx context.Context, found []*block) error {
 func (r *run) withoutImported(ctx context.Context, spans []*span, record *record) ([]*span, error) {
 	err := inParallel(ctx, r.Concurrency, len(spans), func(reading context.Context, i int) error {
 		s := spans[i]
-		recorded, ok := record.done[r.keyOf(s)]
-		if !ok {
+		recorded := record.done[r.keyOf(s)]
+		if recorded == "" {
 			return nil
 		}
 		stored, err := r.stored(reading, s)
-		if err == nil && proofOf(stored) == recorded {
+		if err == nil && proofOf(stored.tally) == recorded {
 			r.passOver(ctx, s)
 			spans[i] = nil
 		}

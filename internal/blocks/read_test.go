@@ -47,8 +47,7 @@ func requireOneBitForEachRow(t *testing.T, from *reader, s series) error {
 	for at := int64(0); at < 900; at += 2 {
 		even, odd = append(even, identify(at, math.Float64bits(float64(at)), nil)), append(odd, at+1)
 	}
-	slices.Sort(even)
-	held, err := from.among(s, from.times(), even)
+	held, err := from.among(s, from.times(), even, func(int) error { return nil })
 	require.NoError(t, err)
 	require.Equal(t, 900, held.but.BitLen())
 	err = from.eachRow(s, from.times(), []stretch{held, held}, func(_ chunkenc.ValueType, it chunkenc.Iterator) error {

@@ -16,7 +16,7 @@ const recordHeading = "# Blocks that stemma import-blocks has imported and count
 // proofMark parts a line's key from its proof. The lines of 0.7.0 have none, and are not believed.
 const proofMark = ":"
 
-// record is the file with which an import resumes. Losing any of it only has blocks imported again.
+// record is the file with which an import resumes. Losing it only has blocks imported again.
 type record struct {
 	path, text string
 	// done has the latest proof of each key.
@@ -33,7 +33,7 @@ func readRecord(path string) (*record, error) {
 		return nil, fmt.Errorf("%s is some other file; name another with --record", path)
 	}
 	for line := range strings.Lines(r.text) {
-		first, _, _ := strings.Cut(line, " ")
+		first, _, _ := strings.Cut(strings.TrimSpace(line), " ")
 		if key, proof, ok := strings.Cut(first, proofMark); ok {
 			r.done[key] = proof
 		}
@@ -52,6 +52,23 @@ func (r *record) open() (*os.File, error) {
 		_, err = fmt.Fprintln(f)
 	}
 	return f, err
+}
+
+// revoke empties the proofs of the spans that are to be sent again. Otherwise writes that fail, and reach one disk, could make one hold again.
+func (r *run) revoke(old *record, spans []*span, file *os.File) error {
+	var lines []byte
+	for _, s := range spans {
+		if key := r.keyOf(s); old.done[key] != "" {
+			lines = fmt.Appendln(lines, key+proofMark)
+		}
+	}
+	if len(lines) == 0 {
+		return nil
+	}
+	if _, err := file.Write(lines); err != nil {
+		return err
+	}
+	return file.Sync()
 }
 
 // keyOf names everything that decides which rows a span gives to which cluster.

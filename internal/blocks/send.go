@@ -4,38 +4,38 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/histogram"
-	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
-	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
-const (
-	// requestsAtOnce is how many writes of one block are under way.
-	requestsAtOnce = 3
-	// A request ends at about requestBytes, of which a float takes floatBytes.
-	requestBytes, floatBytes = 1 << 20, 20
-)
+// requestsAtOnce is how many writes of one block are under way.
+const requestsAtOnce = 3
 
-// send saves the rows of a block that the cluster does not hold, and returns how many they are.
+// send saves every row of a block, since one that an export shows may be of a failed write, and on one disk only.
 // It goes on past those that the cluster rejects, and then fails with the first reason.
-func (r *run) send(ctx context.Context, s *span, from *reader, held map[storage.SeriesRef][]stretch) (sent int64, _ error) {
+func (r *run) send(ctx context.Context, s *span, from *reader, want contents, stored inventory) error {
+	var copies spool
+	defer copies.close()
+	copied, err := r.copyStored(ctx, s, from, want, stored, &copies)
+	if err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requestsAtOnce)
 	var rejection error
 	var once sync.Once
-	next := newRequest()
-	flush := func() error {
-		req := next
-		next, sent = newRequest(), sent+req.rows
+	post := func(req request) error {
 		group.Go(func() error {
-			switch err := r.write(ctx, s.Tenant, &writev2.Request{Symbols: req.symbols.Symbols(), Timeseries: req.series}); {
+			switch err := r.write(ctx, s.Tenant, req.Body); {
 			case err == nil:
-				r.note(func(report *Report) { report.Saved += req.rows })
+				r.note(func(report *Report) { report.Saved += req.Rows })
 			case statusOf(err) == http.StatusBadRequest:
 				once.Do(func() { rejection = fmt.Errorf("some of its rows were rejected; the first such reply was %w", err) })
 			default:
@@ -45,61 +45,73 @@ func (r *run) send(ctx context.Context, s *span, from *reader, held map[storage.
 		})
 		return ctx.Err()
 	}
-	err := from.eachSeries(ctx, func(series series) error {
-		var begunIn *request
-		return from.eachRow(series, s.times, held[series.ref], func(kind chunkenc.ValueType, it chunkenc.Iterator) error {
-			if begunIn != next {
-				begunIn = next
-				next.series = append(next.series, writev2.TimeSeries{LabelsRefs: next.symbols.SymbolizeLabels(series.labels, nil)})
-				next.bytes += int(series.labels.ByteSize())
-			}
-			next.bytes += addRow(&next.series[len(next.series)-1], kind, it)
-			if next.rows++; next.bytes >= requestBytes {
-				return flush()
-			}
-			return nil
+	next := newBatch(post)
+	err = from.eachSeries(ctx, func(series series) error {
+		return from.eachRow(series, s.times, copied[series.ref], func(kind chunkenc.ValueType, it chunkenc.Iterator) error {
+			t, bits, extra := rowAt(kind, it)
+			return next.add(series, t, bits, extra)
 		})
 	})
-	if err == nil && next.rows > 0 {
-		err = flush()
+	if err == nil {
+		err = next.flush()
+	}
+	if err == nil {
+		err = copies.each(post)
 	}
 	if err := group.Wait(); err != nil {
-		return sent, err
+		return err
 	}
-	return sent, errors.Join(err, rejection)
+	return errors.Join(err, rejection)
 }
 
-// request is a remote write in the making.
-type request struct {
-	symbols writev2.SymbolsTable
-	series  []writev2.TimeSeries
-	rows    int64
-	bytes   int
+// copyStored spools the rows of a block that the cluster may have in another form, as it has them, and returns which they are.
+// Only an identical row is kept once.
+func (r *run) copyStored(ctx context.Context, s *span, from *reader, want contents, stored inventory, to *spool) (picks, error) {
+	doubtful := map[seriesID]bool{}
+	for id := range want.tally {
+		if _, ok := stored.tally[id]; ok && (want.withExtras[id] || stored.withExtras[id]) {
+			doubtful[id] = true
+		}
+	}
+	var next *batch
+	begin := func() {
+		to.close()
+		next = newBatch(to.add)
+	}
+	begin()
+	copied, err := r.held(ctx, s, from, want, doubtful, begin, func(series series, exported *rows.Samples, i int) error {
+		extra, err := rows.DecodeExtra(exported.Extra(i))
+		if err != nil {
+			return err
+		}
+		return next.add(series, exported.Times[i], exported.Values[i], extra)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return copied, next.flush()
 }
 
-func newRequest() *request { return &request{symbols: writev2.NewSymbolTable()} }
-
-// addRow adds the iterator's row to a series, and returns about how many bytes it takes there.
+// rowAt returns the iterator's row.
 //
 // A chunk pads its histograms with empty buckets, and marks all but its first as no reset. Both depend on where
 // chunks were cut, so both are undone, and a histogram that is in two blocks is one row.
-func addRow(to *writev2.TimeSeries, kind chunkenc.ValueType, it chunkenc.Iterator) int {
-	var encoded writev2.Histogram
+func rowAt(kind chunkenc.ValueType, it chunkenc.Iterator) (t int64, bits uint64, extra rows.Extra) {
+	extra.Start = it.AtST()
+	var hint *histogram.CounterResetHint
 	switch kind {
 	case chunkenc.ValHistogram:
-		t, h := it.AtHistogram(new(histogram.Histogram))
-		encoded = writev2.FromIntHistogram(it.AtST(), t, h.Compact(0))
+		t, extra.Histogram = it.AtHistogram(new(histogram.Histogram))
+		hint = &extra.Histogram.Compact(0).CounterResetHint
 	case chunkenc.ValFloatHistogram:
-		t, h := it.AtFloatHistogram(new(histogram.FloatHistogram))
-		encoded = writev2.FromFloatHistogram(it.AtST(), t, h.Compact(0))
+		t, extra.FloatHistogram = it.AtFloatHistogram(new(histogram.FloatHistogram))
+		hint = &extra.FloatHistogram.Compact(0).CounterResetHint
 	default:
 		t, v := it.At()
-		to.Samples = append(to.Samples, writev2.Sample{Value: v, Timestamp: t, StartTimestamp: it.AtST()})
-		return floatBytes
+		return t, math.Float64bits(v), extra
 	}
-	if encoded.ResetHint == writev2.Histogram_RESET_HINT_NO {
-		encoded.ResetHint = writev2.Histogram_RESET_HINT_UNSPECIFIED
+	if *hint == histogram.NotCounterReset {
+		*hint = histogram.UnknownCounterReset
 	}
-	to.Histograms = append(to.Histograms, encoded)
-	return encoded.Size()
+	return t, extra.Value(), extra
 }

@@ -90,21 +90,32 @@ func (t tally) total() (all digest) {
 	return all
 }
 
+// inventory describes the rows of a block or of an export.
+type inventory struct {
+	tally
+	// withExtras has the series with a histogram or a start. The rows of any other have only one form.
+	withExtras map[seriesID]bool
+}
+
+func newInventory() inventory { return inventory{tally{}, map[seriesID]bool{}} }
+
 // contents is what a block gives to an import.
 type contents struct {
-	tally
+	inventory
 	origins origins
 }
 
 // survey reads the rows within some times.
 func (r *reader) survey(ctx context.Context, within interval) (contents, error) {
-	c, server := contents{tally: tally{}, origins: origins{}}, idOf(r.labelling.source)
+	c, server := contents{inventory: newInventory(), origins: origins{}}, idOf(r.labelling.source)
 	return c, r.eachSeries(ctx, func(s series) error {
 		var d digest
 		var markers []int64
+		var extras bool
 		o := origin{source: [2]seriesID{idOf(s.own), server}, ref: s.ref, times: interval{Mint: math.MaxInt64}}
 		err := r.eachRow(s, within, nil, func(kind chunkenc.ValueType, it chunkenc.Iterator) error {
 			t, row := it.AtT(), identifyRead(kind, it)
+			extras = extras || kind != chunkenc.ValFloat || it.AtST() != 0
 			if d = d.plus(digest{1, row}); row == identify(t, value.StaleNaN, nil) {
 				markers = append(markers, t)
 			} else {
@@ -115,6 +126,9 @@ func (r *reader) survey(ctx context.Context, within interval) (contents, error) 
 		o.markers = append(o.markers, slices.DeleteFunc(markers, o.times.InBounds)...)
 		if id := idOf(s.labels); d.rows > 0 {
 			c.tally[id], c.origins[id] = c.tally[id].plus(d), append(c.origins[id], o)
+			if extras {
+				c.withExtras[id] = true
+			}
 		}
 		return err
 	})

@@ -274,3 +274,18 @@ func TestAnImportRepeatsNoRowThatCameLive(t *testing.T) {
 	require.Equal(t, 1, f.importBlocks(block).Imported)
 	require.Equal(t, map[string]int{`{__name__="h"}`: 4}, f.countsOf("default"))
 }
+
+func TestAnImportKeepsTheSignOfAHistogramsZeroSum(t *testing.T) {
+	f, at, minusZero := start(t, harness.Config{}, oneTenant), time.Now().Add(-time.Hour).UnixMilli(), math.Copysign(0, -1)
+	block := writeBlock(t, t.TempDir(), func(a storage.Appender) {
+		must := func(_ storage.SeriesRef, err error) { f.must(err) }
+		must(a.AppendHistogram(0, labels.FromStrings("__name__", "integer"), at, &histogram.Histogram{Count: 1, ZeroCount: 1, Sum: minusZero}, nil))
+		must(a.AppendHistogram(0, labels.FromStrings("__name__", "float"), at, nil, &histogram.FloatHistogram{Count: 1, ZeroCount: 1, Sum: minusZero}))
+	})
+	require.Empty(t, f.importBlocks(block).Failures)
+	stored := f.rowsOf("default")
+	require.Len(t, stored, 2)
+	for name, samples := range stored {
+		require.Equal(t, []uint64{math.Float64bits(minusZero)}, samples.Values, name)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
 
 // A request ends at about requestBytes, of which a float takes floatBytes.
@@ -44,7 +45,9 @@ func (b *batch) add(s series, t int64, bits uint64, extra rows.Extra) error {
 	case extra.FloatHistogram != nil:
 		b.addHistogram(to, writev2.FromFloatHistogram(extra.Start, t, extra.FloatHistogram))
 	default:
-		to.Samples = append(to.Samples, writev2.Sample{Value: math.Float64frombits(bits), Timestamp: t, StartTimestamp: extra.Start})
+		const valueField = 1
+		v := math.Float64frombits(bits)
+		to.Samples = append(to.Samples, writev2.Sample{Value: v, Timestamp: t, StartTimestamp: extra.Start, XXX_unrecognized: fields.AppendMinusZero(nil, valueField, v)})
 		b.bytes += floatBytes
 	}
 	if b.rows++; b.bytes >= requestBytes {
@@ -54,6 +57,7 @@ func (b *batch) add(s series, t int64, bits uint64, extra rows.Extra) error {
 }
 
 func (b *batch) addHistogram(to *writev2.TimeSeries, h writev2.Histogram) {
+	h.XXX_unrecognized = fields.HistogramSigns(h.Sum, h.ZeroThreshold)
 	to.Histograms = append(to.Histograms, h)
 	b.bytes += h.Size()
 }
@@ -63,7 +67,8 @@ func (b *batch) flush() error {
 	if b.rows == 0 {
 		return nil
 	}
-	req := request{snappy.Encode(nil, encode(&writev2.Request{Symbols: b.symbols.Symbols(), Timeseries: b.series})), b.rows}
+	body, _ := (&writev2.Request{Symbols: b.symbols.Symbols(), Timeseries: b.series}).Marshal() // it cannot fail
+	req := request{snappy.Encode(nil, body), b.rows}
 	*b = *newBatch(b.emit)
 	return b.emit(req)
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -19,9 +18,9 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
 
 const (
@@ -242,22 +241,13 @@ func samplesOf(series storage.Series) (*prompb.TimeSeries, error) {
 		default:
 			const valueField = 1
 			t, value := it.At()
-			out.Samples = append(out.Samples, prompb.Sample{Timestamp: t, Value: value, XXX_unrecognized: appendMinusZero(nil, valueField, value)})
+			out.Samples = append(out.Samples, prompb.Sample{Timestamp: t, Value: value, XXX_unrecognized: fields.AppendMinusZero(nil, valueField, value)})
 		}
 	}
 	return out, it.Err()
 }
 
 func withSigns(h prompb.Histogram) prompb.Histogram {
-	const sumField, zeroThresholdField = 3, 5
-	h.XXX_unrecognized = appendMinusZero(appendMinusZero(nil, sumField, h.Sum), zeroThresholdField, h.ZeroThreshold)
+	h.XXX_unrecognized = fields.HistogramSigns(h.Sum, h.ZeroThreshold)
 	return h
-}
-
-// appendMinusZero encodes a field if its value is -0, which the generated code leaves out as it does 0.
-func appendMinusZero(out []byte, field protowire.Number, value float64) []byte {
-	if value != 0 || !math.Signbit(value) {
-		return out
-	}
-	return protowire.AppendFixed64(protowire.AppendTag(out, field, protowire.Fixed64Type), math.Float64bits(value))
 }

@@ -1,4 +1,4 @@
-// Package fields reads varints, words and sized runs from untrusted bytes.
+// Package fields reads varints, words and sized runs from untrusted bytes, and writes the protobuf fields that generated code drops.
 package fields
 
 import (

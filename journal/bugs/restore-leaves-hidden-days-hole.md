@@ -6,3 +6,4 @@
 - **Fix.** The report names it, unless it is purged. Like every day outside the retention it is still not restored, so its holes stay until the purge, or a restore under a longer retention.
 - **Cost.** None.
 - **Test.** `TestARestoreNamesTheHiddenDaysThatItLeavesOut`.
+- **Left.** The holes stay: `TestKnownARestoreFillsTheHolesOfAHiddenDay` is expected to fail.

@@ -6,4 +6,5 @@
 - **Fix.** Both now go by the purge line. Such a mark names its writes, so any restore that gives them lifts it.
 - **Cost.** The survey that tells whether a site is behind covers the hidden days too.
 - **A second way,** from a test of that fix. Once the day was shown again, a restore lifted its mark though the file was damaged. Such days now get the marks of damage, and of rows to come, too.
-- **Tests.** `TestASiteThatWasPutBackIsMarkedOnAHiddenDay` and `TestADayThatIsShownAgainIsMarkedUntilItIsRestored`.
+- **A third way.** An accepted loss on such a day, which the site had forgotten, got no mark either. It does now.
+- **Tests.** `TestAForgottenLossOfAHiddenDayIsMarked`, `TestASiteThatWasPutBackIsMarkedOnAHiddenDay` and `TestADayThatIsShownAgainIsMarkedUntilItIsRestored`.

@@ -15,3 +15,4 @@
 - **Left.** Backups of 0.7.0 and earlier have no eras, so nothing tells the two apart: `TestKnownADoubtIsMarkedInASiteThatHasAllOfItsBackupsWrites` is expected to fail.
   Nor do the eras tell once control has been rebuilt, or all of it has restarted eight times.
 - **Tests.** `TestASiteThatWasPutBackIsMarkedForWhatItsRestoreHasNotGiven` and `TestASiteThatWasPutBackGetsItsMarksAgain`.
+- **Also left.** If the whole backup is restored, and then a new one is made and restored, the gaps of the partial one between them are not handed on.

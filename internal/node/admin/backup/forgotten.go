@@ -82,7 +82,7 @@ func (r *restoration) forgottenMarks() []quorum.Loss {
 		}
 		u := quorum.Unrestored{Keys: keysOf(gap.Writes, gap.Keys)}
 		for _, p := range r.manifest.TimesOf(gap, math.MinInt64) {
-			for _, mark := range m.mark(u, p.MinTime, p.MaxTime, why) {
+			for _, mark := range m.markFiles(u, p.MinTime, p.MaxTime, why) {
 				marks := []quorum.Loss{mark}
 				// All doubts cover the same times of rule groups and limits, so only those of the rows tell this one from another.
 				if gap.IsAcceptedLoss() && gap.Writes.IsEmpty() && !gap.Settled && !mark.IsLasting() && r.manifest.ID.MayHaveLasting() {

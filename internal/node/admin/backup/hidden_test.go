@@ -2,6 +2,9 @@ package backup_test
 
 import (
 	"testing"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
 func TestASupersededHistoryStaysForTheRowsOfAHiddenDay(t *testing.T) {
@@ -70,5 +73,20 @@ func TestADayThatIsShownAgainIsMarkedUntilItIsRestored(t *testing.T) {
 		site.showMarks()
 		site.mustRestore(id)
 		s.Empty(site.record.Losses)
+	})
+}
+
+func TestAForgottenLossOfAHiddenDayIsMarked(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newCluster(threeDays...)
+		gap := query.Gap{Shard: extent.All, MinTime: firstDay.Start(), MaxTime: firstDay.End(), Cause: "an operator accepted their loss", Accepted: true}
+		site.doubts = []query.Lack{{Gap: gap}}
+		site.mustBackUp()
+		site.doubts, site.outline.Horizon = nil, firstDay+1
+		id := site.mustBackUp()
+		site.saved, site.outline.Horizon = nil, firstDay
+		site.showMarks()
+		site.mustRestore(id)
+		s.Equal(threeDays[:1], site.marked("acme"))
 	})
 }

@@ -23,3 +23,37 @@ func TestKnownARestoreWithATokenEndsItsMarksThroughTheLastRelease(t *testing.T) 
 		require.Empty(t, marked, "the marks stay")
 	})
 }
+
+func TestKnownARestoreFillsTheHolesOfAHiddenDay(t *testing.T) {
+	known.Fails(t, "restore-leaves-hidden-days-hole", "the hidden day is not given", func(t *testing.T) {
+		var given []extent.Day
+		play(t, func(s *scene) {
+			site := s.newCluster(threeDays...)
+			site.mustBackUp()
+			site.outline.Horizon++
+			id := site.mustBackUp()
+			site.lost = threeDays
+			site.mustRestore(id)
+			given = site.rows["acme"]
+		})
+		require.Equal(t, threeDays, given, "the hidden day is not given")
+	})
+}
+
+func TestKnownARestoreOfSeveralHistoriesEndsAfterOneHasExpired(t *testing.T) {
+	known.Fails(t, "expiry-strands-restore-of-histories", "the marks stay", func(t *testing.T) {
+		var marked []extent.Day
+		play(t, func(s *scene) {
+			site, _ := s.inANewHistory((firstDay + 3).Start())
+			site.purge("other", (firstDay + 3).Start())
+			site.saved = []extent.Day{firstDay, firstDay + 3}
+			site.mustBackUp()
+			target := s.newCluster()
+			target.beginRestore("")
+			s.NoError(s.expireSuperseded())
+			target.mustRestore("")
+			marked = target.marked("acme")
+		})
+		require.Empty(t, marked, "the marks stay")
+	})
+}

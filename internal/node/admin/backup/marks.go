@@ -165,7 +165,7 @@ func (m *marker) mark(u quorum.Unrestored, minTime, maxTime int64, why string) [
 	return m.markFiles(u, max(minTime, m.minTime), maxTime, why)
 }
 
-// markFiles is mark for rows that the backup has files of.
+// markFiles is mark for what the backup knows of hidden days too: its files, and the losses that it hands on.
 func (m *marker) markFiles(u quorum.Unrestored, minTime, maxTime int64, why string) []quorum.Loss {
 	u.Restore, minTime, maxTime = m.restore, max(minTime, m.filesFrom), min(maxTime, m.maxTime)
 	if len(u.Keys) == 0 || minTime > maxTime {

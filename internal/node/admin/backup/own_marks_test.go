@@ -213,3 +213,21 @@ func TestARestoreOfSeveralHistoriesResumesAfterABackup(t *testing.T) {
 		s.ErrorContains(err, "is partial")
 	})
 }
+
+func TestAResumedRestoreTellsOfALaterBackupsRows(t *testing.T) {
+	for _, putBackAgain := range []bool{false, true} {
+		play(t, func(s *scene) {
+			site, _ := s.inANewHistory((firstDay + 2).Start())
+			site.beginRestore("")
+			site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: threeDays[2].End(), Cause: "they are being restored"}}}
+			site.saved = []extent.Day{firstDay, firstDay + 3}
+			later := site.mustBackUp()
+			if putBackAgain {
+				site.saved = site.saved[:1]
+			}
+			report, err := site.restore("", "")
+			s.NoError(err)
+			s.Equal(putBackAgain, strings.Contains(report.Incomplete, later))
+		})
+	}
+}

@@ -93,7 +93,7 @@ type restoration struct {
 
 // Restore gives a cluster what it lacks of a backup, the newest days first. It can be run again after any failure.
 func Restore(ctx context.Context, from place.Place, to Cluster, req Request, progress Progress) (Restored, error) {
-	summary, manifest, err := choose(ctx, from, to, req.Backup)
+	summary, manifest, passedOver, err := choose(ctx, from, to, req.Backup)
 	if err != nil {
 		return Restored{}, err
 	}
@@ -134,8 +134,10 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 	if len(r.report.Backup.Damage) > 0 {
 		r.report.Backup.State = place.Damaged
 	}
-	r.report.Incomplete = r.incomplete()
-	return r.report, errors.Join(shortcoming, r.overrun(ctx))
+	if r.report.Incomplete = r.incomplete(); r.report.Incomplete == "" && passedOver != "" {
+		r.report.Incomplete, err = r.leftIn(ctx, passedOver)
+	}
+	return r.report, errors.Join(shortcoming, err, r.overrun(ctx))
 }
 
 func (r *restoration) giveDays(ctx context.Context, days []dayPlan) error {

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -13,22 +14,34 @@ import (
 )
 
 // choose returns the backup to restore. Only a restore that names none can end one of several histories, whose marks make
-// each later backup partial. So if that is why the newest is refused, it resumes the one that the cluster awaits.
-func choose(ctx context.Context, from place.Place, to Cluster, named string) (place.Summary, *place.Manifest, error) {
+// each later backup partial. So if that is why the newest is refused, it resumes the one that the cluster awaits, and passes over the newest.
+func choose(ctx context.Context, from place.Place, to Cluster, named string) (_ place.Summary, _ *place.Manifest, passedOver place.ID, _ error) {
 	newest, manifest, refusal := from.Choose(ctx, named)
 	if refusal == nil || named != "" || !slices.ContainsFunc(newest.Gaps, place.Gap.IsPending) {
-		return newest, manifest, refusal
+		return newest, manifest, "", refusal
 	}
 	target, err := firstOutline(ctx, to)
 	if err != nil {
-		return newest, nil, err
+		return newest, nil, "", err
 	}
 	if id, several := strings.CutSuffix(target.Awaits, andOthers); several && target.Cluster.String() == newest.Cluster {
 		if summary, manifest, err := from.Choose(ctx, id); err == nil {
-			return summary, manifest, nil
+			return summary, manifest, newest.ID, nil
 		}
 	}
-	return newest, nil, refusal
+	return newest, nil, "", refusal
+}
+
+// leftIn says that a later backup has writes which the cluster does not know, if that is so.
+func (r *restoration) leftIn(ctx context.Context, later place.ID) (string, error) {
+	_, manifest, err := r.from.Choose(ctx, string(later))
+	if err != nil {
+		return "", err
+	}
+	if behind, err := isBehind(ctx, r.rt, r.to, r.target, manifest.Files); err != nil || !behind {
+		return "", err
+	}
+	return fmt.Sprintf("an interrupted restore was resumed, and the later backup %s has more rows; restore it with --backup", later), nil
 }
 
 // surveyMarks completes the outline of a node of 0.7.0, which tells of no losses or marks, if a restore has not ended.

@@ -35,7 +35,7 @@ func (p Place) hasUnrestoredRows(ctx context.Context, l *listing, h History, new
 		return "", nil
 	}
 	return fmt.Sprintf("a superseded history stays, since its backup %s may have the only copy of rows which backup %s lacks, as after a rollback. "+
-		"Restore them and create a backup, or else it stays for one retention", last.ID, newest.ID), nil
+		"Restore them and create a backup, or else it stays for one retention. If they are of a hidden day, create a backup once that is purged", last.ID, newest.ID), nil
 }
 
 // mayHaveUnpurgedRows reports whether a file has such rows of a tenant on the keys of its extent, or cannot be read.

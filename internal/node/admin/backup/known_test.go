@@ -57,3 +57,25 @@ func TestKnownARestoreOfSeveralHistoriesEndsAfterOneHasExpired(t *testing.T) {
 		require.Empty(t, marked, "the marks stay")
 	})
 }
+
+func TestKnownALaterBackupEndsTheMarkOfADayThatWasHiddenMeanwhile(t *testing.T) {
+	known.Fails(t, "hidden-day-keeps-pending-mark", "the mark stays", func(t *testing.T) {
+		var marked []extent.Day
+		play(t, func(s *scene) {
+			site := s.newCluster(threeDays...)
+			site.outline.Tenure = 1
+			id := site.mustBackUp()
+			site.saved, site.outline.Tenure = threeDays[:2], 2
+			site.beginRestore(id)
+			site.outline.Horizon++
+			site.mustRestore(id)
+			site.saved = threeDays
+			later := site.mustBackUp()
+			site.outline.Horizon = firstDay
+			site.showMarks()
+			site.mustRestore(later)
+			marked = site.marked("acme")
+		})
+		require.Empty(t, marked, "the mark stays")
+	})
+}

@@ -1,12 +1,14 @@
 package backup_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/lab/known"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
 func TestKnownARestoreWithATokenEndsItsMarksThroughTheLastRelease(t *testing.T) {
@@ -77,5 +79,48 @@ func TestKnownALaterBackupEndsTheMarkOfADayThatWasHiddenMeanwhile(t *testing.T) 
 			marked = site.marked("acme")
 		})
 		require.Empty(t, marked, "the mark stays")
+	})
+}
+
+func TestKnownAResumedRestoreGivesOrMarksALaterBackupsRows(t *testing.T) {
+	known.Fails(t, "resume-passes-over-later-backup", "the day is neither given nor marked", func(t *testing.T) {
+		var days []extent.Day
+		play(t, func(s *scene) {
+			site, _ := s.inANewHistory((firstDay + 2).Start())
+			site.beginRestore("")
+			site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: threeDays[2].End(), Cause: "they are being restored"}}}
+			site.saved = []extent.Day{firstDay, firstDay + 3}
+			site.mustBackUp()
+			site.saved = site.saved[:1]
+			site.mustRestore("")
+			days = slices.Concat(site.rows["acme"], site.marked("acme"))
+		})
+		require.Contains(t, days, firstDay+3, "the day is neither given nor marked")
+	})
+}
+
+func TestKnownAWholeBackupHandsOnNoMarkOfARestoreThatHasEnded(t *testing.T) {
+	markedAfter := func(t *testing.T, kept []extent.Day) (marked []extent.Day) {
+		play(t, func(s *scene) {
+			site, day := s.newCluster(threeDays...), threeDays[2]
+			site.outline.Tenure = 1
+			first := site.mustBackUp()
+			site.saved, site.outline.Tenure, site.outline.Horizon = kept, 2, firstDay+1
+			site.beginRestore(first)
+			site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MinTime: day.Start(), MaxTime: day.End(), Cause: "they are being restored"}, Awaits: first}}
+			site.mustBackUp()
+			site.outline.Tenure++ // control restarts
+			site.mustRestore(first)
+			site.saved, site.doubts = append(slices.Clone(kept), day), nil
+			site.showMarks()
+			target := s.newCluster()
+			target.mustRestore(site.mustBackUp())
+			marked = target.marked("acme")
+		})
+		return marked
+	}
+	require.Empty(t, markedAfter(t, threeDays[:2]), "the site has its hidden day")
+	known.Fails(t, "whole-backup-hands-on-ended-marks", "a day that is whole is marked", func(t *testing.T) {
+		require.NotContains(t, markedAfter(t, threeDays[1:2]), threeDays[2], "a day that is whole is marked")
 	})
 }

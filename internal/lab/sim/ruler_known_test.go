@@ -33,6 +33,18 @@ func TestKnownAnAlertOnARecordingResumesAMinuteAfterAnOutageThatEndsASeries(t *t
 	})
 }
 
+func TestKnownARuleWaitsForALaterRulesHeldRecording(t *testing.T) {
+	bug.Fails(t, "earlier-rule-reads-held-recording", "an alert has fired falsely", func(t *testing.T) {
+		playQueried(t, func(q *queried) {
+			q.gauge("up", 1)
+			q.load(`{name: g, interval: 5s, rules: [{alert: Unrecorded, expr: 'absent_over_time(all[20s])', for: 15s}, {record: all, expr: sum(up)}]}`)
+			q.silenceInAnOutage()
+			q.Sleep(2 * time.Minute)
+			q.Empty(q.notices, "an alert has fired falsely")
+		})
+	})
+}
+
 func TestKnownASeriesThatEndsInAGapHasOneMarker(t *testing.T) {
 	bug.Fails(t, "second-stale-marker", "a marker follows a marker", func(t *testing.T) {
 		playQueried(t, func(q *queried) {

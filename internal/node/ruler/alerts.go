@@ -108,7 +108,7 @@ type expansion struct {
 	cost    int
 	// unable, if set, is the error of every query.
 	unable error
-	// awaits, if set, returns why a query would be short of what the group's other rules record.
+	// awaits, if set, returns why a query would be short of what the group's earlier rules record.
 	awaits func(ctx context.Context, text string) error
 	// held has the queries for which it has returned errHeld, and incomplete says that one of the last annotations has asked such a query.
 	held       map[string]bool
@@ -220,7 +220,7 @@ func (p *pass) evaluateAlerts(ctx context.Context, i int, samples promql.Vector)
 	return samples, err
 }
 
-// templateAwaits is awaits for the rules that a query of a rule's template reads. The engine has taken its text.
+// templateAwaits is awaits for the earlier rules that a query of a rule's template reads. The engine has taken its text.
 func (p *pass) templateAwaits(ctx context.Context, i int, text string) error {
 	if len(p.debts) == 0 && !slices.ContainsFunc(p.results[:i], func(r result) bool { return isRefusal(r.err) }) {
 		return nil
@@ -232,10 +232,10 @@ func (p *pass) templateAwaits(ctx context.Context, i int, text string) error {
 			return
 		}
 		selectors := selectorsOf(expr)
-		for j, other := range p.rules {
-			if reach, reads := m.reach(selectors, other.output); !reads {
+		for j, earlier := range p.rules[:i] {
+			if reach, reads := m.reach(selectors, earlier.output); !reads {
 				continue
-			} else if wait := p.awaits(i, j, reach); wait != nil && other.held {
+			} else if wait := p.awaits(i, j, reach); wait != nil && earlier.held {
 				err = errHeld
 			} else {
 				err = cmp.Or(err, wait)

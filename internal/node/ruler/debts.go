@@ -201,9 +201,6 @@ func (g *group) owes(i int, slot int64) bool {
 	return slices.ContainsFunc(g.debts, func(d *debt) bool { return d.slot == slot && d.owes(i) })
 }
 
-// lastSlot is a reach that takes in just the slot before. That is what an instant selector sees of a later rule.
-const lastSlot = 1
-
 // lacks reports whether a rule owes a slot that lies within some milliseconds before another, with or without those that were overrun.
 func (g *group) lacks(i int, slot, reach int64, overrun bool) bool {
 	return reach > 0 && slices.ContainsFunc(g.debts, func(d *debt) bool {

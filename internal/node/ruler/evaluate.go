@@ -197,7 +197,7 @@ func (p *pass) ask(ctx context.Context, i int) (promql.Vector, error) {
 		p.save()
 	}
 	err := p.interrupted(ctx)
-	for _, j := range slices.Concat(r.reads, r.readsAhead) {
+	for _, j := range r.reads {
 		err = cmp.Or(err, p.awaits(i, j, r.reach[j]))
 	}
 	if err != nil {
@@ -220,13 +220,8 @@ func (p *pass) awaits(i, j int, reach int64) error {
 	wait := func(cause *RefusedError, why string) error {
 		return &RefusedError{Err: fmt.Errorf("it reads the rule %.100q, %s", p.rules[j].name, why), Limit: cause != nil && cause.Limit, waits: true}
 	}
-	switch cause := refusalOf(p.results[j].err); {
-	case j == i:
-		return nil
-	case j < i && (cause != nil || (p.results[j].inherited && p.owes(j, p.slot))):
+	if cause := refusalOf(p.results[j].err); cause != nil || (p.results[j].inherited && p.owes(j, p.slot)) {
 		return wait(cause, "which could not be evaluated")
-	case j > i && p.rules[j].held && p.owes(j, p.slot-p.interval()):
-		return wait(nil, "which waits for senders")
 	}
 	// The gaps of a group that stays slow would never be filled, and Prometheus has them too.
 	slowFor := func(d time.Duration) bool {
@@ -235,30 +230,17 @@ func (p *pass) awaits(i, j int, reach int64) error {
 	if slowFor(maxBlocked) {
 		return nil
 	}
-	r, took := p.rules[i], p.rules[j].took
-	overrun := r.recording != nil && !slowFor(slowSpell)
-	if j < i {
-		took = min(took, p.results[j].took)
-	} else if reach == 0 {
-		reach, overrun = lastSlot, false
-	}
-	if p.lacks(j, p.slot, reach, overrun) {
+	r := p.rules[i]
+	if p.lacks(j, p.slot, reach, r.recording != nil && !slowFor(slowSpell)) {
 		p.results[i].lacked, r.blocked = true, cmp.Or(r.blocked, p.slot)
+		took := min(p.rules[j].took, p.results[j].took)
 		neverPays := 2*took >= p.stored.Every() && !p.leavesTime(max(took, p.took))
-		if r.alerting != nil && (neverPays || r.isBlockedTooLong(p.slot)) {
-			return nil
-		}
-		// A later rule that reads this one would wait with it, and so pass the wait on from slot to slot.
-		if j > i && r.isBlockedTooLong(p.slot) && p.dependsOn(j, i) {
+		if r.alerting != nil && (neverPays || p.slot-r.blocked >= maxBlocked.Milliseconds()) {
 			return nil
 		}
 		return wait(p.rules[j].lastRefusal, "whose missed recordings have yet to be made up")
 	}
 	return nil
-}
-
-func (r *rule) isBlockedTooLong(slot int64) bool {
-	return r.blocked != 0 && slot-r.blocked >= maxBlocked.Milliseconds()
 }
 
 func (p *pass) record(ctx context.Context, r *rule, samples promql.Vector) (promql.Vector, error) {

@@ -29,8 +29,7 @@ var errUnrepeatable = errors.New("what the rule would have recorded cannot be kn
 // makeUpFirst pays debts before a slot is evaluated, if one of its rules would have to wait for them.
 func (g *group) makeUpFirst(ctx context.Context, slot int64) {
 	if slices.ContainsFunc(g.rules, func(r *rule) bool {
-		return slices.ContainsFunc(r.reads, func(j int) bool { return g.lacks(j, slot, r.reach[j], true) || (r.done != slot && g.owes(j, slot)) }) ||
-			slices.ContainsFunc(r.readsAhead, func(j int) bool { return g.rules[j] != r && g.lacks(j, slot, max(r.reach[j], lastSlot), false) })
+		return slices.ContainsFunc(r.reads, func(j int) bool { return g.lacks(j, slot, r.reach[j], true) || (r.done != slot && g.owes(j, slot)) })
 	}) {
 		g.makeUp(ctx, min(g.stored.Every()/2, firstWithin))
 	}
@@ -247,19 +246,16 @@ func (m *payment) valuesOf(ctx context.Context, p *pass, d *debt, i int) (promql
 
 // holdsUp reports whether a recording rule has waited for maxBlocked to look back on another's missed slots, or on what is made from them.
 func (m *payment) holdsUp(i int) bool {
-	heldUp := func(r *rule) bool { return r.recording != nil && r.isBlockedTooLong(m.done) }
 	readers := []int{i}
 	for j, r := range m.rules {
 		if !slices.ContainsFunc(r.reads, func(read int) bool { return slices.Contains(readers, read) }) {
 			continue
 		}
-		if readers = append(readers, j); heldUp(r) {
+		if readers = append(readers, j); r.recording != nil && r.blocked != 0 && m.done-r.blocked >= maxBlocked.Milliseconds() {
 			return true
 		}
 	}
-	return slices.ContainsFunc(m.rules, func(r *rule) bool {
-		return heldUp(r) && slices.ContainsFunc(r.readsAhead, func(j int) bool { return m.rules[j] != r && slices.Contains(readers, j) })
-	})
+	return false
 }
 
 // repeatable reports whether a rule's answer for a missed slot fits the rows around it. It does not if the rule reads its own series

@@ -173,31 +173,15 @@ func (m matching) link(rules []*rule) {
 			return m.mayRead(s, output{metrics: alertMetrics}) || slices.ContainsFunc(rules, func(other *rule) bool { return m.mayRead(s, other.output) })
 		})
 		for j, other := range rules {
-			reach, reads := m.reach(r.selectors, other.output)
-			switch {
+			switch reach, reads := m.reach(r.selectors, other.output); {
 			case !reads:
 			case j >= i:
 				r.readsAhead = append(r.readsAhead, j)
 			default:
-				r.reads = append(r.reads, j)
-			}
-			if reach > 0 {
-				r.reach[j] = reach
+				if r.reads = append(r.reads, j); reach > 0 {
+					r.reach[j] = reach
+				}
 			}
 		}
 	}
-}
-
-// dependsOn reports whether one rule may read another's series, or what is made from them.
-func (g *group) dependsOn(reader, source int) bool {
-	seen := make([]bool, len(g.rules))
-	var leads func(int) bool
-	leads = func(i int) bool {
-		if i == source || seen[i] {
-			return i == source
-		}
-		seen[i] = true
-		return slices.ContainsFunc(g.rules[i].reads, leads) || slices.ContainsFunc(g.rules[i].readsAhead, leads)
-	}
-	return leads(reader)
 }

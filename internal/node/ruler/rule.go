@@ -31,7 +31,7 @@ type rule struct {
 	// reads has the earlier rules whose series it may select, and readsAhead the others, itself included. readsAlerts says that it names their metrics.
 	reads, readsAhead []int
 	readsAlerts       bool
-	// reach has, for the rules whose earlier slots it may select, how far back in milliseconds.
+	// reach has, for the earlier rules whose earlier slots it may select, how far back in milliseconds.
 	reach map[int]int64
 	// One of these two is set.
 	recording *rules.RecordingRule

@@ -47,7 +47,7 @@ var rulerBugs = []bug{
 		{"node/ruler/group.go", "g.evaluate(evaluating, slot)", "g.evaluate(ctx, slot)"},
 	}},
 	{"ruler: a rule looks back on recordings that are owed", "TestARuleWaitsForTheRecordingsThatItLooksBackOn", []edit{
-		{"node/ruler/evaluate.go", "if p.lacks(j, p.slot, reach, overrun) {", "if false && overrun {"},
+		{"node/ruler/evaluate.go", "if p.lacks(j, p.slot, reach, r.recording != nil && !slowFor(slowSpell)) {", "if false {"},
 	}},
 	{"ruler: a deleted group ends another's series", "TestADeletedGroupsSeriesEndUnlessAnotherGroupGoesOnWithThem", []edit{
 		{"node/ruler/ending.go", "if !e.continued && e.T", "if e.T"},

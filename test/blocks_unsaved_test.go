@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
 )
 
 // importBy returns an import through a proxy that sends reads to one tenant and writes to another. Unless it confirms, each write arrives and gets a 503.
@@ -92,4 +94,20 @@ func TestFailedWritesDoNotReviveAnImportsRecord(t *testing.T) {
 	for _, want := range []string{"1 of 1 blocks are imported", "imported by an earlier run: 1"} {
 		require.Contains(t, succeed(t, f.importBy(block, "rolled-back", "rolled-back", true)), want)
 	}
+}
+
+func TestKnownFailedWritesOfAnotherRunReviveAnImportsRecord(t *testing.T) {
+	known.Fails(t, "import-confirms-unsaved-rows", "the record was believed", func(t *testing.T) {
+		f := start(t, harness.Config{}, oneTenant)
+		block := writeBlock(t, t.TempDir(), hourly(t, "m", time.Now().Add(-10*time.Hour), 2))
+		require.Equal(t, 1, f.importBlocks(block).Imported)
+
+		// An empty tenant stands for a cluster that was rolled back.
+		other := f.importBy(block, "rolled-back", "rolled-back", false)
+		other.Args = append(other.Args, "--record="+filepath.Join(t.TempDir(), "other"))
+		refuse(t, other, "the cluster has failed a request")
+		require.Equal(t, f.rowsOf("default"), f.rowsOf("rolled-back"))
+		out := succeed(t, f.importBy(block, "rolled-back", "rolled-back", true))
+		require.NotContains(t, out, "imported by an earlier run: 1", "the record was believed")
+	})
 }

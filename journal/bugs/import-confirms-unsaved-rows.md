@@ -7,4 +7,4 @@
 - **The kind.** The record had the same flaw: after a rollback, failed writes could make its digest match again. A run now revokes the lines of the blocks that it will send, and fsyncs that first.
 - **Cost.** Not measured. A rerun sends its unrecorded blocks whole, as 0.7.0 did. A block whose series already have rows, with histograms or starts, takes one more export and room in `TMPDIR`. Plain floats no longer need that export before they are sent.
 - **Test.** `TestAnImportTakesNoRowForSavedBecauseAnExportShowsIt` and `TestFailedWritesDoNotReviveAnImportsRecord`.
-- **What remains.** A recorded block was confirmed once. If a rollback then loses it, and failed writes from elsewhere bring back exactly its rows, the record is believed. Those can come from a run with another record, or with other labels or times.
+- **What remains.** A recorded block was confirmed once. If a rollback then loses it, and failed writes from elsewhere bring back exactly its rows, the record is believed. Those can come from a run with another record, or with other labels or times. `TestKnownFailedWritesOfAnotherRunReviveAnImportsRecord` shows the first, with an empty tenant for the rollback.

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -72,12 +73,16 @@ type Disk struct {
 	hook   func(Op) error
 	mount  int        // handles from earlier mounts are detached
 	stamp  disk.Stamp // of every file
+	open   atomic.Int64
 }
 
 // New returns an empty disk whose faults are drawn from seed.
 func New(seed uint64) *Disk {
 	return &Disk{stamp: disk.Stamp{Mount: seed, File: 1}, rand: rand.New(rand.NewPCG(seed, 0xd15c)), dirs: map[string]*directory{}} //nolint:gosec // a run must be repeatable
 }
+
+// OpenFiles returns how many files have been opened and not closed.
+func (d *Disk) OpenFiles() int64 { return d.open.Load() }
 
 // SetFaults replaces the disk's faults.
 func (d *Disk) SetFaults(f Faults) {

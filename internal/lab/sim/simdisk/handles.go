@@ -129,6 +129,7 @@ func (h *dirHandle) Create(name string) (file disk.File, err error) {
 		default:
 			f.change(edit{})
 		}
+		h.disk.open.Add(1)
 		file = &fileHandle{in: h, name: name, inode: f}
 		return nil
 	}))
@@ -147,7 +148,10 @@ func (h *dirHandle) Stamp(name string) (disk.Stamp, error) {
 }
 
 func (h *dirHandle) Open(name string) (file disk.File, err error) {
-	err = h.onFile(Open, name, func(f *inode) { file = &fileHandle{in: h, name: name, inode: f} })
+	err = h.onFile(Open, name, func(f *inode) {
+		h.disk.open.Add(1)
+		file = &fileHandle{in: h, name: name, inode: f}
+	})
 	return file, err
 }
 
@@ -301,5 +305,6 @@ func (h *fileHandle) Close() error {
 		return fs.ErrClosed
 	}
 	h.closed = true
+	h.in.disk.open.Add(-1)
 	return nil
 }

@@ -18,6 +18,8 @@ On a node of under about 2 GiB, a pass indexes at most 32,768 series of a head.
 
 **Failed attempts.** Comparing by words after blocks of 64 bytes left 167 s. A lower bound on heads changed nothing.
 
+**A regression.** An independent test of storage found that an idle small node stopped after one pass, so a query took 300 ms for 2. It now goes on: `TestAnIdleSmallNodeIndexesAllOfItsBacklog`.
+
 **What remains.** While live memory is above about two thirds of the budget, the collector runs almost without a pause. That is about a tenth of the CPU in this test.
 
 ## In the gate

@@ -3,6 +3,7 @@ package query_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
@@ -111,5 +112,15 @@ func TestASmallNodeIndexesABacklogOfSeriesInSeveralPasses(t *testing.T) {
 				require.Len(t, s.whole(s.a, onePod(fmt.Sprint(pod))), 1)
 			}
 		}
+	})
+}
+
+func TestAnIdleSmallNodeIndexesAllOfItsBacklog(t *testing.T) {
+	tell(t, querytest.Options{IndexBytes: 4 << 20}, func(s *story) {
+		s.Write(internedScrape(s.a.Table, 0, 40_000, noon))
+		s.a.FollowFor(time.Second)
+		indexed := s.metric(s.a, "index_bytes")
+		s.a.Follow()
+		require.Equal(t, indexed, s.metric(s.a, "index_bytes"))
 	})
 }

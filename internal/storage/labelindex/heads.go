@@ -90,10 +90,11 @@ func (b *Builder) RunHeads(ctx context.Context) {
 		if replayed || b.drafts > 1 {
 			b.Follow(ctx)
 		}
-		if replayed {
+		indexed := b.followedSeries.Load() - before
+		if replayed && indexed < backlogSeries { // a full pass may have left more
 			b.rt.Wait(ctx, grown, sched.Forever)
 		}
-		if b.followedSeries.Load()-before >= busySeries && !b.cfg.Budget.Bypassed() {
+		if indexed >= busySeries && !b.cfg.Budget.Bypassed() {
 			sched.Sleep(ctx, b.rt, quickGap)
 		} else {
 			sched.Sleep(ctx, b.rt, followGap)

@@ -393,5 +393,12 @@ func (n *Node) Index() {
 // Follow indexes the node's heads.
 func (n *Node) Follow() { n.builder.Follow(context.Background()) }
 
+// FollowFor runs the task that indexes the heads, for some time.
+func (n *Node) FollowFor(d time.Duration) {
+	ctx, cancel := n.cluster.rt.WithTimeout(context.Background(), d)
+	defer cancel()
+	n.builder.RunHeads(ctx)
+}
+
 // Redial implements rpc.Transport.
 func (*Cluster) Redial(string, time.Duration) {}

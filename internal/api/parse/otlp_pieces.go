@@ -1,6 +1,7 @@
 package parse
 
 import (
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -41,7 +42,8 @@ var piecedRequest = func() []piecedField {
 // checkPieces refuses a message of which the decoder has dropped a piece.
 func checkPieces(encoded []byte, known []piecedField) error {
 	var seen uint // a bit for each of known
-	for m := (message{rest: encoded}); m.next(); {
+	m := message{rest: encoded}
+	for m.next() {
 		for i := range known {
 			f := &known[i]
 			if m.tag>>3 != uint64(f.number) {
@@ -60,6 +62,9 @@ func checkPieces(encoded []byte, known []piecedField) error {
 			}
 			seen |= 1 << i
 		}
+	}
+	if m.broken { // what follows is unchecked
+		return errors.New("the request has a protobuf group or a malformed field")
 	}
 	return nil
 }

@@ -37,4 +37,6 @@ func TestAnOTLPFieldInPiecesIsRefused(t *testing.T) {
 		require.NoError(t, send(c.whole), name)
 		require.ErrorContains(t, send(c.pieces), "the field "+name+" comes in several pieces")
 	}
+	group := protowire.AppendTag(protowire.AppendTag(nil, 99, protowire.StartGroupType), 99, protowire.EndGroupType)
+	require.ErrorContains(t, send(slices.Concat(gauge(), group, gauge())), "protobuf group")
 }

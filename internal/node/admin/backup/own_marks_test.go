@@ -79,21 +79,24 @@ func TestABackupAmidARestoreLeavesNoLastingMark(t *testing.T) {
 }
 
 func TestAnEarlierBackupLiftsNoMarkOfOneThatNamesNoTenure(t *testing.T) {
-	play(t, func(s *scene) {
-		site := s.newCluster(threeDays...)
-		var ids []string
-		for i, day := range threeDays[:2] {
-			site.outline.Tenure = uint64(1 - i) // the earlier one names its tenure, and so lifts under its own id
-			site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MinTime: day.Start(), MaxTime: day.End(), Cause: "no member answered"}}}
-			ids = append(ids, site.mustBackUp())
-		}
-		site.saved, site.doubts, site.outline.Tenure = nil, nil, 2
-		for _, id := range []string{ids[0], ids[1], ids[0]} {
-			site.showMarks()
-			site.mustRestore(id)
-		}
-		s.Equal(threeDays[:2], site.marked("acme"))
-	})
+	// The tenures of the two backups, and of the restores. A backup that names one lifts under its own id.
+	for _, tenures := range [][3]uint64{{0, 0, 0}, {1, 0, 2}} {
+		play(t, func(s *scene) {
+			site := s.newCluster(threeDays...)
+			var ids []string
+			for i, day := range threeDays[:2] {
+				site.outline.Tenure = tenures[i]
+				site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MinTime: day.Start(), MaxTime: day.End(), Cause: "no member answered"}}}
+				ids = append(ids, site.mustBackUp())
+			}
+			site.saved, site.doubts, site.outline.Tenure = nil, nil, tenures[2]
+			for _, id := range []string{ids[0], ids[1], ids[0]} {
+				site.showMarks()
+				site.mustRestore(id)
+			}
+			s.Equal(threeDays[:2], site.marked("acme"))
+		})
+	}
 }
 
 // beginRestore runs one that ends before it has given a row.

@@ -20,6 +20,7 @@ type Version uint32
 const (
 	V6 Version = 6
 	V7 Version = 7
+	V8 Version = 8
 
 	Oldest = V6
 	Newest = V7

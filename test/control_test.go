@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/launch"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
@@ -107,13 +107,13 @@ func (p *plane) backUp(process harness.Process) (restore func()) {
 func (p *plane) commitOnce(via harness.Process) error {
 	ctx, cancel := context.WithTimeout(p.ctx, 2*time.Second)
 	defer cancel()
-	overview, err := control.GetOverview.Call(ctx, p.endpoint, via.Peer, &control.Empty{})
+	overview, err := wire.GetOverview.Call(ctx, p.endpoint, via.Peer, &wire.Empty{})
 	if err != nil {
 		return err
 	}
 	assert.GreaterOrEqual(p.t, overview.BulkBytesPerSecond, p.acknowledged.Load(), "a committed transaction was lost")
 	number := p.sent.Add(1)
-	if _, err = control.Throttle.Call(ctx, p.endpoint, via.Peer, &control.ThrottleRequest{BytesPerSecond: number}); err == nil {
+	if _, err = wire.Throttle.Call(ctx, p.endpoint, via.Peer, &wire.ThrottleRequest{BytesPerSecond: number}); err == nil {
 		p.acknowledged.Store(number)
 	}
 	return err

@@ -15,6 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/etcd"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/peer/transport"
 	"github.com/corvane-telemetry/stemma/internal/sys/dirlock"
@@ -98,7 +99,7 @@ func (c *controlCmd) Run(ctx context.Context) error {
 	defer listener.Close()
 
 	peers := transport.Config{Cluster: c.Cluster, TLS: credentials.PeerTLS()}
-	endpoint := rpc.NewEndpoint(sched.Real, transport.NewClient(peers), c.Cluster, control.Name)
+	endpoint := rpc.NewEndpoint(sched.Real, transport.NewClient(peers), c.Cluster, wire.Name)
 	endpoint.Build = build()
 	host, _, _ := net.SplitHostPort(addr)
 	_, etcdPort, _ := net.SplitHostPort(c.EtcdListen) // etcd.New reports a bad address

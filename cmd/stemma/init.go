@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
@@ -47,24 +47,24 @@ func (c *initCmd) Run(ctx context.Context) error {
 		return err
 	}
 	cfg := transport.Config{Cluster: c.Cluster, TLS: credentials.PeerTLS()}
-	client, closeAll := control.NewClient(cfg, "(init)", c.Control)
+	client, closeAll := wire.NewClient(cfg, "(init)", c.Control)
 	defer closeAll()
 	if c.Identity != "" {
 		return c.identify(ctx, client)
 	}
 
-	var before *control.Overview
+	var before *wire.Overview
 	pending, err := poll(ctx, c.Wait, func() (waitingFor, _ string, err error) {
 		if before == nil {
 			before, err = client.Overview(ctx)
 		}
 		if err == nil && !before.Formed {
-			err = client.Form(ctx, control.FormRequest{Generation: before.Generation, Nodes: c.Nodes, Version: compat.Version(c.ClusterVersion)})
+			err = client.Form(ctx, wire.FormRequest{Generation: before.Generation, Nodes: c.Nodes, Version: compat.Version(c.ClusterVersion)})
 		}
 		switch {
-		case errors.Is(err, control.ErrBehind):
+		case errors.Is(err, wire.ErrBehind):
 			return "", "", errors.New("refused: nodes remember an earlier control, which is being rebuilt from them")
-		case err == nil, errors.Is(err, control.ErrRefused), errors.Is(err, rpc.ErrOtherCluster):
+		case err == nil, errors.Is(err, wire.ErrRefused), errors.Is(err, rpc.ErrOtherCluster):
 			return "", "", err
 		}
 		return err.Error(), err.Error(), nil
@@ -83,13 +83,13 @@ func (c *initCmd) Run(ctx context.Context) error {
 }
 
 // identify tells control which cluster it is to rebuild.
-func (c *initCmd) identify(ctx context.Context, client control.Client) error {
+func (c *initCmd) identify(ctx context.Context, client wire.Client) error {
 	id, err := strconv.ParseUint(c.Identity, 16, 64)
 	if err != nil || id == 0 {
 		return fmt.Errorf("--identity %q is not a cluster's identity, which is 16 hexadecimal digits", c.Identity)
 	}
 	pending, err := poll(ctx, c.Wait, func() (waitingFor, _ string, err error) {
-		if err = client.Identify(ctx, quorum.ClusterID(id)); err == nil || errors.Is(err, control.ErrRefused) {
+		if err = client.Identify(ctx, quorum.ClusterID(id)); err == nil || errors.Is(err, wire.ErrRefused) {
 			return "", "", err
 		}
 		return err.Error(), err.Error(), nil

@@ -1,16 +1,12 @@
 package control
 
 import (
-	"errors"
-
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
 // An operator's request can arrive long after he has given it up. It therefore carries a basis, which
 // was read from an Overview while he still waited. Nodes of release 0.7.0 and earlier send none.
-
-// ErrLate refuses a request about something that has changed since its basis.
-var ErrLate = errors.New("something has changed since the command was given")
 
 // changedSince reports whether something that was last changed at an epoch may have been changed after a basis.
 // A rebuild forgets when things were changed, and a basis above the epoch is from a history that control has lost.
@@ -27,6 +23,6 @@ func (n *nodeEntry) changes() uint64 {
 }
 
 // isLate reports whether the node to forget is not as the operator knew it.
-func (req *ForgetRequest) isLate(entry *nodeEntry) bool {
+func isLate(req *wire.ForgetRequest, entry *nodeEntry) bool {
 	return req.Basis != nil && *req.Basis != entry.changes() && (entry == nil || !entry.Node.Forgotten)
 }

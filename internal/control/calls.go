@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -15,7 +16,7 @@ import (
 const beatsPerSilence = 3
 
 // trusted returns the state, unless it is being rebuilt or the caller shows that it must be.
-func (t *term) trusted(ctx context.Context, id Identity, shards ...quorum.Ref) (*state, error) {
+func (t *term) trusted(ctx context.Context, id wire.Identity, shards ...quorum.Ref) (*state, error) {
 	if err := t.contest(ctx, id); err != nil {
 		return nil, err
 	}
@@ -27,7 +28,7 @@ func (t *term) trusted(ctx context.Context, id Identity, shards ...quorum.Ref) (
 	}
 	s := t.state.Load()
 	if s.Rebuilding {
-		return nil, ErrBehind
+		return nil, wire.ErrBehind
 	}
 	if !s.behind(id, shards...) {
 		if s.awaitsRules(id.Node) {
@@ -46,23 +47,23 @@ func (t *term) trusted(ctx context.Context, id Identity, shards ...quorum.Ref) (
 	if err != nil {
 		return nil, err
 	}
-	return nil, ErrBehind
+	return nil, wire.ErrBehind
 }
 
 // amend is transact for decisions that must not be made on a state that is being rebuilt.
 func (t *term) amend(ctx context.Context, decide func(*draft) error) (*state, error) {
 	return t.transact(ctx, func(d *draft) error {
 		if d.Rebuilding {
-			return ErrBehind
+			return wire.ErrBehind
 		}
 		return decide(d)
 	})
 }
 
 // update returns news as of s: the given records, and the nodes that changed after since.
-func (t *term) update(s *state, records []*quorum.Record, since quorum.Epoch) *Update {
-	u := &Update{Epoch: s.Epoch, Cluster: s.Cluster, Version: s.Version, Records: records, Nodes: s.nodesSince(since)}
-	u.Open, u.Shelves = s.Open, Shelves(s.shelvesSince(since))
+func (t *term) update(s *state, records []*quorum.Record, since quorum.Epoch) *wire.Update {
+	u := &wire.Update{Epoch: s.Epoch, Cluster: s.Cluster, Version: s.Version, Records: records, Nodes: s.nodesSince(since)}
+	u.Open, u.Shelves = s.Open, wire.Shelves(s.shelvesSince(since))
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	u.Time, u.Braked, u.BulkBytesPerSecond, u.Heavy = t.timeNews(s), t.braked, t.bulkShare, t.heavy
@@ -72,7 +73,7 @@ func (t *term) update(s *state, records []*quorum.Record, since quorum.Epoch) *U
 }
 
 // updateFor is update for a start that has been admitted, and may have to be told of a rebuild.
-func (t *term) updateFor(id Identity, s *state, records []*quorum.Record) *Update {
+func (t *term) updateFor(id wire.Identity, s *state, records []*quorum.Record) *wire.Update {
 	u := t.update(s, records, id.Seen)
 	u.Seal, u.Tenants = s.newSeal(id.Node), s.rulesFor(id)
 	u.Tenure, u.Orders = s.tenureFor(), s.ordersAfter(id.Ordered)
@@ -88,18 +89,18 @@ func (s *state) newSeal(id quorum.NodeID) *quorum.Seal {
 }
 
 // screen turns away a start that is another cluster's, or whose id is in use. It returns the state that it went by.
-func (t *term) screen(ctx context.Context, reg *Registration) (*state, error) {
+func (t *term) screen(ctx context.Context, reg *wire.Registration) (*state, error) {
 	if err := t.state.Load().checkCluster(reg); err != nil {
 		return nil, err
 	}
-	s, err := t.trusted(ctx, reg.identity(), reg.Shards...)
+	s, err := t.trusted(ctx, reg.Identity(), reg.Shards...)
 	if err != nil {
 		return nil, err
 	}
 	return s, t.seekHolder(ctx, s, reg)
 }
 
-func (t *term) register(ctx context.Context, reg *Registration) (*Registered, error) {
+func (t *term) register(ctx context.Context, reg *wire.Registration) (*wire.Registered, error) {
 	id, arrived := reg.Node.ID, t.Runtime.Uptime()
 	sought, err := t.screen(ctx, reg)
 	if err != nil {
@@ -150,7 +151,7 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 	update.Tenants = s.tenants.After(0)
 	update.Tenure, update.Orders = s.tenureFor(), s.ordersAfter(0)
 	formedMeanwhile := len(sought.table) == 0 && len(s.table) > 0 && sought.Generation == s.Generation
-	return &Registered{
+	return &wire.Registered{
 		Seal:      quorum.Seal{Generation: s.Generation, Start: entry.Start, Proofs: entry.Proofs},
 		UseMirror: entry.UseMirror,
 		Commits:   entry.Commits,
@@ -171,7 +172,7 @@ func (t *term) announceAddress(s *state, epoch quorum.Epoch) {
 	}
 }
 
-func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
+func (t *term) beat(ctx context.Context, hb *wire.Heartbeat) (*wire.Update, error) {
 	id, arrived := hb.Identity, t.Runtime.Uptime()
 	id.Seen = max(id.Seen, hb.NewestShelf, hb.TenantsVersion)
 	shards := make([]quorum.Ref, len(hb.Shards))
@@ -197,10 +198,10 @@ func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 		readdressed, spared := hb.Seen < t.readdressed, t.spared[hb.Node]
 		t.mu.Unlock()
 		if ended || ctx.Err() != nil {
-			return nil, ErrNoLeader
+			return nil, wire.ErrNoLeader
 		}
 		if s.Rebuilding {
-			return nil, ErrBehind
+			return nil, wire.ErrBehind
 		}
 		if err := s.admit(hb.Identity); err != nil {
 			return nil, err
@@ -220,8 +221,8 @@ func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 }
 
 // arrive notes a beat, and asks for a plan if it may allow a step that the last did not.
-func (t *term) arrive(s *state, hb *Heartbeat) *presence {
-	slices.SortFunc(hb.Shards, func(a, b ShardReport) int { return a.Shard.Keys.First.Compare(b.Shard.Keys.First) })
+func (t *term) arrive(s *state, hb *wire.Heartbeat) *presence {
+	slices.SortFunc(hb.Shards, func(a, b wire.ShardReport) int { return a.Shard.Keys.First.Compare(b.Shard.Keys.First) })
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p := t.presence(hb.Node)
@@ -229,7 +230,7 @@ func (t *term) arrive(s *state, hb *Heartbeat) *presence {
 	if s.nodes[hb.Node].Stop != nil || (p.beat != nil && p.beat.Start == hb.Start && p.beat.Serial > hb.Serial) {
 		return p // sent before the node's farewell, or before its last beat
 	}
-	if p.beat == nil || !slices.EqualFunc(p.beat.Shards, hb.Shards, func(a, b ShardReport) bool { return a.Shard == b.Shard && a.Proven == b.Proven }) ||
+	if p.beat == nil || !slices.EqualFunc(p.beat.Shards, hb.Shards, func(a, b wire.ShardReport) bool { return a.Shard == b.Shard && a.Proven == b.Proven }) ||
 		!p.live(t.Runtime.Uptime()) {
 		t.replan.Notify()
 	}
@@ -242,7 +243,7 @@ func (t *term) arrive(s *state, hb *Heartbeat) *presence {
 }
 
 // depart ends a beat. A caller that hung up may have died, and is not live until it beats again.
-func (t *term) depart(ctx context.Context, p *presence, hb *Heartbeat) {
+func (t *term) depart(ctx context.Context, p *presence, hb *wire.Heartbeat) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if p.beat == hb {
@@ -254,13 +255,13 @@ func (t *term) depart(ctx context.Context, p *presence, hb *Heartbeat) {
 }
 
 // newsFor returns the records that concern a node and are newer than those it reports.
-func (s *state) newsFor(hb *Heartbeat) []*quorum.Record {
+func (s *state) newsFor(hb *wire.Heartbeat) []*quorum.Record {
 	if hb.Seen < s.Founded {
 		return s.table
 	}
 	var news []*quorum.Record
 	for _, r := range s.involving[hb.Node] {
-		if !slices.ContainsFunc(hb.Shards, func(o ShardReport) bool { return o.Shard.Epoch >= r.Epoch && o.Shard.Keys.Overlaps(r.Keys) }) {
+		if !slices.ContainsFunc(hb.Shards, func(o wire.ShardReport) bool { return o.Shard.Epoch >= r.Epoch && o.Shard.Keys.Overlaps(r.Keys) }) {
 			news = append(news, r)
 		}
 	}
@@ -274,7 +275,7 @@ func (s *state) newsFor(hb *Heartbeat) []*quorum.Record {
 	return news
 }
 
-func (t *term) lookup(ctx context.Context, req *LookupRequest) (*Update, error) {
+func (t *term) lookup(ctx context.Context, req *wire.LookupRequest) (*wire.Update, error) {
 	s, err := t.trusted(ctx, req.Identity)
 	if err != nil {
 		return nil, err
@@ -289,13 +290,13 @@ func (t *term) lookup(ctx context.Context, req *LookupRequest) (*Update, error) 
 	u.Tenants, u.Tenure = s.rulesFor(req.Identity), s.tenureFor()
 	if err := s.admit(req.Identity); err == nil {
 		u.Seal = s.newSeal(req.Node) // or the records might fence the very start that they seat
-	} else if !req.Formed && errors.Is(err, ErrSuperseded) {
+	} else if !req.Formed && errors.Is(err, wire.ErrSuperseded) {
 		return nil, err // with records it would take its seats
 	}
 	return u, nil
 }
 
-func (t *term) propose(ctx context.Context, p *Proposal) (*Update, error) {
+func (t *term) propose(ctx context.Context, p *wire.Proposal) (*wire.Update, error) {
 	if _, err := t.trusted(ctx, p.Identity); err != nil {
 		return nil, err
 	}
@@ -305,7 +306,7 @@ func (t *term) propose(ctx context.Context, p *Proposal) (*Update, error) {
 		}
 		for _, c := range p.Changes {
 			// Queries learn of a tenant's new rule from two members, so nobody is seated without it. The reply brings it.
-			if c.Kind != FinishMove || p.TenantsVersion >= d.TenantsVersion {
+			if c.Kind != wire.FinishMove || p.TenantsVersion >= d.TenantsVersion {
 				d.change(p.Node, c)
 			}
 		}
@@ -321,7 +322,7 @@ func (t *term) propose(ctx context.Context, p *Proposal) (*Update, error) {
 	return t.updateFor(p.Identity, s, records), nil
 }
 
-func (t *term) leave(ctx context.Context, f *Farewell) (*Empty, error) {
+func (t *term) leave(ctx context.Context, f *wire.Farewell) (*wire.Empty, error) {
 	if _, err := t.trusted(ctx, f.Identity); err != nil {
 		return nil, err
 	}
@@ -334,10 +335,10 @@ func (t *term) leave(ctx context.Context, f *Farewell) (*Empty, error) {
 		p.waiting, p.liveUntil, p.beat = false, 0, nil
 		return nil
 	})
-	return &Empty{}, err
+	return &wire.Empty{}, err
 }
 
-func (t *term) testify(_ context.Context, testimony *Testimony) (*Empty, error) {
+func (t *term) testify(_ context.Context, testimony *wire.Testimony) (*wire.Empty, error) {
 	if slices.Contains(testimony.Records, nil) {
 		return nil, fmt.Errorf("the testimony of %s has an empty record", testimony.Node)
 	}
@@ -352,17 +353,17 @@ func (t *term) testify(_ context.Context, testimony *Testimony) (*Empty, error) 
 		}
 		first := t.testimonies[testimony.Node] == nil
 		if !t.inbox.file(t.testimonies, testimony, t.Runtime.Uptime()) {
-			return &Empty{}, nil
+			return &wire.Empty{}, nil
 		}
 		if first {
 			t.replan.Notify()
 		}
 		t.presence(testimony.Node).hear(t.Runtime.Uptime())
 	}
-	return &Empty{}, nil
+	return &wire.Empty{}, nil
 }
 
-func (t *term) drain(ctx context.Context, req *DrainRequest) (*Ordered, error) {
+func (t *term) drain(ctx context.Context, req *wire.DrainRequest) (*wire.Ordered, error) {
 	s, err := t.amend(ctx, func(d *draft) error { return d.drain(req) })
 	if err != nil {
 		return nil, err
@@ -370,10 +371,10 @@ func (t *term) drain(ctx context.Context, req *DrainRequest) (*Ordered, error) {
 	return t.spread(ctx, s)
 }
 
-func (t *term) forget(ctx context.Context, req *ForgetRequest) (*Ordered, error) {
+func (t *term) forget(ctx context.Context, req *wire.ForgetRequest) (*wire.Ordered, error) {
 	s, err := t.transact(ctx, func(d *draft) error {
-		if req.isLate(d.nodes[req.Node]) {
-			return ErrLate
+		if isLate(req, d.nodes[req.Node]) {
+			return wire.ErrLate
 		}
 		p := t.nodes[req.Node]
 		live := p != nil && p.live(t.Runtime.Uptime())
@@ -388,7 +389,7 @@ func (t *term) forget(ctx context.Context, req *ForgetRequest) (*Ordered, error)
 	return t.spread(ctx, s)
 }
 
-func (t *term) accept(ctx context.Context, req *AcceptRequest) (*Update, error) {
+func (t *term) accept(ctx context.Context, req *wire.AcceptRequest) (*wire.Update, error) {
 	s, err := t.amend(ctx, func(d *draft) error { return d.accept(req, d.latest) })
 	if err != nil {
 		return nil, err
@@ -400,13 +401,13 @@ func (t *term) accept(ctx context.Context, req *AcceptRequest) (*Update, error) 
 	return t.update(s, records, s.Epoch), nil
 }
 
-func (t *term) throttle(ctx context.Context, req *ThrottleRequest) (*Ordered, error) {
+func (t *term) throttle(ctx context.Context, req *wire.ThrottleRequest) (*wire.Ordered, error) {
 	if req.BytesPerSecond < 0 {
-		return nil, fmt.Errorf("%w: the rate is negative", ErrRefused)
+		return nil, fmt.Errorf("%w: the rate is negative", wire.ErrRefused)
 	}
 	s, err := t.amend(ctx, func(d *draft) error {
 		if d.BulkBytesPerSecond != req.BytesPerSecond && d.changedSince(req.Basis, d.Throttled) {
-			return ErrLate
+			return wire.ErrLate
 		}
 		d.publishOrders() // even for the same rate, which must overtake an abandoned request too
 		d.BulkBytesPerSecond, d.Throttled = req.BytesPerSecond, d.Ordered
@@ -418,11 +419,11 @@ func (t *term) throttle(ctx context.Context, req *ThrottleRequest) (*Ordered, er
 	return t.spread(ctx, s)
 }
 
-func (t *term) overview(context.Context, *Empty) (*Overview, error) {
+func (t *term) overview(context.Context, *wire.Empty) (*wire.Overview, error) {
 	s := t.state.Load()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	o := &Overview{
+	o := &wire.Overview{
 		Active: t.Addr, Epoch: s.Epoch, Formed: len(s.table) > 0, Generation: s.Generation, Rebuilding: s.Rebuilding, Version: s.version(),
 		Braked: t.braked, Unsteady: t.unsteady, Retention: s.Retention, BulkBytesPerSecond: s.bulkRate(), Shards: len(s.table),
 	}

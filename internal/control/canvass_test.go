@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simsched"
@@ -29,10 +30,10 @@ func withStaleName(t *testing.T, test func(p *simsched.Process, client *rpc.Endp
 	require.NoError(t, world.Run(func(p *simsched.Process) {
 		network := simnet.New(world)
 		for _, addr := range []string{"follower", "leader"} {
-			e := rpc.NewEndpoint(p, network.Transport(p, addr), "c", control.Name)
+			e := rpc.NewEndpoint(p, network.Transport(p, addr), "c", wire.Name)
 			control.New(control.Config{Runtime: p, Endpoint: e, Addr: addr, KV: ledBy{leader: "leader"}})
 			if addr == "leader" {
-				control.GetOverview.Handle(e, func(context.Context, *control.Empty) (*control.Overview, error) { return &control.Overview{}, nil })
+				wire.GetOverview.Handle(e, func(context.Context, *wire.Empty) (*wire.Overview, error) { return &wire.Overview{}, nil })
 			}
 			network.Listen(p, addr, e)
 		}
@@ -47,7 +48,7 @@ func withStaleName(t *testing.T, test func(p *simsched.Process, client *rpc.Endp
 func TestNoControlProcessAnswersForTwo(t *testing.T) {
 	withStaleName(t, func(p *simsched.Process, client *rpc.Endpoint, mend func()) {
 		awaited := func() []string {
-			return control.Awaited(compat.Newest, control.Canvass(t.Context(), p, client, []string{"follower", "leader"}), nil)
+			return wire.Awaited(compat.Newest, wire.Canvass(t.Context(), p, client, []string{"follower", "leader"}), nil)
 		}
 		require.Equal(t, []string{"control process leader is down"}, awaited())
 		mend()
@@ -59,7 +60,7 @@ func TestNoControlProcessAnswersForTwo(t *testing.T) {
 func TestAFollowerStopsForwardingToTheWrongProcess(t *testing.T) {
 	withStaleName(t, func(p *simsched.Process, e *rpc.Endpoint, mend func()) {
 		overview := func() error {
-			_, err := control.Client{Runtime: p, Endpoint: e, Addrs: []string{"follower"}}.Overview(t.Context())
+			_, err := wire.Client{Runtime: p, Endpoint: e, Addrs: []string{"follower"}}.Overview(t.Context())
 			return err
 		}
 		require.Error(t, overview())

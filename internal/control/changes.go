@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
 // change applies one of a node's proposals, unless it no longer fits.
-func (d *draft) change(id quorum.NodeID, c Change) {
-	if c.Kind >= LeftShelf {
+func (d *draft) change(id quorum.NodeID, c wire.Change) {
+	if c.Kind >= wire.LeftShelf {
 		d.changeShelf(id, c)
 		return
 	}
@@ -21,9 +22,9 @@ func (d *draft) change(id quorum.NodeID, c Change) {
 	me := r.Member(id)
 	gone := slices.IndexFunc(r.Members[:], func(m quorum.Member) bool { return m.Forgotten })
 	switch {
-	case c.Kind == FinishMove && r.Joining(id):
+	case c.Kind == wire.FinishMove && r.Joining(id):
 		d.edit(r, func(r *quorum.Record) { finishMove(r, c.Shard.Epoch, d.nodes[id].Start) })
-	case c.Kind == ClearMark && me != nil && (me.Forgetful || me.Excused):
+	case c.Kind == wire.ClearMark && me != nil && (me.Forgetful || me.Excused):
 		if d.nodes[id].owesRefill() { // the node has stored the marked record, and its refill with it
 			d.editNode(id).Lapsed = false
 		}
@@ -32,21 +33,21 @@ func (d *draft) change(id quorum.NodeID, c Change) {
 			me.Forgetful, me.Displaced, me.Excused = false, false, false
 			me.Unchecked, me.Lost = false, quorum.Disk{}
 		})
-	case c.Kind == Excuse && me != nil && !me.Excused && gone >= 0:
+	case c.Kind == wire.Excuse && me != nil && !me.Excused && gone >= 0:
 		d.edit(r, func(r *quorum.Record) {
 			r.Member(id).Excused = true
 			peer := r.Members[gone].Node
 			d.doubt(r, fmt.Sprintf("%s was forgotten while %s needed it to catch up", peer, id), id, peer)
 		})
-	case c.Kind == Unsure && me != nil && !me.Forgetful:
+	case c.Kind == wire.Unsure && me != nil && !me.Forgetful:
 		d.edit(r, func(r *quorum.Record) { d.mark(r, id, unsealed(id)) })
-	case c.Kind == Completed && me != nil && me.Partial:
+	case c.Kind == wire.Completed && me != nil && me.Partial:
 		d.edit(r, func(r *quorum.Record) { r.Member(id).Partial = false })
-	case c.Kind == Stray && !r.Involves(id):
+	case c.Kind == wire.Stray && !r.Involves(id):
 		d.edit(r, func(r *quorum.Record) { r.Former = append(r.Former, id) })
-	case c.Kind == Released && slices.Contains(r.Former, id) && !r.Awaits(id) && !r.Joining(id):
+	case c.Kind == wire.Released && slices.Contains(r.Former, id) && !r.Awaits(id) && !r.Joining(id):
 		d.edit(r, func(r *quorum.Record) { dropFormer(r, id) })
-	case c.Kind == Recovered:
+	case c.Kind == wire.Recovered:
 		d.edit(r, func(r *quorum.Record) {
 			for i, loss := range r.Losses {
 				r.Losses[i].Recovered = loss.Recovered.Union(loss.Extent.Intersect(c.Writes.On(loss.Day)))
@@ -137,13 +138,13 @@ func addLoss(r *quorum.Record, loss quorum.Loss) bool {
 }
 
 // accept records an operator's losses at the time now.
-func (d *draft) accept(req *AcceptRequest, now int64) error {
+func (d *draft) accept(req *wire.AcceptRequest, now int64) error {
 	for _, a := range req.Losses {
 		if a.Loss.MinTime > a.Loss.MaxTime {
-			return fmt.Errorf("%w: a loss's time range ends before it starts", ErrRefused)
+			return fmt.Errorf("%w: a loss's time range ends before it starts", wire.ErrRefused)
 		}
 		if a.Doubt == 0 && a.Loss.Extent.IsEmpty() {
-			return fmt.Errorf("%w: a loss names neither writes nor a doubt", ErrRefused)
+			return fmt.Errorf("%w: a loss names neither writes nor a doubt", wire.ErrRefused)
 		}
 		if err := d.checkConfirmed(d.table.Overlapping(a.Shard.Keys)...); err != nil {
 			return err
@@ -170,10 +171,10 @@ func (s *state) entryFor(id quorum.NodeID) (*nodeEntry, error) {
 	if entry := s.nodes[id]; entry != nil {
 		return entry, nil
 	}
-	return nil, fmt.Errorf("%w: the cluster has no node %q", ErrRefused, id)
+	return nil, fmt.Errorf("%w: the cluster has no node %q", wire.ErrRefused, id)
 }
 
-func (d *draft) drain(req *DrainRequest) error {
+func (d *draft) drain(req *wire.DrainRequest) error {
 	if _, err := d.entryFor(req.Node); err != nil {
 		return err
 	}
@@ -184,10 +185,10 @@ func (d *draft) drain(req *DrainRequest) error {
 		}
 	}
 	if others < quorum.Replicas && !req.Undo {
-		return fmt.Errorf("%w: only %d nodes would be left to hold %d replicas; add a node first", ErrRefused, others, quorum.Replicas)
+		return fmt.Errorf("%w: only %d nodes would be left to hold %d replicas; add a node first", wire.ErrRefused, others, quorum.Replicas)
 	}
 	if old := d.nodes[req.Node]; old.Draining == req.Undo && d.changedSince(req.Basis, old.Drained) {
-		return ErrLate
+		return wire.ErrLate
 	}
 	d.publishOrders() // even if nothing changes, since that must overtake an abandoned request too
 	entry := d.editNode(req.Node)
@@ -198,7 +199,7 @@ func (d *draft) drain(req *DrainRequest) error {
 func (d *draft) forget(id quorum.NodeID, live bool) error {
 	entry, err := d.entryFor(id)
 	if live && (entry == nil || !entry.Node.Forgotten) {
-		return fmt.Errorf("%w: %s is running; drain it and stop it first", ErrRefused, id)
+		return fmt.Errorf("%w: %s is running; drain it and stop it first", wire.ErrRefused, id)
 	}
 	if err != nil || entry.Node.Forgotten {
 		return err

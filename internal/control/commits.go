@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -21,30 +21,9 @@ const (
 	storeCountsPatience = time.Second
 )
 
-// Count tells control a node's commit count, sooner than its next heartbeat would.
-var Count = rpc.NewMethod[CommitCount, Counted]("control.count")
-
-// CommitCount is how many commits a start's disk has made.
-type CommitCount struct {
-	Identity
-	Commits uint64
-}
-
-// Counted says what has become of a count. Release 0.7.0 sets neither field.
-type Counted struct {
-	// Unstored says that it is not durable yet, and Stuck that it may not be soon.
-	Unstored, Stuck bool `cbor:",omitempty"`
-}
-
-// LodgedCount is a count that a start left with its partners, because it could not reach control.
-type LodgedCount struct {
-	Node                             quorum.NodeID
-	Disk, Generation, Start, Commits uint64
-}
-
 // heedLodged holds a registration to a count that was lodged since the node's last one. Unlike
 // witness it only accuses: hearsay does not show that this tenure has heard the start run (rule 7).
-func (d *draft) heedLodged(reg *Registration) {
+func (d *draft) heedLodged(reg *wire.Registration) {
 	entry, l := d.nodes[reg.Node.ID], reg.Lodged
 	if entry != nil && l.Disk == reg.Disk && l.Generation == d.Generation && l.Start >= entry.Start && l.Commits > max(entry.Commits, reg.Commits) {
 		d.editNode(reg.Node.ID).Commits = l.Commits
@@ -52,19 +31,19 @@ func (d *draft) heedLodged(reg *Registration) {
 }
 
 // count ignores a start that it cannot admit, whose heartbeat is told why.
-func (t *term) count(_ context.Context, c *CommitCount) (*Counted, error) {
+func (t *term) count(_ context.Context, c *wire.CommitCount) (*wire.Counted, error) {
 	s := t.state.Load()
 	if s.Rebuilding || s.behind(c.Identity) || s.admit(c.Identity) != nil {
-		return &Counted{Unstored: true, Stuck: true}, nil
+		return &wire.Counted{Unstored: true, Stuck: true}, nil
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.noteCommits(c.Node, c.Commits)
 	if c.Commits <= s.nodes[c.Node].Commits {
-		return &Counted{}, nil
+		return &wire.Counted{}, nil
 	}
 	t.counted.Notify() // the last attempt may have failed
-	return &Counted{Unstored: true, Stuck: t.countsDue > 0 && t.Runtime.Uptime() >= t.countsDue}, nil
+	return &wire.Counted{Unstored: true, Stuck: t.countsDue > 0 && t.Runtime.Uptime() >= t.countsDue}, nil
 }
 
 // noteCommits takes a count that a node has reported. The caller holds t.mu.

@@ -12,12 +12,10 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
-
-// Name is what every control process calls its rpc.Endpoint.
-const Name = rpc.Control
 
 const (
 	// DefaultRetention is how long rows are kept unless Config says otherwise.
@@ -25,9 +23,6 @@ const (
 	// leaderPoll is how often a controller that is not active looks whether it should be.
 	leaderPoll = 250 * time.Millisecond
 )
-
-// ErrNoLeader says that no control process is active, as far as this one knows.
-var ErrNoLeader = errors.New("control has no leader at the moment")
 
 var errTakingOver = errors.New("it leads the control processes, and is taking over")
 
@@ -82,31 +77,31 @@ func New(cfg Config) *Controller {
 	c := &Controller{cfg: cfg, wake: sched.NewSignal()}
 	// A term outlasts the lead by as long as its last commit takes to fail, though it answers no call meanwhile.
 	c.metrics = newMetrics(cfg.Metrics, func() bool { return c.Active() && cfg.Leading() })
-	serve(c, Register, (*term).register)
-	serve(c, Beat, (*term).beat)
-	serve(c, Count, (*term).count)
-	serve(c, Lookup, (*term).lookup)
-	serve(c, Propose, (*term).propose)
-	serve(c, Leave, (*term).leave)
-	serve(c, Announce, (*term).announce)
-	serve(c, Testify, (*term).testify)
-	serve(c, GetOverview, (*term).overview)
-	serve(c, GetStage, (*term).stage)
-	serve(c, Form, (*term).form)
-	serve(c, Identify, (*term).identify)
-	serve(c, Drain, (*term).drain)
-	serve(c, Forget, (*term).forget)
-	serve(c, Accept, (*term).accept)
-	serve(c, Dismiss, (*term).dismiss)
-	serve(c, Salvaged, (*term).salvaged)
-	serve(c, Mark, (*term).mark)
-	serve(c, Throttle, (*term).throttle)
-	serve(c, ChangeTenants, (*term).changeTenants)
-	serve(c, GetTenantSpread, (*term).tenantSpread)
-	serve(c, PresentTenants, (*term).presentTenants)
-	serve(c, Reshelve, (*term).reshelve)
-	serve(c, FinishUpgrade, (*term).finishUpgrade)
-	describe.Handle(cfg.Endpoint, c.describe)
+	serve(c, wire.Register, (*term).register)
+	serve(c, wire.Beat, (*term).beat)
+	serve(c, wire.Count, (*term).count)
+	serve(c, wire.Lookup, (*term).lookup)
+	serve(c, wire.Propose, (*term).propose)
+	serve(c, wire.Leave, (*term).leave)
+	serve(c, wire.Announce, (*term).announce)
+	serve(c, wire.Testify, (*term).testify)
+	serve(c, wire.GetOverview, (*term).overview)
+	serve(c, wire.GetStage, (*term).stage)
+	serve(c, wire.Form, (*term).form)
+	serve(c, wire.Identify, (*term).identify)
+	serve(c, wire.Drain, (*term).drain)
+	serve(c, wire.Forget, (*term).forget)
+	serve(c, wire.Accept, (*term).accept)
+	serve(c, wire.Dismiss, (*term).dismiss)
+	serve(c, wire.Salvaged, (*term).salvaged)
+	serve(c, wire.Mark, (*term).mark)
+	serve(c, wire.Throttle, (*term).throttle)
+	serve(c, wire.ChangeTenants, (*term).changeTenants)
+	serve(c, wire.GetTenantSpread, (*term).tenantSpread)
+	serve(c, wire.PresentTenants, (*term).presentTenants)
+	serve(c, wire.Reshelve, (*term).reshelve)
+	serve(c, wire.FinishUpgrade, (*term).finishUpgrade)
+	wire.Describe.Handle(cfg.Endpoint, c.describe)
 	return c
 }
 
@@ -121,11 +116,11 @@ func serve[Req, Reply any](c *Controller, m rpc.Method[Req, Reply], f func(*term
 			return nil, r.refuse(req, c.cfg.Runtime.Uptime())
 		}
 		c.wake.Notify()
-		if leader == "" || leader == c.cfg.Addr || rpc.Caller(ctx) == Name {
-			return nil, ErrNoLeader
+		if leader == "" || leader == c.cfg.Addr || rpc.Caller(ctx) == wire.Name {
+			return nil, wire.ErrNoLeader
 		}
 		reply, err := m.Call(ctx, c.cfg.Endpoint, leader, req)
-		if isInactive(err) {
+		if wire.IsInactive(err) {
 			c.cfg.Endpoint.Redial(leader) // the name may have led to another process
 		}
 		return reply, err
@@ -137,7 +132,7 @@ func (c *Controller) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		if c.cfg.KV.Leader() != c.cfg.Addr {
 			c.cfg.Runtime.Wait(ctx, c.wake, leaderPoll)
-		} else if err := c.lead(ctx); errors.Is(err, ErrReplaced) {
+		} else if err := c.lead(ctx); errors.Is(err, wire.ErrReplaced) {
 			c.resume = c.standDown(ctx, err)
 		} else if err != nil && ctx.Err() == nil {
 			c.cfg.Log.Warn("not the active controller", "err", err)
@@ -177,7 +172,7 @@ func (c *Controller) lead(ctx context.Context) error {
 	}
 	c.cfg.Log.Info("this is the active controller", "epoch", t.state.Load().Epoch)
 	if len(t.state.Load().table) == 0 {
-		c.cfg.Log.Warn(Unformed)
+		c.cfg.Log.Warn(wire.Unformed)
 	}
 	c.active.Store(t)
 	err = t.run(ctx)

@@ -4,18 +4,11 @@ import (
 	"context"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
-// Dismiss ends doubts on an operator's word that no disk was put back. It skips those that
-// have another ground, and may be repeated. The reply has the current records for all the keys named.
-var Dismiss = rpc.NewMethod[DismissRequest, Update]("control.dismiss")
-
-// DismissRequest names doubts. Each Epoch is a doubt's ID.
-type DismissRequest struct{ Doubts []quorum.Ref }
-
-func (t *term) dismiss(ctx context.Context, req *DismissRequest) (*Update, error) {
+func (t *term) dismiss(ctx context.Context, req *wire.DismissRequest) (*wire.Update, error) {
 	s, err := t.amend(ctx, func(d *draft) error {
 		for _, ref := range req.Doubts {
 			if err := d.checkConfirmed(d.table.Overlapping(ref.Keys)...); err != nil {

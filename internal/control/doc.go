@@ -7,5 +7,7 @@
 // by the one before, so a deposed controller commits nothing.
 //
 // A call is decided by a method of draft, which does no I/O. Where shards go is
-// decided by package placement. The numbered rules are those of docs/replication.md.
+// decided by package placement, and package wire has the messages. The files rebuild*.go
+// recover the state from the nodes, and tenant_*.go delete tenants and set their retention.
+// The numbered rules are those of docs/replication.md.
 package control

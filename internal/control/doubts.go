@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -30,7 +31,7 @@ func (n *nodeEntry) lastDisk() quorum.Disk {
 }
 
 // lapseOf judges a start against the one before it (rules 8 and 9).
-func (n *nodeEntry) lapseOf(reg *Registration) lapse {
+func (n *nodeEntry) lapseOf(reg *wire.Registration) lapse {
 	l := lapse{cause: n.forgetting(reg), lost: n.lastDisk(), displaced: n.displacedBy(reg)}
 	switch {
 	case l.cause != "":
@@ -49,7 +50,7 @@ func unsealed(id quorum.NodeID) lapse {
 }
 
 // lapseIn is lapseOf for one shard.
-func (n *nodeEntry) lapseIn(r *quorum.Record, reg *Registration) lapse {
+func (n *nodeEntry) lapseIn(r *quorum.Record, reg *wire.Registration) lapse {
 	l, me := n.lapseOf(reg), r.Member(reg.Node.ID)
 	remembered := slices.ContainsFunc(reg.Shards, func(ref quorum.Ref) bool { return ref.Keys.Overlaps(r.Keys) })
 	switch {

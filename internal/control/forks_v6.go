@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
@@ -14,21 +15,21 @@ import (
 // branchV6 is a table, and the tenure that gave it out.
 type branchV6 struct {
 	tenant.Rules
-	tenure Tenure
+	tenure wire.Tenure
 	// control is set if the table is control's own, and all its changes were made once half the shards had been compared.
 	control *state
 }
 
 // knowsUpTo returns the version up to which the changes of o have led to b, or were overruled by its rebuild.
 func (b branchV6) knowsUpTo(o branchV6) quorum.Epoch {
-	known := min(b.tenure.parting(o.tenure), b.Version)
+	known := min(b.tenure.Parting(o.tenure), b.Version)
 	if o.Version >= b.Base {
 		return known
-	} else if b.tenure.knows(o.tenure.ID) {
+	} else if b.tenure.Knows(o.tenure.ID) {
 		return o.Version
 	}
 	for _, p := range o.tenure.Past {
-		if b.tenure.knows(p.Era) {
+		if b.tenure.Knows(p.Era) {
 			known = max(known, p.Until)
 		}
 	}
@@ -37,13 +38,13 @@ func (b branchV6) knowsUpTo(o branchV6) quorum.Epoch {
 
 // prevails reports whether b made a rule so late that no change of o which it lacks can have succeeded.
 func (b branchV6) prevails(r *tenant.Rule, o branchV6) bool {
-	left := func(p PastEra) bool { return p.Era == o.tenure.Era }
+	left := func(p wire.PastEra) bool { return p.Era == o.tenure.Era }
 	return b.control != nil && (r.Version > max(b.control.Inherited, b.Base) || slices.ContainsFunc(b.tenure.Past, left))
 }
 
 // settleForks corrects the joined table for each tenant whose rule two branches have changed. Unless one
 // of them prevails, the rule keeps the rows, and what either would hide is unconfirmed. Release 0.6 ignores that claim.
-func (s *state) settleForks(joined tenant.Rules, witnesses []*Testimony) tenant.Rules {
+func (s *state) settleForks(joined tenant.Rules, witnesses []*wire.Testimony) tenant.Rules {
 	own := branchV6{Rules: s.tenants, tenure: s.Tenure}
 	if s.UndoneAfter == nil {
 		own.control = s

@@ -6,23 +6,23 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 )
 
 func TestARequestToFormIsNotKept(t *testing.T) {
 	beforeForming(t, 2, func(w *world) {
 		req := w.formRequest(3)
-		_, err := try(w, control.Form, req)
-		require.ErrorIs(t, err, control.ErrTooFewNodes)
+		_, err := try(w, wire.Form, req)
+		require.ErrorIs(t, err, wire.ErrTooFewNodes)
 		w.addNode()
 		w.run(w.nodes...)
 		w.sleep(time.Minute)
 		require.Empty(t, w.records())
 
-		call(w, control.Form, req)
+		call(w, wire.Form, req)
 		formed := w.records()
 		require.Len(t, formed, 3)
-		call(w, control.Form, req)
+		call(w, wire.Form, req)
 		require.Equal(t, formed, w.records())
 	})
 }
@@ -34,8 +34,8 @@ func TestARepeatedRequestFormsNoSecondCluster(t *testing.T) {
 		for range 3 {
 			w.addNode()
 		}
-		_, err := try(w, control.Form, req)
-		require.ErrorIs(t, err, control.ErrRefused)
+		_, err := try(w, wire.Form, req)
+		require.ErrorIs(t, err, wire.ErrRefused)
 		require.Empty(t, w.records())
 	})
 }
@@ -49,10 +49,10 @@ func TestOneNodeThatRemembersAClusterPreventsForming(t *testing.T) {
 		}
 		w.addNode()
 		w.addNode()
-		_, err := try(w, control.Register, w.nodes[0].registration())
-		require.ErrorIs(t, err, control.ErrBehind)
-		_, err = try(w, control.Form, w.formRequest(3))
-		require.ErrorIs(t, err, control.ErrBehind)
+		_, err := try(w, wire.Register, w.nodes[0].registration())
+		require.ErrorIs(t, err, wire.ErrBehind)
+		_, err = try(w, wire.Form, w.formRequest(3))
+		require.ErrorIs(t, err, wire.ErrBehind)
 	})
 }
 
@@ -62,7 +62,7 @@ func TestAClusterFormsAlthoughAnEarlierControlWasLost(t *testing.T) {
 		w.run(w.nodes...)
 		w.sleep(15 * time.Second)
 		w.addNode()
-		call(w, control.Form, w.formRequest(3))
+		call(w, wire.Form, w.formRequest(3))
 		require.Len(t, w.records(), 3)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -38,9 +39,6 @@ const (
 
 // ErrLaterVersion says that a value is intact, and was written by a later release.
 var ErrLaterVersion = errors.New("a later release wrote it")
-
-// An operator's reason for a loss may be any bytes.
-var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 
 func nodeKey(id quorum.NodeID) string  { return nodePrefix + string(id) }
 func shardKey(r *quorum.Record) string { return shardPrefix + r.Keys.First.String() }
@@ -83,7 +81,7 @@ func decodeEntry(e Entry) (any, error) {
 	default:
 		return nil, errors.New("unknown key")
 	}
-	return v, decoding.Unmarshal(e.Value[headerBytes:end], v)
+	return v, wire.Decoding.Unmarshal(e.Value[headerBytes:end], v)
 }
 
 // finish returns the entries to commit and the state that they make. It brings sums up to date with them.

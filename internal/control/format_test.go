@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -73,28 +74,28 @@ func FuzzDecodeEntry(f *testing.F) {
 
 func TestRecordsSurviveTheWire(t *testing.T) {
 	require.Equal(t, 9, reflect.TypeFor[quorum.Record]().NumField(), "plain must look at every field that is sent")
-	records := Records(formed(4).table)
+	records := wire.Records(formed(4).table)
 	records[1].Move = &quorum.Move{Leaving: "n0", Joining: "n9"}
 	records[2].Members[1].Forgetful = true
 	records[3].Members[2].Since, records[3].Members[2].Fence = 1<<40, 7
 	records[4].Former = []quorum.NodeID{"n8"}
 	records[3].Era, records[4].Era = 1<<63, 5
 	records[5].Members[0].Earlier = &quorum.Proof{Keys: records[5].Keys, Since: 3}
-	for _, sent := range []Records{nil, records} {
-		data, err := cbor.Marshal(Update{Records: sent})
+	for _, sent := range []wire.Records{nil, records} {
+		data, err := cbor.Marshal(wire.Update{Records: sent})
 		require.NoError(t, err)
-		var got Update
+		var got wire.Update
 		require.NoError(t, cbor.Unmarshal(data, &got))
 		require.Equal(t, sent, got.Records)
 	}
 }
 
 func FuzzRecords(f *testing.F) {
-	data, err := Records(formed(3).table[:2]).MarshalCBOR()
+	data, err := wire.Records(formed(3).table[:2]).MarshalCBOR()
 	require.NoError(f, err)
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var records Records
+		var records wire.Records
 		if records.UnmarshalCBOR(data) == nil {
 			require.NotContains(t, records, (*quorum.Record)(nil))
 		}
@@ -104,7 +105,7 @@ func FuzzRecords(f *testing.F) {
 // BenchmarkSendTable encodes and decodes the records of 1,000 nodes, as each start does.
 func BenchmarkSendTable(b *testing.B) {
 	table := formed(1000).table
-	for name, v := range map[string]any{"packed": new(Records(table)), "generic": &table} {
+	for name, v := range map[string]any{"packed": new(wire.Records(table)), "generic": &table} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				data, err := cbor.Marshal(v)

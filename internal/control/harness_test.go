@@ -11,6 +11,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -49,10 +50,10 @@ type node struct {
 	home          uint64
 	version       compat.Version
 	// news is what control last said of the time, and heard is when. oldest is its first day with rows.
-	news          control.TimeNews
+	news          wire.TimeNews
 	heard         time.Duration
-	tenure        control.Tenure
-	orders        control.Orders
+	tenure        wire.Tenure
+	orders        wire.Orders
 	oldest        *extent.Day
 	rowsPerSecond int64
 	// beating is the process that beats for it, if any.
@@ -62,7 +63,7 @@ type node struct {
 // inWorld runs a story on a cluster that has just formed.
 func inWorld(t *testing.T, nodes int, story func(*world)) {
 	beforeForming(t, nodes, func(w *world) {
-		call(w, control.Form, w.formRequest(nodes))
+		call(w, wire.Form, w.formRequest(nodes))
 		for _, n := range w.nodes {
 			n.prove()
 		}
@@ -91,8 +92,8 @@ func (w *world) addNode() {
 	n.start()
 }
 
-func (w *world) formRequest(nodes int) control.FormRequest {
-	return control.FormRequest{Generation: w.overview().Generation, Nodes: nodes}
+func (w *world) formRequest(nodes int) wire.FormRequest {
+	return wire.FormRequest{Generation: w.overview().Generation, Nodes: nodes}
 }
 
 func (w *world) startControl(addr string, kv control.KV) {
@@ -101,7 +102,7 @@ func (w *world) startControl(addr string, kv control.KV) {
 	}
 	p, cfg := w.p.World().NewProcess(addr), w.cfg
 	cfg.Runtime, cfg.KV, cfg.Addr = p, kv, addr
-	cfg.Endpoint = rpc.NewEndpoint(p, w.net.Transport(p, addr), "cluster", control.Name)
+	cfg.Endpoint = rpc.NewEndpoint(p, w.net.Transport(p, addr), "cluster", wire.Name)
 	c := control.New(cfg)
 	w.net.Listen(p, addr, cfg.Endpoint)
 	p.Go(func() { c.Run(context.Background()) })
@@ -130,12 +131,12 @@ func call[Req, Reply any](w *world, m rpc.Method[Req, Reply], req Req) *Reply {
 }
 
 func (w *world) records() []*quorum.Record {
-	return call(w, control.Lookup, control.LookupRequest{Keys: extent.All}).Records
+	return call(w, wire.Lookup, wire.LookupRequest{Keys: extent.All}).Records
 }
 
 func (w *world) first() *quorum.Record { return w.records()[0] }
 
-func (w *world) overview() *control.Overview { return call(w, control.GetOverview, control.Empty{}) }
+func (w *world) overview() *wire.Overview { return call(w, wire.GetOverview, wire.Empty{}) }
 
 // run has the nodes beat and propose by themselves.
 func (w *world) run(nodes ...*node) {
@@ -149,8 +150,8 @@ func (n *node) self() quorum.Node {
 	return quorum.Node{ID: n.id, Zone: string('a' + (n.id[1]-'0')%3), Addr: string(n.id)}
 }
 
-func (n *node) identity() control.Identity {
-	return control.Identity{
+func (n *node) identity() wire.Identity {
+	return wire.Identity{
 		Node: n.id, Start: n.mirror.Start, Generation: n.mirror.Generation, Seen: n.seen, Told: n.seen,
 		Addr: string(n.id), Formed: len(n.table) > 0, Cluster: n.cluster, Tenure: n.tenure, Ordered: n.orders.Version,
 		OrderedBy: n.orders.Writer(), Build: compat.This(), ClusterVersion: n.version,
@@ -159,8 +160,8 @@ func (n *node) identity() control.Identity {
 
 func (n *node) clock() int64 { return n.w.p.Now().Add(n.skew).UnixMilli() }
 
-func (n *node) registration() control.Registration {
-	reg := control.Registration{
+func (n *node) registration() wire.Registration {
+	reg := wire.Registration{
 		Node: n.self(), Nonce: n.w.p.Uint64(), Seen: n.seen, Formed: len(n.table) > 0, Clock: n.clock(),
 		Disk: n.disk, NewDisk: n.disk, Commits: n.commits, Digest: n.digest, Mirror: n.mirror, Cluster: n.cluster,
 		Shards: quorum.Table(n.mine()).Refs(), Home: n.home, Build: compat.This(),
@@ -171,19 +172,19 @@ func (n *node) registration() control.Registration {
 	return reg
 }
 
-func (n *node) start() *control.Registered { return n.startAs(n.registration()) }
+func (n *node) start() *wire.Registered { return n.startAs(n.registration()) }
 
 // startAs insists from the first, as a real start does once it has been refused.
-func (n *node) startAs(reg control.Registration) *control.Registered {
+func (n *node) startAs(reg wire.Registration) *wire.Registered {
 	n.w.Helper()
 	reg.Insists = true
-	got := call(n.w, control.Register, reg)
+	got := call(n.w, wire.Register, reg)
 	n.disk, n.commits, n.mirror, n.table = reg.NewDisk, got.Commits+1, new(got.Seal), nil
 	n.apply(&got.Update)
 	return got
 }
 
-func (n *node) apply(u *control.Update) {
+func (n *node) apply(u *wire.Update) {
 	n.seen, n.cluster, n.table = u.Epoch, u.Cluster, n.table.Adopt(u.Records...)
 	n.news, n.heard, n.tenure = u.Time, n.w.p.Uptime(), u.Tenure
 	n.version = max(n.version, u.Version)
@@ -199,15 +200,15 @@ func (n *node) mine() []*quorum.Record {
 	return slices.DeleteFunc(slices.Clone(n.table), func(r *quorum.Record) bool { return !r.Involves(n.id) || r.IsHint() })
 }
 
-func (n *node) heartbeat(wait time.Duration) control.Heartbeat {
-	hb := control.Heartbeat{Identity: n.identity(), Wait: wait, Clock: n.clock(), Commits: n.commits, OrdersStored: n.orders.Version}
+func (n *node) heartbeat(wait time.Duration) wire.Heartbeat {
+	hb := wire.Heartbeat{Identity: n.identity(), Wait: wait, Clock: n.clock(), Commits: n.commits, OrdersStored: n.orders.Version}
 	hb.EraStored = n.tenure.Era
-	hb.Time = control.TimeReport{Told: n.news.Gist(), Stored: n.news.Calendar.Notice, Purged: n.news.Calendar.PurgeLine, Oldest: n.oldest}
+	hb.Time = wire.TimeReport{Told: n.news.Gist(), Stored: n.news.Calendar.Notice, Purged: n.news.Calendar.PurgeLine, Oldest: n.oldest}
 	if n.news.Now != 0 {
 		hb.Time.Carried = n.news.Now + (n.w.p.Uptime() - n.heard).Milliseconds()
 	}
 	for _, r := range n.mine() {
-		report := control.ShardReport{Shard: r.Ref(), Proven: r.Member(n.id) != nil}
+		report := wire.ShardReport{Shard: r.Ref(), Proven: r.Member(n.id) != nil}
 		if r.Keys.First == extent.All.First {
 			report.Load = &placement.Load{
 				Steady: n.rowsPerSecond, Recent: n.rowsPerSecond, Watched: placement.SteadySpan,
@@ -221,25 +222,25 @@ func (n *node) heartbeat(wait time.Duration) control.Heartbeat {
 
 // prove puts all the node's seats in its mirror, and tells control its commit count.
 func (n *node) prove() {
-	n.apply(call(n.w, control.Beat, n.heartbeat(0)))
+	n.apply(call(n.w, wire.Beat, n.heartbeat(0)))
 	n.mirror.Proofs = nil
 	for _, r := range n.mine() {
 		n.mirror.Proofs = append(n.mirror.Proofs, quorum.Proof{Keys: r.Keys, Since: r.Member(n.id).Since})
 	}
 }
 
-func (n *node) propose(kind control.ChangeKind, r *quorum.Record) {
-	call(n.w, control.Propose, control.Proposal{Identity: n.identity(), Changes: []control.Change{{Kind: kind, Shard: r.Ref()}}})
+func (n *node) propose(kind wire.ChangeKind, r *quorum.Record) {
+	call(n.w, wire.Propose, wire.Proposal{Identity: n.identity(), Changes: []wire.Change{{Kind: kind, Shard: r.Ref()}}})
 }
 
 func (n *node) farewell() {
-	call(n.w, control.Leave, control.Farewell{Identity: n.identity(), Commits: n.commits, Digest: n.digest})
+	call(n.w, wire.Leave, wire.Farewell{Identity: n.identity(), Commits: n.commits, Digest: n.digest})
 }
 
 func (n *node) wipe() { n.disk, n.commits, n.seen, n.cluster, n.table = 0, 0, 0, 0, nil }
 
-func (n *node) testimony() control.Testimony {
-	t := control.Testimony{Identity: n.identity(), Commits: n.commits, Calendar: n.news.Calendar, Records: n.mine(), Orders: n.orders}
+func (n *node) testimony() wire.Testimony {
+	t := wire.Testimony{Identity: n.identity(), Commits: n.commits, Calendar: n.news.Calendar, Records: n.mine(), Orders: n.orders}
 	for _, o := range n.w.nodes {
 		t.Nodes = append(t.Nodes, o.self())
 	}
@@ -253,19 +254,19 @@ func (n *node) run() {
 	p.Go(func() {
 		for sched.Sleep(ctx, p, 20*time.Millisecond) {
 			calling, cancel := p.WithTimeout(ctx, 7*time.Second)
-			u, err := control.Beat.Call(calling, e, "c0", new(n.heartbeat(4*time.Second)))
+			u, err := wire.Beat.Call(calling, e, "c0", new(n.heartbeat(4*time.Second)))
 			cancel()
 			if err != nil {
-				_, _ = control.Testify.Call(ctx, e, "c0", new(n.testimony()))
+				_, _ = wire.Testify.Call(ctx, e, "c0", new(n.testimony()))
 				sched.Sleep(ctx, p, time.Second/2)
 				continue
 			}
 			n.apply(u)
-			proposal := &control.Proposal{Identity: n.identity()}
+			proposal := &wire.Proposal{Identity: n.identity()}
 			for _, r := range n.mine() { // control skips those that do not apply
-				proposal.Changes = append(proposal.Changes, control.Change{Kind: control.FinishMove, Shard: r.Ref()}, control.Change{Kind: control.Released, Shard: r.Ref()})
+				proposal.Changes = append(proposal.Changes, wire.Change{Kind: wire.FinishMove, Shard: r.Ref()}, wire.Change{Kind: wire.Released, Shard: r.Ref()})
 			}
-			_, _ = control.Propose.Call(ctx, e, "c0", proposal)
+			_, _ = wire.Propose.Call(ctx, e, "c0", proposal)
 		}
 	})
 }

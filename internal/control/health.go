@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 )
 
 // fullBelow is the share of a disk that is free, under which a node whose disk has failed stays evicted.
@@ -73,7 +74,7 @@ func (u *upkeep) refilling(n placement.Node) bool {
 	if !ok {
 		return false
 	}
-	behind := func(r ShardReport) bool { return r.Lagging || !r.Proven }
+	behind := func(r wire.ShardReport) bool { return r.Lagging || !r.Proven }
 	waited := u.lastRound - since
 	if waited > refillPatience || (waited > u.Policy.Settle && !slices.ContainsFunc(u.presence(n.ID).beat.Shards, behind)) {
 		delete(k.refilling, n.ID)

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -16,40 +16,20 @@ import (
 // An id has one holder. A start that would take it from another disk is refused while control or a peer
 // hears that holder. Silence may also be a partition, so a start that gets in is fenced still (rule 8).
 
-const (
-	// HelloTimeout is how long a peer waits for a holder's answer.
-	HelloTimeout = time.Second
-	// searchTimeout is how long control waits for its own answer, and for the peers'.
-	searchTimeout = HelloTimeout + HelloTimeout/2
-)
+// searchTimeout is how long control waits for its own answer, and for the peers'.
+const searchTimeout = wire.HelloTimeout + wire.HelloTimeout/2
 
 // errMayBeHeld refuses a start for now. It tries again, until the holder answers or has been quiet for long enough.
 var errMayBeHeld = errors.New("the id may still be in use")
 
-// The calls that nodes serve for control.
-var (
-	// Hello asks the process at a node's address who it is.
-	Hello = rpc.NewMethod[Empty, Occupant]("member.hello").Always()
-	// Inquire has a node say Hello to another, which control may be unable to reach.
-	Inquire = rpc.NewMethod[quorum.Node, Occupant]("member.inquire")
-)
-
-// Occupant describes the process at a node's address.
-type Occupant struct {
-	// Disk is the id that its disk has, or will have once it has registered.
-	Disk uint64
-	// Active says that it has registered, and is at work.
-	Active bool
-}
-
 // challenges reports whether a start comes with another disk than the node's current one.
-func (n *nodeEntry) challenges(reg *Registration) bool {
+func (n *nodeEntry) challenges(reg *wire.Registration) bool {
 	return n != nil && !n.Node.Forgotten && reg.NewDisk != n.Disk && !slices.Contains(n.Nonces, reg.Nonce)
 }
 
 // mayBeClone reports whether a start with the node's disk id may have left the one before it running: that did not stop
 // cleanly and had another address, or it had the same and control still hears it.
-func (t *term) mayBeClone(entry *nodeEntry, reg *Registration) bool {
+func (t *term) mayBeClone(entry *nodeEntry, reg *wire.Registration) bool {
 	if entry == nil || slices.Contains(entry.Nonces, reg.Nonce) {
 		return false
 	}
@@ -63,7 +43,7 @@ func (t *term) mayBeClone(entry *nodeEntry, reg *Registration) bool {
 
 // seekHolder fails if the node's current disk is in use by a process that control or a peer can reach.
 // It returns at the first answer, so a replacement at the same address, which answers itself, does not wait.
-func (t *term) seekHolder(ctx context.Context, s *state, reg *Registration) error {
+func (t *term) seekHolder(ctx context.Context, s *state, reg *wire.Registration) error {
 	entry := s.nodes[reg.Node.ID]
 	if !entry.challenges(reg) && !t.mayBeClone(entry, reg) {
 		return nil
@@ -71,13 +51,13 @@ func (t *term) seekHolder(ctx context.Context, s *state, reg *Registration) erro
 	ctx, cancel := t.Runtime.WithTimeout(ctx, searchTimeout)
 	defer cancel()
 	peers := s.peersOf(reg.Node.ID)
-	var first atomic.Pointer[Occupant]
+	var first atomic.Pointer[wire.Occupant]
 	_ = sched.Each(t.Runtime, len(peers)+1, len(peers)+1, func(i int) (err error) { // silence is an answer
-		var occupant *Occupant
+		var occupant *wire.Occupant
 		if i == len(peers) {
-			occupant, err = Hello.Call(ctx, t.Endpoint, rpc.Address(entry.Node), &Empty{})
+			occupant, err = wire.Hello.Call(ctx, t.Endpoint, rpc.Address(entry.Node), &wire.Empty{})
 		} else {
-			occupant, err = Inquire.Call(ctx, t.Endpoint, rpc.Address(peers[i]), &entry.Node)
+			occupant, err = wire.Inquire.Call(ctx, t.Endpoint, rpc.Address(peers[i]), &entry.Node)
 		}
 		if err == nil && first.CompareAndSwap(nil, occupant) {
 			cancel()
@@ -88,10 +68,10 @@ func (t *term) seekHolder(ctx context.Context, s *state, reg *Registration) erro
 	case o == nil:
 	case o.Disk == reg.NewDisk && o.Active && !entry.challenges(reg): // a start that registers is not active
 		return fmt.Errorf("%w: node %s is running at %s, on the disk of which this one is a copy; stop that one first",
-			ErrRefused, reg.Node.ID, entry.Node.Addr)
+			wire.ErrRefused, reg.Node.ID, entry.Node.Addr)
 	case o.Disk != reg.NewDisk && (o.Active || o.Disk == entry.Disk):
 		return fmt.Errorf("%w: node %s is running at %s, on another disk; give this node an id of its own, or stop that one first",
-			ErrRefused, reg.Node.ID, entry.Node.Addr)
+			wire.ErrRefused, reg.Node.ID, entry.Node.Addr)
 	}
 	return nil
 }
@@ -113,7 +93,7 @@ func (s *state) peersOf(id quorum.NodeID) (peers []quorum.Node) {
 
 // checkQuiet fails while a holder at another address may be running, or restarting.
 // sought is the state in which seekHolder did not find it. The caller holds t.mu.
-func (t *term) checkQuiet(d *draft, sought *state, reg *Registration) error {
+func (t *term) checkQuiet(d *draft, sought *state, reg *wire.Registration) error {
 	id := reg.Node.ID
 	entry, now := d.nodes[id], t.Runtime.Uptime()
 	if entry == nil || entry.Node.Forgotten || slices.Contains(entry.Nonces, reg.Nonce) {
@@ -136,7 +116,7 @@ func (t *term) checkQuiet(d *draft, sought *state, reg *Registration) error {
 }
 
 // asEmpty returns reg as that of an empty disk, if the disk has nothing but an id that a control without records gave it.
-func (n *nodeEntry) asEmpty(reg *Registration) *Registration {
+func (n *nodeEntry) asEmpty(reg *wire.Registration) *wire.Registration {
 	if !reg.Blank || reg.Disk == n.Disk {
 		return reg
 	}
@@ -146,12 +126,12 @@ func (n *nodeEntry) asEmpty(reg *Registration) *Registration {
 }
 
 // checkReuse lets a forgotten id be used again, but only by an empty disk: what the old one knows has been written off.
-func (n *nodeEntry) checkReuse(reg *Registration) error {
+func (n *nodeEntry) checkReuse(reg *wire.Registration) error {
 	switch {
 	case reg.Disk != 0 || reg.Formed || slices.Contains(n.Nonces, reg.Nonce):
-		return fmt.Errorf("%w: node %s has been forgotten; its id can be used again only on an empty disk", ErrRefused, reg.Node.ID)
+		return fmt.Errorf("%w: node %s has been forgotten; its id can be used again only on an empty disk", wire.ErrRefused, reg.Node.ID)
 	case !reg.Insists:
-		return ErrOvertaken // it may be a dead start's, delayed
+		return wire.ErrOvertaken // it may be a dead start's, delayed
 	}
 	return nil
 }
@@ -193,7 +173,7 @@ func (ts testimonies) keepHolders(s *state, v *verdict) {
 		return
 	}
 	for _, id := range s.ids {
-		if t := ts[id]; t == nil || !t.runsAsMember() || s.nodes[id].Node.Forgotten {
+		if t := ts[id]; t == nil || !t.RunsAsMember() || s.nodes[id].Node.Forgotten {
 			continue
 		}
 		if n := ts.account(id); ts.of(n) != nil {
@@ -204,7 +184,7 @@ func (ts testimonies) keepHolders(s *state, v *verdict) {
 
 // awaitsHolder reports whether an empty disk has testified for a node that the witnesses know at another address.
 func (ts testimonies) awaitsHolder() bool {
-	return slices.ContainsFunc(ts.witnesses(), func(t *Testimony) bool {
+	return slices.ContainsFunc(ts.witnesses(), func(t *wire.Testimony) bool {
 		return !t.Formed && t.Start > 0 && ts.placesElsewhere(quorum.Node{ID: t.Node, Addr: t.Addr})
 	})
 }

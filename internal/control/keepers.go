@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/control/shelving"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -67,7 +68,7 @@ type shelfNews struct {
 }
 
 // hearShelves takes a heartbeat's report on shelves. The caller holds t.mu.
-func (t *term) hearShelves(p *presence, hb *Heartbeat) {
+func (t *term) hearShelves(p *presence, hb *wire.Heartbeat) {
 	if hb.Shelves != nil {
 		p.shelves, p.shelvesStart = hb.Shelves, hb.Start
 		t.shelfReports++
@@ -75,7 +76,7 @@ func (t *term) hearShelves(p *presence, hb *Heartbeat) {
 }
 
 // shelvesHeard returns the serial of the last report that a start has made.
-func (t *term) shelvesHeard(id Identity) uint64 {
+func (t *term) shelvesHeard(id wire.Identity) uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if p := t.presence(id.Node); p.shelves != nil && p.shelvesStart == id.Start {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
@@ -17,7 +17,7 @@ func TestADoubtCoversGroupsAndLimitsPastTheRetention(t *testing.T) {
 		loseEverything(w.nodes[1])
 		r, old := w.first(), w.horizon()+5
 		loss := quorum.Loss{MinTime: old.Start(), MaxTime: old.End()}
-		call(w, control.Accept, control.AcceptRequest{Losses: []control.Acceptance{{Shard: r.Ref(), Doubt: r.Doubts[0].ID, Loss: loss}}})
+		call(w, wire.Accept, wire.AcceptRequest{Losses: []wire.Acceptance{{Shard: r.Ref(), Doubt: r.Doubts[0].ID, Loss: loss}}})
 		w.run(w.nodes...)
 		w.cfg.PurgeAfter = time.Minute
 		w.restartWith(30*day, true)

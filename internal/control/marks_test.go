@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
@@ -13,12 +13,12 @@ import (
 func TestALateRestoreMarksNothingThatALaterOneHasLifted(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		pending := []quorum.Loss{{MaxTime: quorum.Lasting.MaxTime, Unrestored: &quorum.Unrestored{Pending: true, Keys: extent.Ranges{extent.All}}}}
-		first := control.MarkRequest{Add: pending, Basis: &call(w, control.GetOverview, control.Empty{}).Epoch}
-		call(w, control.Mark, control.MarkRequest{Add: []quorum.Loss{{MinTime: 1, MaxTime: quorum.Lasting.MaxTime, Unrestored: pending[0].Unrestored}}})
-		call(w, control.Mark, first) // other changes do not stop it
-		call(w, control.Mark, control.MarkRequest{Lift: []quorum.Restored{{MaxTime: quorum.Lasting.MaxTime}}})
-		_, err := try(w, control.Mark, first)
-		require.ErrorIs(t, err, control.ErrLate)
+		first := wire.MarkRequest{Add: pending, Basis: &call(w, wire.GetOverview, wire.Empty{}).Epoch}
+		call(w, wire.Mark, wire.MarkRequest{Add: []quorum.Loss{{MinTime: 1, MaxTime: quorum.Lasting.MaxTime, Unrestored: pending[0].Unrestored}}})
+		call(w, wire.Mark, first) // other changes do not stop it
+		call(w, wire.Mark, wire.MarkRequest{Lift: []quorum.Restored{{MaxTime: quorum.Lasting.MaxTime}}})
+		_, err := try(w, wire.Mark, first)
+		require.ErrorIs(t, err, wire.ErrLate)
 		require.Empty(t, w.first().Losses)
 	})
 }

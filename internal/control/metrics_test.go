@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -40,7 +41,7 @@ func TestAControlThatLosesTheLeadWithinACommitIsNotActive(t *testing.T) {
 		w.cfg.Metrics = metrics
 		w.startControl("c0", kv)
 		kv.drops = true
-		w.p.Go(func() { _, _ = try(w, control.Throttle, control.ThrottleRequest{BytesPerSecond: 1 << 20}) })
+		w.p.Go(func() { _, _ = try(w, wire.Throttle, wire.ThrottleRequest{BytesPerSecond: 1 << 20}) })
 		w.sleep(time.Second)
 		require.True(t, active())
 

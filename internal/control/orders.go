@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -18,22 +19,7 @@ const (
 	orderPoll    = 10 * time.Millisecond
 )
 
-// Orders is what operators have asked for. A forgotten node says so itself, and is sent along.
-type Orders struct {
-	// Version is the epoch of the last drain, throttle or forget.
-	Version            quorum.Epoch
-	BulkBytesPerSecond int64           `cbor:",omitempty"`
-	Draining           []quorum.NodeID `cbor:",omitempty"`
-	Log                orderLog        `cbor:",omitempty"`
-}
-
-// Ordered is the answer to a drain, a throttle or a forget.
-type Ordered struct {
-	// Provisional says that too few nodes have stored it for a rebuild to be sure of it.
-	Provisional bool
-}
-
-func (s *state) orders() Orders {
+func (s *state) orders() wire.Orders {
 	o := s.lastOrders()
 	o.BulkBytesPerSecond, o.Draining = s.BulkBytesPerSecond, slices.Clone(s.DrainOnReturn)
 	for _, id := range s.ids {
@@ -45,7 +31,7 @@ func (s *state) orders() Orders {
 }
 
 // ordersAfter returns the orders if they are newer than a version, and the cluster has formed.
-func (s *state) ordersAfter(version quorum.Epoch) *Orders {
+func (s *state) ordersAfter(version quorum.Epoch) *wire.Orders {
 	if version >= s.Ordered || len(s.table) == 0 {
 		return nil
 	}
@@ -54,9 +40,9 @@ func (s *state) ordersAfter(version quorum.Epoch) *Orders {
 
 // publishOrders gives the orders a new version. Every node is told.
 func (d *draft) publishOrders() {
-	log := d.lastOrders().history()
+	log := d.lastOrders().History()
 	d.Ordered = d.nextEpoch()
-	d.OrderLog = log.with(d.Writer, d.Ordered)
+	d.OrderLog = log.With(d.Writer, d.Ordered)
 	for _, id := range d.ids {
 		d.told[id] = true
 	}
@@ -70,11 +56,11 @@ func (s *state) adoptOrders() {
 }
 
 // newestOrders returns those that a rebuild is to keep. An empty control's own came after all that the witnesses know.
-func (ts testimonies) newestOrders(s *state) Orders {
+func (ts testimonies) newestOrders(s *state) wire.Orders {
 	own := s.orders()
-	var newest Orders
+	var newest wire.Orders
 	for _, w := range ts.witnesses() {
-		if o := w.Orders; o.Version > newest.Version && (len(s.table) == 0 || !own.follows(o.Writer(), o.Version)) {
+		if o := w.Orders; o.Version > newest.Version && (len(s.table) == 0 || !own.Follows(o.Writer(), o.Version)) {
 			newest = o
 		}
 	}
@@ -85,13 +71,13 @@ func (ts testimonies) newestOrders(s *state) Orders {
 	case newest.Version == 0:
 		return own
 	default:
-		return s.repeatOrders(own.parting(newest), newest)
+		return s.repeatOrders(own.Parting(newest), newest)
 	}
 	return newest
 }
 
 // repeatOrders applies to o the commands that the state has been given after a version.
-func (s *state) repeatOrders(after quorum.Epoch, o Orders) Orders {
+func (s *state) repeatOrders(after quorum.Epoch, o wire.Orders) wire.Orders {
 	if s.Throttled > after {
 		o.BulkBytesPerSecond = s.BulkBytesPerSecond
 	}
@@ -107,7 +93,7 @@ func (s *state) repeatOrders(after quorum.Epoch, o Orders) Orders {
 }
 
 // recoverOrders gives a rebuilt control its orders. Their new version overrules whatever a silent node remembers.
-func (d *draft) recoverOrders(o Orders) {
+func (d *draft) recoverOrders(o wire.Orders) {
 	d.BulkBytesPerSecond, d.DrainOnReturn = o.BulkBytesPerSecond, nil
 	for _, id := range o.Draining {
 		if d.nodes[id] == nil {
@@ -158,19 +144,19 @@ func (t *term) neededDespiteDrain(s *state) []quorum.NodeID {
 }
 
 // spread waits a while for the orders of s to reach enough disks to survive a rebuild.
-func (t *term) spread(ctx context.Context, s *state) (*Ordered, error) {
+func (t *term) spread(ctx context.Context, s *state) (*wire.Ordered, error) {
 	t.replan.Notify()
-	safe, err := t.awaitStored(ctx, s, func(hb *Heartbeat) bool { return hb.OrdersStored >= s.Ordered })
-	return &Ordered{Provisional: !safe}, err
+	safe, err := t.awaitStored(ctx, s, func(hb *wire.Heartbeat) bool { return hb.OrdersStored >= s.Ordered })
+	return &wire.Ordered{Provisional: !safe}, err
 }
 
 // awaitStored waits a while for enough nodes to report that they have stored something of s, and reports whether they have.
-func (t *term) awaitStored(ctx context.Context, s *state, stored func(*Heartbeat) bool) (bool, error) {
+func (t *term) awaitStored(ctx context.Context, s *state, stored func(*wire.Heartbeat) bool) (bool, error) {
 	deadline := t.Runtime.Uptime() + orderTimeout
 	for !s.Rebuilding && len(s.table) > 0 {
 		latest := t.state.Load()
 		if latest.Rebuilding || latest.Generation != s.Generation {
-			return false, ErrBehind // s came from old copies of control's disks
+			return false, wire.ErrBehind // s came from old copies of control's disks
 		}
 		t.mu.Lock()
 		safe := t.survivesRebuild(latest, stored)
@@ -184,3 +170,6 @@ func (t *term) awaitStored(ctx context.Context, s *state, stored func(*Heartbeat
 	}
 	return false, nil
 }
+
+// lastOrders returns the version of the state's orders and their log, without their contents.
+func (s *state) lastOrders() wire.Orders { return wire.Orders{Version: s.Ordered, Log: s.OrderLog} }

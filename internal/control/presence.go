@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/control/shelving"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -32,7 +33,7 @@ type presence struct {
 	// clocks is what its clocks last showed.
 	clocks reading
 	// beat is the latest of its current start, with Shards in key order, or nil.
-	beat *Heartbeat
+	beat *wire.Heartbeat
 	// shelves is its last report on those, from shelvesStart. It still tells their sizes when the node is gone.
 	shelves      *shelving.Report
 	shelvesStart uint64
@@ -58,19 +59,19 @@ func (p *presence) live(now time.Duration) bool { return p.waiting || now < p.li
 func (p *presence) hear(now time.Duration) { p.heard, p.called, p.liveUntil = now, now, now+beatGrace }
 
 // report returns what the node last said of the shard with exactly these keys, or nil.
-func (p *presence) report(keys extent.Range) *ShardReport {
+func (p *presence) report(keys extent.Range) *wire.ShardReport {
 	if p.beat == nil {
 		return nil
 	}
-	i, found := slices.BinarySearchFunc(p.beat.Shards, keys.First, func(r ShardReport, k extent.Key) int { return r.Shard.Keys.First.Compare(k) })
+	i, found := slices.BinarySearchFunc(p.beat.Shards, keys.First, func(r wire.ShardReport, k extent.Key) int { return r.Shard.Keys.First.Compare(k) })
 	if !found || p.beat.Shards[i].Shard.Keys != keys {
 		return nil
 	}
 	return &p.beat.Shards[i]
 }
 
-func (p *presence) overview(s *state, id quorum.NodeID, now time.Duration) NodeOverview {
-	o := NodeOverview{Node: s.nodes[id].Node, Live: p.live(now), Draining: s.nodes[id].Draining}
+func (p *presence) overview(s *state, id quorum.NodeID, now time.Duration) wire.NodeOverview {
+	o := wire.NodeOverview{Node: s.nodes[id].Node, Live: p.live(now), Draining: s.nodes[id].Draining}
 	o.Quiet, _ = p.quiet(now)
 	o.Build = p.build(s.nodes[id])
 	o.Health, o.EvictedFor, o.Patience = p.verdict, p.evictedFor, p.patience

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
@@ -80,23 +81,23 @@ func TestTwoMarksAreADoubt(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		loseEverything(w.nodes[0])
 		stale := w.first()
-		w.nodes[0].propose(control.ClearMark, stale)
+		w.nodes[0].propose(wire.ClearMark, stale)
 		loseEverything(w.nodes[1])
 		require.Empty(t, w.first().Doubts, "the first had recovered")
 
 		w.sleep(2 * time.Second)
 		w.nodes[0].skew = -year
 		loseEverything(w.nodes[0])
-		w.nodes[0].propose(control.ClearMark, stale)
+		w.nodes[0].propose(wire.ClearMark, stale)
 		r := w.first()
 		require.True(t, r.Member("n0").Forgetful, "proof from before the wipe clears nothing")
 		require.Len(t, r.Doubts, 1)
 		require.Equal(t, []quorum.NodeID{"n0", "n1"}, r.Doubts[0].Nodes)
 		require.WithinDuration(t, w.p.Now().Add(10*time.Minute), time.UnixMilli(r.Doubts[0].Until), time.Second)
 
-		accept := control.AcceptRequest{Losses: []control.Acceptance{{Shard: r.Ref(), Doubt: r.Doubts[0].ID, Loss: quorum.Loss{MaxTime: w.p.Now().UnixMilli()}}}}
-		call(w, control.Accept, accept)
-		r = call(w, control.Accept, accept).Records[0]
+		accept := wire.AcceptRequest{Losses: []wire.Acceptance{{Shard: r.Ref(), Doubt: r.Doubts[0].ID, Loss: quorum.Loss{MaxTime: w.p.Now().UnixMilli()}}}}
+		call(w, wire.Accept, accept)
+		r = call(w, wire.Accept, accept).Records[0]
 		require.Empty(t, r.Doubts)
 		require.Len(t, r.Losses, 1)
 		require.Len(t, w.records()[1].Doubts, 1, "other shards keep theirs")
@@ -108,28 +109,28 @@ func TestRegistrationsThatArriveTwiceOrLate(t *testing.T) {
 		n := w.nodes[0]
 		first, neverSent := n.registration(), n.registration()
 		answer := n.startAs(first)
-		require.Equal(t, answer.Seal, call(w, control.Register, first).Seal)
+		require.Equal(t, answer.Seal, call(w, wire.Register, first).Seal)
 
 		old := n.heartbeat(0)
 		w.sleep(time.Second)
 		n.start()
-		for _, late := range []control.Registration{first, neverSent} {
-			_, err := try(w, control.Register, late)
+		for _, late := range []wire.Registration{first, neverSent} {
+			_, err := try(w, wire.Register, late)
 			require.ErrorContains(t, err, "a start before the current one")
 		}
-		_, err := try(w, control.Beat, old)
-		require.ErrorIs(t, err, control.ErrSuperseded)
-		_, err = try(w, control.Leave, control.Farewell{Identity: old.Identity})
-		require.ErrorIs(t, err, control.ErrSuperseded)
+		_, err := try(w, wire.Beat, old)
+		require.ErrorIs(t, err, wire.ErrSuperseded)
+		_, err = try(w, wire.Leave, wire.Farewell{Identity: old.Identity})
+		require.ErrorIs(t, err, wire.ErrSuperseded)
 
 		w.sleep(2 * time.Second)
-		_, err = try(w, control.Register, neverSent)
-		require.ErrorIs(t, err, control.ErrOvertaken, "it is late even when the node is out of touch")
+		_, err = try(w, wire.Register, neverSent)
+		require.ErrorIs(t, err, wire.ErrOvertaken, "it is late even when the node is out of touch")
 
 		neverSent.Clock += year.Milliseconds()
 		neverSent.Commits = 0
-		_, err = try(w, control.Register, neverSent)
-		require.ErrorIs(t, err, control.ErrOvertaken, "a clock that was ahead does not make it a rollback")
+		_, err = try(w, wire.Register, neverSent)
+		require.ErrorIs(t, err, wire.ErrOvertaken, "a clock that was ahead does not make it a rollback")
 
 		n.skew = -year
 		require.Equal(t, answer.Seal.Start+2, n.start().Seal.Start, "a clock that went back only delays a start")
@@ -141,13 +142,13 @@ func TestOnlyTheFirstStartOfAnIDInAFormedClusterIsNew(t *testing.T) {
 		n := &node{w: w, id: "n3"}
 		first := n.registration()
 		require.True(t, n.startAs(first).New)
-		require.True(t, call(w, control.Register, first).New, "the answer was lost")
+		require.True(t, call(w, wire.Register, first).New, "the answer was lost")
 
 		n.wipe()
 		require.False(t, n.start().New, "it has no seat, but may have kept past days")
 
 		n.farewell()
-		call(w, control.Forget, control.ForgetRequest{Node: n.id})
+		call(w, wire.Forget, wire.ForgetRequest{Node: n.id})
 		n.wipe()
 		require.False(t, n.start().New, "a forgotten id")
 
@@ -170,8 +171,8 @@ func TestDeposedControllerAnswersNoRegistration(t *testing.T) {
 		w.kv.SetLeader("c1")
 		w.startControl("c1", w.kv)
 		before, _ := w.kv.Load(t.Context())
-		_, err := try(w, control.Register, reg)
-		require.ErrorContains(t, err, control.ErrNoLeader.Error(), "not even one that it answered before")
+		_, err := try(w, wire.Register, reg)
+		require.ErrorContains(t, err, wire.ErrNoLeader.Error(), "not even one that it answered before")
 		after, _ := w.kv.Load(t.Context())
 		require.Equal(t, before, after)
 	})
@@ -183,26 +184,26 @@ func TestAnyProcessTakesAnyCall(t *testing.T) {
 		w.startControl("c1", w.kv)
 		require.Equal(t, "c1", w.overview().Active)
 		require.NotEmpty(t, w.nodes[0].start().Seal.Proofs)
-		_, err := try(w, control.Drain, control.DrainRequest{Node: "n0"})
-		require.ErrorIs(t, err, control.ErrRefused)
+		_, err := try(w, wire.Drain, wire.DrainRequest{Node: "n0"})
+		require.ErrorIs(t, err, wire.ErrRefused)
 	})
 }
 
 func TestForget(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		for _, id := range []quorum.NodeID{"n0", "nobody"} {
-			_, err := try(w, control.Forget, control.ForgetRequest{Node: id})
-			require.ErrorIs(t, err, control.ErrRefused)
+			_, err := try(w, wire.Forget, wire.ForgetRequest{Node: id})
+			require.ErrorIs(t, err, wire.ErrRefused)
 		}
-		w.nodes[1].propose(control.Excuse, w.first())
+		w.nodes[1].propose(wire.Excuse, w.first())
 		require.Empty(t, w.first().Doubts, "nobody is forgotten yet")
 
 		w.nodes[0].farewell()
-		call(w, control.Forget, control.ForgetRequest{Node: "n0"})
-		_, err := try(w, control.Register, w.nodes[0].registration())
-		require.ErrorIs(t, err, control.ErrRefused)
+		call(w, wire.Forget, wire.ForgetRequest{Node: "n0"})
+		_, err := try(w, wire.Register, w.nodes[0].registration())
+		require.ErrorIs(t, err, wire.ErrRefused)
 
-		w.nodes[1].propose(control.Excuse, w.first())
+		w.nodes[1].propose(wire.Excuse, w.first())
 		require.True(t, w.first().Member("n1").Excused)
 		require.Len(t, w.first().Doubts, 1)
 		w.nodes[1].mirror = nil
@@ -215,9 +216,9 @@ func TestAcceptedLossesAreClippedAndKeptOnce(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		day := extent.DayOf(w.p.Now().UnixMilli())
 		lost := extent.OfWrite(extent.All, extent.WriteID{Stream: 1, Seq: 1})
-		accept := control.AcceptRequest{Losses: []control.Acceptance{{Shard: quorum.Ref{Keys: extent.All}, Loss: quorum.Loss{Day: day, Extent: lost}}}}
-		call(w, control.Accept, accept)
-		for _, r := range call(w, control.Accept, accept).Records {
+		accept := wire.AcceptRequest{Losses: []wire.Acceptance{{Shard: quorum.Ref{Keys: extent.All}, Loss: quorum.Loss{Day: day, Extent: lost}}}}
+		call(w, wire.Accept, accept)
+		for _, r := range call(w, wire.Accept, accept).Records {
 			require.Len(t, r.Losses, 1)
 			require.True(t, r.Accepted(day).Equal(lost.Clip(r.Keys)))
 		}

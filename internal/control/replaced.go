@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -46,19 +47,19 @@ func (s *state) errReplaced() error {
 
 func (r *replacement) Error() string {
 	return fmt.Sprintf("%v by those at %s; stop them, or if those are gone for good, start all of these on empty directories",
-		ErrReplaced, strings.Join(r.successor, ","))
+		wire.ErrReplaced, strings.Join(r.successor, ","))
 }
 
-func (r *replacement) Unwrap() error { return ErrReplaced }
+func (r *replacement) Unwrap() error { return wire.ErrReplaced }
 
 // refuse notes a request, if it is one that a node repeats until some control answers.
 func (r *replacement) refuse(req any, now time.Duration) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch req := req.(type) {
-	case *Heartbeat:
+	case *wire.Heartbeat:
 		r.called[req.Node] = now
-	case *Registration:
+	case *wire.Registration:
 		r.called[req.Node.ID] = now
 	}
 	return r

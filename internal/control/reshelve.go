@@ -4,22 +4,11 @@ import (
 	"context"
 	"slices"
 
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
-// Reshelve gives the shelf of a key to three nodes, whatever placement would have chosen.
-// It lets the simulator's stories set up an exact layout, and no command calls it.
-var Reshelve = rpc.NewMethod[ReshelveRequest, Empty]("control.reshelve", ErrRefused)
-
-// ReshelveRequest names a shelf by one of its keys, and its new keepers.
-type ReshelveRequest struct {
-	Key     extent.Key
-	Keepers [quorum.Replicas]quorum.NodeID
-}
-
-func (t *term) reshelve(ctx context.Context, req *ReshelveRequest) (*Empty, error) {
+func (t *term) reshelve(ctx context.Context, req *wire.ReshelveRequest) (*wire.Empty, error) {
 	_, err := t.amend(ctx, func(d *draft) error {
 		for _, id := range req.Keepers {
 			if _, err := d.entryFor(id); err != nil {
@@ -33,5 +22,5 @@ func (t *term) reshelve(ctx context.Context, req *ReshelveRequest) (*Empty, erro
 		})
 		return nil
 	})
-	return &Empty{}, err
+	return &wire.Empty{}, err
 }

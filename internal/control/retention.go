@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -35,7 +36,7 @@ func (t *term) setRetention(d *draft) {
 }
 
 // recallRetention gives control back a retention that a node remembers, before the node is told any calendar.
-func (t *term) recallRetention(ctx context.Context, id Identity) error {
+func (t *term) recallRetention(ctx context.Context, id wire.Identity) error {
 	if s := t.state.Load(); s.Rebuilding || !s.Lacks(id.Kept) {
 		return nil
 	}
@@ -159,7 +160,7 @@ func (d *draft) dropPurged() {
 }
 
 // recoverCalendar gives a rebuilt control the calendar that the witnesses remember.
-func (t *term) recoverCalendar(d *draft, witnesses []*Testimony) {
+func (t *term) recoverCalendar(d *draft, witnesses []*wire.Testimony) {
 	var remembered []calendar.Calendar
 	for _, w := range witnesses {
 		if w.Calendar.Begun() {

@@ -4,21 +4,11 @@ import (
 	"context"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
-// Salvaged takes a disk off the doubts that name it, and ends those that need no other. It may be repeated.
-var Salvaged = rpc.NewMethod[SalvagedRequest, Empty]("control.salvaged")
-
-// SalvagedRequest says that all three members of each record know all that an undamaged disk does.
-// Records that have changed since are left alone.
-type SalvagedRequest struct {
-	Disk   quorum.Disk
-	Shards []quorum.Ref
-}
-
-func (t *term) salvaged(ctx context.Context, req *SalvagedRequest) (*Empty, error) {
+func (t *term) salvaged(ctx context.Context, req *wire.SalvagedRequest) (*wire.Empty, error) {
 	_, err := t.amend(ctx, func(d *draft) error {
 		for _, ref := range req.Shards {
 			if r := d.changeable(ref); r != nil {
@@ -27,7 +17,7 @@ func (t *term) salvaged(ctx context.Context, req *SalvagedRequest) (*Empty, erro
 		}
 		return nil
 	})
-	return &Empty{}, err
+	return &wire.Empty{}, err
 }
 
 func (d *draft) salvaged(r *quorum.Record, found quorum.Disk) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
@@ -117,8 +118,8 @@ func (d *draft) shelve(closeAfter time.Duration) {
 }
 
 // changeShelf applies one of a node's proposals about a shelf, unless it no longer fits.
-func (d *draft) changeShelf(id quorum.NodeID, c Change) {
-	if c.Kind == AllListed {
+func (d *draft) changeShelf(id quorum.NodeID, c wire.Change) {
+	if c.Kind == wire.AllListed {
 		if c.Shard.Epoch >= d.Founded && d.nodes[id].Unlisted {
 			d.editNode(id).Unlisted = false
 			d.endUncertainty()
@@ -131,9 +132,9 @@ func (d *draft) changeShelf(id quorum.NodeID, c Change) {
 	}
 	shelf := old.Clone()
 	switch {
-	case c.Kind == StrayOnShelf && !old.Involves(id):
+	case c.Kind == wire.StrayOnShelf && !old.Involves(id):
 		shelf.Former = append(shelf.Former, id)
-	case c.Kind == LeftShelf && slices.Contains(old.Former, id):
+	case c.Kind == wire.LeftShelf && slices.Contains(old.Former, id):
 		strikeOffShelf(shelf, id)
 	default:
 		return
@@ -166,7 +167,7 @@ func (d *draft) endUncertainty() {
 // rebuildShelves replaces the shelves with the newest that the witnesses, or control itself, remember.
 // A node that was not heard may remember newer ones, and hold rows under them that nobody else has. So the
 // shelves are unsure until each such node is listed wherever it has rows, or is forgotten (rule H10).
-func (d *draft) rebuildShelves(witnesses []*Testimony, absent []quorum.NodeID) {
+func (d *draft) rebuildShelves(witnesses []*wire.Testimony, absent []quorum.NodeID) {
 	newest := d.shelves
 	for _, t := range witnesses {
 		newest, d.Open = newest.Adopt(t.Shelves...), max(d.Open, t.Open)

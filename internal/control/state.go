@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -45,10 +46,10 @@ type head struct {
 	// Waited counts the time for which most machines have confirmed the time, while any tenant had a rule.
 	Waited time.Duration `cbor:"32,keyasint,omitempty"`
 	// Tenure is the current one, and Inherited the epoch at which it began or was last rebuilt.
-	Tenure    Tenure       `cbor:"13,keyasint,omitzero"`
+	Tenure    wire.Tenure  `cbor:"13,keyasint,omitzero"`
 	Inherited quorum.Epoch `cbor:"14,keyasint,omitempty"`
 	// Successor is the tenure that has replaced it, if a node has told of one.
-	Successor *Tenure `cbor:"15,keyasint,omitempty"`
+	Successor *wire.Tenure `cbor:"15,keyasint,omitempty"`
 	// Resumed counts the tenures that began without a founding of the KV, once a Successor had gone.
 	Resumed uint64 `cbor:"60,keyasint,omitempty"`
 	// MovedBy is the ID of the last tenure that took other addresses. Unfollowed says that no node has followed control since.
@@ -58,8 +59,8 @@ type head struct {
 	Ordered       quorum.Epoch    `cbor:"16,keyasint,omitempty"`
 	DrainOnReturn []quorum.NodeID `cbor:"17,keyasint,omitempty"`
 	// OrderLog is the Log of the Orders, and Throttled their version when the throttle was last set.
-	OrderLog  orderLog     `cbor:"18,keyasint,omitempty"`
-	Throttled quorum.Epoch `cbor:"19,keyasint,omitempty"`
+	OrderLog  wire.OrderLog `cbor:"18,keyasint,omitempty"`
+	Throttled quorum.Epoch  `cbor:"19,keyasint,omitempty"`
 	// UndoneAfter is the version of the rules before deletions were undone early, until they are confirmed.
 	UndoneAfter *quorum.Epoch `cbor:"33,keyasint,omitempty"`
 	// Lifted is the epoch at which marks of a restore were last lifted or abandoned.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
@@ -28,7 +29,7 @@ func (w *world) entries() []control.Entry {
 }
 
 func (n *node) beatError() error {
-	_, err := try(n.w, control.Beat, n.heartbeat(0))
+	_, err := try(n.w, wire.Beat, n.heartbeat(0))
 	return err
 }
 
@@ -96,7 +97,7 @@ func TestWhatAnotherTenureToldANodeIsNoticedOnceItsEpochsAreGivenOutAgain(t *tes
 			w.nodes[2].start()
 		}
 		require.GreaterOrEqual(t, w.overview().Epoch, n.seen)
-		require.ErrorIs(t, n.beatError(), control.ErrBehind)
+		require.ErrorIs(t, n.beatError(), wire.ErrBehind)
 	})
 }
 
@@ -110,7 +111,7 @@ func TestAfterNewAddressesOnlyNodesThatHaveStoredThemConfirmARecord(t *testing.T
 			for _, n := range w.nodes {
 				n.prove()
 			}
-			spare.propose(control.Stray, before)
+			spare.propose(wire.Stray, before)
 			require.Equal(t, changes, w.first().Epoch > before.Epoch)
 		}
 		require.EqualValues(t, 2, w.first().Era)
@@ -130,39 +131,39 @@ func TestStartsThatAreHeldTogetherGetInButConfirmNoRecord(t *testing.T) {
 		w.refound(2, w.entries(), "c0")
 		inherited := w.overview().Epoch
 		spare.start()
-		var held control.Registration
+		var held wire.Registration
 		for i, n := range members {
 			n.mirror = nil
 			held = n.registration()
 			held.Damaged, held.Insists, held.Tenure = true, true, n.tenure
-			if _, err := try(w, control.Register, held); i < 2 {
+			if _, err := try(w, wire.Register, held); i < 2 {
 				require.ErrorContains(t, err, "has not heard from")
 			}
 		}
 		marked := w.first()
 		require.True(t, marked.Member(held.Node.ID).Forgetful)
 		require.Zero(t, marked.Era, "a member could take the record from a peer")
-		spare.propose(control.Stray, marked)
+		spare.propose(wire.Stray, marked)
 		require.Equal(t, marked, w.first())
 
 		held.Shards = []quorum.Ref{{Keys: marked.Keys, Epoch: inherited + 1}} // from the old machines
 		require.Less(t, inherited+1, marked.Epoch)
-		_, err := try(w, control.Register, held)
-		require.ErrorIs(t, err, control.ErrBehind)
+		_, err := try(w, wire.Register, held)
+		require.ErrorIs(t, err, wire.ErrBehind)
 	})
 }
 
 func TestADelayedFarewellDoesNotStopTheStartThatARebuildHasHeard(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		n := w.nodes[0]
-		delayed := control.Farewell{Identity: n.identity(), Commits: n.commits, Digest: n.digest}
+		delayed := wire.Farewell{Identity: n.identity(), Commits: n.commits, Digest: n.digest}
 		n.start()
 		w.loseControl()
 		w.run(w.nodes...)
 		w.sleep(15 * time.Second)
 		require.False(t, w.overview().Rebuilding)
 
-		_, _ = try(w, control.Leave, delayed)
+		_, _ = try(w, wire.Leave, delayed)
 		w.sleep(15 * time.Second)
 		require.True(t, w.overview().Nodes[0].Live)
 	})
@@ -173,10 +174,10 @@ func TestARebuildTellsTheOldMachinesOnlyOnTheWordOfARunningNode(t *testing.T) {
 	for _, running := range []bool{false, true} {
 		inWorld(t, 3, func(w *world) {
 			n, told := w.nodes[0], false
-			old := rpc.NewEndpoint(w.p, w.net.Transport(w.p, "old"), "cluster", control.Name)
-			control.Announce.Handle(old, func(context.Context, *control.Identity) (*control.Empty, error) {
+			old := rpc.NewEndpoint(w.p, w.net.Transport(w.p, "old"), "cluster", wire.Name)
+			wire.Announce.Handle(old, func(context.Context, *wire.Identity) (*wire.Empty, error) {
 				told = true
-				return &control.Empty{}, nil
+				return &wire.Empty{}, nil
 			})
 			w.net.Listen(w.p, "old", old)
 			w.refound(1, w.entries(), "old")
@@ -185,12 +186,12 @@ func TestARebuildTellsTheOldMachinesOnlyOnTheWordOfARunningNode(t *testing.T) {
 			n.prove()
 
 			w.refound(2, fork, "c0")
-			require.ErrorIs(t, n.beatError(), control.ErrBehind)
+			require.ErrorIs(t, n.beatError(), wire.ErrBehind)
 			testimony := n.testimony()
 			if !running {
 				testimony.Start, testimony.Sealed = 0, true
 			}
-			call(w, control.Testify, testimony)
+			call(w, wire.Testify, testimony)
 			w.sleep(time.Minute)
 			require.True(t, w.overview().Rebuilding)
 			require.Equal(t, running, told)

@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/control/shelving"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -97,7 +98,7 @@ func takeOver(ctx context.Context, cfg Config, m *metrics, resume bool) (*term, 
 		return nil, err
 	}
 	if cfg.KV.Founding() != founding {
-		return nil, ErrNoLeader
+		return nil, wire.ErrNoLeader
 	}
 	s, err := decodeState(entries)
 	if err != nil {
@@ -162,7 +163,7 @@ func (t *term) end() {
 	defer t.mu.Unlock()
 	t.ended = true
 	for _, tx := range t.queue {
-		tx.err = ErrNoLeader
+		tx.err = wire.ErrNoLeader
 		close(tx.done)
 	}
 	t.wakeBeats()
@@ -178,7 +179,7 @@ func (t *term) transact(ctx context.Context, decide func(*draft) error) (*state,
 	}
 	t.mu.Unlock()
 	if ended {
-		return nil, ErrNoLeader
+		return nil, wire.ErrNoLeader
 	}
 	t.queued.Notify()
 	if !t.Runtime.Wait(ctx, tx.done, sched.Forever) {
@@ -204,7 +205,7 @@ func (t *term) commitQueue(ctx context.Context) error {
 	}
 	for _, tx := range batch {
 		if tx.after = t.state.Load(); err != nil {
-			tx.after, tx.err = nil, ErrNoLeader
+			tx.after, tx.err = nil, wire.ErrNoLeader
 		}
 		close(tx.done)
 	}

@@ -9,13 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
 const day = 24 * time.Hour
 
-func (w *world) time() control.TimeNews { return call(w, control.Lookup, control.LookupRequest{}).Time }
+func (w *world) time() wire.TimeNews { return call(w, wire.Lookup, wire.LookupRequest{}).Time }
 
 func (w *world) horizon() extent.Day { return w.time().Calendar.Horizon }
 
@@ -53,7 +54,7 @@ func TestExpiredDaysAreHiddenForADayAndThenPurged(t *testing.T) {
 		w.cfg.Log = slog.New(slog.NewTextHandler(&log, nil))
 		before := w.horizon()
 		loss := quorum.Loss{Day: before + 5, Extent: extent.OfWrite(extent.All, extent.WriteID{Stream: 1, Seq: 1})}
-		call(w, control.Accept, control.AcceptRequest{Losses: []control.Acceptance{{Shard: w.first().Ref(), Loss: loss}}})
+		call(w, wire.Accept, wire.AcceptRequest{Losses: []wire.Acceptance{{Shard: w.first().Ref(), Loss: loss}}})
 		w.run(w.nodes...)
 
 		w.restartWith(30*day, false)

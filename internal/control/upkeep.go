@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -174,7 +175,7 @@ func (u *upkeep) shareBulk(s *state, copying map[quorum.NodeID]int64) {
 	u.bulkShare = max(s.bulkRate()/int64(max(filling, 1)), 1)
 	// Moves would take the sources and the idle receivers that the end of a rebuild needs. They do not wait for one that is stuck.
 	if k := u.keepers; k.rebuilding && k.advanced > 0 && u.lastRound-k.advanced < routineEvery {
-		u.bulkShare = BulkPaused
+		u.bulkShare = wire.BulkPaused
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -84,14 +84,14 @@ func TestControlsOwnOutageMakesNobodyQuiet(t *testing.T) {
 func TestDrainThrottleAndBrakes(t *testing.T) {
 	inWorld(t, 6, func(w *world) {
 		w.run(w.nodes...)
-		call(w, control.Drain, control.DrainRequest{Node: "n0"})
-		call(w, control.Throttle, control.ThrottleRequest{BytesPerSecond: 1000})
+		call(w, wire.Drain, wire.DrainRequest{Node: "n0"})
+		call(w, wire.Throttle, wire.ThrottleRequest{BytesPerSecond: 1000})
 		w.sleep(5 * time.Second)
 		seats, former := w.seats(0)
 		require.Zero(t, seats+former)
-		require.EqualValues(t, 1000, call(w, control.Lookup, control.LookupRequest{}).BulkBytesPerSecond)
+		require.EqualValues(t, 1000, call(w, wire.Lookup, wire.LookupRequest{}).BulkBytesPerSecond)
 
-		call(w, control.Drain, control.DrainRequest{Node: "n0", Undo: true})
+		call(w, wire.Drain, wire.DrainRequest{Node: "n0", Undo: true})
 		w.sleep(20 * time.Second)
 		seats, _ = w.seats(0)
 		require.Positive(t, seats)
@@ -99,7 +99,7 @@ func TestDrainThrottleAndBrakes(t *testing.T) {
 		w.nodes[1].beating.Kill()
 		w.nodes[2].beating.Kill()
 		w.sleep(20 * time.Second)
-		require.True(t, call(w, control.Lookup, control.LookupRequest{}).Braked)
+		require.True(t, call(w, wire.Lookup, wire.LookupRequest{}).Braked)
 	})
 }
 
@@ -141,7 +141,7 @@ func TestRebuild(t *testing.T) {
 				w.cfg.Retention = year
 				backup, _ := w.kv.Load(t.Context())
 				w.run(w.nodes...)
-				call(w, control.Drain, control.DrainRequest{Node: "n0"})
+				call(w, wire.Drain, wire.DrainRequest{Node: "n0"})
 				w.sleep(5 * time.Second)
 				before := w.records()
 				away := w.nodes[5]
@@ -152,8 +152,8 @@ func TestRebuild(t *testing.T) {
 				w.loseControl(backup...)
 				w.sleep(9 * time.Second)
 				require.True(t, w.overview().Rebuilding, "it waits a while for every node")
-				_, err := try(w, control.Register, away.registration())
-				require.ErrorIs(t, err, control.ErrBehind)
+				_, err := try(w, wire.Register, away.registration())
+				require.ErrorIs(t, err, wire.ErrBehind)
 
 				w.sleep(4 * time.Second)
 				require.Equal(t, membersOf(before), membersOf(w.records()))

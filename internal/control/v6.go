@@ -4,16 +4,13 @@ import (
 	"context"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
-	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
 // formatV6 is the format of control's values while the cluster is at version 6.
 const formatV6 = 3
-
-// cannotDescribeItself reports whether err is how a control process of release 0.6 answers describe.
-func cannotDescribeItself(err error) bool { return rpc.NotServed(err) }
 
 // The rest is for tables of rules that have no History. Undoing a deletion only keeps rows, so
 // it does not wait until the rules are confirmed (rule 15). If they came from old
@@ -32,7 +29,7 @@ func (d *draft) noteEarlyUndo() {
 }
 
 // hidesRules reports whether a node has rules that an early undo has taken the place of.
-func (s *state) hidesRules(id Identity) bool {
+func (s *state) hidesRules(id wire.Identity) bool {
 	entry := s.nodes[id.Node]
 	return entry != nil && entry.RulesAtMost != nil && id.TenantsVersion > *entry.RulesAtMost
 }
@@ -43,7 +40,7 @@ func (s *state) awaitsRules(id quorum.NodeID) bool {
 }
 
 // passRules ends that wait for a node that has nothing later.
-func (t *term) passRules(ctx context.Context, id Identity) (*state, error) {
+func (t *term) passRules(ctx context.Context, id wire.Identity) (*state, error) {
 	return t.amend(ctx, func(d *draft) error {
 		if d.awaitsRules(id.Node) && !d.hidesRules(id) {
 			d.editNode(id.Node).RulesAtMost = nil
@@ -53,14 +50,14 @@ func (t *term) passRules(ctx context.Context, id Identity) (*state, error) {
 }
 
 // newestRulesV6 returns the table that a rebuild is to have.
-func (s *state) newestRulesV6(witnesses []*Testimony) tenant.Rules {
+func (s *state) newestRulesV6(witnesses []*wire.Testimony) tenant.Rules {
 	return s.settleForks(s.highestRules(witnesses), witnesses)
 }
 
 // highestRules returns the latest table that a witness or the state has. One that early undos have hidden is later than theirs.
-func (s *state) highestRules(witnesses []*Testimony) tenant.Rules {
+func (s *state) highestRules(witnesses []*wire.Testimony) tenant.Rules {
 	newest := s.tenants
-	hidden := slices.DeleteFunc(slices.Clone(witnesses), func(w *Testimony) bool { return !s.hidesRules(w.Identity) })
+	hidden := slices.DeleteFunc(slices.Clone(witnesses), func(w *wire.Testimony) bool { return !s.hidesRules(w.Identity) })
 	early := s.UndoneAfter != nil && len(hidden) > 0
 	if early {
 		newest, witnesses = tenant.Rules{}, hidden
@@ -87,10 +84,10 @@ func (s *state) highestRules(witnesses []*Testimony) tenant.Rules {
 
 // joinBranches returns the newest table with what only the state or another witness has.
 // A disk that may be from a copy of the cluster adds nothing.
-func (s *state) joinBranches(newest tenant.Rules, witnesses []*Testimony) tenant.Rules {
+func (s *state) joinBranches(newest tenant.Rules, witnesses []*wire.Testimony) tenant.Rules {
 	joined, seen := newest, map[*tenant.Rules]bool{}
 	for _, w := range witnesses {
-		if w.Tenants != nil && w.current() && !seen[w.Tenants] {
+		if w.Tenants != nil && w.Current() && !seen[w.Tenants] {
 			seen[w.Tenants] = true
 			joined = joinRules(joined, *w.Tenants, w.Tenants.Version, false)
 		}

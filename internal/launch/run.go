@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 	"github.com/corvane-telemetry/stemma/internal/peer/transport"
@@ -38,7 +38,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 	if err := startAll(c.Control, 0); err != nil {
 		return err
 	}
-	var overview *control.Overview
+	var overview *wire.Overview
 	err := c.until(ctx, c.Control, func() (err error) {
 		overview, err = c.Overview(ctx)
 		return err
@@ -53,7 +53,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 		}
 	}
 	nodes := slices.DeleteFunc(slices.Clone(c.Nodes), func(p Process) bool {
-		return slices.ContainsFunc(overview.Nodes, func(n control.NodeOverview) bool { return n.Node.Forgotten && string(n.Node.ID) == p.ID })
+		return slices.ContainsFunc(overview.Nodes, func(n wire.NodeOverview) bool { return n.Node.Forgotten && string(n.Node.ID) == p.ID })
 	})
 	var niceness int
 	if len(nodes) > crowdedAbove {
@@ -87,11 +87,11 @@ func (c *Cluster) Start(ctx context.Context) error {
 // form returns once control has shards: new ones, its own, or those that it was rebuilt with.
 func (c *Cluster) form(ctx context.Context, nodes []Process) error {
 	err := c.until(ctx, slices.Concat(c.Control, nodes), func() error {
-		return c.ask(func(client control.Client) error {
-			return client.Form(ctx, control.FormRequest{Generation: c.Generation, Nodes: max(len(nodes), quorum.Replicas)})
+		return c.ask(func(client wire.Client) error {
+			return client.Form(ctx, wire.FormRequest{Generation: c.Generation, Nodes: max(len(nodes), quorum.Replicas)})
 		})
 	})
-	if errors.Is(err, control.ErrRefused) {
+	if errors.Is(err, wire.ErrRefused) {
 		return fmt.Errorf("%w; for a new cluster, remove %s", err, c.Config.Dir)
 	}
 	return err
@@ -116,7 +116,7 @@ func (c *Cluster) until(ctx context.Context, processes []Process, check func() e
 				return err
 			}
 		}
-		if pending == nil || errors.Is(pending, control.ErrRefused) {
+		if pending == nil || errors.Is(pending, wire.ErrRefused) {
 			return pending
 		}
 		if !sched.Sleep(ctx, sched.Real, readyPoll+time.Duration(len(processes))*readyPollPerNode) {
@@ -163,8 +163,8 @@ func (c *Cluster) credentials() (*creds.Credentials, error) {
 }
 
 // Overview asks control for its view of the fleet.
-func (c *Cluster) Overview(ctx context.Context) (overview *control.Overview, err error) {
-	err = c.ask(func(client control.Client) error {
+func (c *Cluster) Overview(ctx context.Context) (overview *wire.Overview, err error) {
+	err = c.ask(func(client wire.Client) error {
 		overview, err = client.Overview(ctx)
 		return err
 	})
@@ -172,13 +172,13 @@ func (c *Cluster) Overview(ctx context.Context) (overview *control.Overview, err
 }
 
 // ask gives f a connection to control.
-func (c *Cluster) ask(f func(control.Client) error) error {
+func (c *Cluster) ask(f func(wire.Client) error) error {
 	credentials, err := c.credentials()
 	if err != nil {
 		return err
 	}
 	cfg := transport.Config{Cluster: c.ID, TLS: credentials.PeerTLS()}
-	client, closeAll := control.NewClient(cfg, "(launch)", c.controlAddrs())
+	client, closeAll := wire.NewClient(cfg, "(launch)", c.controlAddrs())
 	defer closeAll()
 	return f(client)
 }

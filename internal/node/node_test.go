@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
@@ -22,14 +22,14 @@ import (
 func TestAStartThatWasOvertakenRegistersAgain(t *testing.T) {
 	require.NoError(t, simsched.New(1).Run(func(p *simsched.Process) {
 		network, disk := simnet.New(p.World()), simdisk.New(1)
-		controller := rpc.NewEndpoint(p, nil, "c", control.Name)
+		controller := rpc.NewEndpoint(p, nil, "c", wire.Name)
 		var overtaken uint64
-		control.Register.Handle(controller, func(_ context.Context, r *control.Registration) (*control.Registered, error) {
+		wire.Register.Handle(controller, func(_ context.Context, r *wire.Registration) (*wire.Registered, error) {
 			if overtaken == 0 || overtaken == r.Nonce {
 				overtaken = r.Nonce
-				return nil, control.ErrOvertaken
+				return nil, wire.ErrOvertaken
 			}
-			return &control.Registered{Seal: quorum.Seal{Start: 3}}, nil
+			return &wire.Registered{Seal: quorum.Seal{Start: 3}}, nil
 		})
 		network.Listen(p, "control:1", controller)
 

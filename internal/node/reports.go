@@ -1,14 +1,14 @@
 package node
 
 import (
-	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/node/shardload"
 )
 
 // reports describes this node's shards and shelves to control.
-func (n *Node) reports(heavy placement.Heavy) ([]control.ShardReport, *control.ShelfReport, control.Copying) {
+func (n *Node) reports(heavy placement.Heavy) ([]wire.ShardReport, *wire.ShelfReport, wire.Copying) {
 	mine := n.View.Mine()
 	shards := make([]extent.Range, len(mine))
 	for i, rec := range mine {
@@ -16,11 +16,11 @@ func (n *Node) reports(heavy placement.Heavy) ([]control.ShardReport, *control.S
 	}
 	layout := shardload.Layout{Self: n.View.Self(), Shards: shards, History: n.View.History(), Heavy: heavy}
 	loads := n.gauge.Read(layout, func(i int) bool { return mine[i].Member(n.View.Self()) != nil })
-	reports := make([]control.ShardReport, len(mine))
+	reports := make([]wire.ShardReport, len(mine))
 	for i, rec := range mine {
-		reports[i] = control.ShardReport{Shard: rec.Ref(), Proven: n.View.Proven(rec), Lagging: n.Repairer.Lagging(rec), Load: loads[i]}
+		reports[i] = wire.ShardReport{Shard: rec.Ref(), Proven: n.View.Proven(rec), Lagging: n.Repairer.Lagging(rec), Load: loads[i]}
 	}
-	var copying control.Copying
+	var copying wire.Copying
 	if speed := n.Admin.CopySpeed(); heavy.MovingShelfBytes > 0 {
 		copying = n.Keeper.Copying()
 		copying.BytesPerSecond, copying.Unwanted = speed, n.Fetcher.Unwanted()

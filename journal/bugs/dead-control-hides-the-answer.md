@@ -6,7 +6,7 @@
 
 **Cause.** Such a start is refused once, and must then insist. A node tries each control process and returned the last one's error, so the dead one's hid the refusal. It hid other reasons for a wait in the same way.
 
-**Fix.** The active controller's answer is returned, wherever it came in the order (`MoreTelling` in `internal/control/client.go`).
+**Fix.** The active controller's answer is returned, wherever it came in the order (`MoreTelling` in `internal/control/wire/client.go`).
 
 **Cost.** None.
 

@@ -7,7 +7,7 @@ The answer was provisional. When the nodes returned, a drain, a throttle or a `f
 
 **Cause.** Orders were compared by their version alone, and the new one was the higher.
 
-**Fix.** The orders list the last 16 controllers that gave them a version, and each one's last (`internal/control/orderlog.go`). A node whose version is not on control's list shows that control is behind.
+**Fix.** The orders list the last 16 controllers that gave them a version, and each one's last (`internal/control/wire/orderlog.go`). A node whose version is not on control's list shows that control is behind.
 The rebuild takes that node's orders, and repeats the drains and the throttle that control was given after the two lists part.
 
 **Option that lost.** Having commands wait until half the shards are confirmed, as changes to tenants do. A `forget` is how that wait is ended, so it cannot be held up by it.

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -84,7 +85,7 @@ func (f *five) await(what string, try func(context.Context, *member) error) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), 2*time.Minute)
 	defer cancel()
 	require.NoError(f.t, harness.Await(ctx, what, busyPoll, func(ctx context.Context) error {
-		err := control.ErrNoLeader
+		err := wire.ErrNoLeader
 		for _, m := range f.members {
 			if m == nil {
 				continue
@@ -158,7 +159,7 @@ func TestAProcessRejoinsBesideAMemberWhoseDiskHangs(t *testing.T) {
 	defer disk.Unlock()
 	f.commit()
 
-	s := &Store{cfg: Config{Peers: f.peers, Endpoint: rpc.NewEndpoint(sched.Real, nil, "c", control.Name)}, spare: 1}
+	s := &Store{cfg: Config{Peers: f.peers, Endpoint: rpc.NewEndpoint(sched.Real, nil, "c", wire.Name)}, spare: 1}
 	s.member.Store(hung)
 	require.Eventually(t, func() bool { return s.standing().Lapsed }, time.Minute, busyPoll)
 	f.stop(4)
@@ -182,7 +183,7 @@ func TestAMemberWhoseDiskHangsWithinAChangeOfMembersSaysThatItHasLapsed(t *testi
 	})
 	time.Sleep(confirmedFor)
 
-	s := &Store{cfg: Config{Peers: f.peers, Endpoint: rpc.NewEndpoint(sched.Real, nil, "c", control.Name)}, spare: 1}
+	s := &Store{cfg: Config{Peers: f.peers, Endpoint: rpc.NewEndpoint(sched.Real, nil, "c", wire.Name)}, spare: 1}
 	s.member.Store(hung)
 	require.Eventually(t, func() bool { return s.standing().Lapsed }, time.Minute, busyPoll)
 	f.join(4, s.lapsed([]standing{s.standing()})...)

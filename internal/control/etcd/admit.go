@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 )
 
 const (
@@ -50,7 +50,7 @@ func (m *member) admit(ctx context.Context, a *applicant, peers []string) (*admi
 		}
 	}
 	if m.stepAside(a) {
-		return nil, control.ErrNoLeader
+		return nil, wire.ErrNoLeader
 	}
 	for _, o := range m.server.Cluster().Members() {
 		lapsed := slices.Contains(a.Lapsed, o.Name) && o.PeerURLs[0] != vacantURL(slices.Index(peers, o.Name))

@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -103,7 +104,7 @@ func New(cfg Config) (*Store, error) {
 	}
 	cfg.Listen = listen.String()
 	s := &Store{cfg: cfg, room: &room{path: cfg.Dir}, spare: len(cfg.Peers) / 5, lookupHost: net.DefaultResolver.LookupHost}
-	askStanding.Handle(cfg.Endpoint, func(context.Context, *control.Empty) (*standing, error) { return new(s.standing()), nil })
+	askStanding.Handle(cfg.Endpoint, func(context.Context, *wire.Empty) (*standing, error) { return new(s.standing()), nil })
 	askAdmission.Handle(cfg.Endpoint, s.admit)
 	return s, nil
 }
@@ -248,7 +249,7 @@ func (s *Store) Ready() error {
 func (s *Store) Load(ctx context.Context) ([]control.Entry, error) {
 	m := s.member.Load()
 	if m == nil {
-		return nil, control.ErrNoLeader
+		return nil, wire.ErrNoLeader
 	}
 	entries, err := m.load(ctx)
 	if err != nil {
@@ -261,7 +262,7 @@ func (s *Store) Load(ctx context.Context) ([]control.Entry, error) {
 func (s *Store) Commit(ctx context.Context, guard control.Entry, entries []control.Entry) error {
 	m := s.member.Load()
 	if m == nil || !m.seeded.Load() {
-		return control.ErrNoLeader
+		return wire.ErrNoLeader
 	}
 	if err := m.commit(ctx, guard, entries); err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -28,7 +29,7 @@ func TestAMemberThatCannotWriteToAFullDiskHasItsProcessRestarted(t *testing.T) {
 		addr := fmt.Sprint("127.0.0.1:", port)
 		s, err := New(Config{
 			Dir: filepath.Join(volume, "control"), Peers: []string{addr}, Addr: addr, Listen: addr, Advertise: addr,
-			Endpoint: rpc.NewEndpoint(sched.Real, nil, "cluster", control.Name), Log: slog.Default(), Restart: func() { os.Exit(restarted) },
+			Endpoint: rpc.NewEndpoint(sched.Real, nil, "cluster", wire.Name), Log: slog.Default(), Restart: func() { os.Exit(restarted) },
 		})
 		require.NoError(t, err)
 		go func() { _ = s.Run(t.Context()) }()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -17,7 +18,7 @@ import (
 
 // The calls between control processes.
 var (
-	askStanding  = rpc.NewMethod[control.Empty, standing]("etcd.standing")
+	askStanding  = rpc.NewMethod[wire.Empty, standing]("etcd.standing")
 	askAdmission = rpc.NewMethod[applicant, admission]("etcd.admit")
 )
 
@@ -133,7 +134,7 @@ func (s *Store) canvass(ctx context.Context) []standing {
 			all[i] = s.standing()
 			return nil
 		}
-		reply, err := askStanding.Call(ctx, s.cfg.Endpoint, s.cfg.Peers[i], &control.Empty{})
+		reply, err := askStanding.Call(ctx, s.cfg.Endpoint, s.cfg.Peers[i], &wire.Empty{})
 		if err == nil && reply.Addr != "" && reply.Addr != s.cfg.Peers[i] {
 			return s.cfg.Endpoint.Misled(s.cfg.Peers[i], reply.Addr)
 		} else if err == nil {
@@ -252,7 +253,7 @@ func (s *Store) admit(ctx context.Context, a *applicant) (*admission, error) {
 	case !slices.Contains(s.cfg.Peers, a.Addr):
 		return nil, fmt.Errorf("%s is not among the control addresses %v", a.Addr, s.cfg.Peers)
 	case m == nil || s.standing().Phase != leading:
-		return nil, control.ErrNoLeader
+		return nil, wire.ErrNoLeader
 	case !s.admitting.TryLock():
 		return nil, errJoining
 	}

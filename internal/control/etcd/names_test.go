@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -23,7 +23,7 @@ func (*backToSelf) Redial(string, time.Duration) {}
 
 func TestOneDiskDoesNotCountForTheNamesThatLeadToIt(t *testing.T) {
 	network := &backToSelf{}
-	network.self = rpc.NewEndpoint(sched.Real, network, "c", control.Name)
+	network.self = rpc.NewEndpoint(sched.Real, network, "c", wire.Name)
 	s, err := New(Config{Peers: []string{"a:1", "b:1", "c:1"}, Addr: "a:1", Listen: "127.0.0.1:0", Endpoint: network.self})
 	require.NoError(t, err)
 	s.waiting.Store(&copyOnDisk{})

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -35,7 +35,7 @@ func TestControlStartsOnAFullDiskOrWaitsForRoom(t *testing.T) {
 	run := func(while func(*Store)) {
 		s, err := New(Config{
 			Dir: path, Peers: []string{addr}, Addr: addr, Listen: addr, Advertise: addr,
-			Endpoint: rpc.NewEndpoint(sched.Real, nil, "cluster", control.Name), Log: slog.New(slog.DiscardHandler),
+			Endpoint: rpc.NewEndpoint(sched.Real, nil, "cluster", wire.Name), Log: slog.New(slog.DiscardHandler),
 		})
 		require.NoError(t, err)
 		ctx, cancel := context.WithCancel(t.Context())

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node"
@@ -84,9 +84,9 @@ type subject struct {
 }
 
 func (s *story) subjects(random *rand.Rand) []subject {
-	fleet := func() (o *control.Overview) {
+	fleet := func() (o *wire.Overview) {
 		s.NoError(s.Operate(func(ctx context.Context, n *node.Node) (err error) {
-			o, err = member.CallControl(ctx, n.Session, control.GetOverview, &control.Empty{})
+			o, err = member.CallControl(ctx, n.Session, wire.GetOverview, &wire.Empty{})
 			return err
 		}))
 		return o
@@ -108,7 +108,7 @@ func (s *story) subjects(random *rand.Rand) []subject {
 		[]secondCall{drainOf(s.Hosts[0], false), drainOf(s.Hosts[0], true)},
 		func() { s.NoError(s.Drain(s.Hosts[0].ID, random.IntN(2) == 0)) },
 		func() string {
-			return fmt.Sprint(slices.ContainsFunc(fleet().Nodes, func(n control.NodeOverview) bool { return n.Draining }))
+			return fmt.Sprint(slices.ContainsFunc(fleet().Nodes, func(n wire.NodeOverview) bool { return n.Draining }))
 		},
 	}, {
 		[]secondCall{throttling(1 << 30), throttling(2 << 30)},
@@ -205,11 +205,11 @@ func TestAnAbandonedEndOfARestoreLiftsNoLaterMarks(t *testing.T) {
 			basis, err = n.Admin.ControlBasis(ctx)
 			return err
 		}))
-		again := &control.MarkRequest{Add: s.Table().At(s.Series[0].Key).Losses} // the restore is run again
+		again := &wire.MarkRequest{Add: s.Table().At(s.Series[0].Key).Losses} // the restore is run again
 		s.Equal(began.UnixMilli(), again.Add[0].MaxTime)
 		s.NoError(errorOf(s.a.Backups().Mark(context.Background(), again)))
-		late := &control.MarkRequest{Abandon: true, Basis: new(quorum.Epoch(basis))}
-		s.ErrorIs(errorOf(s.a.Backups().Mark(context.Background(), late)), control.ErrLate)
+		late := &wire.MarkRequest{Abandon: true, Basis: new(quorum.Epoch(basis))}
+		s.ErrorIs(errorOf(s.a.Backups().Mark(context.Background(), late)), wire.ErrLate)
 		s.True(s.isMarked(s.b, sim.Doomed))
 		s.NoError(errorOf(backup.Abandon(context.Background(), s.a.Backups(), "")))
 	})

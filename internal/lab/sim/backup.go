@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node"
@@ -132,7 +132,7 @@ func (o operatorVia) Announce(_ context.Context, req *salvage.Inventory) (*salva
 	return step(o, (*backup.Server).Announce, req)
 }
 
-func (o operatorVia) Mark(_ context.Context, req *control.MarkRequest) (*salvage.Marked, error) {
+func (o operatorVia) Mark(_ context.Context, req *wire.MarkRequest) (*salvage.Marked, error) {
 	return step(o, (*backup.Server).Mark, req)
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simsched"
@@ -217,7 +218,7 @@ func (m *Controller) Start() {
 	c := m.plane.cluster
 	p := c.newProcess(m.Addr)
 	m.Process, m.leader = p, ""
-	endpoint := rpc.NewEndpoint(p, c.Net.Transport(p, m.Addr), clusterID, control.Name)
+	endpoint := rpc.NewEndpoint(p, c.Net.Transport(p, m.Addr), clusterID, wire.Name)
 	endpoint.Build = m.Build.OrThis()
 	controller := control.New(control.Config{
 		Runtime: p, Endpoint: endpoint, KV: storeClient{m, m.plane.store}, Addr: m.Addr, Peers: m.plane.peers,
@@ -267,17 +268,17 @@ func (s storeClient) Commit(ctx context.Context, guard control.Entry, entries []
 }
 
 // operate runs an operator's command in a process of its own.
-func (p *ControlPlane) operate(command func(control.Client)) {
+func (p *ControlPlane) operate(command func(wire.Client)) {
 	c := p.cluster
 	process := c.World.NewProcess("init")
 	defer process.Kill()
 	endpoint := rpc.NewEndpoint(process, c.Net.Transport(process, "init"), clusterID, "(init)")
-	process.Do(func() { command(control.Client{Runtime: process, Endpoint: endpoint, Addrs: p.addrs()}) })
+	process.Do(func() { command(wire.Client{Runtime: process, Endpoint: endpoint, Addrs: p.addrs()}) })
 }
 
 // Identify tells an empty control the identity with which the cluster was formed.
 func (p *ControlPlane) Identify() (err error) {
-	p.operate(func(client control.Client) { err = client.Identify(context.Background(), p.identity) })
+	p.operate(func(client wire.Client) { err = client.Identify(context.Background(), p.identity) })
 	p.cluster.note("identity named", err)
 	return err
 }
@@ -296,15 +297,15 @@ func (p *ControlPlane) identifyIfNeeded() {
 // Init makes the operator's request to form the cluster, the same each time.
 func (p *ControlPlane) Init() (err error) {
 	c := p.cluster
-	p.operate(func(client control.Client) {
+	p.operate(func(client wire.Client) {
 		if p.generation == 0 {
-			var overview *control.Overview
+			var overview *wire.Overview
 			if overview, err = client.Overview(context.Background()); err != nil {
 				return
 			}
 			p.generation = overview.Generation
 		}
-		err = client.Form(context.Background(), control.FormRequest{Generation: p.generation, Nodes: c.Nodes, Version: c.Version})
+		err = client.Form(context.Background(), wire.FormRequest{Generation: p.generation, Nodes: c.Nodes, Version: c.Version})
 	})
 	p.identity = cmp.Or(p.identity, control.ClusterOf(p.Backup()))
 	return err

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node"
@@ -291,13 +291,13 @@ func (c *Cluster) CloseHarm() {
 
 // controlHearsAll reports whether every host is in touch with a control that is not being rebuilt.
 func (c *Cluster) controlHearsAll() bool {
-	var overview *control.Overview
+	var overview *wire.Overview
 	err := c.Hosts[0].operate(func(ctx context.Context, n *node.Node) (err error) {
-		overview, err = member.CallControl(ctx, n.Session, control.GetOverview, &control.Empty{})
+		overview, err = member.CallControl(ctx, n.Session, wire.GetOverview, &wire.Empty{})
 		return err
 	})
 	return err == nil && !overview.Rebuilding && !slices.ContainsFunc(c.Hosts, func(h *Host) bool {
-		return !slices.ContainsFunc(overview.Nodes, func(n control.NodeOverview) bool { return n.Node.ID == h.ID && n.Live })
+		return !slices.ContainsFunc(overview.Nodes, func(n wire.NodeOverview) bool { return n.Node.ID == h.ID && n.Live })
 	})
 }
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
@@ -25,9 +25,9 @@ func (s *story) raiseEpochs(hosts ...*sim.Host) {
 	}
 	for _, h := range hosts {
 		s.NoError(h.Do(func(ctx context.Context, n *node.Node) error {
-			var changes []control.Change
+			var changes []wire.Change
 			for _, r := range n.View.Table() {
-				changes = append(changes, control.Change{Kind: control.Stray, Shard: r.Ref()})
+				changes = append(changes, wire.Change{Kind: wire.Stray, Shard: r.Ref()})
 			}
 			return n.Session.Propose(ctx, changes)
 		}))
@@ -211,7 +211,7 @@ func TestRule16RecordsOfTwoControlsAtOneEpochMakeNoQuorum(t *testing.T) {
 			s.Sleep(100 * time.Millisecond)
 		}
 		s.NoError(spare.Do(func(ctx context.Context, n *node.Node) error {
-			return n.Session.Propose(ctx, []control.Change{{Kind: control.Stray, Shard: s.recordAt(s.c).Ref()}})
+			return n.Session.Propose(ctx, []wire.Change{{Kind: wire.Stray, Shard: s.recordAt(s.c).Ref()}})
 		}))
 		s.Sleep(time.Second)
 		s.Equal(s.recordAt(s.a).Ref(), s.recordAt(s.c).Ref())

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
@@ -22,12 +22,12 @@ func endAMark(t *testing.T, lifted bool) {
 		l.Converge()
 		from, times := quorum.Restore{Source: 1, Backup: "foreign"}, quorum.Lasting
 		mark := quorum.Loss{MinTime: times.MinTime, MaxTime: times.MaxTime, Unrestored: &quorum.Unrestored{Restore: from, Keys: extent.Ranges{extent.All}}}
-		_, err := l.a.Backups().Mark(context.Background(), &control.MarkRequest{Add: []quorum.Loss{mark}})
+		_, err := l.a.Backups().Mark(context.Background(), &wire.MarkRequest{Add: []quorum.Loss{mark}})
 		l.NoError(err)
 		l.put("one", "g", "old")
 		l.backUp(l.a, at, place.Whole)
 		if lifted {
-			_, err = l.a.Backups().Mark(context.Background(), &control.MarkRequest{Lift: []quorum.Restored{{Restore: from, MaxTime: times.MaxTime}}})
+			_, err = l.a.Backups().Mark(context.Background(), &wire.MarkRequest{Lift: []quorum.Restored{{Restore: from, MaxTime: times.MaxTime}}})
 			l.NoError(err)
 			l.CopySite() // which restarts it
 		} else {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
@@ -50,9 +50,9 @@ func (s *shelved) saveLate(via *sim.Host) {
 
 // shelve makes three hosts the keepers of the rows that are written.
 func (s *shelved) shelve(first, second, third *sim.Host) {
-	req := &control.ReshelveRequest{Key: s.Series[0].Key, Keepers: [...]quorum.NodeID{first.ID, second.ID, third.ID}}
+	req := &wire.ReshelveRequest{Key: s.Series[0].Key, Keepers: [...]quorum.NodeID{first.ID, second.ID, third.ID}}
 	s.NoError(s.Operate(func(ctx context.Context, n *node.Node) error {
-		_, err := member.CallControl(ctx, n.Session, control.Reshelve, req)
+		_, err := member.CallControl(ctx, n.Session, wire.Reshelve, req)
 		return err
 	}))
 	s.Sleep(50 * time.Millisecond)

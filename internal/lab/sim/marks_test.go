@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
@@ -20,7 +20,7 @@ import (
 func (s *story) markDoomed(via *sim.Host) {
 	now := s.World.Now().UnixMilli()
 	pending := &quorum.Unrestored{Restore: quorum.Restore{Source: 1, Backup: "1", Tenant: sim.Doomed}, Pending: true, Keys: extent.Ranges{extent.All}}
-	req := &control.MarkRequest{Add: []quorum.Loss{{MinTime: now - oneDay.Milliseconds(), MaxTime: now, Unrestored: pending}}}
+	req := &wire.MarkRequest{Add: []quorum.Loss{{MinTime: now - oneDay.Milliseconds(), MaxTime: now, Unrestored: pending}}}
 	_, err := via.Backups().Mark(context.Background(), req)
 	s.NoError(err)
 }
@@ -71,7 +71,7 @@ func TestAMarkOfHiddenDaysWaitsForALongerRetention(t *testing.T) {
 		s.retain(7 * oneDay)
 		old := extent.DayOf(s.World.Now().Add(-40 * oneDay).UnixMilli())
 		leftOut := &quorum.Unrestored{Restore: quorum.Restore{Source: 1, Backup: "1"}, Keys: extent.Ranges{extent.All}}
-		req := &control.MarkRequest{Add: []quorum.Loss{{MinTime: old.Start(), MaxTime: old.End(), Unrestored: leftOut}}}
+		req := &wire.MarkRequest{Add: []quorum.Loss{{MinTime: old.Start(), MaxTime: old.End(), Unrestored: leftOut}}}
 		_, err := s.a.Backups().Mark(context.Background(), req)
 		s.NoError(err)
 		s.Sleep(5 * time.Minute)
@@ -82,7 +82,7 @@ func TestAMarkOfHiddenDaysWaitsForALongerRetention(t *testing.T) {
 		s.retain(90 * oneDay)
 		s.True(s.isMarked(s.a, sim.Doomed))
 		s.NotEmpty(s.Holes(s.a).Accepted)
-		req = &control.MarkRequest{Lift: []quorum.Restored{{Restore: leftOut.Restore, MinTime: old.Start(), MaxTime: old.End()}}}
+		req = &wire.MarkRequest{Lift: []quorum.Restored{{Restore: leftOut.Restore, MinTime: old.Start(), MaxTime: old.End()}}}
 		_, err = s.a.Backups().Mark(context.Background(), req)
 		s.NoError(err)
 		s.False(s.isMarked(s.a, sim.Doomed))

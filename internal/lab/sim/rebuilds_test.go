@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node"
 )
@@ -29,7 +29,7 @@ func TestRule8StartsOfRivalRebuildsDoNotBothSit(t *testing.T) {
 
 		s.link(s.b, s.a.Addr, s.c.Addr)
 		s.ErrorContains(s.b.Do(func(ctx context.Context, n *node.Node) error {
-			_, err := control.Hello.Call(ctx, n.Endpoint, n.View.Addr(s.a.ID), &control.Empty{})
+			_, err := wire.Hello.Call(ctx, n.Endpoint, n.View.Addr(s.a.ID), &wire.Empty{})
 			return err
 		}), "different rebuilds")
 		s.Sleep(5 * time.Second)

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -121,7 +121,7 @@ func TestRuleGroupsAreRefusedWhileARestoreMayYetChangeThem(t *testing.T) {
 	playRuled(t, func(r *ruled) {
 		pending := &quorum.Unrestored{Restore: quorum.Restore{Source: 1, Backup: "1"}, Pending: true, Keys: extent.Ranges{extent.All}}
 		mark := quorum.Loss{MinTime: extent.LastingDay.Start(), MaxTime: extent.LastingDay.End(), Unrestored: pending}
-		_, err := r.a.Backups().Mark(context.Background(), &control.MarkRequest{Add: []quorum.Loss{mark}})
+		_, err := r.a.Backups().Mark(context.Background(), &wire.MarkRequest{Add: []quorum.Loss{mark}})
 		r.NoError(err)
 		_, err = r.Groups(r.a)
 		r.ErrorContains(err, "they are being restored")

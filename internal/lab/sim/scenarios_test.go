@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
@@ -356,7 +356,7 @@ func TestNewNodesDoNotRefoundACluster(t *testing.T) {
 			s.AddHost()
 		}
 		s.Sleep(30 * time.Second)
-		s.ErrorIs(s.Control.Init(), control.ErrRefused)
+		s.ErrorIs(s.Control.Init(), wire.ErrRefused)
 		for _, h := range s.Hosts[len(old):] {
 			s.False(h.Serving() && h.Node.View.Ready(), "%s has shards", h.ID)
 		}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node"
@@ -17,7 +17,7 @@ func TestShardsJoinOnceTheirLossIsSettled(t *testing.T) {
 		s.NoError(s.a.Do(func(ctx context.Context, n *node.Node) error {
 			lost := quorum.Loss{MinTime: quorum.Lasting.MinTime, MaxTime: quorum.Lasting.MaxTime, Reason: "test"}
 			lost.Unrestored = &quorum.Unrestored{Keys: extent.Ranges{extent.All}}
-			_, err := n.Admin.Backups.Mark(ctx, &control.MarkRequest{Add: []quorum.Loss{lost}})
+			_, err := n.Admin.Backups.Mark(ctx, &wire.MarkRequest{Add: []quorum.Loss{lost}})
 			s.NoError(err)
 			_, err = n.Admin.Settle(ctx)
 			return err

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -137,7 +137,7 @@ func TestAnIDIsRefusedWhileItsHolderIsHeard(t *testing.T) {
 				s.save(s.a)
 				arrange(s)
 				s.undisturbed(func() {
-					wait := s.Go(func() { s.ErrorIs(s.Stranger(s.a.ID).Intrude(20*time.Second), control.ErrRefused) })
+					wait := s.Go(func() { s.ErrorIs(s.Stranger(s.a.ID).Intrude(20*time.Second), wire.ErrRefused) })
 					_ = s.Stranger(s.b.ID).Intrude(20 * time.Second) // heartbeats alone only keep it waiting
 					wait()
 				})
@@ -155,7 +155,7 @@ func TestACloneIsRefusedWhileOnlyPeersReachTheNode(t *testing.T) {
 		s.Sleep(6 * time.Second)
 		clone := s.Stranger(s.b.ID)
 		clone.Disk = s.b.Disk.Durable()
-		s.ErrorIs(clone.Intrude(20*time.Second), control.ErrRefused)
+		s.ErrorIs(clone.Intrude(20*time.Second), wire.ErrRefused)
 		s.save(s.b)
 	})
 }

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
@@ -254,14 +254,14 @@ func TestADeletionIsNotConfirmedWhileTwoMembersOfItsShardLackIt(t *testing.T) {
 
 func TestADelayedDeletionDoesNotOverturnItsUndo(t *testing.T) {
 	playTenants(t, func(s *story) {
-		var basis control.TenantChange
-		basis.Action, basis.Names, basis.Basis = control.DeleteTenantNow, []string{sim.Doomed}, s.a.Node.View.Tenants().Version
+		var basis wire.TenantChange
+		basis.Action, basis.Names, basis.Basis = wire.DeleteTenantNow, []string{sim.Doomed}, s.a.Node.View.Tenants().Version
 		s.NoError(s.DeleteTenant(hide))
 		s.NoError(s.DeleteTenant(undo))
 		s.ErrorIs(s.a.Do(func(ctx context.Context, n *node.Node) error {
-			_, err := member.CallControl(ctx, n.Session, control.ChangeTenants, &basis)
+			_, err := member.CallControl(ctx, n.Session, wire.ChangeTenants, &basis)
 			return err
-		}), control.ErrRuleChanged)
+		}), wire.ErrRuleChanged)
 		s.whole(s.Hosts...)
 	})
 }

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
@@ -73,8 +73,8 @@ func (s *story) reopen() error {
 // reopenUnsearched is reopen as a node of release 0.6 does it, without waiting for the nodes to erase the tenant.
 func (s *story) reopenUnsearched() error {
 	s.NoError(s.a.Do(func(ctx context.Context, n *node.Node) error {
-		change := &control.TenantChange{Action: control.ReopenTenant, Names: []string{sim.Doomed}, Basis: math.MaxInt64}
-		_, err := member.CallControl(ctx, n.Session, control.ChangeTenants, change)
+		change := &wire.TenantChange{Action: wire.ReopenTenant, Names: []string{sim.Doomed}, Basis: math.MaxInt64}
+		_, err := member.CallControl(ctx, n.Session, wire.ChangeTenants, change)
 		return err
 	}))
 	return s.reopen()

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node"
@@ -185,7 +185,7 @@ func playTwoControls(t *testing.T, replace func(*story) *sim.ControlPlane) {
 			s.throttleTo(s.c, 1<<30+i)
 		}
 		s.NoError(spare.Do(func(ctx context.Context, n *node.Node) error {
-			return n.Session.Propose(ctx, []control.Change{{Kind: control.Stray, Shard: record(spare).Ref()}})
+			return n.Session.Propose(ctx, []wire.Change{{Kind: wire.Stray, Shard: record(spare).Ref()}})
 		}))
 		s.link(s.b, s.c.Addr)
 		s.Sleep(10 * time.Second)

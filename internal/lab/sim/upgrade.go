@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 )
@@ -19,8 +19,8 @@ func (c *Cluster) TryFinish() (finished bool, err error) {
 	}
 	session := h.Node.Session
 	h.Process.Do(func() {
-		var reply *control.Finished
-		reply, err = member.CallControl(context.Background(), session, control.FinishUpgrade, &control.Empty{})
+		var reply *wire.Finished
+		reply, err = member.CallControl(context.Background(), session, wire.FinishUpgrade, &wire.Empty{})
 		finished = err == nil && reply.Version == compat.Newest && !reply.Provisional
 	})
 	return finished, err

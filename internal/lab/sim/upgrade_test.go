@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
@@ -31,7 +31,7 @@ func (s *story) requireVersion(v compat.Version) {
 
 func (s *story) requireFinishRefused(why string) {
 	_, err := s.TryFinish()
-	s.ErrorIs(err, control.ErrRefused)
+	s.ErrorIs(err, wire.ErrRefused)
 	s.ErrorContains(err, why)
 }
 

@@ -73,7 +73,12 @@ func describe(dir string) (*schema, error) {
 	return s, nil
 }
 
-func qualified(o types.Object) string { return o.Pkg().Name() + "." + o.Name() }
+// splitFrom gives the package that each of these was split from. Their types keep its name, by which releases know them.
+var splitFrom = map[string]string{"wire": "control"}
+
+func packageName(p *types.Package) string { return cmp.Or(splitFrom[p.Name()], p.Name()) }
+
+func qualified(o types.Object) string { return packageName(o.Pkg()) + "." + o.Name() }
 
 // errorTexts returns the text, or the format, of each package's error variables.
 func errorTexts(loaded []*packages.Package) map[string]string {
@@ -128,7 +133,7 @@ func hasTag(t types.Type) bool {
 // add describes a type and all that it reaches, and returns its name in the schema.
 func (s *schema) add(t types.Type) string {
 	t = types.Unalias(t)
-	name := types.TypeString(t, (*types.Package).Name)
+	name := types.TypeString(t, packageName)
 	if methods := types.NewMethodSet(types.NewPointer(t)); methods.Lookup(nil, "MarshalCBOR") != nil || methods.Lookup(nil, "MarshalBinary") != nil {
 		return "encoded " + name
 	}

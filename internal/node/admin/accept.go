@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
@@ -35,7 +35,7 @@ func (a *Admin) Accept(ctx context.Context, req AcceptRequest) (Accepted, error)
 		if err := checkAll(ctx, idsOfLosses(listed)); req.All && err != nil {
 			return Accepted{}, err
 		}
-		update, err := tell(ctx, a, control.Accept, &control.AcceptRequest{Losses: losses})
+		update, err := tell(ctx, a, wire.Accept, &wire.AcceptRequest{Losses: losses})
 		if err != nil {
 			return Accepted{}, err
 		}
@@ -82,12 +82,12 @@ func (req AcceptRequest) validate() error {
 }
 
 // planAccept returns what to tell control, and the same for the operator to read.
-func (c *census) planAccept(req AcceptRequest, first extent.Day) ([]control.Acceptance, []Loss, error) {
-	var losses []control.Acceptance
+func (c *census) planAccept(req AcceptRequest, first extent.Day) ([]wire.Acceptance, []Loss, error) {
+	var losses []wire.Acceptance
 	listed := []Loss{}
 	add := func(id string, r *quorum.Record, doubt quorum.Epoch, loss quorum.Loss) {
 		loss.Reason = req.Reason
-		losses = append(losses, control.Acceptance{Shard: r.Ref(), Doubt: doubt, Loss: loss})
+		losses = append(losses, wire.Acceptance{Shard: r.Ref(), Doubt: doubt, Loss: loss})
 		listed = append(listed, describeLoss(r, loss))
 		listed[len(listed)-1].ID = id
 	}

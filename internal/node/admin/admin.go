@@ -17,7 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
@@ -79,8 +79,8 @@ type Admin struct {
 	cfg   Config
 	peers ask.Peers
 	// overview keeps control off the path of status, which is polled hard and must answer while control is down.
-	overview cache[control.Overview]
-	controls cache[[]control.Process]
+	overview cache[wire.Overview]
+	controls cache[[]wire.Process]
 	summary  cache[summary]
 	meter    meter
 	surplus  surplus
@@ -95,8 +95,8 @@ func New(cfg Config) *Admin {
 	a.Salvager = salvage.NewReceiver(peers, cfg.Session, cfg.Store, cfg.Budget)
 	a.Backups = backup.NewServer(peers, a.Salvager, cfg.Reader, cfg.Store, cfg.Budget)
 	a.Usage = usage.New(peers, cfg.Store, cfg.Labels, cfg.Reader, cfg.Budget)
-	a.overview = cache[control.Overview]{rt: cfg.Runtime, ask: a.askControl, lifetime: overviewLifetime}
-	a.controls = cache[[]control.Process]{rt: cfg.Runtime, ask: a.canvass, lifetime: overviewLifetime}
+	a.overview = cache[wire.Overview]{rt: cfg.Runtime, ask: a.askControl, lifetime: overviewLifetime}
+	a.controls = cache[[]wire.Process]{rt: cfg.Runtime, ask: a.canvass, lifetime: overviewLifetime}
 	a.summary = cache[summary]{rt: cfg.Runtime, ask: a.summarize, lifetime: summaryLifetime}
 	summaryMethod.Handle(cfg.Endpoint, a.serveSummary)
 	ask.Ping.Handle(cfg.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })

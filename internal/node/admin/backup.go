@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
@@ -90,7 +90,7 @@ func (r remoteServer) Announce(ctx context.Context, inv *salvage.Inventory) (*sa
 	return stepAround[salvage.Empty](ctx, r.detour, announcePath, inv)
 }
 
-func (r remoteServer) Mark(ctx context.Context, req *control.MarkRequest) (*salvage.Marked, error) {
+func (r remoteServer) Mark(ctx context.Context, req *wire.MarkRequest) (*salvage.Marked, error) {
 	if !req.Abandon && len(req.Add) == 0 { // a lifting stays true however late it comes
 		return stepAround[salvage.Marked](ctx, r.detour, markPath, req)
 	}

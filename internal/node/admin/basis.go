@@ -12,7 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/hangup"
 )
@@ -49,7 +49,7 @@ func basisOf(ctx context.Context) *Basis {
 
 // ControlBasis is the first call of every command that control orders by its epochs.
 func (a *Admin) ControlBasis(ctx context.Context) (Basis, error) {
-	overview, err := tell(ctx, a, control.GetOverview, &control.Empty{})
+	overview, err := tell(ctx, a, wire.GetOverview, &wire.Empty{})
 	if err != nil {
 		return 0, err
 	}

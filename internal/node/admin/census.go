@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/health"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
@@ -188,7 +188,7 @@ type census struct {
 	// leavers is where the nodes that are leaving may have rows.
 	leavers stock
 	// overview is nil, and controlErr set, if control did not answer.
-	overview   *control.Overview
+	overview   *wire.Overview
 	controlErr error
 
 	seats map[seat]*repair.ShardStatus
@@ -293,13 +293,13 @@ func (a *Admin) awaitRepairs(ctx context.Context, witnesses []witness) bool {
 
 // beginOverview asks control, and returns a function that waits for its answer. A decision
 // needs a new one. Anything else makes do with a recent one, if control is slow.
-func (a *Admin) beginOverview(ctx context.Context, decision bool) func() (*control.Overview, error) {
+func (a *Admin) beginOverview(ctx context.Context, decision bool) func() (*wire.Overview, error) {
 	if decision {
 		overview, err := a.askControl(ctx)
-		return func() (*control.Overview, error) { return overview, err }
+		return func() (*wire.Overview, error) { return overview, err }
 	}
 	await := a.overview.refresh()
-	return func() (*control.Overview, error) {
+	return func() (*wire.Overview, error) {
 		await(ctx, overviewPatience)
 		return a.overview.getRecent(overviewMaxAge, func() { await(ctx, overviewTimeout) })
 	}
@@ -333,7 +333,7 @@ func (a *Admin) callRoll(ctx context.Context, terms *repair.Terms) []witness {
 func allowanceFor(nodes int) time.Duration { return time.Duration(nodes) * timeoutPerNode }
 
 // unwell returns the nodes that control has found to have failed.
-func unwell(overview *control.Overview) (nodes []quorum.NodeID) {
+func unwell(overview *wire.Overview) (nodes []quorum.NodeID) {
 	if overview == nil {
 		return nil
 	}
@@ -400,7 +400,7 @@ func (c *census) tenantsInDoubt() map[extent.Range][]string {
 	return tenants
 }
 
-func (a *Admin) askControl(ctx context.Context) (*control.Overview, error) {
+func (a *Admin) askControl(ctx context.Context) (*wire.Overview, error) {
 	ctx, cancel := a.cfg.Runtime.WithTimeout(ctx, overviewTimeout)
 	defer cancel()
 	formed := a.cfg.View.Table().Complete()

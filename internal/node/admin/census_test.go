@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
@@ -91,7 +91,7 @@ func (f *fleet) doubt(cause string, shards ...int) {
 
 func (f *fleet) census() *census {
 	c := newCensus(f.nodes, nil)
-	c.overview = &control.Overview{Active: "c0"}
+	c.overview = &wire.Overview{Active: "c0"}
 	return c
 }
 
@@ -124,7 +124,7 @@ func TestADrainWaitsForFilesThatCannotBeRead(t *testing.T) {
 	f := newFleet(4, 1)
 	f.nodes[3].report.Unread = []string{"00000007.log"}
 	c := f.census()
-	c.overview.Nodes = []control.NodeOverview{{Node: f.nodes[3].Node, Draining: true}}
+	c.overview.Nodes = []wire.NodeOverview{{Node: f.nodes[3].Node, Draining: true}}
 	s := c.status()
 	require.True(t, s.ThreeCopies)
 	require.True(t, s.Nodes[3].Holds())
@@ -137,7 +137,7 @@ func TestCopiesInTooFewZonesHaveNotConverged(t *testing.T) {
 	f.nodes[2].Zone = "a"
 	c := f.census()
 	for _, w := range f.nodes {
-		c.overview.Nodes = append(c.overview.Nodes, control.NodeOverview{Node: w.Node, HoldsZone: true})
+		c.overview.Nodes = append(c.overview.Nodes, wire.NodeOverview{Node: w.Node, HoldsZone: true})
 	}
 	require.Equal(t, []string{"the copies are in 2 of 3 zones (3 shards)"}, c.status().Reasons)
 
@@ -310,14 +310,14 @@ func TestAcceptTakesOnlyWhatIsNamed(t *testing.T) {
 
 	losses, _, err := c.planAccept(AcceptRequest{IDs: []string{holes.Holes[0].ID}, Reason: "no backup"}, today-90)
 	require.NoError(t, err)
-	require.Equal(t, []control.Acceptance{{Shard: f.shards[0].Ref(), Loss: quorum.Loss{
+	require.Equal(t, []wire.Acceptance{{Shard: f.shards[0].Ref(), Loss: quorum.Loss{
 		Day: today, Extent: holes.Holes[0].Extent, MinTime: noon + 70_000, MaxTime: noon + 75_000, Reason: "no backup",
 	}}}, losses)
 
 	losses, _, err = c.planAccept(AcceptRequest{IDs: []string{holes.Doubts[0].ID}, From: timeAt(noon - 5000), To: timeAt(noon + 5000)}, today-90)
 	require.NoError(t, err)
 	narrowed := quorum.Loss{MinTime: noon - 5000, MaxTime: noon}
-	require.Equal(t, []control.Acceptance{{Shard: f.shards[0].Ref(), Doubt: 7, Loss: narrowed}, {Shard: f.shards[1].Ref(), Doubt: 8, Loss: narrowed}}, losses)
+	require.Equal(t, []wire.Acceptance{{Shard: f.shards[0].Ref(), Doubt: 7, Loss: narrowed}, {Shard: f.shards[1].Ref(), Doubt: 8, Loss: narrowed}}, losses)
 
 	losses, listed, err := c.planAccept(AcceptRequest{All: true}, today-90)
 	require.NoError(t, err)
@@ -386,24 +386,24 @@ func BenchmarkStatusOfAThousandNodes(b *testing.B) {
 	table := f.census().table
 	for b.Loop() {
 		c := newCensus(f.nodes, table)
-		c.overview = &control.Overview{}
+		c.overview = &wire.Overview{}
 		c.status()
 	}
 }
 
 func TestStatusSaysWhatAHealWaitsFor(t *testing.T) {
 	now := timeAt(noon)
-	waits := func(spoil func(*fleet), overview func(*control.Overview) *control.Overview) (Status, string) {
+	waits := func(spoil func(*fleet), overview func(*wire.Overview) *wire.Overview) (Status, string) {
 		f := newFleet(6, 6)
 		spoil(f)
 		c := f.census()
 		c.overview.ReplaceAfter = 3 * time.Hour
-		c.overview.Nodes = []control.NodeOverview{{Node: f.nodes[1].Node, Quiet: time.Hour}}
+		c.overview.Nodes = []wire.NodeOverview{{Node: f.nodes[1].Node, Quiet: time.Hour}}
 		c.overview, c.controlErr = overview(c.overview), errors.New("timeout")
 		status := c.status()
 		return status, fmt.Sprint(c.waits(&status, now))
 	}
-	up := func(o *control.Overview) *control.Overview { return o }
+	up := func(o *wire.Overview) *wire.Overview { return o }
 	standIn := func(f *fleet) {
 		f.kill(1)
 		f.shards[3].Members[1].For, f.shards[3].Former = "n1", []quorum.NodeID{"n1"}
@@ -419,9 +419,9 @@ func TestStatusSaysWhatAHealWaitsFor(t *testing.T) {
 	require.Zero(t, status.Progress.BytesLeft+int64(status.Progress.ETASeconds), "a stand-in copies nothing yet")
 	require.EqualValues(t, 600, status.BytesOnTwoCopies)
 
-	_, text = waits(standIn, func(o *control.Overview) *control.Overview { o.Braked = true; return o })
+	_, text = waits(standIn, func(o *wire.Overview) *wire.Overview { o.Braked = true; return o })
 	require.Contains(t, text, "waiting for n1 to be back and well: so many nodes are away")
-	_, text = waits(standIn, func(*control.Overview) *control.Overview { return nil })
+	_, text = waits(standIn, func(*wire.Overview) *wire.Overview { return nil })
 	require.Contains(t, text, "waiting for n1 to be back and well, or for control")
 
 	status, text = waits(func(f *fleet) {

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
@@ -44,7 +44,7 @@ func (a *Admin) ConfirmRules(ctx context.Context, names []string, dryRun bool) (
 		return Tenants{Message: "Every rule is confirmed.", Tenants: []Tenant{}, Uncounted: []string{}}, nil
 	}
 	// A rule that is confirmed already goes too, since an earlier attempt may have failed before enough nodes had it.
-	reply, err := a.changeTenants(ctx, control.TenantChange{Action: control.ConfirmRule, Names: names, DryRun: dryRun})
+	reply, err := a.changeTenants(ctx, wire.TenantChange{Action: wire.ConfirmRule, Names: names, DryRun: dryRun})
 	reply.Message += strings.Join(claims, "")
 	return reply, err
 }

@@ -5,7 +5,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 )
 
 // ControlProcess is one control process, as the node found it.
@@ -17,14 +17,14 @@ type ControlProcess struct {
 	Version string `json:"version,omitempty"`
 }
 
-func (a *Admin) canvass(ctx context.Context) (*[]control.Process, error) {
-	return new(control.Canvass(ctx, a.cfg.Runtime, a.cfg.Endpoint, a.cfg.Session.ControlAddrs())), nil
+func (a *Admin) canvass(ctx context.Context) (*[]wire.Process, error) {
+	return new(wire.Canvass(ctx, a.cfg.Runtime, a.cfg.Endpoint, a.cfg.Session.ControlAddrs())), nil
 }
 
 // beginCanvass asks each control process how it stands, and returns a function that waits for their recent answers.
-func (a *Admin) beginCanvass(ctx context.Context) func() []control.Process {
+func (a *Admin) beginCanvass(ctx context.Context) func() []wire.Process {
 	await := a.controls.refresh()
-	return func() []control.Process {
+	return func() []wire.Process {
 		await(ctx, overviewPatience)
 		recent := func() { await(ctx, overviewTimeout) }
 		if _, err := a.controls.get(); err != nil { // it is the first
@@ -37,7 +37,7 @@ func (a *Admin) beginCanvass(ctx context.Context) func() []control.Process {
 	}
 }
 
-func controlProcesses(all []control.Process) []ControlProcess {
+func controlProcesses(all []wire.Process) []ControlProcess {
 	list := make([]ControlProcess, len(all))
 	for i, p := range all {
 		why := cmp.Or(p.Down, p.Unready)

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -37,7 +37,7 @@ func (a *Admin) Dismiss(ctx context.Context, req DismissRequest) (Dismissed, err
 	if err := checkAll(ctx, result.Dismissed); req.All && err != nil {
 		return Dismissed{}, err
 	}
-	update, err := tell(ctx, a, control.Dismiss, &control.DismissRequest{Doubts: doubts})
+	update, err := tell(ctx, a, wire.Dismiss, &wire.DismissRequest{Doubts: doubts})
 	if err != nil {
 		return Dismissed{}, err
 	}

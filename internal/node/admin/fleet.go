@@ -9,7 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -24,12 +24,12 @@ func (a *Admin) Drain(ctx context.Context, node quorum.NodeID, undo bool) (Done,
 	if undo {
 		done.Message = fmt.Sprintf("%s takes shards again", node)
 	}
-	return order(ctx, a, control.Drain, &control.DrainRequest{Node: node, Undo: undo, Basis: epochOf(ctx)}, done)
+	return order(ctx, a, wire.Drain, &wire.DrainRequest{Node: node, Undo: undo, Basis: epochOf(ctx)}, done)
 }
 
 // ForgetBasis is the first call of a forget.
 func (a *Admin) ForgetBasis(ctx context.Context, node quorum.NodeID) (Basis, error) {
-	overview, err := tell(ctx, a, control.GetOverview, &control.Empty{})
+	overview, err := tell(ctx, a, wire.GetOverview, &wire.Empty{})
 	if err != nil {
 		return 0, err
 	}
@@ -49,7 +49,7 @@ func (a *Admin) Forget(ctx context.Context, node quorum.NodeID, force bool) (Don
 		}
 	}
 	done := Done{Node: node, Message: fmt.Sprintf("%s is forgotten. Other nodes take over its shards, and its id can be used again only on an empty disk", node)}
-	return order(ctx, a, control.Forget, &control.ForgetRequest{Node: node, Basis: (*uint64)(basisOf(ctx))}, done)
+	return order(ctx, a, wire.Forget, &wire.ForgetRequest{Node: node, Basis: (*uint64)(basisOf(ctx))}, done)
 }
 
 // Throttle sets the fleet's rate of bulk copying. Zero restores the default.
@@ -61,14 +61,14 @@ func (a *Admin) Throttle(ctx context.Context, bytesPerSecond int64) (Done, error
 	if bytesPerSecond > 0 {
 		done.Message = fmt.Sprintf("bulk copying is limited to %s/s across the cluster", humanize.Bytes(uint64(bytesPerSecond)))
 	}
-	return order(ctx, a, control.Throttle, &control.ThrottleRequest{BytesPerSecond: bytesPerSecond, Basis: epochOf(ctx)}, done)
+	return order(ctx, a, wire.Throttle, &wire.ThrottleRequest{BytesPerSecond: bytesPerSecond, Basis: epochOf(ctx)}, done)
 }
 
 // ProvisionalNote ends the message of a request that is provisional.
 const ProvisionalNote = ". Too few nodes have stored that yet: repeat it if control loses all its disks first"
 
 // order has control carry out a request, and logs that it did.
-func order[Req any](ctx context.Context, a *Admin, m rpc.Method[Req, control.Ordered], req *Req, done Done) (Done, error) {
+func order[Req any](ctx context.Context, a *Admin, m rpc.Method[Req, wire.Ordered], req *Req, done Done) (Done, error) {
 	ordered, err := tell(ctx, a, m, req)
 	if err != nil {
 		return Done{}, err
@@ -87,9 +87,9 @@ func tell[Req, Reply any](ctx context.Context, a *Admin, m rpc.Method[Req, Reply
 	defer a.overview.expire()
 	reply, err := member.CallControl(ctx, a.cfg.Session, m, req)
 	switch {
-	case errors.Is(err, control.ErrRefused):
+	case errors.Is(err, wire.ErrRefused):
 		return nil, refuse(http.StatusConflict, "%v", err)
-	case errors.Is(err, control.ErrLate), errors.Is(err, control.ErrRuleChanged):
+	case errors.Is(err, wire.ErrLate), errors.Is(err, wire.ErrRuleChanged):
 		return nil, errOvertaken
 	case err != nil:
 		return nil, fmt.Errorf("control did not confirm the change, which is safe to repeat: %w", err)

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/health"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -42,7 +42,7 @@ func (c *census) refusing() (n Refusing) {
 
 // failedDisks returns the nodes that answer, and cannot commit.
 func (c *census) failedDisks() (nodes []quorum.NodeID) {
-	var judged []control.NodeOverview
+	var judged []wire.NodeOverview
 	if c.overview != nil {
 		judged = c.overview.Nodes
 	}

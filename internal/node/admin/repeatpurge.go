@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
@@ -22,7 +22,7 @@ func (a *Admin) RepeatPurge(ctx context.Context, name string, as place.Reopening
 	if own := a.cfg.Endpoint.Cluster().String(); as.Cluster != own {
 		return Tenants{}, refuse(http.StatusConflict, "the backups are of the cluster with the identity %.40q, and this one has %s", as.Cluster, own)
 	}
-	change := control.TenantChange{Action: control.RepeatPurge, Names: []string{name}, Floor: as.Floor, AnnexFloor: as.AnnexFloor, DryRun: dryRun}
+	change := wire.TenantChange{Action: wire.RepeatPurge, Names: []string{name}, Floor: as.Floor, AnnexFloor: as.AnnexFloor, DryRun: dryRun}
 	reply, err := a.openTenant(ctx, change)
 	if err != nil && strings.Contains(err.Error(), "unknown action") {
 		err = refuse(http.StatusConflict, "control %s", lacksRepeatPurge)

@@ -8,7 +8,7 @@ import (
 	"net/url"
 	"slices"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -19,7 +19,7 @@ type Settled struct {
 
 // Settle ends the marks that accepted losses leave on rule groups and limits, which no expiry does.
 func (a *Admin) Settle(ctx context.Context) (Settled, error) {
-	marked, err := tell(ctx, a, control.Mark, &control.MarkRequest{Settle: true, Basis: epochOf(ctx)})
+	marked, err := tell(ctx, a, wire.Mark, &wire.MarkRequest{Settle: true, Basis: epochOf(ctx)})
 	if err != nil {
 		return Settled{}, err
 	}

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/health"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -60,7 +60,7 @@ func (c *census) status() Status {
 			count(s.Holes, "hole"), count(s.Doubts, "doubt")))
 	}
 	if o := c.overview; !c.table.Complete() && o != nil && !o.Formed && !o.Rebuilding {
-		s.Reasons = append(s.Reasons, control.Unformed)
+		s.Reasons = append(s.Reasons, wire.Unformed)
 	} else if !c.table.Complete() {
 		s.Reasons = append(s.Reasons, "the cluster has not formed, or this node has not heard from control")
 	}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
@@ -83,7 +83,7 @@ func serveStep[Req, Reply any](step func(context.Context, *Req) (*Reply, error),
 		reply, err := step(r.Context(), req)
 		if errors.Is(err, salvage.ErrStranger) {
 			err = refuse(http.StatusConflict, "%v", err)
-		} else if errors.Is(err, control.ErrLate) {
+		} else if errors.Is(err, wire.ErrLate) {
 			err = errOvertaken
 		}
 		var body io.Reader

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/usage"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
@@ -114,19 +114,19 @@ type DeleteRequest struct {
 
 // DeleteTenant hides a tenant's rows and refuses its writes. The rows are purged after the grace, or with Now at once.
 func (a *Admin) DeleteTenant(ctx context.Context, req DeleteRequest) (Tenants, error) {
-	change := control.TenantChange{Action: control.DeleteTenant, Names: []string{req.Name}, Reason: req.Reason, DryRun: req.DryRun}
+	change := wire.TenantChange{Action: wire.DeleteTenant, Names: []string{req.Name}, Reason: req.Reason, DryRun: req.DryRun}
 	switch {
 	case req.Undo && req.Now:
 		return Tenants{}, refuse(http.StatusBadRequest, "give undo or now, not both")
 	case req.Undo:
-		change.Action = control.UndoDeletion
+		change.Action = wire.UndoDeletion
 		return a.endDeletion(ctx, change)
 	case strings.TrimSpace(req.Reason) == "":
 		return Tenants{}, refuse(http.StatusBadRequest, "give a reason; it is kept, and shown in the list of tenants")
 	case len(req.Reason) > maxReasonBytes:
 		return Tenants{}, refuse(http.StatusBadRequest, "the reason has %d bytes, and the limit is %d", len(req.Reason), maxReasonBytes)
 	case req.Now:
-		change.Action = control.DeleteTenantNow
+		change.Action = wire.DeleteTenantNow
 	}
 	before, err := a.Tenants(ctx, req.Name)
 	if err != nil {
@@ -152,11 +152,11 @@ func (a *Admin) DeleteTenant(ctx context.Context, req DeleteRequest) (Tenants, e
 
 // ReopenTenant lets the name of a tenant that is deleted for good take new rows.
 func (a *Admin) ReopenTenant(ctx context.Context, name string) (Tenants, error) {
-	return a.endDeletion(ctx, control.TenantChange{Action: control.ReopenTenant, Names: []string{name}})
+	return a.endDeletion(ctx, wire.TenantChange{Action: wire.ReopenTenant, Names: []string{name}})
 }
 
 // endDeletion is changeTenants for one that has a rule, as it still has when the command is repeated. A misspelt name has none.
-func (a *Admin) endDeletion(ctx context.Context, change control.TenantChange) (Tenants, error) {
+func (a *Admin) endDeletion(ctx context.Context, change wire.TenantChange) (Tenants, error) {
 	if err := checkTenantNames(change.Names); err != nil {
 		return Tenants{}, err
 	}
@@ -169,7 +169,7 @@ func (a *Admin) endDeletion(ctx context.Context, change control.TenantChange) (T
 		return Tenants{}, cmp.Or(a.forestallDeletion(ctx, change),
 			refuse(http.StatusNotFound, "no tenant named %q has been deleted; names are case-sensitive", change.Names[0]))
 	}
-	if change.Action == control.ReopenTenant {
+	if change.Action == wire.ReopenTenant {
 		if err := a.awaitErased(ctx, change.Names[0]); err != nil {
 			return Tenants{}, err
 		}
@@ -178,8 +178,8 @@ func (a *Admin) endDeletion(ctx context.Context, change control.TenantChange) (T
 }
 
 // forestallDeletion stores the undo of a tenant that has rows and no rule. Its deletion may still be on its way.
-func (a *Admin) forestallDeletion(ctx context.Context, change control.TenantChange) error {
-	if change.Action != control.UndoDeletion || change.DryRun {
+func (a *Admin) forestallDeletion(ctx context.Context, change wire.TenantChange) error {
+	if change.Action != wire.UndoDeletion || change.DryRun {
 		return nil
 	}
 	listed, err := a.Tenants(ctx, change.Names...)
@@ -190,7 +190,7 @@ func (a *Admin) forestallDeletion(ctx context.Context, change control.TenantChan
 }
 
 // openTenant is changeTenants, and then waits until no node refuses the tenant's writes.
-func (a *Admin) openTenant(ctx context.Context, change control.TenantChange) (Tenants, error) {
+func (a *Admin) openTenant(ctx context.Context, change wire.TenantChange) (Tenants, error) {
 	ended, err := a.changeTenants(ctx, change)
 	if err == nil && !change.DryRun && !sched.Sleep(ctx, a.cfg.Runtime, member.DeletionLease) {
 		err = ctx.Err()
@@ -230,11 +230,11 @@ func (a *Admin) presentRules(ctx context.Context) (tenant.Rules, error) {
 
 // SetRetention gives tenants a retention of their own, or with 0 the cluster's. They need not have rows yet.
 func (a *Admin) SetRetention(ctx context.Context, names []string, retention time.Duration, dryRun bool) (Tenants, error) {
-	return a.changeTenants(ctx, control.TenantChange{Action: control.SetTenantRetention, Names: names, Retention: retention, DryRun: dryRun})
+	return a.changeTenants(ctx, wire.TenantChange{Action: wire.SetTenantRetention, Names: names, Retention: retention, DryRun: dryRun})
 }
 
 // changeTenants has control make a change, and returns once it is safe.
-func (a *Admin) changeTenants(ctx context.Context, change control.TenantChange) (Tenants, error) {
+func (a *Admin) changeTenants(ctx context.Context, change wire.TenantChange) (Tenants, error) {
 	change.Names = slices.Compact(slices.Sorted(slices.Values(change.Names)))
 	if len(change.Names) == 0 {
 		return Tenants{}, refuse(http.StatusBadRequest, "name a tenant")
@@ -258,20 +258,20 @@ func (a *Admin) changeTenants(ctx context.Context, change control.TenantChange) 
 		return reply, nil
 	}
 	a.cfg.Log.Warn("changed the rules of tenants", "result", reply.Message, "reason", change.Reason)
-	if err = a.awaitSpread(ctx, changed); err == nil && (change.Action == control.DeleteTenantNow || change.Action == control.RepeatPurge) {
+	if err = a.awaitSpread(ctx, changed); err == nil && (change.Action == wire.DeleteTenantNow || change.Action == wire.RepeatPurge) {
 		err = a.awaitPurge(ctx, changed)
 	}
 	return reply, err
 }
 
 // awaitPurge waits until control has purged up to a deletion's floor, and every query hears of that. A backup then copies none of the rows.
-func (a *Admin) awaitPurge(ctx context.Context, changed *control.TenantsChanged) error {
+func (a *Admin) awaitPurge(ctx context.Context, changed *wire.TenantsChanged) error {
 	rt, rule := a.cfg.Runtime, changed.Rules[0]
 	if rule.Unconfirmed != nil {
 		return refuse(http.StatusConflict, "tenant %q is deleted for good, but none of its rows is purged while part of its rule is unconfirmed; "+
 			"run `stemma tenants confirm` for it", rule.Name)
 	}
-	look := control.TenantChange{Action: control.DeleteTenant, Names: []string{rule.Name}, DryRun: true}
+	look := wire.TenantChange{Action: wire.DeleteTenant, Names: []string{rule.Name}, DryRun: true}
 	for began := rt.Uptime(); sched.Sleep(ctx, rt, spreadPoll); {
 		if now, err := a.tellChange(ctx, look); err == nil && now.Rules[0].Purged >= rule.Floor {
 			return a.awaitSpread(ctx, now)
@@ -283,22 +283,22 @@ func (a *Admin) awaitPurge(ctx context.Context, changed *control.TenantsChanged)
 }
 
 // tellChange makes a change on the command's basis, or else on that of a rehearsal. It never tries again on a later one.
-func (a *Admin) tellChange(ctx context.Context, change control.TenantChange) (*control.TenantsChanged, error) {
+func (a *Admin) tellChange(ctx context.Context, change wire.TenantChange) (*wire.TenantsChanged, error) {
 	rehearsal := change
 	rehearsal.DryRun = true
-	would, err := tell(ctx, a, control.ChangeTenants, &rehearsal)
+	would, err := tell(ctx, a, wire.ChangeTenants, &rehearsal)
 	if err != nil || change.DryRun {
 		return would, err
 	}
 	change.Basis = *cmp.Or(epochOf(ctx), &would.Version)
-	return tell(ctx, a, control.ChangeTenants, &change)
+	return tell(ctx, a, wire.ChangeTenants, &change)
 }
 
 // awaitSpread waits until no query can miss a change, and no loss of control's data can undo it.
-func (a *Admin) awaitSpread(ctx context.Context, changed *control.TenantsChanged) error {
+func (a *Admin) awaitSpread(ctx context.Context, changed *wire.TenantsChanged) error {
 	rt := a.cfg.Runtime
 	for began := rt.Uptime(); sched.Sleep(ctx, rt, spreadPoll); {
-		spread, err := member.CallControl(ctx, a.cfg.Session, control.GetTenantSpread, changed)
+		spread, err := member.CallControl(ctx, a.cfg.Session, wire.GetTenantSpread, changed)
 		switch waited := rt.Uptime() - began; {
 		case err == nil && spread.Lost:
 			return errors.New("control lost its data just after the change, and may not have it; repeat the command")
@@ -313,15 +313,15 @@ func (a *Admin) awaitSpread(ctx context.Context, changed *control.TenantsChanged
 }
 
 // outcomeOf says what a change has done.
-func outcomeOf(change control.TenantChange, changed *control.TenantsChanged) string {
+func outcomeOf(change wire.TenantChange, changed *wire.TenantsChanged) string {
 	r, grace := changed.Rules[0], formatPeriod(changed.Grace)
 	who := choose(len(changed.Rules) == 1, r.Name, count(len(changed.Rules), "tenant"))
 	switch {
-	case change.Action == control.ConfirmRule:
+	case change.Action == wire.ConfirmRule:
 		return fmt.Sprintf("Confirmed the rules of %s. Rows that they hide are purged after %s, or at once if that had begun.", who, grace)
-	case change.Action == control.SetTenantRetention && r.Retention == 0:
+	case change.Action == wire.SetTenantRetention && r.Retention == 0:
 		return fmt.Sprintf("The cluster's retention applies to %s. Rows that were hidden and not purged are back.", who)
-	case change.Action == control.SetTenantRetention:
+	case change.Action == wire.SetTenantRetention:
 		return fmt.Sprintf("A retention of %s applies to %s. Rows before %s are hidden, and are purged once they have been for %s; "+
 			"until then a longer one brings them back.", formatPeriod(r.Retention), who, timeAt(r.Horizon).Format(time.DateOnly), grace)
 	case r.DeletedForGood():
@@ -329,9 +329,9 @@ func outcomeOf(change control.TenantChange, changed *control.TenantsChanged) str
 	case r.Deletion != nil:
 		return fmt.Sprintf("%s is hidden, and its writes are refused. Its rows are purged %s after it was deleted; "+
 			"until then --undo brings them back.", who, grace)
-	case change.Action == control.RepeatPurge:
+	case change.Action == wire.RepeatPurge:
 		return fmt.Sprintf("The rows of %s before %s are purged, and it takes rows from then on.", who, timeAt(r.Floor).Format(time.RFC3339))
-	case change.Action == control.ReopenTenant && r.Floor != 0:
+	case change.Action == wire.ReopenTenant && r.Floor != 0:
 		return fmt.Sprintf("%s takes rows with times from %s on.", who, timeAt(r.Floor).Format(time.RFC3339))
 	case r.Floor != 0:
 		return fmt.Sprintf("%s is not deleted, but its rows before %s were purged and stay gone. It can be read and written from then on.",

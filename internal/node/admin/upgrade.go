@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
@@ -28,7 +28,7 @@ type Upgrade struct {
 func (u Upgrade) Finished() bool { return u.ClusterVersion >= u.Newest }
 
 // upgrade goes by the nodes' own word, and for those that are down by control's.
-func (c *census) upgrade(heard, newest compat.Version, controls []control.Process) Upgrade {
+func (c *census) upgrade(heard, newest compat.Version, controls []wire.Process) Upgrade {
 	u := Upgrade{ClusterVersion: heard, Newest: newest, WaitingFor: []string{}}
 	if c.overview != nil {
 		u.ClusterVersion = max(heard, c.overview.Version)
@@ -43,11 +43,11 @@ func (c *census) upgrade(heard, newest compat.Version, controls []control.Proces
 	if c.overview == nil || c.overview.Rebuilding {
 		u.WaitingFor = append(u.WaitingFor, "control is down, or is being rebuilt")
 	}
-	builds, nodes := c.builds(), make([]control.NodeOverview, len(c.nodes))
+	builds, nodes := c.builds(), make([]wire.NodeOverview, len(c.nodes))
 	for i, w := range c.nodes {
-		nodes[i] = control.NodeOverview{Node: w.Node, Live: w.err == nil, Build: builds[w.ID]}
+		nodes[i] = wire.NodeOverview{Node: w.Node, Live: w.err == nil, Build: builds[w.ID]}
 	}
-	u.WaitingFor = append(u.WaitingFor, control.Awaited(newest, controls, nodes)...)
+	u.WaitingFor = append(u.WaitingFor, wire.Awaited(newest, controls, nodes)...)
 	return u
 }
 
@@ -69,13 +69,13 @@ func (c *census) builds() map[quorum.NodeID]compat.Build {
 
 // FinishUpgrade raises the cluster to the newest version. After that no process can go back to the previous release.
 func (a *Admin) FinishUpgrade(ctx context.Context) (Done, error) {
-	finished, err := tell(ctx, a, control.FinishUpgrade, &control.Empty{})
+	finished, err := tell(ctx, a, wire.FinishUpgrade, &wire.Empty{})
 	if err == nil && finished.Version < a.cfg.Endpoint.Build.Supports {
 		err = fmt.Errorf("control supports only cluster version %d", finished.Version)
 	}
 	if _, refused := errors.AsType[*Error](err); err != nil && !refused { // a control of the previous release cannot say why
 		if reasons := a.Status(ctx).Upgrade.WaitingFor; len(reasons) > 0 {
-			err = refuse(http.StatusConflict, "%v: %s", control.ErrRefused, strings.Join(reasons, "; "))
+			err = refuse(http.StatusConflict, "%v: %s", wire.ErrRefused, strings.Join(reasons, "; "))
 		}
 	}
 	if err != nil {

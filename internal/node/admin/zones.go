@@ -3,7 +3,7 @@ package admin
 import (
 	"slices"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -15,7 +15,7 @@ type zoning struct {
 
 // zonesOf counts the zone of every node, but for those that control says are leaving or long gone. A node that
 // has just answered is not gone, whatever control last heard of it.
-func zonesOf(nodes []witness, overview *control.Overview) zoning {
+func zonesOf(nodes []witness, overview *wire.Overview) zoning {
 	z, holds := zoning{of: map[quorum.NodeID]string{}}, map[quorum.NodeID]bool{}
 	answered := map[quorum.NodeID]bool{}
 	for _, w := range nodes {

@@ -16,7 +16,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/fetch"
@@ -45,7 +45,7 @@ type Config struct {
 	// InFlight returns the ids on keys that this node may yet deliver to peer.
 	InFlight func(peer quorum.NodeID, keys extent.Ranges) extent.IDs
 	// Propose asks control for changes to records.
-	Propose func(context.Context, []control.Change) error
+	Propose func(context.Context, []wire.Change) error
 	// Untidy is set when this node has deleted closed rows, or knows of some that it has seen on no keeper.
 	Untidy sched.Signal
 	Log    *slog.Logger

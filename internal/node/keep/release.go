@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
@@ -76,20 +76,20 @@ func (r *releaser) release(ctx context.Context, shelves []heard) error {
 	shelves = slices.DeleteFunc(slices.Clone(shelves), func(h heard) bool { return h.Keeps(self) })
 	err := errors.Join(r.flush(ctx, shelves), r.drop(ctx, shelves))
 
-	var changes []control.Change
+	var changes []wire.Change
 	history := r.View.History()
 	for _, h := range shelves {
 		ref := h.Ref()
 		switch {
 		case h.Involves(self) && r.mayLeave(history, h):
-			changes = append(changes, control.Change{Kind: control.LeftShelf, Shard: ref})
+			changes = append(changes, wire.Change{Kind: wire.LeftShelf, Shard: ref})
 		case len(r.unlisted(history, h.Keys)) > 0:
-			changes = append(changes, control.Change{Kind: control.StrayOnShelf, Shard: ref})
+			changes = append(changes, wire.Change{Kind: wire.StrayOnShelf, Shard: ref})
 		}
 	}
 	if len(history.Shelves) > 0 && history.Shelves[0].Unsure && len(r.unlisted(history, extent.All)) == 0 {
 		oldest := slices.MinFunc(history.Shelves, func(a, b *quorum.Shelf) int { return cmp.Compare(a.Version, b.Version) })
-		changes = append(changes, control.Change{Kind: control.AllListed, Shard: quorum.Ref{Epoch: oldest.Version}})
+		changes = append(changes, wire.Change{Kind: wire.AllListed, Shard: quorum.Ref{Epoch: oldest.Version}})
 	}
 	if len(changes) == 0 {
 		return err

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -44,7 +44,7 @@ type Clock struct {
 	overheard atomic.Pointer[calendar.Lines]
 
 	mu   sync.Mutex
-	told control.TimeGist
+	told wire.TimeGist
 	// asked is the uptime of the latest call that control has answered.
 	asked time.Duration
 	// offset turns the uptime into the cluster's time, in milliseconds. It is 0 until control has told that.
@@ -159,14 +159,14 @@ func (c *Clock) lastAsked() time.Duration {
 }
 
 // report returns the clock's share of a heartbeat.
-func (c *Clock) report() control.TimeReport {
+func (c *Clock) report() wire.TimeReport {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return control.TimeReport{Carried: c.carried(), Told: c.told}
+	return wire.TimeReport{Carried: c.carried(), Told: c.told}
 }
 
 // hear takes news from control, and reports whether the calendar has changed enough to be stored.
-func (c *Clock) hear(news control.TimeNews) (changed bool) {
+func (c *Clock) hear(news wire.TimeNews) (changed bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.told, c.asked = news.Gist(), max(c.asked, news.Asked)
@@ -187,7 +187,7 @@ func (c *Clock) hear(news control.TimeNews) (changed bool) {
 }
 
 // step sets the time, unless that would be a jump which is still on probation. The caller holds c.mu.
-func (c *Clock) step(news control.TimeNews) {
+func (c *Clock) step(news wire.TimeNews) {
 	now, uptime, carried := news.Now, c.rt.Uptime(), c.carried()
 	offset := now - uptime.Milliseconds()
 	far := carried != 0 && !calendar.Agree(carried, now)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -25,7 +25,7 @@ func TestOnlyALastingDifferenceSetsANodesTimeBack(t *testing.T) {
 	// beat waits, has a reply tell a time that is so late, and returns how far the node's time then trails.
 	beat := func(wait, late time.Duration) time.Duration {
 		rt.uptime += wait
-		clock.hear(control.TimeNews{Now: rt.Now().Add(-late).UnixMilli()})
+		clock.hear(wire.TimeNews{Now: rt.Now().Add(-late).UnixMilli()})
 		now, err := clock.Now()
 		require.NoError(t, err)
 		return rt.Now().Sub(now)
@@ -47,7 +47,7 @@ func TestOnlyALastingDifferenceSetsANodesTimeBack(t *testing.T) {
 func TestAQueryIsDatedByTheNodesOwnClockIfControlTrailsIt(t *testing.T) {
 	rt := &steppedTime{uptime: time.Hour}
 	clock := newClock(rt)
-	clock.hear(control.TimeNews{Now: rt.Now().Add(-30 * time.Millisecond).UnixMilli(), Asked: rt.uptime})
+	clock.hear(wire.TimeNews{Now: rt.Now().Add(-30 * time.Millisecond).UnixMilli(), Asked: rt.uptime})
 	present, err := clock.Present()
 	require.NoError(t, err)
 	require.Equal(t, rt.Now().UnixMilli(), present.UnixMilli())
@@ -56,9 +56,9 @@ func TestAQueryIsDatedByTheNodesOwnClockIfControlTrailsIt(t *testing.T) {
 func TestACallThatWaitedForAPausedControlDatesNoQueryAhead(t *testing.T) {
 	rt := &steppedTime{uptime: time.Hour}
 	clock := newClock(rt)
-	clock.hear(control.TimeNews{Now: rt.Now().UnixMilli() - 1, Asked: rt.uptime})
+	clock.hear(wire.TimeNews{Now: rt.Now().UnixMilli() - 1, Asked: rt.uptime})
 	rt.uptime += 5 * time.Second
-	clock.hear(control.TimeNews{Now: rt.Now().UnixMilli(), Asked: time.Hour})
+	clock.hear(wire.TimeNews{Now: rt.Now().UnixMilli(), Asked: time.Hour})
 	present, err := clock.Present()
 	require.NoError(t, err)
 	require.WithinDuration(t, rt.Now(), present, drift)

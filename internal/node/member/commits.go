@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -16,13 +16,13 @@ const countGap = 500 * time.Millisecond
 func (s *Session) count(ctx context.Context) {
 	for ctx.Err() == nil {
 		grown := s.Store.Changes()
-		report := &control.CommitCount{Identity: s.identity(), Commits: s.Store.Commits()}
+		report := &wire.CommitCount{Identity: s.identity(), Commits: s.Store.Commits()}
 		if report.Commits == s.countStored.Load() {
 			s.rt.Wait(ctx, grown, sched.Forever)
 			continue
 		}
 		began, gap := s.rt.Uptime(), countGap
-		reply, err := ask(ctx, s, control.Count, report, callTimeout)
+		reply, err := ask(ctx, s, wire.Count, report, callTimeout)
 		if err == nil && !reply.Unstored {
 			s.countStored.Store(report.Commits)
 		}

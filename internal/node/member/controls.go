@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -73,7 +73,7 @@ func (s *Session) learnControls(named []string) {
 }
 
 // follow takes up the tenure of one of control's replies, or fails if the node has left that for a later one.
-func (s *Session) follow(told control.Tenure) error {
+func (s *Session) follow(told wire.Tenure) error {
 	for {
 		switch own := s.tenure.Load(); {
 		case told.Rank == 0, told.ID == own.ID && told.Rank <= own.Rank:
@@ -92,15 +92,15 @@ func (s *Session) follow(told control.Tenure) error {
 // A node may have been away for all the time in which any address that it knows was control's. It then asks its peers.
 
 // tellTenure asks a node which tenure it follows.
-var tellTenure = rpc.NewMethod[control.Empty, control.Tenure]("member.tenure")
+var tellTenure = rpc.NewMethod[wire.Empty, wire.Tenure]("member.tenure")
 
-func (s *Session) serveTenure(context.Context, *control.Empty) (*control.Tenure, error) {
+func (s *Session) serveTenure(context.Context, *wire.Empty) (*wire.Tenure, error) {
 	return s.tenure.Load(), nil
 }
 
 // askWhereControlIs notes a peer's tenure, if it is the latest so far. The node follows it only once that control has answered.
 func (s *Session) askWhereControlIs(ctx context.Context, addr string) {
-	told, err := tellTenure.Call(ctx, s.View.endpoint, addr, &control.Empty{})
+	told, err := tellTenure.Call(ctx, s.View.endpoint, addr, &wire.Empty{})
 	for old := s.rumoured.Load(); err == nil && told.Outranks(*old) && !s.rumoured.CompareAndSwap(old, told); {
 		old = s.rumoured.Load()
 	}
@@ -116,7 +116,7 @@ func (s *Session) controlsToTry() []string {
 }
 
 // followLocked takes up the era of a reply's tenure, and reports whether the view follows that tenure.
-func (v *View) followLocked(told control.Tenure) bool {
+func (v *View) followLocked(told wire.Tenure) bool {
 	if v.tenure.Outranks(told) {
 		return false // its reply was overtaken
 	}
@@ -129,7 +129,7 @@ func (v *View) followLocked(told control.Tenure) bool {
 }
 
 // overhearTenure lets a node that control cannot reach take the records of a later tenure from its peers.
-func (v *View) overhearTenure(heard control.Tenure) {
+func (v *View) overhearTenure(heard wire.Tenure) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.tenure.Rank > 0 && heard.Era != v.tenure.Era {
@@ -158,7 +158,7 @@ func (s *Session) announce(ctx context.Context) {
 		addrs := s.formerControls()
 		calling, cancel := s.rt.WithTimeout(ctx, callTimeout)
 		_ = sched.Each(s.rt, len(addrs), len(addrs), func(i int) error {
-			_, _ = control.Announce.Call(calling, s.View.endpoint, addrs[i], new(s.identity())) // they are usually off
+			_, _ = wire.Announce.Call(calling, s.View.endpoint, addrs[i], new(s.identity())) // they are usually off
 			return nil
 		})
 		cancel()
@@ -167,7 +167,7 @@ func (s *Session) announce(ctx context.Context) {
 }
 
 // Tenure returns that of control which the node follows.
-func (v *View) Tenure() control.Tenure {
+func (v *View) Tenure() wire.Tenure {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	return v.tenure

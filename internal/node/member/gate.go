@@ -3,7 +3,7 @@ package member
 import (
 	"slices"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -91,7 +91,7 @@ func (v *View) Merged(rec *quorum.Record, peer quorum.NodeID, peerProven bool) {
 }
 
 // begin gives a registered start its standing (rules 1 and 2).
-func (v *View) begin(r *control.Registered) {
+func (v *View) begin(r *wire.Registered) {
 	v.mu.Lock()
 	v.seal = quorum.Seal{Generation: r.Seal.Generation, Start: r.Seal.Start}
 	v.endpoint.SetGeneration(r.Seal.Generation)
@@ -119,25 +119,25 @@ func (v *View) sealed() quorum.Seal {
 }
 
 // due returns the changes that this node's standing entitles it to.
-func (v *View) due() []control.Change {
+func (v *View) due() []wire.Change {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	var changes []control.Change
+	var changes []wire.Change
 	for _, r := range v.mine {
-		var kind control.ChangeKind
+		var kind wire.ChangeKind
 		switch seat := r.Member(v.Self()); {
 		case r.IsHint():
 		case v.standing.MayJoin(r):
-			kind = control.FinishMove
+			kind = wire.FinishMove
 		case seat != nil && v.standing.Proven(r) && (seat.Forgetful || seat.Excused):
-			kind = control.ClearMark
+			kind = wire.ClearMark
 		case seat != nil && v.standing.AwaitsOnlyForgotten(r):
-			kind = control.Excuse
+			kind = wire.Excuse
 		case v.standing.Unsure(r):
-			kind = control.Unsure
+			kind = wire.Unsure
 		}
 		if kind != 0 {
-			changes = append(changes, control.Change{Kind: kind, Shard: r.Ref()})
+			changes = append(changes, wire.Change{Kind: kind, Shard: r.Ref()})
 		}
 	}
 	return changes

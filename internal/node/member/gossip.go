@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
@@ -16,13 +16,13 @@ import (
 var tellRecords = rpc.NewMethod[quorum.Epoch, newerRoutes]("member.records")
 
 type newerRoutes struct {
-	Records control.Records `cbor:"1,keyasint"`
-	Nodes   []quorum.Node   `cbor:"2,keyasint,omitempty"`
+	Records wire.Records  `cbor:"1,keyasint"`
+	Nodes   []quorum.Node `cbor:"2,keyasint,omitempty"`
 }
 
 func (v *View) serveRecords(_ context.Context, since *quorum.Epoch) (*newerRoutes, error) {
 	return &newerRoutes{
-		Records: control.Records(slices.DeleteFunc(slices.Clone(v.Table()), func(r *quorum.Record) bool { return r.Epoch <= *since })),
+		Records: wire.Records(slices.DeleteFunc(slices.Clone(v.Table()), func(r *quorum.Record) bool { return r.Epoch <= *since })),
 		Nodes:   slices.DeleteFunc(v.Nodes(), func(n quorum.Node) bool { return n.Epoch <= *since }),
 	}, nil
 }

@@ -3,8 +3,8 @@ package member
 import (
 	"context"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -16,9 +16,9 @@ import (
 const hearsayAfter = beatWait + beatWait/4
 
 // tellCalendar asks a node for the calendar that it last had from control.
-var tellCalendar = rpc.NewMethod[control.Empty, calendar.Calendar]("member.calendar")
+var tellCalendar = rpc.NewMethod[wire.Empty, calendar.Calendar]("member.calendar")
 
-func (c *Clock) serveCalendar(context.Context, *control.Empty) (*calendar.Calendar, error) {
+func (c *Clock) serveCalendar(context.Context, *wire.Empty) (*calendar.Calendar, error) {
 	return c.calendar.Load(), nil
 }
 
@@ -41,7 +41,7 @@ func (s *Session) overhear(ctx context.Context) {
 		s.View.Refresh() // which falls back on peers too
 		asking, cancel := s.rt.WithTimeout(ctx, borrowTimeout)
 		s.askSome(s.View.Nodes(), func(addr string) {
-			if heard, err := tellCalendar.Call(asking, s.View.endpoint, addr, &control.Empty{}); err == nil {
+			if heard, err := tellCalendar.Call(asking, s.View.endpoint, addr, &wire.Empty{}); err == nil {
 				s.View.Clock.overhear(heard)
 				s.View.OverhearLines(heard.Lines())
 				s.View.askForTenants(asking, addr)

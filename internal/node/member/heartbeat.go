@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -75,7 +75,7 @@ func (s *Session) beatOnce(ctx context.Context, calls *beatCalls) error {
 	if shelves != nil && shelves.Serial == s.shelvesHeard {
 		shelves = nil
 	}
-	beat := &control.Heartbeat{
+	beat := &wire.Heartbeat{
 		Identity: s.identity(), Serial: s.beats.Add(1), Wait: wait, Clock: s.rt.Now().UnixMilli(), Commits: s.Store.Commits(),
 		FreeBytes: room.FreeBytes, TotalBytes: room.TotalBytes, RemoteBucket: s.RemoteBucket, Refilling: s.Disk().Loss != NoLoss,
 		Shards: shards, Shelves: shelves, Copying: copying, NewestShelf: s.View.newestShelf(), Time: s.timeReport(),
@@ -84,10 +84,10 @@ func (s *Session) beatOnce(ctx context.Context, calls *beatCalls) error {
 		TenantsStored: rules.Version, TenantsStoredBy: rules.Tenure, OverhearsTenants: s.View.overhearsTenants(),
 	}
 	var (
-		update *control.Update
+		update *wire.Update
 		err    error
 	)
-	if !calls.next(ctx, changed, func(ctx context.Context) { update, err = ask(ctx, s, control.Beat, beat, beatWait+callTimeout) }) {
+	if !calls.next(ctx, changed, func(ctx context.Context) { update, err = ask(ctx, s, wire.Beat, beat, beatWait+callTimeout) }) {
 		return nil
 	}
 	switch {
@@ -120,7 +120,7 @@ func roomOf(stats store.Stats) placement.Node {
 }
 
 // timeReport tells control what the node has to say on the time, and on what could be purged.
-func (s *Session) timeReport() control.TimeReport {
+func (s *Session) timeReport() wire.TimeReport {
 	report := s.View.Clock.report()
 	if stored := s.noticed.Load(); stored != nil {
 		report.Stored = *stored
@@ -140,12 +140,12 @@ func (s *Session) route(ctx context.Context) {
 	defer reads.Wait()
 	for sched.Sleep(ctx, s.rt, sched.Jitter(s.rt, s.stretchedRouteGap())) {
 		s.rt.Wait(ctx, s.View.outdated, sched.Jitter(s.rt, routeEvery))
-		req := &control.LookupRequest{Identity: s.identity(), Keys: extent.All}
+		req := &wire.LookupRequest{Identity: s.identity(), Keys: extent.All}
 		if req.Formed {
 			req.Since = quorum.Epoch(s.routed.Load())
 		}
 		reads.Go(func() {
-			if update, err := ask(ctx, s, control.Lookup, req, s.View.endpoint.Stretch(callTimeout)); err == nil {
+			if update, err := ask(ctx, s, wire.Lookup, req, s.View.endpoint.Stretch(callTimeout)); err == nil {
 				s.View.apply(update)
 				s.routed.Store(uint64(update.Epoch))
 			} else {
@@ -177,11 +177,11 @@ func (s *Session) propose(ctx context.Context) {
 }
 
 // Propose asks control to make changes, and adopts the records that result.
-func (s *Session) Propose(ctx context.Context, changes []control.Change) error {
+func (s *Session) Propose(ctx context.Context, changes []wire.Change) error {
 	if err := s.View.AwaitStored(ctx); err != nil {
 		return err
 	}
-	update, err := ask(ctx, s, control.Propose, &control.Proposal{Identity: s.identity(), Changes: changes}, callTimeout)
+	update, err := ask(ctx, s, wire.Propose, &wire.Proposal{Identity: s.identity(), Changes: changes}, callTimeout)
 	if err == nil {
 		s.View.apply(update)
 	}

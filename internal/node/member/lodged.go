@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -30,20 +30,20 @@ const (
 )
 
 var (
-	lodgeCount   = rpc.NewMethod[control.LodgedCount, control.Empty]("member.lodge")
-	collectCount = rpc.NewMethod[quorum.NodeID, control.LodgedCount]("member.lodged").Always()
+	lodgeCount   = rpc.NewMethod[wire.LodgedCount, wire.Empty]("member.lodge")
+	collectCount = rpc.NewMethod[quorum.NodeID, wire.LodgedCount]("member.lodged").Always()
 )
 
 // lodgedCounts is the latest count that each other node has lodged here.
 type lodgedCounts struct {
 	mu      sync.Mutex
-	of      map[quorum.NodeID]control.LodgedCount
+	of      map[quorum.NodeID]wire.LodgedCount
 	changed sched.Signal
 }
 
 func serveLodgedCounts(endpoint *rpc.Endpoint, stored []byte) *lodgedCounts {
-	l := &lodgedCounts{of: map[quorum.NodeID]control.LodgedCount{}, changed: sched.NewSignal()}
-	if counts, err := rpc.Decode[[]control.LodgedCount](stored); err == nil {
+	l := &lodgedCounts{of: map[quorum.NodeID]wire.LodgedCount{}, changed: sched.NewSignal()}
+	if counts, err := rpc.Decode[[]wire.LodgedCount](stored); err == nil {
 		for _, count := range *counts {
 			l.of[count.Node] = count
 		}
@@ -56,7 +56,7 @@ func serveLodgedCounts(endpoint *rpc.Endpoint, stored []byte) *lodgedCounts {
 func (l *lodgedCounts) encode() ([]byte, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return rpc.Encode(slices.SortedFunc(maps.Values(l.of), func(a, b control.LodgedCount) int { return cmp.Compare(a.Node, b.Node) }))
+	return rpc.Encode(slices.SortedFunc(maps.Values(l.of), func(a, b wire.LodgedCount) int { return cmp.Compare(a.Node, b.Node) }))
 }
 
 // rememberLodged keeps the counts of other nodes on the disk, so that they outlive a power cut.
@@ -72,23 +72,23 @@ func (s *Session) rememberLodged(ctx context.Context) {
 	}
 }
 
-func (l *lodgedCounts) take(_ context.Context, count *control.LodgedCount) (*control.Empty, error) {
+func (l *lodgedCounts) take(_ context.Context, count *wire.LodgedCount) (*wire.Empty, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if compareCounts(*count, l.of[count.Node]) > 0 {
 		l.of[count.Node] = *count
 		l.changed.Notify()
 	}
-	return &control.Empty{}, nil
+	return &wire.Empty{}, nil
 }
 
-func (l *lodgedCounts) give(_ context.Context, id *quorum.NodeID) (*control.LodgedCount, error) {
+func (l *lodgedCounts) give(_ context.Context, id *quorum.NodeID) (*wire.LodgedCount, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return new(l.of[*id]), nil
 }
 
-func compareCounts(a, b control.LodgedCount) int {
+func compareCounts(a, b wire.LodgedCount) int {
 	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Start, b.Start), cmp.Compare(a.Commits, b.Commits))
 }
 
@@ -113,7 +113,7 @@ func (s *Session) lodgeOnce(ctx context.Context) uint64 {
 	ctx, cancel := s.rt.WithTimeout(ctx, s.View.endpoint.Stretch(lodgeTimeout))
 	defer cancel()
 	t := s.testimony()
-	count := &control.LodgedCount{Node: t.Node, Disk: t.Disk, Generation: t.Generation, Start: t.Start, Commits: t.Commits}
+	count := &wire.LodgedCount{Node: t.Node, Disk: t.Disk, Generation: t.Generation, Start: t.Start, Commits: t.Commits}
 	var partners, suspects []quorum.Node
 	for _, n := range s.firstPartners(t) {
 		if !s.View.Suspect(n.ID) {
@@ -137,7 +137,7 @@ func (s *Session) lodgeOnce(ctx context.Context) uint64 {
 
 // collectLodged raises latest to what an earlier start has lodged with some partners, and returns those that did not answer.
 // Until the uptime patience, it goes on while those are in more than one zone.
-func (s *Session) collectLodged(ctx context.Context, partners []quorum.Node, latest *control.LodgedCount, patience time.Duration) []quorum.Node {
+func (s *Session) collectLodged(ctx context.Context, partners []quorum.Node, latest *wire.LodgedCount, patience time.Duration) []quorum.Node {
 	for pause := sched.Backoff(0); ; {
 		partners = s.askLodged(context.WithoutCancel(ctx), partners, latest) // a start that is told to stop still registers
 		several := slices.ContainsFunc(partners, func(n quorum.Node) bool { return !strings.EqualFold(n.Zone, partners[0].Zone) })
@@ -147,7 +147,7 @@ func (s *Session) collectLodged(ctx context.Context, partners []quorum.Node, lat
 	}
 }
 
-func (s *Session) askLodged(ctx context.Context, partners []quorum.Node, latest *control.LodgedCount) (silent []quorum.Node) {
+func (s *Session) askLodged(ctx context.Context, partners []quorum.Node, latest *wire.LodgedCount) (silent []quorum.Node) {
 	ctx, cancel := s.rt.WithTimeout(ctx, lodgeTimeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -166,7 +166,7 @@ func (s *Session) askLodged(ctx context.Context, partners []quorum.Node, latest 
 }
 
 // firstPartners returns the partners whose ids follow this node's.
-func (s *Session) firstPartners(t *control.Testimony) []quorum.Node {
+func (s *Session) firstPartners(t *wire.Testimony) []quorum.Node {
 	partners := slices.DeleteFunc(slices.Clone(t.Nodes), func(n quorum.Node) bool { return n.ID == s.Self.ID || n.Forgotten })
 	at := max(slices.IndexFunc(partners, func(n quorum.Node) bool { return n.ID > s.Self.ID }), 0)
 	return slices.Concat(partners[at:], partners[:at])[:min(len(partners), maxLodgings)]

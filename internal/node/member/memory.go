@@ -7,8 +7,8 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -17,7 +17,7 @@ import (
 
 // memo is what a node keeps on its disk for its next start.
 type memo struct {
-	control.Testimony
+	wire.Testimony
 	// All but Controls are of the DiskState.
 	Refilling extent.Ranges `cbor:",omitempty"`
 	Controls  *controlAddrs `cbor:",omitempty"`
@@ -26,7 +26,7 @@ type memo struct {
 	OwesScrub bool          `cbor:",omitempty"`
 }
 
-func (s *Session) memo(testimony control.Testimony) memo {
+func (s *Session) memo(testimony wire.Testimony) memo {
 	testimony.Tenure, testimony.EraFrom = *s.tenure.Load(), 0 // that follows from the records
 	d := s.Disk()
 	return memo{
@@ -74,18 +74,18 @@ func (s *Session) recall(meta []byte) {
 }
 
 // testimony returns what this node knows of control's state: until it has registered, what its disk does.
-func (s *Session) testimony() *control.Testimony {
+func (s *Session) testimony() *wire.Testimony {
 	if s.View.sealed().Start == 0 {
 		t := s.remembered
 		t.Node, t.Start, t.Cluster = s.Self.ID, 0, s.View.endpoint.Cluster()
 		t.Build, t.ClusterVersion = s.View.endpoint.Build, s.View.ClusterVersion()
 		t.Commits = 0 // the count on a disk is as old as the disk
-		t.EraFrom = control.EraFrom(t.Tenure, t.Records)
+		t.EraFrom = wire.EraFrom(t.Tenure, t.Records)
 		seal := s.Store.Boot().Mirror
 		t.Sealed = seal != nil && !s.Store.Boot().Adrift && seal.Rules <= t.TenantsVersion && slices.Equal(seal.Shards, t.Shards())
 		return &t
 	}
-	t := &control.Testimony{Identity: s.identity(), Disk: s.disk, Home: s.Home, Calendar: s.View.Clock.Calendar()}
+	t := &wire.Testimony{Identity: s.identity(), Disk: s.disk, Home: s.Home, Calendar: s.View.Clock.Calendar()}
 	t.Records, t.Hints = s.View.recordsAndHints()
 	t.Commits, t.Orders = s.Store.Commits(), s.View.Orders()
 	t.Open = s.View.History().Open
@@ -113,7 +113,7 @@ func (v *View) recordsAndHints() (records []*quorum.Record, hints []quorum.Ref) 
 }
 
 // testify returns the testimony for a rebuild, and binds the node to it.
-func (s *Session) testify() *control.Testimony {
+func (s *Session) testify() *wire.Testimony {
 	v := s.View
 	v.mu.Lock()
 	if v.Active() {
@@ -124,7 +124,7 @@ func (s *Session) testify() *control.Testimony {
 	t := s.testimony()
 	if t.Start > 0 {
 		t.Admitted = admitted
-		t.Shelves, t.Seen = control.Shelves(v.MyShelves()), max(t.Seen, v.newestShelf())
+		t.Shelves, t.Seen = wire.Shelves(v.MyShelves()), max(t.Seen, v.newestShelf())
 		t.Nodes = append(t.Nodes, v.spares()...)
 	}
 	return t

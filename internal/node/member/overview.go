@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -12,14 +12,14 @@ import (
 const overviewHedge = time.Second
 
 // Overview asks control for its overview. An operator waits for it, and so not for a silent process's whole time limit.
-func (s *Session) Overview(ctx context.Context) (*control.Overview, error) {
+func (s *Session) Overview(ctx context.Context) (*wire.Overview, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first, attempts := int(s.preferred.Load()), len(s.controlsToTry())/2+1 // control works only while fewer are silent
-	overviews, errs := make([]*control.Overview, attempts), make([]error, attempts)
+	overviews, errs := make([]*wire.Overview, attempts), make([]error, attempts)
 	_ = sched.Each(s.rt, attempts, attempts, func(i int) error {
 		if i == 0 || sched.Sleep(ctx, s.rt, time.Duration(i)*overviewHedge) {
-			overviews[i], errs[i] = askFrom(ctx, s, first+i, control.GetOverview, &control.Empty{}, callTimeout)
+			overviews[i], errs[i] = askFrom(ctx, s, first+i, wire.GetOverview, &wire.Empty{}, callTimeout)
 		}
 		if i == 0 || overviews[i] != nil {
 			cancel()

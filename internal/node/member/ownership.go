@@ -5,14 +5,14 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
 // declare checks that the disk, the bucket and the seal go together, and tells control in req whose they are.
-func (s *Session) declare(ctx context.Context, req *control.Registration) (err error) {
+func (s *Session) declare(ctx context.Context, req *wire.Registration) (err error) {
 	if err := s.Places.Recall(s.remembered.Cluster, s.remembered.Node); err != nil {
 		return err
 	}
@@ -52,12 +52,12 @@ func (s *Session) watchBucket(ctx context.Context) {
 	}
 }
 
-func (s *Session) serveHello(context.Context, *control.Empty) (*control.Occupant, error) {
-	return &control.Occupant{Disk: s.disk, Active: s.View.Active()}, nil
+func (s *Session) serveHello(context.Context, *wire.Empty) (*wire.Occupant, error) {
+	return &wire.Occupant{Disk: s.disk, Active: s.View.Active()}, nil
 }
 
-func (s *Session) serveInquire(ctx context.Context, n *quorum.Node) (*control.Occupant, error) {
-	ctx, cancel := s.rt.WithTimeout(ctx, control.HelloTimeout)
+func (s *Session) serveInquire(ctx context.Context, n *quorum.Node) (*wire.Occupant, error) {
+	ctx, cancel := s.rt.WithTimeout(ctx, wire.HelloTimeout)
 	defer cancel()
-	return control.Hello.Call(ctx, s.View.endpoint, rpc.Address(*n), &control.Empty{})
+	return wire.Hello.Call(ctx, s.View.endpoint, rpc.Address(*n), &wire.Empty{})
 }

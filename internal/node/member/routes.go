@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
@@ -23,7 +23,7 @@ const (
 )
 
 // lend asks a node for all that it takes to route a query.
-var lend = rpc.NewMethod[control.Empty, control.Update]("member.lend")
+var lend = rpc.NewMethod[wire.Empty, wire.Update]("member.lend")
 
 // Routes is what queries go by: the node's own view, or one borrowed from peers while its start waits for control.
 // Members check the epoch of every question, so old routes cost time and never an answer. Nothing that is borrowed
@@ -89,14 +89,14 @@ func (r *Routes) AdoptHistory(open extent.Day, shelves ...*quorum.Shelf) {
 // Vouch is View.Vouch, always of the node's own view.
 func (r *Routes) Vouch(rec *quorum.Record, read func()) error { return r.own.Vouch(rec, read) }
 
-func (v *View) serveLend(context.Context, *control.Empty) (*control.Update, error) {
+func (v *View) serveLend(context.Context, *wire.Empty) (*wire.Update, error) {
 	if err := v.Unready(); err != nil {
 		return nil, err
 	}
 	history := v.History()
-	u := &control.Update{
-		Records: control.Records(v.Table()), Nodes: v.Nodes(), Shelves: control.Shelves(history.Shelves), Open: history.Open,
-		Time: control.TimeNews{Calendar: v.Clock.Calendar()}, Tenants: v.TenantNews(tenant.Rules{}),
+	u := &wire.Update{
+		Records: wire.Records(v.Table()), Nodes: v.Nodes(), Shelves: wire.Shelves(history.Shelves), Open: history.Open,
+		Time: wire.TimeNews{Calendar: v.Clock.Calendar()}, Tenants: v.TenantNews(tenant.Rules{}),
 	}
 	if now, doubt := v.Clock.Present(); doubt == nil {
 		u.Time.Now = now.UnixMilli()
@@ -136,7 +136,7 @@ func (s *Session) borrowOnce(ctx context.Context, borrowed *View) bool {
 	var answered atomic.Bool
 	s.askSome(known, func(addr string) {
 		asked := s.rt.Uptime()
-		if u, err := lend.Call(ctx, s.View.endpoint, addr, &control.Empty{}); err == nil {
+		if u, err := lend.Call(ctx, s.View.endpoint, addr, &wire.Empty{}); err == nil {
 			u.Time.Asked = asked
 			borrowed.apply(u)
 			answered.Store(true)

@@ -10,9 +10,9 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
@@ -43,7 +43,7 @@ type SessionConfig struct {
 	// RemoteBucket says that Store's parts are not on its disk.
 	RemoteBucket bool
 	// Reports describes the node's shards and shelves for a heartbeat.
-	Reports func(placement.Heavy) ([]control.ShardReport, *control.ShelfReport, control.Copying)
+	Reports func(placement.Heavy) ([]wire.ShardReport, *wire.ShelfReport, wire.Copying)
 }
 
 // Session is one start's dealings with control: it registers, beats, proposes
@@ -61,9 +61,9 @@ type Session struct {
 	disk     uint64
 	controls atomic.Pointer[controlAddrs]
 	// tenure is that of the control which the node follows.
-	tenure atomic.Pointer[control.Tenure]
+	tenure atomic.Pointer[wire.Tenure]
 	// rumoured is the latest that a peer has named.
-	rumoured atomic.Pointer[control.Tenure]
+	rumoured atomic.Pointer[wire.Tenure]
 	// recalled says that this start was given only addresses that the disk knows.
 	recalled bool
 	// preferred is the index of the control process that last answered when another did not.
@@ -98,7 +98,7 @@ type Session struct {
 	// eraStored is the era of the tenure on its disk, once the view has that too.
 	eraStored atomic.Uint64
 	// remembered is what the disk held of control's state at the start.
-	remembered        control.Testimony
+	remembered        wire.Testimony
 	rememberedTenants tenant.Rules
 	// routed is the epoch up to which the records of all shards have been read.
 	routed atomic.Uint64
@@ -111,11 +111,11 @@ func NewSession(cfg SessionConfig) *Session {
 		s.disk = s.rt.Uint64() | 1
 	}
 	s.controls.Store(&controlAddrs{Given: cfg.Controls})
-	s.tenure.Store(&control.Tenure{})
-	s.rumoured.Store(&control.Tenure{})
+	s.tenure.Store(&wire.Tenure{})
+	s.rumoured.Store(&wire.Tenure{})
 	s.Routes = newRoutes(cfg.View, cfg.Self.Addr)
-	control.Hello.Handle(cfg.View.endpoint, s.serveHello)
-	control.Inquire.Handle(cfg.View.endpoint, s.serveInquire)
+	wire.Hello.Handle(cfg.View.endpoint, s.serveHello)
+	wire.Inquire.Handle(cfg.View.endpoint, s.serveInquire)
 	tellTenure.Handle(cfg.View.endpoint, s.serveTenure)
 	s.lodged = serveLodgedCounts(cfg.View.endpoint, cfg.Store.Lodged())
 	return s
@@ -129,13 +129,13 @@ func (s *Session) Join(ctx context.Context) error {
 	s.recall(boot.Meta)
 	s.remembered.Shelves = s.recallShelves(boot.Shelves)
 	s.recallTenants(boot.TenantRules)
-	req := &control.Registration{
+	req := &wire.Registration{
 		Node: s.Self, Seen: s.remembered.Seen, Formed: s.remembered.Formed, Forgetful: s.remembered.Forgetful,
 		Disk: boot.Disk, NewDisk: s.disk, Commits: boot.Commits, Damaged: boot.Damaged, Digest: boot.Digest, Mirror: boot.Mirror,
 		Adrift: boot.Adrift, Home: s.Home,
 		Shards: s.remembered.Shards(), TenantsVersion: s.remembered.TenantsVersion, TenantsHistory: s.remembered.TenantsHistory,
 		Tenure: *s.tenure.Load(), Ordered: s.remembered.Ordered, OrderedBy: s.remembered.OrderedBy, Kept: s.remembered.Calendar.Kept(),
-		EraFrom: control.EraFrom(*s.tenure.Load(), s.remembered.Records),
+		EraFrom: wire.EraFrom(*s.tenure.Load(), s.remembered.Records),
 		Build:   s.View.endpoint.Build, ClusterVersion: s.View.ClusterVersion(),
 		Blank: !s.remembered.Formed && !boot.Damaged && len(s.Store.Known(extent.All, extent.MinDay, extent.MaxDay)) == 0,
 	}
@@ -151,7 +151,7 @@ func (s *Session) Join(ctx context.Context) error {
 	stopping := ctx
 	ctx, cancel := s.outlast(stopping, farewellTimeout)
 	defer cancel()
-	var registered *control.Registered
+	var registered *wire.Registered
 	unheard, patience := s.firstPartners(&s.remembered), s.rt.Uptime()
 	if len(unheard) >= quorum.Replicas { // with only two partners, proof waits for both anyway (rule 3)
 		patience += collectPatience
@@ -161,8 +161,8 @@ func (s *Session) Join(ctx context.Context) error {
 			unheard = s.collectLodged(stopping, unheard, &req.Lodged, patience)
 		}
 		req.Nonce, req.Clock = s.nonce, s.rt.Now().UnixMilli()
-		registered, err = ask(ctx, s, control.Register, req, callTimeout)
-		if errors.Is(err, control.ErrOvertaken) {
+		registered, err = ask(ctx, s, wire.Register, req, callTimeout)
+		if errors.Is(err, wire.ErrOvertaken) {
 			s.nonce, req.Insists = s.rt.Uint64(), true
 		}
 		if err == nil && len(registered.Update.Records) == 0 && s.findFormed(ctx) {
@@ -203,7 +203,7 @@ func (s *Session) Join(ctx context.Context) error {
 	s.View.begin(registered)
 	s.Log.Info("registered", "start", registered.Seal.Start, "shards", len(s.View.Mine()), "sealed", len(registered.Seal.Proofs))
 	if len(registered.Update.Records) == 0 {
-		s.Log.Warn(control.Unformed)
+		s.Log.Warn(wire.Unformed)
 	}
 	return nil
 }
@@ -239,7 +239,7 @@ func (s *Session) Run(ctx context.Context) error {
 	case s.misled.Load():
 		return fmt.Errorf("%w; start the node again", errFormedElsewhere)
 	}
-	return control.ErrSuperseded
+	return wire.ErrSuperseded
 }
 
 // Leave ends commits, closes the store, and tells control what the disk has (rule 9).
@@ -253,8 +253,8 @@ func (s *Session) Leave(ctx context.Context) error {
 	}
 	leaving, cancel := s.rt.WithTimeout(ctx, farewellTimeout)
 	defer cancel()
-	farewell := &control.Farewell{Identity: s.identity(), Commits: s.Store.Commits(), Digest: digest}
-	if _, err := ask(leaving, s, control.Leave, farewell, farewellTimeout/2); err != nil {
+	farewell := &wire.Farewell{Identity: s.identity(), Commits: s.Store.Commits(), Digest: digest}
+	if _, err := ask(leaving, s, wire.Leave, farewell, farewellTimeout/2); err != nil {
 		s.Log.Warn("could not tell control of the clean stop", "error", err)
 		s.lodgeOnce(ctx)
 	}
@@ -262,21 +262,21 @@ func (s *Session) Leave(ctx context.Context) error {
 }
 
 // noteTold notes the answer to a registration or a heartbeat.
-func (s *Session) noteTold(u *control.Update) {
+func (s *Session) noteTold(u *wire.Update) {
 	s.seen.Store(uint64(u.Epoch))
 	s.toldBy.Store(u.Tenure.ID)
 }
 
-func (s *Session) identity() control.Identity {
+func (s *Session) identity() wire.Identity {
 	seal, orders, rules := s.View.sealed(), s.View.Orders(), s.View.ToldTenants()
 	seen := quorum.Epoch(s.seen.Load()) // before the tenure, which is followed before its epochs are seen
 	tenure := *s.tenure.Load()
-	return control.Identity{
+	return wire.Identity{
 		Node: s.Self.ID, Start: seal.Start, Generation: seal.Generation, Seen: seen, Told: seen, ToldBy: s.toldBy.Load(), Tenure: tenure,
 		Nonce: s.nonce, Addr: s.Self.Addr, Formed: len(s.View.Table()) > 0, Forgetful: s.View.forgetful(),
 		Cluster: s.View.endpoint.Cluster(), Ordered: orders.Version, OrderedBy: orders.Writer(),
 		TenantsVersion: rules.Version, TenantsHistory: rules.History,
-		Kept: s.View.Clock.Calendar().Kept(), EraFrom: control.EraFrom(tenure, s.View.Mine()),
+		Kept: s.View.Clock.Calendar().Kept(), EraFrom: wire.EraFrom(tenure, s.View.Mine()),
 		Build: s.View.endpoint.Build, ClusterVersion: s.View.ClusterVersion(),
 	}
 }
@@ -314,7 +314,7 @@ func (s *Session) hopeless(err error) bool {
 	if errors.Is(err, rpc.ErrOtherCluster) {
 		return !s.View.Active()
 	}
-	return errors.Is(err, control.ErrSuperseded) || errors.Is(err, control.ErrRefused) || errors.Is(err, owner.ErrStranger)
+	return errors.Is(err, wire.ErrSuperseded) || errors.Is(err, wire.ErrRefused) || errors.Is(err, owner.ErrStranger)
 }
 
 // ask makes one call to control, trying each process once. If all fail, it returns the active one's error, if that answered.
@@ -331,7 +331,7 @@ func askFrom[Req, Reply any](ctx context.Context, s *Session, first int, m rpc.M
 		callCtx, cancel := s.rt.WithTimeout(ctx, timeout)
 		asked := s.rt.Uptime()
 		reply, err = m.Call(callCtx, s.View.endpoint, addrs[at], req)
-		if errors.Is(err, control.ErrBehind) {
+		if errors.Is(err, wire.ErrBehind) {
 			s.testifyAt(callCtx, addrs[at])
 		}
 		cancel()
@@ -339,15 +339,15 @@ func askFrom[Req, Reply any](ctx context.Context, s *Session, first int, m rpc.M
 			update.Time.Asked = asked
 			err = s.follow(update.Tenure)
 		}
-		failure = control.MoreTelling(failure, err)
-		if errors.Is(err, control.ErrSuperseded) {
+		failure = wire.MoreTelling(failure, err)
+		if errors.Is(err, wire.ErrSuperseded) {
 			s.View.end()
 			break
 		}
 		if err == nil && int64(at) != was { // or a long heartbeat would undo what a later call has found
 			s.preferred.Store(int64(at))
 		}
-		if err == nil || errors.Is(err, control.ErrRefused) || ctx.Err() != nil {
+		if err == nil || errors.Is(err, wire.ErrRefused) || ctx.Err() != nil {
 			break
 		}
 	}
@@ -358,11 +358,11 @@ func askFrom[Req, Reply any](ctx context.Context, s *Session, first int, m rpc.M
 }
 
 // updateIn returns the news in one of control's replies, or nil.
-func updateIn(reply any) *control.Update {
-	if registered, ok := reply.(*control.Registered); ok && registered != nil {
+func updateIn(reply any) *wire.Update {
+	if registered, ok := reply.(*wire.Registered); ok && registered != nil {
 		return &registered.Update
 	}
-	update, _ := reply.(*control.Update)
+	update, _ := reply.(*wire.Update)
 	return update
 }
 

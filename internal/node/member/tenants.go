@@ -11,7 +11,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -223,8 +223,8 @@ func (s *Session) testifyAt(ctx context.Context, addr string) {
 	}
 	t.SetTenants(rules)
 	t.Seen = max(t.Seen, rules.Version)
-	if _, err := control.Testify.Call(ctx, s.View.endpoint, addr, t); errors.Is(err, control.ErrRulesWanted) {
+	if _, err := wire.Testify.Call(ctx, s.View.endpoint, addr, t); errors.Is(err, wire.ErrRulesWanted) {
 		t.Tenants = &rules
-		_, _ = control.Testify.Call(ctx, s.View.endpoint, addr, t)
+		_, _ = wire.Testify.Call(ctx, s.View.endpoint, addr, t)
 	}
 }

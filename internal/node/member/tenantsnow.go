@@ -3,15 +3,15 @@ package member
 import (
 	"context"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
 // PresentTenants returns what a table lacks of the rules that control has now, or nil.
 func (s *Session) PresentTenants(ctx context.Context, own tenant.Rules) (*tenant.News, error) {
-	news, err := CallControl(ctx, s, control.PresentTenants, &own.Version)
+	news, err := CallControl(ctx, s, wire.PresentTenants, &own.Version)
 	if err == nil && *news != nil && (*news).Since != 0 && !own.Take(*news).Covers((*news).Rules) { // the table is of another branch
-		news, err = CallControl(ctx, s, control.PresentTenants, new(tenant.Rules{}.Version))
+		news, err = CallControl(ctx, s, wire.PresentTenants, new(tenant.Rules{}.Version))
 	}
 	if err != nil {
 		return nil, err

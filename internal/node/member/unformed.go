@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -26,7 +26,7 @@ func (s *Session) findFormed(ctx context.Context) bool {
 	defer cancel()
 	_ = sched.Each(s.rt, len(addrs), len(addrs), func(i int) error {
 		if i != own {
-			stage, err := control.GetStage.Call(calling, s.View.endpoint, addrs[i], &control.Empty{})
+			stage, err := wire.GetStage.Call(calling, s.View.endpoint, addrs[i], &wire.Empty{})
 			formed[i] = err == nil && stage.Formed
 		}
 		return nil
@@ -38,7 +38,7 @@ func (s *Session) findFormed(ctx context.Context) bool {
 	// They may be one control, which has just formed.
 	calling, cancel = s.rt.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if stage, err := control.GetStage.Call(calling, s.View.endpoint, addrs[own], &control.Empty{}); err != nil || stage.Formed || stage.Rebuilding {
+	if stage, err := wire.GetStage.Call(calling, s.View.endpoint, addrs[own], &wire.Empty{}); err != nil || stage.Formed || stage.Rebuilding {
 		return false
 	}
 	s.preferred.Store(int64(other))

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
@@ -14,11 +14,11 @@ import (
 // erasV6 is what a node knows of that.
 type erasV6 struct {
 	// toldBy is the tenure that last told the node rules, and dead an era whose rules its successor has not all inherited.
-	toldBy atomic.Pointer[control.Tenure]
+	toldBy atomic.Pointer[wire.Tenure]
 	dead   atomic.Uint64
 }
 
-func (e *erasV6) hear(u *control.Update) {
+func (e *erasV6) hear(u *wire.Update) {
 	if u.Tenants != nil {
 		e.toldBy.Store(new(u.Tenure))
 	}

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -53,9 +53,9 @@ type View struct {
 	seal     quorum.Seal // this start's generation and count
 	active   atomic.Bool // registered, and neither stopping nor superseded; every call reads it, without mu
 	bulk     Bulk
-	orders   control.Orders
-	tenure   control.Tenure // of the last reply from control
-	admitted uint64         // the ID of the first
+	orders   wire.Orders
+	tenure   wire.Tenure // of the last reply from control
+	admitted uint64      // the ID of the first
 	// unstored has the changes to mine that may not be on the disk yet, in order.
 	unstored []recordChange
 	// disk is here because a record can begin a refill.
@@ -77,7 +77,7 @@ type Bulk struct {
 }
 
 // Paused reports whether moves wait for the rebuild of a lost disk.
-func (b Bulk) Paused() bool { return b.BytesPerSecond == control.BulkPaused }
+func (b Bulk) Paused() bool { return b.BytesPerSecond == wire.BulkPaused }
 
 // NewView returns the view of a node that has not registered, and so may do nothing.
 func NewView(rt sched.Runtime, endpoint *rpc.Endpoint) *View {
@@ -179,7 +179,7 @@ func (v *View) Bulk() Bulk {
 }
 
 // Orders returns the operators' latest, which the node only keeps for a rebuild.
-func (v *View) Orders() control.Orders {
+func (v *View) Orders() wire.Orders {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	return v.orders
@@ -199,7 +199,7 @@ func (v *View) Unready() error {
 	case !v.Active():
 		return errors.New("the node is not registered with control")
 	case !v.Table().Complete():
-		return errors.New(control.Unformed)
+		return errors.New(wire.Unformed)
 	}
 	return nil
 }
@@ -274,7 +274,7 @@ func (v *View) adoptLocked(records []*quorum.Record) {
 
 // apply takes news from control. Records are taken only from a complete update,
 // or into a table that is complete already.
-func (v *View) apply(u *control.Update) {
+func (v *View) apply(u *wire.Update) {
 	if u.Cluster != 0 {
 		v.endpoint.SetCluster(u.Cluster)
 		v.endpoint.RaiseVersion(u.Version)

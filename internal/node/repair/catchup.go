@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/fetch"
@@ -223,10 +223,10 @@ func (r *Repairer) inherit(ctx context.Context, bequests []bequest) error {
 
 // complete tells control of the seats in which a former stand-in has now inherited all that the others know.
 func (r *Repairer) complete(ctx context.Context, bequests []bequest) error {
-	var changes []control.Change
+	var changes []wire.Change
 	for _, h := range bequests {
 		if ref := h.record.Ref(); h.purpose == catchUp && mustComplete(h.record, r.view.Self()) && r.noteCompleting(h.holding) {
-			changes = append(changes, control.Change{Kind: control.Completed, Shard: ref})
+			changes = append(changes, wire.Change{Kind: wire.Completed, Shard: ref})
 		}
 	}
 	if len(changes) == 0 {

@@ -3,7 +3,7 @@ package repair
 import (
 	"context"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
@@ -22,11 +22,11 @@ func (r *Repairer) reportRecovered(ctx context.Context) error {
 	}
 	findings := r.inquire(ctx, records)
 	r.takeCensus(ctx, findings)
-	var changes []control.Change
+	var changes []wire.Change
 	for _, f := range findings {
 		writes := r.turnedUp(f.record).Apply(func(day extent.Day, e extent.Extent) extent.Extent { return f.copies(day, e).Thrice })
 		if len(writes) > 0 {
-			changes = append(changes, control.Change{Kind: control.Recovered, Shard: f.record.Ref(), Writes: writes})
+			changes = append(changes, wire.Change{Kind: wire.Recovered, Shard: f.record.Ref(), Writes: writes})
 		}
 	}
 	if len(changes) == 0 {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
@@ -21,11 +21,11 @@ func (r *Repairer) release(ctx context.Context) error {
 	if err := r.store.Sync(ctx); err != nil {
 		return err
 	}
-	var changes []control.Change
+	var changes []wire.Change
 	for _, f := range r.inquire(ctx, records) {
 		owed := r.owed(f)
 		if f.stray(owed) {
-			changes = append(changes, control.Change{Kind: control.Stray, Shard: f.record.Ref()})
+			changes = append(changes, wire.Change{Kind: wire.Stray, Shard: f.record.Ref()})
 		}
 		if !f.redundant(owed) || r.staysForZone(f) {
 			continue
@@ -37,7 +37,7 @@ func (r *Repairer) release(ctx context.Context) error {
 		// Queries find closed rows that have yet to be handed over only while the record names this node.
 		// Nor does anything else show that rows which it has lost were of this shard.
 		if released && f.record.Involves(r.view.Self()) && len(r.cfg.Keeper.Unshelved(f.history, f.record.Keys)) == 0 && !r.cfg.Refilling() {
-			changes = append(changes, control.Change{Kind: control.Released, Shard: f.record.Ref()})
+			changes = append(changes, wire.Change{Kind: wire.Released, Shard: f.record.Ref()})
 		}
 	}
 	if len(changes) == 0 {

@@ -16,7 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/fetch"
@@ -50,7 +50,7 @@ type Config struct {
 	Keeper   *keep.Keeper
 	Writes   Writes
 	// Propose asks control for changes to records.
-	Propose func(context.Context, []control.Change) error
+	Propose func(context.Context, []wire.Change) error
 	// Refilling reports whether the node may have lost rows with its disk that are not restored yet.
 	Refilling func() bool
 	// TakesWork reports whether the node is well enough to ask for writes that it need not take.

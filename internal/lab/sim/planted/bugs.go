@@ -19,11 +19,11 @@ var promiseBugs = []bug{
 		{"control/register.go", "case mirrored && old.HeardBy == d.Tenure.ID:", "case true:"},
 	}},
 	{"rule 2: a start takes its records from its own disk", "TestRule2AStartDoesNotTrustItsOwnRecords", []edit{
-		{"node/member/session.go", "registered, err = ask(ctx, s, control.Register, req, callTimeout)", `
-			registered, err = ask(ctx, s, control.Register, req, callTimeout)
+		{"node/member/session.go", "registered, err = ask(ctx, s, wire.Register, req, callTimeout)", `
+			registered, err = ask(ctx, s, wire.Register, req, callTimeout)
 			if err != nil && boot.Mirror != nil {
-				update := control.Update{Records: s.remembered.Records, Nodes: s.remembered.Nodes}
-				registered, err = &control.Registered{Seal: *boot.Mirror, UseMirror: true, Update: update}, nil
+				update := wire.Update{Records: s.remembered.Records, Nodes: s.remembered.Nodes}
+				registered, err = &wire.Registered{Seal: *boot.Mirror, UseMirror: true, Update: update}, nil
 			}`},
 	}},
 	{"rule 2: a start does not raise its count", "TestRule7ASealFromAnEarlierStartIsVoid", []edit{

@@ -9,13 +9,13 @@ var identityBugs = []bug{
 		{"storage/owner/places.go", "f.Cluster.Differs(other.Cluster)", "f.Cluster.Differs(other.Cluster) && false"},
 	}},
 	{"identity: an empty control gives any bucket away", "TestAnEmptyControlGivesNoClustersBucketAway", []edit{
-		{"control/cluster.go", "reg.Cluster != 0 || reg.UnlabelledParts", "reg.UnlabelledParts"},
+		{"control/rebuild_identity.go", "reg.Cluster != 0 || reg.UnlabelledParts", "reg.UnlabelledParts"},
 	}},
 	{"identity: an empty control gives a released bucket away", "TestAnEmptyControlGivesNoClustersBucketAway", []edit{
-		{"control/cluster.go", "reg.Cluster != 0 || reg.UnlabelledParts", "reg.Cluster != 0"},
+		{"control/rebuild_identity.go", "reg.Cluster != 0 || reg.UnlabelledParts", "reg.Cluster != 0"},
 	}},
 	{"identity: a rebuild believes its first witness", "TestAnEmptyControlIsNotRebuiltFromAnotherClustersDisk", []edit{
-		{"control/cluster.go", " || len(b.byCluster[t.Cluster]) > len(b.byCluster[b.leading])", ""},
+		{"control/rebuild_identity.go", " || len(b.byCluster[t.Cluster]) > len(b.byCluster[b.leading])", ""},
 	}},
 	{"identity: peers are not asked for the holder", "TestAnIDIsRefusedWhileItsHolderIsHeard", []edit{
 		{"control/holder.go", "if peer != id {", "if false {"},
@@ -30,7 +30,7 @@ var identityBugs = []bug{
 		{"control/rebuild.go", "!ts.awaitsHolder()", "true"},
 	}},
 	{"identity: a newcomer's testimony replaces the holder's", "TestARebuildLeavesIDsWithTheirHolders", []edit{
-		{"control/cluster.go", "old.weight() > t.weight()", "false"},
+		{"control/rebuild_identity.go", "old.Weight() > t.Weight()", "false"},
 	}},
 	{"identity: a displaced disk gets in while its successor restarts", "TestADisplacedDiskWaitsUntilItsSuccessorIsGone", []edit{
 		{"control/holder.go", "now-p.called < t.Policy.StandInAfter", "false"},

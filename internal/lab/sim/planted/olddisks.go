@@ -12,14 +12,14 @@ var oldDiskBugs = []bug{
 		{"core/quorum/doubt.go", " && lost.Disk.Stopped", ""},
 	}},
 	{"rule 15: only the fleet's epoch is compared", "TestRule15AnOldControlIsFoundOutAfterItsEpochHasCaughtUp", []edit{
-		{"control/confirm.go", "return r.Epoch < ref.Epoch", "return false"},
+		{"control/rebuild_confirm.go", "return r.Epoch < ref.Epoch", "return false"},
 	}},
 	{"rule 15: the rules' version is not compared", "TestRule15AnOldControlDoesNotBringBackADeletion", []edit{
 		{"control/register.go", "s.lacksRules(id) || ", ""},
 	}},
 	{"rule 15: an unconfirmed record is marked", "TestRule15AnOldRecordGetsNoMarkUntilItsMembersAreHeard", []edit{
 		{"control/register.go", "d.checkCompared(records...)", "d.checkCompared()"},
-		{"control/confirm.go", "; !confirmed {", "; false && !confirmed {"},
+		{"control/rebuild_confirm.go", "; !confirmed {", "; false && !confirmed {"},
 	}},
 	{"rule 15: a forget changes an unconfirmed record", "TestRule15AForgetDoesNotHideThatARecordIsOld", []edit{
 		{"control/changes.go", " && d.confirmed(r) {", " {"},
@@ -52,7 +52,7 @@ var oldDiskBugs = []bug{
 		{"control/register.go", "old.rebuilt() && old.Disk == 0", "old.rebuilt()"},
 	}},
 	{"a grace passes while the rules cannot change", "TestNoGracePassesWhileTheRulesCannotChange", []edit{
-		{"control/tenantlines.go", "if d.checkRules() != nil {", "if d.Waited, t.confirmedFor = t.waited(d), 0; d.checkRules() != nil {"},
+		{"control/tenant_floors.go", "if d.checkRules() != nil {", "if d.Waited, t.confirmedFor = t.waited(d), 0; d.checkRules() != nil {"},
 	}},
 	{"rule 15: a member need not remember its shard", "TestRule15MembersThatHaveLeftAShardWithNoCommandSinceDoNotVouchForIt", []edit{
 		{"control/doubts.go", "reg.Formed && !remembered", "false && !remembered"},
@@ -64,13 +64,13 @@ var oldDiskBugs = []bug{
 		{"node/member/view.go", "!told && r.Era", "false && r.Era"},
 	}},
 	{"rule 16: a rebuild goes by epochs alone", "TestRule16ARebuildKeepsAMoveThatALaterEpochOfOtherMachinesLacks", []edit{
-		{"control/branches.go", "dead[newest] = true", "dead[newest] = false"},
+		{"control/rebuild_branches.go", "dead[newest] = true", "dead[newest] = false"},
 	}},
 	{"rule 16: a rebuild drops the other branch's doubts", "TestRule16ARebuildKeepsADoubtThatOnlyTheOldMachinesRecorded", []edit{
 		{"control/rebuild.go", "d.keepLosses(r, other)", "_ = other"},
 	}},
 	{"rule 16: a branch is not noticed", "TestRule16OldControlMachinesThatRestartDoNotUndoTheirSuccessorsMove", []edit{
-		{"control/branches.go", "id.EraFrom > 0 &&", "false &&"},
+		{"control/rebuild_branches.go", "id.EraFrom > 0 &&", "false &&"},
 	}},
 	{"an unknown start from before a rebuild begins another", "TestASpareNodeThatMissedARebuildRaisesNoDoubt", []edit{
 		{"control/register.go", " && !s.leftOut(id)", ""},
@@ -83,7 +83,7 @@ var oldDiskBugs = []bug{
 			"if len(copies) < 2 || slices.ContainsFunc(copies, func(c copyOf) bool { return c.reliance != present }) {\ncopies = nil\n}\n"},
 	}},
 	{"a lone disk names the cluster", "TestALoneDiskNamesTheClusterOnlyOnAnOperatorsWord", []edit{
-		{"control/cluster.go", "if v.named ||", "if true ||"},
+		{"control/rebuild_identity.go", "if v.named ||", "if true ||"},
 	}},
 	{"a displaced disk waits on a timer that absent nodes restart", "TestOriginalDisksComeBackAlthoughMostNodesAreDown", []edit{
 		{"control/holder.go", "now-p.called", "now-p.heard"},

@@ -15,10 +15,10 @@ var recoveryBugs = []bug{
 		{"node/member/session.go", "s.count, ", ""},
 	}},
 	{"one disk that is ahead rebuilds control", "TestOneDiskThatIsAheadPutsOnlyItsOwnShardsInDoubt", []edit{
-		{"control/ahead.go", "ahead[0].current()", "true"},
+		{"control/rebuild_ahead.go", "ahead[0].Current()", "true"},
 	}},
 	{"one disk that is ahead is no doubt", "TestOneDiskThatIsAheadPutsOnlyItsOwnShardsInDoubt", []edit{
-		{"control/ahead.go", "d.doubtRecord(r, cause, t.Node)", "_ = cause"},
+		{"control/rebuild_ahead.go", "d.doubtRecord(r, cause, t.Node)", "_ = cause"},
 	}},
 	{"a forget is lost if one disk was ahead", "TestAForgetCountsAlthoughControlKeepsItsRecords", []edit{
 		{"control/upkeep.go", "d.strikeOffForgotten()", ""},

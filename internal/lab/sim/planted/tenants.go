@@ -21,16 +21,16 @@ var tenantBugs = []bug{
 		{"node/admin/usage/activity.go", "if req.Whole {", "if false {"},
 	}},
 	{"tenants: a deletion has no grace", "TestADeletedTenantIsHiddenAndPurgedOnlyAfterItsGrace", []edit{
-		{"control/tenantlines.go", " && old.Deletion.Since <= ripe", ""},
+		{"control/tenant_floors.go", " && old.Deletion.Since <= ripe", ""},
 	}},
 	{"tenants: a purge can be undone", "TestADeletedTenantIsHiddenAndPurgedOnlyAfterItsGrace", []edit{
-		{"control/tenants.go", "if r.DeletedForGood() {", "if false {"},
+		{"control/tenant_changes.go", "if r.DeletedForGood() {", "if false {"},
 	}},
 	{"tenants: heads keep a purged tenant", "TestADeletedTenantIsHiddenAndPurgedOnlyAfterItsGrace", []edit{
 		{"node/eraser.go", "&& slices.Contains(e.store.UnflushedTenants(p.Keys), p.Tenant) {", "&& false {"},
 	}},
 	{"tenants: the grace goes by the wall clock", "TestTheGraceDoesNotPassWhileControlIsDown", []edit{
-		{"control/tenantlines.go", "return d.Waited + t.confirmedFor", "return time.Duration(t.Runtime.Now().UnixNano())"},
+		{"control/tenant_floors.go", "return d.Waited + t.confirmedFor", "return time.Duration(t.Runtime.Now().UnixNano())"},
 	}},
 	{"tenants: rows are erased by key", "TestDeletingNowClearsPartsLogsAndLabelFilesInAMinute", []edit{
 		{"core/tenant/purges.go", "if p.Tenant == name {", "if true {"},
@@ -91,35 +91,35 @@ var tenantBugs = []bug{
 		{"node/member/tenants.go", "v.OverhearTenants(*news)", "v.hearTenants(*news)"},
 	}},
 	{"tenants: a seat is taken without the rules", "TestNobodyTakesASeatWithoutTheTenantsRules", []edit{
-		{"control/calls.go", "c.Kind != FinishMove || p.TenantsVersion >= d.TenantsVersion", "true"},
+		{"control/calls.go", "c.Kind != wire.FinishMove || p.TenantsVersion >= d.TenantsVersion", "true"},
 	}},
 	{"tenants: a rebuild forgets the rules", "TestADeletionSurvivesTheLossOfControlsData", []edit{
 		{"control/upkeep.go", "d.newestRules(ts, v)", "d.tenants"},
 	}},
 	{"tenants: a rebuild keeps an old count of the grace", "TestADeletionSurvivesTheLossOfControlsData", []edit{
-		{"control/tenantlines.go", "		r.WaitAgain(d.Waited)\n", ""},
+		{"control/tenant_floors.go", "		r.WaitAgain(d.Waited)\n", ""},
 	}},
 	{"tenants: stored rules are no evidence against an old control", "TestADeletionSurvivesAnOldCopyOfControlAndARestartOfEveryNode", []edit{
 		{"node/member/tenants.go", "	s.remembered.Seen = max(s.remembered.Seen, rules.Version)\n", ""},
 		{"control/register.go", "s.lacksRules(id) || ", ""},
 	}},
 	{"tenants: a purge does not wait for its floor to be stored", "TestANodeThatAloneHearsOfADeletionErasesNothing", []edit{
-		{"control/tenantlines.go", "return answers[r.Version]", "return true"},
+		{"control/tenant_floors.go", "return answers[r.Version]", "return true"},
 	}},
 	{"tenants: a rebuild does not overrule a silent node", "TestANodeThatAloneHearsOfADeletionErasesNothing", []edit{
-		{"control/tenantlines.go", "	d.tenants = newest.Mark()\n", "	if len(rules) == 0 {\nreturn\n}\n	d.tenants = newest.Mark()\n"},
+		{"control/tenant_floors.go", "\td.tenants = newest.Mark()\n", "\tif len(rules) == 0 {\nreturn\n}\n\td.tenants = newest.Mark()\n"},
 	}},
 	{"tenants: a change is confirmed before its shard has it", "TestADeletionIsNotConfirmedWhileTwoMembersOfItsShardLackIt", []edit{
-		{"control/tenants.go", "return t.shardsWithTwo(shards, stored) < len(shards)", "return len(shards) < 0"},
+		{"control/tenant_changes.go", "return t.shardsWithTwo(shards, stored) < len(shards)", "return len(shards) < 0"},
 	}},
 	{"tenants: a delayed change is applied", "TestADelayedDeletionDoesNotOverturnItsUndo", []edit{
-		{"control/tenants.go", "if !c.DryRun && max(", "if false && max("},
+		{"control/tenant_changes.go", "if !c.DryRun && max(", "if false && max("},
 	}},
 	{"tenants: a full disk never reports a rule", "TestFullDisksDoNotHoldUpHidingATenant", []edit{
 		{"node/member/tenants.go", "if disk.Full(err) {", "if disk.Full(err) && false {"},
 	}},
 	{"tenants: days that were hidden later are purged with the first", "TestATenantsRetentionHidesFirstAndPurgesOnlyItsOldDays", []edit{
-		{"control/tenantlines.go", "r.RaiseFloor(r.HiddenSince(ripe))", "if floor != 0 {\nr.RaiseFloor(r.Horizon)\n}"},
+		{"control/tenant_floors.go", "r.RaiseFloor(r.HiddenSince(ripe))", "if floor != 0 {\nr.RaiseFloor(r.Horizon)\n}"},
 	}},
 	{"tenants: a longer retention leaves its days waiting", "TestATenantsRetentionHidesFirstAndPurgesOnlyItsOldDays", []edit{
 		{"core/tenant/rule.go", "return w.Line >= line }); i >= 0 {", "return false }); i >= 0 {"},
@@ -128,19 +128,19 @@ var tenantBugs = []bug{
 		{"storage/compact/merge.go", "entries[0], p.Before)", "entries[0], p.Before+1)"},
 	}},
 	{"rule 17: the higher version wins a rebuild", "TestACommandOutlivesItsControlAndARivalsChangeOfTheSameRule", []edit{
-		{"control/rivalrules.go", "if !s.tenants.Stamped() && !slices.ContainsFunc(tables, tenant.Rules.Stamped) {", "if len(tables) >= 0 {"},
+		{"control/tenant_rivals.go", "if !s.tenants.Stamped() && !slices.ContainsFunc(tables, tenant.Rules.Stamped) {", "if len(tables) >= 0 {"},
 	}},
 	{"rule 17: no table is settled", "TestACommandOutlivesItsControlAndARivalsChangeOfTheSameRule", []edit{
-		{"control/rivalrules.go", "return false, unsettled &&", "return false, false && unsettled &&"},
+		{"control/tenant_rivals.go", "return false, unsettled &&", "return false, false && unsettled &&"},
 	}},
 	{"rule 17: an early undo is overruled", "TestTwoCommandsThatBothSucceededAreLeftToTheOperator", []edit{
-		{"control/tenants.go", "d.makeFirm() //", "_ = d //"},
+		{"control/tenant_changes.go", "d.makeFirm() //", "_ = d //"},
 	}},
 	{"rule 17: a rebuild confirms the rules without enough witnesses", "TestAnUnconfirmedDeletionRefusesQueriesAndPurgesNothing", []edit{
-		{"control/rivalrules.go", "return 2*recalled >= len(v.table)", "return recalled >= 0"},
+		{"control/tenant_rivals.go", "return 2*recalled >= len(v.table)", "return recalled >= 0"},
 	}},
 	{"rule 17: a power cut leaves the rules unconfirmed", "TestARebuildAfterAPowerCutConfirmsTheRulesByItself", []edit{
-		{"control/rivalrules.go", "!slices.ContainsFunc(involved(r), forgets)", "forgets == nil"},
+		{"control/tenant_rivals.go", "!slices.ContainsFunc(involved(r), forgets)", "forgets == nil"},
 	}},
 	{"rule 17: an unconfirmed rule hides rows silently", "TestAnUnconfirmedRetentionRefusesOnlyTheDaysThatItHides", []edit{
 		{"node/query/rules.go", "if from >= sure || from > q.askedTo {", "if sure >= from || from > q.askedTo {"},

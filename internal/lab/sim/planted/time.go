@@ -15,7 +15,7 @@ var timeBugs = []bug{
 		{"control/calendar/calendar.go", "if e.Oldest < c.Purgeable {", "if c.PurgeLine = c.Purgeable; false {"},
 	}},
 	{"time: a purge does not wait for its notice to be stored", "TestANodeThatAloneHearsOfAPurgeDeletesNothing", []edit{
-		{"control/notice.go", "return 2*shards > len(s.table)", "return shards >= 0"},
+		{"control/rebuild_notice.go", "return 2*shards > len(s.table)", "return shards >= 0"},
 	}},
 	{"time: a rebuild outvotes the witness of a notice", "TestOneWitnessOfAPurgeKeepsItsDayClosed", []edit{
 		{"control/calendar/calendar.go", "noticed.Heed(c.SoundNotice())", "_ = c"},

@@ -6,7 +6,7 @@ var upgradeBugs = []bug{
 		{"control/upgrade.go", "Awaited(target, controls, nodes); len", "Awaited(target, controls, nodes[:0]); len"},
 	}},
 	{"upgrade: the finish overlooks a node that is down", "TestTheFinishWaitsForAnOldNodeThatIsDown", []edit{
-		{"control/upgrade.go", "case n.Node.Forgotten || n.Build.WorksAt(v):", "case !n.Live || n.Build.WorksAt(v):"},
+		{"control/wire/upgrade.go", "case n.Node.Forgotten || n.Build.WorksAt(v):", "case !n.Live || n.Build.WorksAt(v):"},
 	}},
 	{"upgrade: the finish overlooks control", "TestTheFinishWaitsForEveryControlProcess", []edit{
 		{"control/upgrade.go", "Awaited(target, controls, nodes); len", "Awaited(target, controls[:0], nodes); len"},

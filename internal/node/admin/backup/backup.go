@@ -11,7 +11,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -47,7 +47,7 @@ type Cluster interface {
 	Compare(context.Context, *salvage.Inventory) (*salvage.Shortfall, error)
 	Give(context.Context, *salvage.Rows) (*salvage.Empty, error)
 	Announce(context.Context, *salvage.Inventory) (*salvage.Empty, error)
-	Mark(context.Context, *control.MarkRequest) (*salvage.Marked, error)
+	Mark(context.Context, *wire.MarkRequest) (*salvage.Marked, error)
 }
 
 // Inquiry asks for an Outline. Without Confirm, that is only the word of the node that is called.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
@@ -53,7 +53,7 @@ func awaitedIn(table quorum.Table, own quorum.ClusterID) (latest string) {
 }
 
 // erasOf returns those that led to a table.
-func erasOf(tenure control.Tenure, table quorum.Table) place.Eras {
+func erasOf(tenure wire.Tenure, table quorum.Table) place.Eras {
 	eras := place.Eras{{ID: tenure.Era}}
 	for _, rec := range table {
 		eras[0].Until = max(eras[0].Until, rec.Epoch)
@@ -202,6 +202,6 @@ func (r *restoration) markOwn(ctx context.Context, days []dayPlan) error {
 	if len(marks) == 0 {
 		return nil
 	}
-	_, err := insist(ctx, r.rt, r.to.Mark, &control.MarkRequest{Add: marks})
+	_, err := insist(ctx, r.rt, r.to.Mark, &wire.MarkRequest{Add: marks})
 	return err
 }

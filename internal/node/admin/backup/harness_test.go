@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -181,10 +181,10 @@ func (c *cluster) Announce(context.Context, *salvage.Inventory) (*salvage.Empty,
 	return &salvage.Empty{}, nil
 }
 
-func (c *cluster) Mark(_ context.Context, req *control.MarkRequest) (*salvage.Marked, error) {
+func (c *cluster) Mark(_ context.Context, req *wire.MarkRequest) (*salvage.Marked, error) {
 	marked := req.ApplyTo(&c.record, 0)
 	if len(marked.Losses) > 4096 {
-		return nil, control.ErrRefused
+		return nil, wire.ErrRefused
 	}
 	c.record = *marked
 	return &salvage.Marked{Shards: 1}, nil

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -108,7 +108,7 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 		return err
 	})
 	if add := append(fewer(slices.Concat(pending...), r.target.Shards, maxPendingMarks), m.lacking...); err == nil && len(add) > 0 {
-		_, err = insist(ctx, r.rt, r.to.Mark, &control.MarkRequest{Add: add})
+		_, err = insist(ctx, r.rt, r.to.Mark, &wire.MarkRequest{Add: add})
 	}
 	r.marker = m
 	return err
@@ -254,7 +254,7 @@ func (r *restoration) endDay(ctx context.Context, d dayPlan, damaged []place.Fil
 
 // lift lifts the marks of the days that are there. With all set, that includes those of which the backup has no file.
 func (r *restoration) lift(ctx context.Context, all bool) error {
-	m, req := r.marker, new(control.MarkRequest)
+	m, req := r.marker, new(wire.MarkRequest)
 	if m == nil {
 		return nil
 	}
@@ -278,7 +278,7 @@ type Abandoned salvage.Marked
 
 // Abandon lifts the marks of restores that have not ended, or of those of just one tenant. The rows that have come stay.
 func Abandon(ctx context.Context, in Cluster, tenant string) (Abandoned, error) {
-	marked, err := in.Mark(ctx, &control.MarkRequest{Abandon: true, Tenant: tenant})
+	marked, err := in.Mark(ctx, &wire.MarkRequest{Abandon: true, Tenant: tenant})
 	if err != nil {
 		return Abandoned{}, err
 	}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -16,8 +16,8 @@ type Marked struct {
 
 // Mark has control change the marks of restores. It returns once two members of each of the
 // shards have the new record, so that no query can find a quorum for the old one.
-func (r *Receiver) Mark(ctx context.Context, req *control.MarkRequest) (*Marked, error) {
-	marked, err := member.CallControl(ctx, r.session, control.Mark, req)
+func (r *Receiver) Mark(ctx context.Context, req *wire.MarkRequest) (*Marked, error) {
+	marked, err := member.CallControl(ctx, r.session, wire.Mark, req)
 	if err != nil {
 		return nil, fmt.Errorf("have control mark the rows that are not restored: %w", err)
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
@@ -37,7 +37,7 @@ func (r *Receiver) Settle(ctx context.Context, k *Knowledge) (*Outcome, error) {
 	var inDoubt extent.Ranges
 	var failure error
 	for deadline := r.peers.Runtime.Uptime() + settlePatience; ; {
-		update, err := member.CallControl(ctx, r.session, control.Lookup, &control.LookupRequest{Keys: extent.All})
+		update, err := member.CallControl(ctx, r.session, wire.Lookup, &wire.LookupRequest{Keys: extent.All})
 		if err != nil {
 			return nil, fmt.Errorf("ask control for the doubts: %w", err)
 		}
@@ -63,7 +63,7 @@ func (r *Receiver) Settle(ctx context.Context, k *Knowledge) (*Outcome, error) {
 // settle tells control of the records whose three members have all inherited the disk's known. Control
 // heeds that only at the same epoch, so that no member has since lost its disk or its seat.
 func (r *Receiver) settle(ctx context.Context, k *Knowledge, records []*quorum.Record) (failure error) {
-	req := &control.SalvagedRequest{Disk: k.Disk}
+	req := &wire.SalvagedRequest{Disk: k.Disk}
 	for _, rec := range records {
 		if err := r.bequeath(ctx, k, rec); err != nil {
 			failure = fmt.Errorf("all three members of shard %v must be up and proven: %w", rec.Keys, err)
@@ -71,7 +71,7 @@ func (r *Receiver) settle(ctx context.Context, k *Knowledge, records []*quorum.R
 		}
 		req.Shards = append(req.Shards, rec.Ref())
 	}
-	_, err := member.CallControl(ctx, r.session, control.Salvaged, req)
+	_, err := member.CallControl(ctx, r.session, wire.Salvaged, req)
 	return cmp.Or(err, failure)
 }
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
@@ -63,7 +63,7 @@ func Open(ctx context.Context, rt sched.Runtime, places Places) (*Source, error)
 		return nil, err
 	}
 	boot := st.Boot()
-	var last control.Testimony
+	var last wire.Testimony
 	_ = cbor.Unmarshal(boot.Meta, &last) // without it the disk names no start, and settles no doubt
 	s := &Source{
 		store: st, cluster: cmp.Or(label.Cluster, last.Cluster), damaged: boot.Damaged || !whole,

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -12,15 +13,15 @@ import (
 // was not restored from a backup. So one disk's word casts doubt on its own shards, and rewrites nothing.
 
 // ahead returns the witnesses that have seen history which the state lacks.
-func (ts testimonies) ahead(s *state) []*Testimony {
-	return slices.DeleteFunc(ts.witnesses(), func(t *Testimony) bool { return !s.behind(t.Identity, t.Shards()...) })
+func (ts testimonies) ahead(s *state) []*wire.Testimony {
+	return slices.DeleteFunc(ts.witnesses(), func(t *wire.Testimony) bool { return !s.behind(t.Identity, t.Shards()...) })
 }
 
 // contradicts reports whether the witnesses show that the state must be rebuilt. A running node
 // is enough, and so is a sealed one, since a process had that epoch from a controller of this cluster and not from a disk.
 func (ts testimonies) contradicts(s *state) bool {
 	ahead := ts.ahead(s)
-	return len(s.table) == 0 || len(ahead) > 1 || (len(ahead) == 1 && ahead[0].current())
+	return len(s.table) == 0 || len(ahead) > 1 || (len(ahead) == 1 && ahead[0].Current())
 }
 
 // judge returns the verdict that the testimonies support, which is the state itself unless that is contradicted.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -11,7 +12,7 @@ import (
 // branches. Only one of them can finish a move (rule 16), but the other may have the higher epochs, and so hide that.
 
 // hidesBranch reports whether a node that follows another tenure may have records which the state's higher epochs hide.
-func (s *state) hidesBranch(id Identity, shards []quorum.Ref) bool {
+func (s *state) hidesBranch(id wire.Identity, shards []quorum.Ref) bool {
 	if id.Tenure.ID == 0 || id.Tenure.ID == s.Tenure.ID {
 		return false
 	}
@@ -22,30 +23,17 @@ func (s *state) hidesBranch(id Identity, shards []quorum.Ref) bool {
 	}
 	return slices.ContainsFunc(shards, func(ref quorum.Ref) bool {
 		return slices.ContainsFunc(s.table.Overlapping(ref.Keys), func(r *quorum.Record) bool {
-			return r.Era == provisional && s.Inherited < ref.Epoch && ref.Epoch < r.Epoch
+			return r.Era == wire.ProvisionalEra && s.Inherited < ref.Epoch && ref.Epoch < r.Epoch
 		})
 	})
 }
 
-// EraFrom returns the lowest epoch of those records that a tenure gave out, or 0 if it gave out none.
-func EraFrom(t Tenure, records []*quorum.Record) (from quorum.Epoch) {
-	if t.ID == 0 || t.Era != t.ID {
-		return 0 // an earlier release's era spans several tenures
-	}
-	for _, r := range records {
-		if r.Era == t.Era && (from == 0 || r.Epoch < from) {
-			from = r.Epoch
-		}
-	}
-	return from
-}
-
 // history returns every record that the state or a witness has, and the tenures that they follow.
-func (ts testimonies) history(s *state) (records []*quorum.Record, tenures []Tenure) {
-	records, tenures = slices.Clone(s.table), []Tenure{s.Tenure}
+func (ts testimonies) history(s *state) (records []*quorum.Record, tenures []wire.Tenure) {
+	records, tenures = slices.Clone(s.table), []wire.Tenure{s.Tenure}
 	for _, t := range ts.witnesses() {
 		records = append(records, t.Records...)
-		if !slices.ContainsFunc(tenures, func(o Tenure) bool { return o.ID == t.Tenure.ID && o.Rank == t.Tenure.Rank }) {
+		if !slices.ContainsFunc(tenures, func(o wire.Tenure) bool { return o.ID == t.Tenure.ID && o.Rank == t.Tenure.Rank }) {
 			tenures = append(tenures, t.Tenure)
 		}
 	}
@@ -74,24 +62,18 @@ func (ts testimonies) latestRecords(s *state) quorum.Table {
 }
 
 // prevails reports whether r cannot have led to a record for the same keys whose epoch is no lower, and takes its place.
-func (s *state) prevails(r, over *quorum.Record, tenures []Tenure) bool {
+func (s *state) prevails(r, over *quorum.Record, tenures []wire.Tenure) bool {
 	switch moved, otherMoved := lastMove(r), lastMove(over); {
 	case r.Era == over.Era || r.Epoch > over.Epoch || over.Epoch-r.Epoch >= quorum.RebuildGap:
 		return false
 	case moved != otherMoved:
 		return moved > otherMoved
-	case over.Era == provisional:
+	case over.Era == wire.ProvisionalEra:
 		// Only the tenure that made it knows which records led to it: those that it inherited, and its own.
 		own := s.current(over.Ref())
-		return own != nil && own.Era == provisional && r.Epoch > s.Inherited && r.Era != s.Tenure.Era
+		return own != nil && own.Era == wire.ProvisionalEra && r.Epoch > s.Inherited && r.Era != s.Tenure.Era
 	}
-	return slices.ContainsFunc(tenures, func(t Tenure) bool { return t.branchesOff(r, over) })
-}
-
-// branchesOff reports whether r is in the tenure's history, and o was given out by an earlier era after that had left it.
-func (t Tenure) branchesOff(r, o *quorum.Record) bool {
-	left := slices.IndexFunc(t.Past, func(p PastEra) bool { return p.Era == o.Era && o.Epoch > p.Until })
-	return left >= 0 && (r.Era == t.Era || Tenure{Past: t.Past[:left]}.Inherits(r))
+	return slices.ContainsFunc(tenures, func(t wire.Tenure) bool { return t.BranchesOff(r, over) })
 }
 
 // passedOver returns, for each record of a table, those for its keys that are known not to have led to it.
@@ -103,22 +85,12 @@ func (ts testimonies) passedOver(s *state, table quorum.Table) map[*quorum.Recor
 			if o.Era == r.Era || r.Epoch >= o.Epoch+quorum.RebuildGap {
 				continue
 			}
-			if o.Epoch >= r.Epoch || slices.ContainsFunc(tenures, func(t Tenure) bool { return t.includes(r) && t.excludes(o) }) {
+			if o.Epoch >= r.Epoch || slices.ContainsFunc(tenures, func(t wire.Tenure) bool { return t.Includes(r) && t.Excludes(o) }) {
 				others[r] = append(others[r], o)
 			}
 		}
 	}
 	return others
-}
-
-// includes reports whether r is known to be part of the tenure's history.
-func (t Tenure) includes(r *quorum.Record) bool {
-	return r.Era != provisional && (r.Era == t.Era || t.Inherits(r))
-}
-
-// excludes reports whether r is known not to be: the tenure's past reaches back to before it, and lacks it.
-func (t Tenure) excludes(r *quorum.Record) bool {
-	return len(t.Past) > 0 && r.Epoch > t.Past[len(t.Past)-1].Until && r.Era != provisional && !t.includes(r)
 }
 
 // keepLosses gives r the doubts and losses of a record that it was chosen over. Disks are lost on every branch, whichever recorded it.
@@ -142,12 +114,6 @@ func (d *draft) keepLosses(r, other *quorum.Record) {
 			addLoss(r, loss)
 		}
 	}
-}
-
-// Postdates reports whether r seems to be of a later era than o. The order of Ended may be wrong, so that is only a reason to ask control.
-func (t Tenure) Postdates(r, o *quorum.Record) bool {
-	earlier := slices.Index(t.Ended, o.Era)
-	return earlier >= 0 && (r.Era == t.ID || slices.Contains(t.Ended[:earlier], r.Era))
 }
 
 // lastMove returns the epoch of the last move that a record shows to have finished.

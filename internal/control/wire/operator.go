@@ -1,4 +1,4 @@
-package control
+package wire
 
 import (
 	"errors"
@@ -7,6 +7,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/control/shelving"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
@@ -120,4 +121,34 @@ type NodeOverview struct {
 	// Shelves counts those that it keeps, and FormerShelves those whose rows it has yet to release.
 	Shelves, FormerShelves int
 	FreeBytes, TotalBytes  int64
+}
+
+// ErrLate refuses a request about something that has changed since its basis.
+var ErrLate = errors.New("something has changed since the command was given")
+
+// Dismiss ends doubts on an operator's word that no disk was put back. It skips those that
+// have another ground, and may be repeated. The reply has the current records for all the keys named.
+var Dismiss = rpc.NewMethod[DismissRequest, Update]("control.dismiss")
+
+// DismissRequest names doubts. Each Epoch is a doubt's ID.
+type DismissRequest struct{ Doubts []quorum.Ref }
+
+// Reshelve gives the shelf of a key to three nodes, whatever placement would have chosen.
+// It lets the simulator's stories set up an exact layout, and no command calls it.
+var Reshelve = rpc.NewMethod[ReshelveRequest, Empty]("control.reshelve", ErrRefused)
+
+// ReshelveRequest names a shelf by one of its keys, and its new keepers.
+type ReshelveRequest struct {
+	Key     extent.Key
+	Keepers [quorum.Replicas]quorum.NodeID
+}
+
+// Salvaged takes a disk off the doubts that name it, and ends those that need no other. It may be repeated.
+var Salvaged = rpc.NewMethod[SalvagedRequest, Empty]("control.salvaged")
+
+// SalvagedRequest says that all three members of each record know all that an undamaged disk does.
+// Records that have changed since are left alone.
+type SalvagedRequest struct {
+	Disk   quorum.Disk
+	Shards []quorum.Ref
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
@@ -42,7 +43,7 @@ func ClusterOf(entries []Entry) quorum.ClusterID {
 
 // recognizes reports whether a disk that remembers a cluster, but no identity, is this cluster's.
 // Its random id shows that, unless a rebuild has lost the id; the node's address must then do.
-func (s *state) recognizes(id Identity, disk uint64) bool {
+func (s *state) recognizes(id wire.Identity, disk uint64) bool {
 	if id.Cluster != 0 || !id.Formed || s.Cluster == 0 {
 		return true
 	}
@@ -52,17 +53,17 @@ func (s *state) recognizes(id Identity, disk uint64) bool {
 
 // checkCluster refuses a start that has what is another cluster's. It comes before
 // the start's word can begin a rebuild, and again when the start is registered.
-func (s *state) checkCluster(reg *Registration) error {
-	id := reg.identity()
+func (s *state) checkCluster(reg *wire.Registration) error {
+	id := reg.Identity()
 	switch {
 	case s.Cluster.Differs(reg.Cluster), s.Cluster.Differs(reg.SealCluster):
 		return fmt.Errorf("%w: control has the identity %v", rpc.ErrOtherCluster, s.Cluster)
 	case !reg.Build.WorksAt(s.version()):
-		return fmt.Errorf("%w: %w", ErrRefused, s.outgrown(id.Node))
+		return fmt.Errorf("%w: %w", wire.ErrRefused, s.outgrown(id.Node))
 	case s.Rebuilding:
 	case !s.recognizes(id, reg.NewDisk):
 		return fmt.Errorf("%w: the data directory was written by an earlier release, and is not the disk that this cluster last saw as node %s",
-			ErrRefused, id.Node)
+			wire.ErrRefused, id.Node)
 	case s.Cluster == 0 && !reg.Formed && (reg.Cluster != 0 || reg.UnlabelledParts):
 		// Either control will be rebuilt, or this is a new cluster that has been given an old one's bucket.
 		return fmt.Errorf("control has no cluster, but the bucket of %s is that of one: "+
@@ -85,8 +86,8 @@ func newInbox() *inbox {
 }
 
 // file notes a testimony, and changes ts to have those that count. It reports whether this one does.
-func (b *inbox) file(ts testimonies, t *Testimony, now time.Duration) bool {
-	if old := ts[t.Node]; old != nil && old.Disk != t.Disk && old.weight() > t.weight() && now-b.heard[t.Node] < testimonyLifetime {
+func (b *inbox) file(ts testimonies, t *wire.Testimony, now time.Duration) bool {
+	if old := ts[t.Node]; old != nil && old.Disk != t.Disk && old.Weight() > t.Weight() && now-b.heard[t.Node] < testimonyLifetime {
 		return false // a rival does not speak for a node whose holder is heard
 	}
 	if b.byCluster[t.Cluster] == nil {
@@ -112,29 +113,26 @@ func (b *inbox) follow(ts testimonies, cluster quorum.ClusterID) {
 }
 
 // leaderIsGone reports whether t is of another cluster than the leading one, and that has a single disk which no longer calls.
-func (b *inbox) leaderIsGone(t *Testimony, now time.Duration) bool {
+func (b *inbox) leaderIsGone(t *wire.Testimony, now time.Duration) bool {
 	leaders := b.byCluster[b.leading].witnesses()
 	return t.Cluster != b.leading && len(leaders) == 1 && leaders[0].Start == 0 && now-b.heard[leaders[0].Node] >= testimonyLifetime
 }
 
 // loneDisk returns the testimony of a disk that waits to register, if nothing else says which cluster this is. It may
 // be another cluster's, which looks just like the true one. So the empty nodes take its identity only from an operator.
-func (ts testimonies) loneDisk(v verdict) *Testimony {
-	labelled := slices.DeleteFunc(ts.witnesses(), func(t *Testimony) bool { return t.Cluster == 0 && !t.Formed })
+func (ts testimonies) loneDisk(v verdict) *wire.Testimony {
+	labelled := slices.DeleteFunc(ts.witnesses(), func(t *wire.Testimony) bool { return t.Cluster == 0 && !t.Formed })
 	if v.named || len(labelled) != 1 || labelled[0].Start > 0 || labelled[0].Cluster == 0 {
 		return nil
 	}
 	return labelled[0]
 }
 
-// Identify tells an empty control which cluster it is to rebuild. Some node must have shown that identity. It may be repeated.
-var Identify = rpc.NewMethod[quorum.ClusterID, Empty]("control.identify", ErrRefused)
-
-func (t *term) identify(ctx context.Context, id *quorum.ClusterID) (*Empty, error) {
+func (t *term) identify(ctx context.Context, id *quorum.ClusterID) (*wire.Empty, error) {
 	_, err := t.transact(ctx, func(d *draft) error {
 		switch {
 		case d.Cluster.Differs(*id):
-			return fmt.Errorf("%w: control already has the identity %v", ErrRefused, d.Cluster)
+			return fmt.Errorf("%w: control already has the identity %v", wire.ErrRefused, d.Cluster)
 		case d.Cluster != 0:
 		case *id == 0 || t.testimonies == nil || len(t.inbox.byCluster[*id]) == 0:
 			return fmt.Errorf("no disk of cluster %v has called; check the identity, and start that node", *id)
@@ -145,26 +143,13 @@ func (t *term) identify(ctx context.Context, id *quorum.ClusterID) (*Empty, erro
 		}
 		return nil
 	})
-	return &Empty{}, err
+	return &wire.Empty{}, err
 }
-
-// weight ranks a running member above a disk that waits to register, and that above an empty one.
-func (t *Testimony) weight() int {
-	switch {
-	case t.runsAsMember():
-		return 2
-	case t.Formed:
-		return 1
-	}
-	return 0
-}
-
-func (t *Testimony) runsAsMember() bool { return t.Formed && t.Start > 0 }
 
 // cluster returns the identity that the witnesses have, or a new one if they are all from before identities.
 func (ts testimonies) cluster(random uint64) quorum.ClusterID {
 	witnesses := ts.witnesses()
-	if i := slices.IndexFunc(witnesses, func(t *Testimony) bool { return t.Cluster != 0 }); i >= 0 {
+	if i := slices.IndexFunc(witnesses, func(t *wire.Testimony) bool { return t.Cluster != 0 }); i >= 0 {
 		return witnesses[i].Cluster
 	}
 	return drawCluster(random)

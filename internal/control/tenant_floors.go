@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
@@ -15,12 +16,7 @@ import (
 // A tenant's rows go in the same steps as the cluster's days. They are hidden; after PurgeAfter of
 // confirmed time the floor rises past them; and once enough nodes have stored that, they are purged.
 
-var (
-	// ErrRulesWanted has a witness repeat its testimony, this time with the tenants' rules in it.
-	ErrRulesWanted = errors.New("control lacks the witness's rules for tenants")
-
-	errNoTime = errors.New("control does not know the cluster's time yet")
-)
+var errNoTime = errors.New("control does not know the cluster's time yet")
 
 // waited returns the count of confirmed time by which hidden rows wait. The caller holds t.mu.
 func (t *term) waited(d *draft) time.Duration { return d.Waited + t.confirmedFor }
@@ -51,11 +47,11 @@ func (d *draft) repeatPurge(r *tenant.Rule, floor, annexFloor int64) error {
 	case d.latest == undated:
 		return errNoTime
 	case floor <= 0 || floor > d.lastRowTime()+2*calendar.Tolerance.Milliseconds() || annexFloor > extent.LastingTime(floor+time.Hour.Milliseconds()):
-		return fmt.Errorf("%w: no deletion can have purged up to that time yet", ErrRefused)
+		return fmt.Errorf("%w: no deletion can have purged up to that time yet", wire.ErrRefused)
 	case r.Unconfirmed != nil:
-		return fmt.Errorf("%w: the rule of tenant %q is unconfirmed; see `stemma tenants confirm --dry-run`", ErrRefused, r.Name)
+		return fmt.Errorf("%w: the rule of tenant %q is unconfirmed; see `stemma tenants confirm --dry-run`", wire.ErrRefused, r.Name)
 	case r.Floor > floor:
-		return fmt.Errorf("%w: the rows of tenant %q are already purged up to a later time", ErrRefused, r.Name)
+		return fmt.Errorf("%w: the rows of tenant %q are already purged up to a later time", wire.ErrRefused, r.Name)
 	}
 	r.GiveUp(floor)
 	r.AnnexFloor = max(r.AnnexFloor, annexFloor)
@@ -126,17 +122,17 @@ func (t *term) tenantsDue(s *state) bool {
 
 // completeRules gives a testimony its table of rules, from another witness of its tenure if it can.
 // Every node has the table, and it may be large, so a node sends it only when asked.
-func (ts testimonies) completeRules(t *Testimony) error {
+func (ts testimonies) completeRules(t *wire.Testimony) error {
 	if t.TenantsVersion == 0 || t.Tenants != nil {
 		return nil
 	}
 	for _, w := range ts.witnesses() {
-		if w.Cluster == t.Cluster && w.Tenure.ID == t.Tenure.ID && w.tenants().Stamp() == t.tenants().Stamp() {
+		if w.Cluster == t.Cluster && w.Tenure.ID == t.Tenure.ID && w.TenantsStamp().Stamp() == t.TenantsStamp().Stamp() {
 			t.Tenants = w.Tenants
 			return nil
 		}
 	}
-	return ErrRulesWanted
+	return wire.ErrRulesWanted
 }
 
 // recoverTenants gives a rebuilt control the newest table of rules, whole: it has every change that an operator was

@@ -3,18 +3,15 @@ package control
 import (
 	"context"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
-	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
-
-// PresentTenants returns the tenants' rules that are newer than a version, if any. They include every change made before the call.
-var PresentTenants = rpc.NewMethod[quorum.Epoch, *tenant.News]("control.tenants.present")
 
 func (t *term) presentTenants(ctx context.Context, since *quorum.Epoch) (**tenant.News, error) {
 	s, err := t.amend(ctx, func(d *draft) error {
 		if len(d.table) == 0 || *since > d.Epoch {
-			return ErrBehind // it may have lost its data, and not have noticed yet
+			return wire.ErrBehind // it may have lost its data, and not have noticed yet
 		}
 		d.Serial += 2 // a deposed controller cannot commit this
 		return nil

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
@@ -13,7 +14,7 @@ func TestAProvisionalRecordYieldsOnlyToABranchThatBeganAfterTheTakeover(t *testi
 	record := func(epoch quorum.Epoch, era uint64) *quorum.Record {
 		return &quorum.Record{Keys: extent.All, Epoch: epoch, Era: era}
 	}
-	other, marked := record(10, 1), record(20, provisional)
+	other, marked := record(10, 1), record(20, wire.ProvisionalEra)
 	for name, c := range map[string]struct {
 		own       quorum.Table
 		inherited quorum.Epoch
@@ -24,7 +25,7 @@ func TestAProvisionalRecordYieldsOnlyToABranchThatBeganAfterTheTakeover(t *testi
 		"the other record led to it":        {quorum.Table{marked}, 15, marked},
 		"the old machines gave out another": {quorum.Table{marked}, 5, other},
 	} {
-		s := &state{table: c.own, head: head{Inherited: c.inherited, Tenure: Tenure{ID: 2, Era: 2}}}
+		s := &state{table: c.own, head: head{Inherited: c.inherited, Tenure: wire.Tenure{ID: 2, Era: 2}}}
 		ts := testimonies{"n0": {Records: []*quorum.Record{marked}}, "n1": {Records: []*quorum.Record{other}}}
 		require.Equal(t, quorum.Table{c.want}, ts.latestRecords(s), name)
 	}
@@ -33,18 +34,18 @@ func TestAProvisionalRecordYieldsOnlyToABranchThatBeganAfterTheTakeover(t *testi
 // A tenure that has outranked another lists the ended ones in no true order.
 func TestOnlyATenuresOwnPastShowsARecordToBeOfADeadBranch(t *testing.T) {
 	low, high := &quorum.Record{Keys: extent.All, Epoch: 10, Era: 1}, &quorum.Record{Keys: extent.All, Epoch: 20, Era: 2}
-	for want, past := range map[*quorum.Record][]PastEra{
+	for want, past := range map[*quorum.Record][]wire.PastEra{
 		high: {{Era: 2, Until: 25}, {Era: 1, Until: 15}},
 		low:  {{Era: 1, Until: 15}, {Era: 2, Until: 5}},
 	} {
-		s := &state{head: head{Tenure: Tenure{ID: 3, Era: 3, Ended: []uint64{4, 1, 2}, Past: past}}}
+		s := &state{head: head{Tenure: wire.Tenure{ID: 3, Era: 3, Ended: []uint64{4, 1, 2}, Past: past}}}
 		ts := testimonies{"n0": {Records: []*quorum.Record{low}}, "n1": {Records: []*quorum.Record{high}}}
 		require.Equal(t, quorum.Table{want}, ts.latestRecords(s))
 	}
 }
 
 func TestARebuildPassesOverNoAncestorOfARecord(t *testing.T) {
-	tenure := Tenure{ID: 3, Era: 3, Past: []PastEra{{Era: 2, Until: 20}, {Era: 1, Until: 10}}}
+	tenure := wire.Tenure{ID: 3, Era: 3, Past: []wire.PastEra{{Era: 2, Until: 20}, {Era: 1, Until: 10}}}
 	for name, c := range map[string]struct {
 		epoch, chosen quorum.Epoch
 		era           uint64
@@ -53,11 +54,11 @@ func TestARebuildPassesOverNoAncestorOfARecord(t *testing.T) {
 		"it was inherited":                {15, 30, 2, false},
 		"it is older than the known past": {5, 30, 9, false},
 		"it is of the same era":           {25, 30, 3, false},
-		"it is provisional":               {25, 30, provisional, false},
+		"it is provisional":               {25, 30, wire.ProvisionalEra, false},
 		"a rebuild came after it":         {25, 25 + quorum.RebuildGap, 2, false},
 		"its era ran on":                  {25, 30, 2, true},
 		"its era is a sibling":            {25, 30, 9, true},
-		"its epoch is higher":             {35, 30, provisional, true},
+		"its epoch is higher":             {35, 30, wire.ProvisionalEra, true},
 	} {
 		chosen := &quorum.Record{Keys: extent.All, Epoch: c.chosen, Era: 3}
 		s := &state{table: quorum.Table{chosen}, head: head{Tenure: tenure}}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -20,10 +21,6 @@ func (s *state) lacks(ref quorum.Ref) bool {
 func (s *state) outdatedBy(seal *quorum.Seal) bool {
 	return seal.Rules > s.TenantsVersion || slices.ContainsFunc(seal.Shards, s.lacks)
 }
-
-// provisional is the era of a record that starts have changed before it was confirmed. No node follows that era, so
-// the members take it only from control, which first looks at what another tenure has told them meanwhile (rule 16).
-const provisional = 0
 
 // confirms reports whether the nodes have ruled out that a record of s is an old one,
 // and that another tenure will move its seats. The caller holds t.mu.
@@ -77,7 +74,7 @@ func (t *term) vouchedFor(s *state, r *quorum.Record) bool {
 }
 
 // binds reports whether a heartbeat is from a node that will take no more records from control's former machines (rule 16).
-func (s *state) binds(hb *Heartbeat) bool { return hb.EraStored == s.Tenure.Era }
+func (s *state) binds(hb *wire.Heartbeat) bool { return hb.EraStored == s.Tenure.Era }
 
 // compare notes that a node remembers nothing that s lacks, and whether it is bound to this era. The caller holds t.mu.
 func (t *term) compare(s *state, id quorum.NodeID, bound bool) {
@@ -132,7 +129,7 @@ func (d *draft) checkCompared(records ...*quorum.Record) error {
 func (d *draft) editForStart(old *quorum.Record, change func(*quorum.Record)) {
 	confirmed := d.confirmed(old)
 	if d.edit(old, change); !confirmed {
-		d.table.At(old.Keys.First).Era = provisional
+		d.table.At(old.Keys.First).Era = wire.ProvisionalEra
 	}
 }
 
@@ -156,5 +153,5 @@ func (d *draft) checkRules() error {
 
 func errUnheard(ids []quorum.NodeID) error {
 	return fmt.Errorf("control has not heard from %s since it started, and cannot rule out that its own disks are old copies; "+
-		"start them, or `stemma forget` those that are gone for good", nameNodes(ids))
+		"start them, or `stemma forget` those that are gone for good", wire.NameNodes(ids))
 }

@@ -3,13 +3,10 @@ package control
 import (
 	"fmt"
 	"slices"
-	"strings"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
-
-// maxNamed is how many nodes a message names.
-const maxNamed = 10
 
 // obstacle says, for an operator, what a rebuild is waiting for.
 func (ts testimonies) obstacle(v verdict) string {
@@ -24,7 +21,7 @@ func (ts testimonies) obstacle(v verdict) string {
 	case v.whole():
 		return awaiting(ts.needed(v, absent), absent)
 	case len(absent) > 0:
-		return fmt.Sprintf("none of the nodes heard so far remembers some of the shards; start %s on the disks that they had", nameNodes(absent))
+		return fmt.Sprintf("none of the nodes heard so far remembers some of the shards; start %s on the disks that they had", wire.NameNodes(absent))
 	}
 	return "no node remembers some of the shards; start their members, with empty disks under the same ids if all three have lost theirs"
 }
@@ -40,20 +37,9 @@ func (ts testimonies) needed(v verdict, absent []quorum.NodeID) []quorum.NodeID 
 func awaiting(needed, absent []quorum.NodeID) string {
 	switch {
 	case len(needed) > 0:
-		return fmt.Sprintf("some shards have fewer than two members that remember them; start %s, or `stemma forget` those that are gone for good", nameNodes(needed))
+		return fmt.Sprintf("some shards have fewer than two members that remember them; start %s, or `stemma forget` those that are gone for good", wire.NameNodes(needed))
 	case len(absent) > 0:
-		return fmt.Sprintf("it has yet to hear %s; start them, or `stemma forget` those that are gone for good", nameNodes(absent))
+		return fmt.Sprintf("it has yet to hear %s; start them, or `stemma forget` those that are gone for good", wire.NameNodes(absent))
 	}
 	return "it has heard every node, and is about to finish"
-}
-
-func nameNodes(ids []quorum.NodeID) string {
-	var names []string
-	for _, id := range ids[:min(len(ids), maxNamed)] {
-		names = append(names, string(id))
-	}
-	if more := len(ids) - len(names); more > 0 {
-		names = append(names, fmt.Sprintf("and %d more", more))
-	}
-	return strings.Join(names, ", ")
 }

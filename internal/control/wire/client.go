@@ -1,4 +1,4 @@
-package control
+package wire
 
 import (
 	"context"
@@ -12,8 +12,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// askTimeout is how long each control process has to answer a Client.
-const askTimeout = 2 * time.Second
+// AskTimeout is how long each control process has to answer a Client.
+const AskTimeout = 2 * time.Second
 
 // MoreTelling returns whichever failure of one call to two processes is likelier the active controller's word, or else the later.
 func MoreTelling(earlier, later error) error {
@@ -24,7 +24,7 @@ func MoreTelling(earlier, later error) error {
 			return 0
 		case remote.Unwrap() != nil: // callers act on those
 			return 3
-		case isInactive(err):
+		case IsInactive(err):
 			return 1
 		}
 		return 2
@@ -35,8 +35,8 @@ func MoreTelling(earlier, later error) error {
 	return later
 }
 
-// isInactive reports whether a call has failed because the process that it reached is not the active controller.
-func isInactive(err error) bool {
+// IsInactive reports whether a call has failed because the process that it reached is not the active controller.
+func IsInactive(err error) bool {
 	return err != nil && (strings.Contains(err.Error(), ErrNoLeader.Error()) || strings.Contains(err.Error(), ErrReplaced.Error()))
 }
 
@@ -74,7 +74,7 @@ func (c Client) Identify(ctx context.Context, id quorum.ClusterID) error {
 // ask tries each process in turn, until one has the active controller's answer.
 func ask[Req, Reply any](ctx context.Context, c Client, m rpc.Method[Req, Reply], req *Req) (_ *Reply, failures error) {
 	for _, addr := range c.Addrs {
-		asking, cancel := c.Runtime.WithTimeout(ctx, askTimeout)
+		asking, cancel := c.Runtime.WithTimeout(ctx, AskTimeout)
 		reply, err := m.Call(asking, c.Endpoint, addr, req)
 		cancel()
 		if err == nil || errors.Is(err, ErrTooFewNodes) || errors.Is(err, ErrBehind) || errors.Is(err, ErrRefused) {
@@ -84,3 +84,9 @@ func ask[Req, Reply any](ctx context.Context, c Client, m rpc.Method[Req, Reply]
 	}
 	return nil, failures
 }
+
+// Name is what every control process calls its rpc.Endpoint.
+const Name = rpc.Control
+
+// ErrNoLeader says that no control process is active, as far as this one knows.
+var ErrNoLeader = errors.New("control has no leader at the moment")

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
@@ -19,11 +20,11 @@ func rulesAt(version quorum.Epoch, acme tenant.Rule) tenant.Rules {
 
 // rebuiltRule returns acme's rule after a rebuild from one witness, by a tenure that began at epoch 10.
 func rebuiltRule(own, witness tenant.Rules, running bool) tenant.Rule {
-	s, w := &state{tenants: own, head: head{Inherited: 10}}, &Testimony{Tenants: &witness}
+	s, w := &state{tenants: own, head: head{Inherited: 10}}, &wire.Testimony{Tenants: &witness}
 	if running {
 		w.Start = 1
 	}
-	r := *s.newestRulesV6([]*Testimony{w}).Of("acme")
+	r := *s.newestRulesV6([]*wire.Testimony{w}).Of("acme")
 	r.Name, r.Version = "", 0
 	return r
 }

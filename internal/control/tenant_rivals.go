@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
@@ -12,34 +13,25 @@ import (
 // Control machines that were replaced or put back can go on changing the tenants' rules. A node whose table
 // control's does not cover therefore has control rebuilt, and the rebuild joins all tables (rule 17).
 
-// SetTenants has the Identity name a table of rules.
-func (id *Identity) SetTenants(rules tenant.Rules) {
-	id.TenantsVersion, id.TenantsHistory = rules.Version, rules.History
-}
-
-func (id *Identity) tenants() tenant.Rules {
-	return tenant.Rules{Version: id.TenantsVersion, History: id.TenantsHistory}
-}
-
 // lacksRules reports whether a node's table has anything that the state's lacks.
-func (s *state) lacksRules(id Identity) bool {
-	return s.hidesRules(id) || id.TenantsVersion > s.TenantsVersion || !s.tenants.Covers(id.tenants())
+func (s *state) lacksRules(id wire.Identity) bool {
+	return s.hidesRules(id) || id.TenantsVersion > s.TenantsVersion || !s.tenants.Covers(id.TenantsStamp())
 }
 
 // rulesFor returns the rules that a node lacks.
-func (s *state) rulesFor(id Identity) *tenant.News {
+func (s *state) rulesFor(id wire.Identity) *tenant.News {
 	switch {
 	case s.awaitsRules(id.Node):
 		return nil
 	case !s.tenants.Stamped() && id.Tenure.ID != s.tenureFor().ID:
 		return s.tenants.After(0) // another tenure may have given its version to other rules
 	}
-	return s.tenants.For(id.tenants())
+	return s.tenants.For(id.TenantsStamp())
 }
 
 // storesRules returns a test of whether a heartbeat is from a node that has stored the state's rules up to a version.
-func (s *state) storesRules(version quorum.Epoch) func(*Heartbeat) bool {
-	return func(hb *Heartbeat) bool {
+func (s *state) storesRules(version quorum.Epoch) func(*wire.Heartbeat) bool {
+	return func(hb *wire.Heartbeat) bool {
 		return hb.TenantsStored >= version && hb.TenantsStoredBy == s.TenantsHistory.Writer
 	}
 }
@@ -143,5 +135,5 @@ func (t *term) checkNoRivalPurges(d *draft, r *tenant.Rule) error {
 		return nil
 	}
 	return fmt.Errorf("other control machines had begun to purge tenant %q, and may have reached %s; "+
-		"start those, or `stemma forget` the ones that are gone for good", r.Name, nameNodes(unheard))
+		"start those, or `stemma forget` the ones that are gone for good", r.Name, wire.NameNodes(unheard))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
@@ -73,7 +74,7 @@ func TestAnEmptyDiskIsNotCountedByAnOldControl(t *testing.T) {
 		n.wipe()
 		n.mirror = nil
 		reg := n.registration()
-		_, err := try(w, control.Register, reg)
+		_, err := try(w, wire.Register, reg)
 		require.ErrorContains(t, err, "has not heard from")
 
 		w.run(w.nodes[1:]...)
@@ -87,9 +88,9 @@ func TestWhatWasLoadedChangesOnlyOnceItIsConfirmed(t *testing.T) {
 		before := w.first()
 		w.startControl("c0", w.kv)
 		w.run(w.nodes[0])
-		w.nodes[0].propose(control.Unsure, before)
-		call(w, control.Forget, control.ForgetRequest{Node: "n2"})
-		_, err := try(w, control.ChangeTenants, control.TenantChange{Action: control.DeleteTenant, Names: []string{"acme"}})
+		w.nodes[0].propose(wire.Unsure, before)
+		call(w, wire.Forget, wire.ForgetRequest{Node: "n2"})
+		_, err := try(w, wire.ChangeTenants, wire.TenantChange{Action: wire.DeleteTenant, Names: []string{"acme"}})
 		require.ErrorContains(t, err, "has not heard from n1 since")
 		w.sleep(time.Minute)
 		require.Equal(t, before, w.first())
@@ -97,7 +98,7 @@ func TestWhatWasLoadedChangesOnlyOnceItIsConfirmed(t *testing.T) {
 		w.run(w.nodes[1])
 		w.sleep(15 * time.Second)
 		require.True(t, w.first().Member("n2").Forgotten)
-		call(w, control.ChangeTenants, control.TenantChange{Action: control.DeleteTenant, Names: []string{"acme"}})
+		call(w, wire.ChangeTenants, wire.TenantChange{Action: wire.DeleteTenant, Names: []string{"acme"}})
 	})
 }
 
@@ -114,12 +115,12 @@ func TestTwoProvenMembersConfirmARecord(t *testing.T) {
 
 func TestACloneWithTheSameAddressIsRefusedWhileTheNodeRuns(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
-		n, occupant := w.nodes[0], control.Occupant{Disk: w.nodes[0].disk, Active: true}
+		n, occupant := w.nodes[0], wire.Occupant{Disk: w.nodes[0].disk, Active: true}
 		endpoint := rpc.NewEndpoint(w.p, w.net.Transport(w.p, "n0"), "cluster", n.id)
-		control.Hello.Handle(endpoint, func(context.Context, *control.Empty) (*control.Occupant, error) { return &occupant, nil })
+		wire.Hello.Handle(endpoint, func(context.Context, *wire.Empty) (*wire.Occupant, error) { return &occupant, nil })
 		w.net.Listen(w.p, "n0", endpoint)
-		_, err := try(w, control.Register, n.registration())
-		require.ErrorIs(t, err, control.ErrRefused)
+		_, err := try(w, wire.Register, n.registration())
+		require.ErrorIs(t, err, wire.ErrRefused)
 
 		occupant.Active = false // the start itself answers
 		n.start()
@@ -144,16 +145,16 @@ func TestABlankCopyOfAForgottenDiskIsNotTakenForANewOne(t *testing.T) {
 		n := w.nodes[0]
 		w.run(w.nodes[1:]...)
 		w.sleep(time.Minute)
-		call(w, control.Forget, control.ForgetRequest{Node: n.id})
+		call(w, wire.Forget, wire.ForgetRequest{Node: n.id})
 		n.table, n.seen, n.mirror = nil, 0, nil
 		reg := n.registration()
 		reg.Blank, reg.Insists = true, true
-		_, err := try(w, control.Register, reg)
-		require.ErrorIs(t, err, control.ErrRefused)
+		_, err := try(w, wire.Register, reg)
+		require.ErrorIs(t, err, wire.ErrRefused)
 
 		reg.Disk, reg.NewDisk, reg.Blank = n.disk+1, n.disk+1, false
-		_, err = try(w, control.Register, reg)
-		require.ErrorIs(t, err, control.ErrRefused)
+		_, err = try(w, wire.Register, reg)
+		require.ErrorIs(t, err, wire.ErrRefused)
 
 		reg.Blank = true
 		require.True(t, n.startAs(reg).Lapsed)

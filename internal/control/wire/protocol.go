@@ -1,4 +1,4 @@
-package control
+package wire
 
 import (
 	"errors"
@@ -138,7 +138,7 @@ type Registration struct {
 	Kept calendar.Kept
 }
 
-func (r *Registration) identity() Identity {
+func (r *Registration) Identity() Identity {
 	return Identity{
 		Node: r.Node.ID, Seen: r.Seen, Formed: r.Formed, Addr: r.Node.Addr, Cluster: r.Cluster, Build: r.Build, ClusterVersion: r.ClusterVersion,
 		TenantsVersion: r.TenantsVersion, Tenure: r.Tenure, EraFrom: r.EraFrom, Ordered: r.Ordered, OrderedBy: r.OrderedBy, Kept: r.Kept,

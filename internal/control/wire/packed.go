@@ -1,4 +1,4 @@
-package control
+package wire
 
 import (
 	"encoding/binary"
@@ -66,7 +66,7 @@ func (p *packed[T]) putNode(id quorum.NodeID) {
 // unpack decodes a list. plain makes a record from its epoch and keys, and reads the rest from c.
 func unpack[T any](data []byte, plain func(ref quorum.Ref, c *fields.Cursor, node func() quorum.NodeID) *T) (list []*T, err error) {
 	var p packed[T]
-	if err := decoding.Unmarshal(data, &p); err != nil {
+	if err := Decoding.Unmarshal(data, &p); err != nil {
 		return nil, err
 	}
 	c := &fields.Cursor{Rest: p.Numbers}
@@ -159,3 +159,6 @@ func (shelves *Shelves) UnmarshalCBOR(data []byte) (err error) {
 	})
 	return err
 }
+
+// An operator's reason for a loss may be any bytes.
+var Decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()

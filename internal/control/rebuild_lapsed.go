@@ -3,11 +3,12 @@ package control
 import (
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
 // mayLackRows reports whether a start should count the copies of all rows before it is ready.
-func (s *state) mayLackRows(old *nodeEntry, reg *Registration) bool {
+func (s *state) mayLackRows(old *nodeEntry, reg *wire.Registration) bool {
 	if s.restartedWithSite(old, reg) {
 		return false
 	}
@@ -21,7 +22,7 @@ func (n *nodeEntry) owesRefill() bool { return n.rebuilt() && n.Lapsed }
 
 // restartedWithSite reports whether a start is of a site that has restarted with an empty control, so that no disk has
 // a count. If all of them waited for all rows, a node that stays away would leave none ready.
-func (s *state) restartedWithSite(old *nodeEntry, reg *Registration) bool {
+func (s *state) restartedWithSite(old *nodeEntry, reg *wire.Registration) bool {
 	return old.uncounted() && old.Disk != 0 && old.forgetting(reg) == "" && !old.wasAhead(reg.Seen) && !s.mostRanThroughRebuild()
 }
 

@@ -1,0 +1,183 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/corvane-telemetry/stemma/internal/control/calendar"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+)
+
+// An operator's changes to tenants' rules. What time does to them is in tenant_floors.go.
+
+// maxTenantRules bounds the table, which every node holds and stores whole.
+const maxTenantRules = 100_000
+
+func (t *term) changeTenants(ctx context.Context, c *wire.TenantChange) (*wire.TenantsChanged, error) {
+	var rules []*tenant.Rule
+	s, err := t.amend(ctx, func(d *draft) error {
+		if len(d.table) == 0 {
+			return wire.ErrBehind // it may have lost its data, and not have noticed yet
+		}
+		unheard := d.checkRules()
+		if unheard != nil && c.Action != wire.UndoDeletion {
+			return unheard
+		}
+		for _, name := range c.Names {
+			rule := d.tenants.Of(name).Clone()
+			if !c.DryRun && max(rule.Version, d.TenantsBase) > c.Basis {
+				if !c.HoldsIn(rule) {
+					return wire.ErrRuleChanged
+				}
+			} else if err := t.act(d, c, rule); err != nil {
+				return err
+			}
+			if answerClaim(c.Action, rule) {
+				if err := t.checkNoRivalPurges(d, rule); err != nil {
+					return err
+				}
+			}
+			if d.stampsRules() {
+				rule.By = tenant.Unstamped
+			}
+			rules = append(rules, rule)
+		}
+		if added := len(slices.DeleteFunc(slices.Clone(rules), isStored)); len(d.tenants.List)+added > maxTenantRules {
+			return fmt.Errorf("%w: at most %d tenants can have a retention of their own, or have been deleted", wire.ErrRefused, maxTenantRules)
+		}
+		if c.DryRun {
+			return nil
+		}
+		if unheard == nil {
+			d.UndoneAfter = nil
+		} else if !d.stampsRules() {
+			d.noteEarlyUndo()
+		}
+		if d.putRules(rules); unheard != nil {
+			d.makeFirm() // the nodes that have stored it may be on old disks
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &wire.TenantsChanged{Rules: rules, Version: s.tenants.Version, Generation: s.Generation, Grace: t.PurgeAfter}, nil
+}
+
+func isStored(r *tenant.Rule) bool { return r.Version != 0 }
+
+// act changes a copy of a rule. The caller holds t.mu.
+func (t *term) act(d *draft, c *wire.TenantChange, r *tenant.Rule) error {
+	switch c.Action {
+	case wire.DeleteTenant, wire.DeleteTenantNow:
+		if r.Deletion == nil {
+			at := t.clock.Now(t.Runtime.Uptime())
+			r.Deletion = &tenant.Deletion{Stage: tenant.InGrace, Reason: c.Reason, At: at, Since: t.waited(d)}
+		}
+		if c.Action == wire.DeleteTenantNow {
+			return d.endGrace(r, tenant.Hurried)
+		}
+	case wire.UndoDeletion:
+		if r.DeletedForGood() {
+			return fmt.Errorf("%w: the rows of tenant %q are purged; `stemma tenants reopen` lets the name take new ones", wire.ErrRefused, r.Name)
+		}
+		if r.Deletion != nil && d.stampsRules() { // version 6 keeps no metadata or exemplars
+			r.Undone = r.Version
+		}
+		r.Deletion = nil
+	case wire.ReopenTenant:
+		if r.Unconfirmed != nil && r.Unconfirmed.Deletion != nil {
+			return fmt.Errorf("%w: the deletion of tenant %q is unconfirmed; undo it, or run `stemma tenants confirm`", wire.ErrRefused, r.Name)
+		}
+		if r.Deletion != nil && !r.DeletedForGood() {
+			return fmt.Errorf("%w: tenant %q still has its rows; undo the deletion, or finish it with --now", wire.ErrRefused, r.Name)
+		}
+		if r.Deletion != nil {
+			r.Reopen()
+		}
+	case wire.RepeatPurge:
+		return d.repeatPurge(r, c.Floor, c.AnnexFloor)
+	case wire.SetTenantRetention:
+		if c.Retention != 0 && (c.Retention < calendar.MinRetention || c.Retention > d.Retention) {
+			return fmt.Errorf("%w: a tenant's retention must be from a day to the cluster's --retention of %v, not %v",
+				wire.ErrRefused, model.Duration(d.Retention), model.Duration(c.Retention))
+		}
+		r.Retention = c.Retention
+		r.MoveHorizon(r.HorizonAt(t.expiryTime(d)), t.waited(d))
+	case wire.ConfirmRule:
+		r.Confirm(t.waited(d))
+	default:
+		return fmt.Errorf("%w: unknown action %d", wire.ErrRefused, c.Action)
+	}
+	return nil
+}
+
+// answerClaim takes from an unconfirmed rule the part of its claim that an action has decided.
+// It reports whether that spares rows which a rival had given up.
+func answerClaim(action wire.TenantAction, r *tenant.Rule) (spares bool) {
+	if r.Unconfirmed == nil {
+		return false
+	}
+	claimed, left := *r.Unconfirmed, *r.Unconfirmed
+	switch action {
+	case wire.UndoDeletion:
+		left.Deletion = nil
+	case wire.SetTenantRetention:
+		left.Retention, left.Horizon = 0, 0
+	case wire.DeleteTenant, wire.DeleteTenantNow, wire.ReopenTenant, wire.ConfirmRule, wire.RepeatPurge: // the rule only hides more
+	}
+	if left.Deletion == nil && (claimed.Deletion != nil || action == wire.SetTenantRetention) && left.Floor > r.Floor {
+		left.Floor, spares = 0, true
+	}
+	r.Unconfirmed = nil
+	r.Claim(left)
+	return spares
+}
+
+// putRules gives rules, which the draft then owns, a new version. Every node is told.
+func (d *draft) putRules(rules []*tenant.Rule) {
+	d.TenantsVersion = d.nextEpoch()
+	if d.stampsRules() {
+		d.tenants = d.tenants.StampedBy(d.Tenure.ID, d.TenantsVersion)
+		d.TenantsHistory = d.tenants.History
+		for _, r := range rules {
+			if r.By = r.Commanded(); r.By == tenant.Unstamped {
+				r.By = d.tenants.Stamp()
+			}
+		}
+	}
+	for _, r := range rules {
+		r.Version, d.writes[tenantPrefix+r.Name] = d.TenantsVersion, r
+	}
+	d.tenants = d.tenants.With(d.TenantsVersion, rules)
+	for _, id := range d.ids {
+		d.told[id] = true
+	}
+}
+
+func (t *term) tenantSpread(_ context.Context, c *wire.TenantsChanged) (*wire.TenantSpread, error) {
+	s := t.state.Load()
+	if s.Rebuilding || s.Generation != c.Generation {
+		return &wire.TenantSpread{Lost: true}, nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	stored := s.storesRules(c.Version)
+	unheard := func(r *tenant.Rule) bool {
+		shards := s.table.Overlapping(rows.TenantRange(r.Name))
+		return t.shardsWithTwo(shards, stored) < len(shards)
+	}
+	return &wire.TenantSpread{
+		Safe: t.survivesRebuild(s, stored) && !slices.ContainsFunc(c.Rules, unheard),
+		Everywhere: !slices.ContainsFunc(s.ids, func(id quorum.NodeID) bool {
+			p := t.presence(id)
+			return p.live(t.Runtime.Uptime()) && p.beat != nil && !stored(p.beat)
+		}),
+	}, nil
+}

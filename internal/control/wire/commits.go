@@ -1,0 +1,27 @@
+package wire
+
+import (
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+)
+
+// Count tells control a node's commit count, sooner than its next heartbeat would.
+var Count = rpc.NewMethod[CommitCount, Counted]("control.count")
+
+// CommitCount is how many commits a start's disk has made.
+type CommitCount struct {
+	Identity
+	Commits uint64
+}
+
+// Counted says what has become of a count. Release 0.7.0 sets neither field.
+type Counted struct {
+	// Unstored says that it is not durable yet, and Stuck that it may not be soon.
+	Unstored, Stuck bool `cbor:",omitempty"`
+}
+
+// LodgedCount is a count that a start left with its partners, because it could not reach control.
+type LodgedCount struct {
+	Node                             quorum.NodeID
+	Disk, Generation, Start, Commits uint64
+}

@@ -1,0 +1,110 @@
+package wire
+
+import (
+	"errors"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+)
+
+// SetTenants has the Identity name a table of rules.
+func (id *Identity) SetTenants(rules tenant.Rules) {
+	id.TenantsVersion, id.TenantsHistory = rules.Version, rules.History
+}
+
+func (id *Identity) TenantsStamp() tenant.Rules {
+	return tenant.Rules{Version: id.TenantsVersion, History: id.TenantsHistory}
+}
+
+// ErrRulesWanted has a witness repeat its testimony, this time with the tenants' rules in it.
+var ErrRulesWanted = errors.New("control lacks the witness's rules for tenants")
+
+// ErrRuleChanged refuses a change to a rule that is newer than the change's Basis.
+var ErrRuleChanged = errors.New("the tenant's rule has changed meanwhile")
+
+var (
+	// ChangeTenants changes the rules of some tenants, all or none. It may be repeated.
+	ChangeTenants = rpc.NewMethod[TenantChange, TenantsChanged]("control.tenants.change", ErrRefused, ErrRuleChanged)
+	// GetTenantSpread says how far a change has spread among the nodes.
+	GetTenantSpread = rpc.NewMethod[TenantsChanged, TenantSpread]("control.tenants.spread")
+)
+
+// TenantAction is something that an operator does to a tenant.
+type TenantAction uint8
+
+// The actions.
+const (
+	// DeleteTenant hides its rows and refuses its writes. The rows are purged after the grace.
+	DeleteTenant TenantAction = iota + 1
+	// DeleteTenantNow is DeleteTenant without the grace.
+	DeleteTenantNow
+	// UndoDeletion ends a deletion during its grace.
+	UndoDeletion
+	// ReopenTenant lets the name of a tenant that is deleted for good take new rows.
+	ReopenTenant
+	// SetTenantRetention gives it a retention of its own, or with 0 the cluster's.
+	SetTenantRetention
+	// ConfirmRule has an unconfirmed rule hide all that it may.
+	ConfirmRule
+	// RepeatPurge is DeleteTenantNow and ReopenTenant, with the floors that those once had. A control of 0.7.0 refuses it.
+	RepeatPurge
+)
+
+// TenantChange is one action on some tenants.
+type TenantChange struct {
+	Action    TenantAction
+	Names     []string
+	Reason    string
+	Retention time.Duration
+	// Floor and AnnexFloor are those of a RepeatPurge.
+	Floor, AnnexFloor int64 `cbor:",omitempty"`
+	// DryRun only says what the rules would be.
+	DryRun bool
+	// Basis is the Version of a dry run, or the Epoch of an Overview. Without it, a request
+	// that was delayed or repeated could overturn what an operator did afterwards.
+	Basis quorum.Epoch
+}
+
+// TenantsChanged has the rules after a change, and names the table that has them.
+type TenantsChanged struct {
+	Rules      []*tenant.Rule
+	Version    quorum.Epoch
+	Generation uint64
+	// Grace is how long rows stay hidden before they are purged.
+	Grace time.Duration
+}
+
+// TenantSpread says how far a change has spread.
+type TenantSpread struct {
+	// Lost says that control has been rebuilt since, and may not have the change.
+	Lost bool
+	// Safe says that every query of the tenants will hear of it, and so would a rebuilt control.
+	Safe bool
+	// Everywhere says that every node which control hears has stored it.
+	Everywhere bool
+}
+
+// HoldsIn reports whether a rule is already as the change would have it, as when a request arrives twice.
+func (c *TenantChange) HoldsIn(r *tenant.Rule) bool {
+	holds := false
+	switch c.Action {
+	case DeleteTenant:
+		holds = r.Deletion != nil
+	case DeleteTenantNow:
+		holds = r.Deletion != nil && r.Deletion.Stage == tenant.Hurried
+	case UndoDeletion, ReopenTenant:
+		holds = r.Deletion == nil
+	case SetTenantRetention:
+		holds = r.Retention == c.Retention
+	case ConfirmRule:
+		holds = true
+	case RepeatPurge:
+		holds = r.Deletion == nil && r.Floor == c.Floor
+	}
+	return holds && r.Unconfirmed == nil
+}
+
+// PresentTenants returns the tenants' rules that are newer than a version, if any. They include every change made before the call.
+var PresentTenants = rpc.NewMethod[quorum.Epoch, *tenant.News]("control.tenants.present")

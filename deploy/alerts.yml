@@ -189,6 +189,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot load a file of its credentials, and would not start again."
           description: Its log names the file. The last good one stays in use until it is mended.
+      - alert: StemmaBug
+        expr: increase(stemma_caught_panics_total[1h]) > 0 or (stemma_caught_panics_total > 0 unless stemma_caught_panics_total offset 1h)
+        labels: { severity: warning }
+        annotations:
+          summary: A request or a rule has failed on {{ $labels.instance }} by a bug in Stemma.
+          description: Look for "has failed by a bug" in its log, and report that line, which has the stack.
       - alert: StemmaControlDown
         expr: |
           group by (cluster) (stemma_node_shards or stemma_control_active)

@@ -199,6 +199,19 @@ tests:
       - eval_time: 6m
         expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: [{ labels: '{alertname="StemmaCredentialsBroken"}', value: 1 }]
+  - name: one caught panic warns for an hour, even if it came before the first scrape
+    interval: 1m
+    input_series:
+      - { series: 'stemma_caught_panics_total{instance="n0"}', values: '0x5 1x80' }
+      - { series: 'stemma_caught_panics_total{instance="n1"}', values: '1x85' }
+      - { series: 'stemma_caught_panics_total{instance="n2"}', values: '0x85' }
+    promql_expr_test:
+      - eval_time: 10m
+        expr: count by (instance) (ALERTS{alertstate="firing", alertname="StemmaBug"})
+        exp_samples: [{ labels: '{instance="n0"}', value: 1 }, { labels: '{instance="n1"}', value: 1 }]
+      - eval_time: 80m
+        expr: ALERTS{alertname="StemmaBug"}
+        exp_samples: []
   - name: of two clusters, the one that leaves service discovery pages
     interval: 1m
     input_series:

@@ -146,21 +146,17 @@ func start(t *testing.T, cfg harness.Config, workload loadgen.Config) *fixture {
 	return f
 }
 
-// inspectLogs fails a test in which a process crashed or raced. For a test that
+// inspectLogs fails a test in which a process panicked or raced. For a test that
 // has failed, it shows the end of each log.
 func inspectLogs(t *testing.T, dir string) {
-	const tailLines, crashBytes = 25, 6000
+	const tailLines = 25
 	for path := range harness.FileSizes(dir) {
 		if filepath.Base(filepath.Dir(path)) != "logs" {
 			continue
 		}
 		text, err := os.ReadFile(path)
 		require.NoError(t, err)
-		for _, sign := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: "} {
-			if _, crash, found := strings.Cut(string(text), sign); found {
-				t.Errorf("%s: %s%.*s", path, sign, crashBytes, crash)
-			}
-		}
+		assert.NoError(t, harness.CheckLog(path))
 		if lines := strings.Split(string(text), "\n"); t.Failed() {
 			t.Logf("%s ends:\n%s", path, strings.Join(lines[max(0, len(lines)-tailLines):], "\n"))
 		}

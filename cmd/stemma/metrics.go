@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // processMetrics returns a registry with what every node and control process exports about itself.
@@ -27,5 +28,8 @@ func processMetrics(credentials *creds.Credentials) *prometheus.Registry {
 		}
 		return 0
 	})
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "stemma_caught_panics_total", Help: "Requests and rules that have failed by a bug, which the process has logged and outlived.",
+	}, func() float64 { return float64(sched.Mistakes()) })
 	return metrics
 }

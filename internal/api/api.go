@@ -67,6 +67,8 @@ type Config struct {
 	Shares *pace.Shares
 	// Cluster returns the cluster's identity.
 	Cluster func() quorum.ClusterID
+	// Tenure returns the ID of the tenure of control that the node follows.
+	Tenure func() uint64
 	// Memos, if set, takes the metadata and exemplars of writes.
 	Memos *memo.Service
 	// NoteWrite, if set, is told how each write ended: the status of its failure or 0, and how many rows it had rejected.
@@ -160,6 +162,9 @@ func (cfg Config) withDefaults() Config {
 	}
 	if cfg.AwaitStart == nil {
 		cfg.AwaitStart = func(context.Context) {}
+	}
+	if cfg.Tenure == nil {
+		cfg.Tenure = func() uint64 { return 0 }
 	}
 	if cfg.Cluster == nil {
 		cfg.Cluster = func() quorum.ClusterID { return 0 }

@@ -9,7 +9,7 @@
   over TLS, with pauses, kills and partitions. It had no race and no such failure.
 - **Verdict:** the cause is unknown, so nothing shows that it is gone. But that query no longer takes the same path: replicas now evaluate a function of several metrics, and the polls have been rewritten.
 - **Test:** `TestQueriesAmidFailingCallsAreRightOrRefused` sends that query 2,000 times, by both paths and on real threads, amid failing and stalling calls, new epochs and clients that leave. A 500 fails it. It has never failed.
-- **If it recurs:** the node logs `a read has failed by a bug`, with the stack.
+- **If it recurs:** the node logs `a request has failed by a bug`, with the stack. That [fails the gate and raises an alert](caught-panics-pass-the-gate.md).
 
 ## One that was found
 

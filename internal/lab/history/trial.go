@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -29,8 +28,6 @@ const (
 	stagger   = 4 * time.Second
 	// calm is the time between a convergence and the next episode.
 	calm = time.Second
-	// crashBytes is how much of a crash's report is recorded.
-	crashBytes = 4000
 )
 
 // Local describes a cluster to start on this machine and hurt.
@@ -355,13 +352,7 @@ func startAll(processes []harness.Process) (err error) {
 
 func (t *trial) inspectLogs() (crashes error) {
 	for _, p := range t.processes() {
-		text, err := os.ReadFile(p.Log)
-		crashes = errors.Join(crashes, err)
-		for _, sign := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: ", "panic serving"} {
-			if _, crash, found := strings.Cut(string(text), sign); found {
-				crashes = errors.Join(crashes, fmt.Errorf("%s: %s%.*s", p.Log, sign, crashBytes, crash))
-			}
-		}
+		crashes = errors.Join(crashes, harness.CheckLog(p.Log))
 	}
 	return crashes
 }

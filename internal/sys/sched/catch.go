@@ -2,7 +2,6 @@ package sched
 
 import (
 	"fmt"
-	"log/slog"
 	"runtime"
 	"runtime/debug"
 )
@@ -37,7 +36,7 @@ func Catch(rt Runtime, f func() error) (err error) {
 		case *MistakeError:
 			err = cause
 		case runtime.Error:
-			slog.Error("a read has failed by a bug", "error", cause, "stack", string(debug.Stack()))
+			noteMistake("error", cause, "stack", string(debug.Stack()))
 			err = &MistakeError{cause}
 		default:
 			panic(cause)

@@ -80,6 +80,7 @@ func New(cfg Config) *Engine {
 		cfg: cfg, usage: newUsage(cfg.Memory, cfg.MemoryBytes, cfg.Metrics), places: newPlaces(cfg.Shares, cfg.MemoryBytes),
 		conflicts: newConflictCounter(cfg.Metrics), slowLines: rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond),
 		options: promql.EngineOpts{
+			Logger:                   slog.New(sched.NotingMistakes(slog.DiscardHandler)),
 			Timeout:                  maxTimeout,
 			NoStepSubqueryIntervalFn: func(int64) int64 { return defaultSubqueryStep.Milliseconds() },
 			EnableAtModifier:         true,

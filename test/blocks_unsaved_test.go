@@ -19,7 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 )
 
 // importBy returns an import through a proxy that sends reads to one tenant and writes to another. Unless it confirms, each write arrives and gets a 503.
@@ -96,18 +95,30 @@ func TestFailedWritesDoNotReviveAnImportsRecord(t *testing.T) {
 	}
 }
 
-func TestKnownFailedWritesOfAnotherRunReviveAnImportsRecord(t *testing.T) {
-	known.Fails(t, "import-confirms-unsaved-rows", "the record was believed", func(t *testing.T) {
-		f := start(t, harness.Config{}, oneTenant)
-		block := writeBlock(t, t.TempDir(), hourly(t, "m", time.Now().Add(-10*time.Hour), 2))
-		require.Equal(t, 1, f.importBlocks(block).Imported)
+func TestFailedWritesOfAnotherRunDoNotReviveAnImportsRecord(t *testing.T) {
+	for name, prepare := range map[string]func(*fixture) (lose func()){
+		"rollback": (*fixture).copySite,
+		"accepted loss": func(f *fixture) func() {
+			return func() {
+				f.loseEverything()
+				succeed(f.t, f.operator("holes", "accept", "--all", "--reason=disk fire"))
+				f.converge()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t, harness.Config{NodeFlags: []string{forgetLog}}, oneTenant)
+			block := writeBlock(t, t.TempDir(), hourly(t, "m", time.Now().Add(-72*time.Hour).Truncate(24*time.Hour), 2))
+			lose := prepare(f)
+			require.Equal(t, 1, f.importBlocks(block).Imported)
+			lose()
 
-		// An empty tenant stands for a cluster that was rolled back.
-		other := f.importBy(block, "rolled-back", "rolled-back", false)
-		other.Args = append(other.Args, "--record="+filepath.Join(t.TempDir(), "other"))
-		refuse(t, other, "the cluster has failed a request")
-		require.Equal(t, f.rowsOf("default"), f.rowsOf("rolled-back"))
-		out := succeed(t, f.importBy(block, "rolled-back", "rolled-back", true))
-		require.NotContains(t, out, "imported by an earlier run: 1", "the record was believed")
-	})
+			other := f.importBy(block, "default", "default", false)
+			other.Args = append(other.Args, "--record="+filepath.Join(t.TempDir(), "other"))
+			refuse(t, other, "the cluster has failed a request")
+			_, shown := f.call(http.MethodGet, "/api/v1/export?match[]=m", "")
+			require.Contains(t, shown, `"values":[0,1]`)
+			require.Equal(t, 1, f.importBlocks(block).Imported, "the record was believed")
+		})
+	}
 }

@@ -165,7 +165,7 @@ func (r *run) importSpan(ctx context.Context, s *span, record io.Writer) error {
 		}
 	}
 	if r.note(func(report *Report) { report.Imported += whole }); whole == len(s.blocks) {
-		_, err = fmt.Fprintln(record, r.keyOf(s)+proofMark+proofOf(stored.tally), s.Tenant, s.names())
+		_, err = fmt.Fprintln(record, r.keyOf(s)+proofMark+proofOf(stored.tally, s.Tenure), s.Tenant, s.names())
 	}
 	return err
 }
@@ -176,6 +176,7 @@ func (r *run) followHorizon(ctx context.Context, s *span) (within bool, _ error)
 	if err != nil {
 		return false, err
 	}
+	s.Tenure = kept.Tenure // from before any row is sent
 	r.note(func(report *Report) {
 		report.expect(s, -1)
 		s.Oldest, s.times.Mint = max(s.Oldest, kept.Oldest), max(s.times.Mint, kept.Oldest)

@@ -78,8 +78,10 @@ func (r *run) persevere(ctx context.Context, try func(ctx context.Context, alive
 // retention is the reply of /api/v1/status/retention.
 type retention struct {
 	Cluster string `json:"cluster"`
-	Tenant  string `json:"tenant"`
-	Oldest  int64  `json:"oldest_timestamp"`
+	// Tenure changes whenever the cluster may have been rolled back. Nodes before 0.8.0 name none.
+	Tenure string `json:"tenure"`
+	Tenant string `json:"tenant"`
+	Oldest int64  `json:"oldest_timestamp"`
 }
 
 func (r *run) retention(ctx context.Context, tenant string) (retention, error) {
@@ -113,7 +115,10 @@ func (r *run) write(ctx context.Context, tenant string, body []byte) error {
 }
 
 // export visits the cluster's rows in a span's time, some of one series at a time. It calls begin before each attempt.
-func (r *run) export(ctx context.Context, s *span, begin func(), visit func(id seriesID, exported *rows.Samples, ids []rowID) error) error {
+// It reports whether the answer was partial, as over an accepted loss.
+func (r *run) export(
+	ctx context.Context, s *span, begin func(), visit func(id seriesID, exported *rows.Samples, ids []rowID) error,
+) (partial bool, _ error) {
 	seconds := func(ms int64) []string { return []string{strconv.FormatFloat(float64(ms)/1000, 'f', 3, 64)} }
 	path := "/api/v1/export?" + url.Values{"match[]": {`{__name__!=""}`}, "start": seconds(s.times.Mint), "end": seconds(s.times.Maxt)}.Encode()
 	var visitErr error // it is not the cluster's, and no reason to try again
@@ -129,7 +134,8 @@ func (r *run) export(ctx context.Context, s *span, begin func(), visit func(id s
 		for visitErr == nil && lines.Scan() {
 			alive()
 			line, err := jsonl.Parse(lines.Bytes())
-			if errors.Is(err, jsonl.ErrPartial) { // over an accepted loss, the rows that did come still count
+			if errors.Is(err, jsonl.ErrPartial) { // the rows that did come still count
+				partial = true
 				continue
 			} else if err != nil {
 				return err
@@ -144,5 +150,5 @@ func (r *run) export(ctx context.Context, s *span, begin func(), visit func(id s
 		}
 		return lines.Err()
 	})
-	return errors.Join(err, visitErr)
+	return partial, errors.Join(err, visitErr)
 }

@@ -13,7 +13,7 @@ import (
 
 // stored describes all that the cluster shows in a span's time. Some of it may be of failed writes.
 func (r *run) stored(ctx context.Context, s *span) (found inventory, _ error) {
-	err := r.export(ctx, s, func() { found = newInventory() }, func(id seriesID, exported *rows.Samples, ids []rowID) error {
+	partial, err := r.export(ctx, s, func() { found = newInventory() }, func(id seriesID, exported *rows.Samples, ids []rowID) error {
 		d := found.tally[id]
 		for _, row := range ids {
 			d = d.plus(digest{1, row})
@@ -23,6 +23,7 @@ func (r *run) stored(ctx context.Context, s *span) (found inventory, _ error) {
 		}
 		return nil
 	})
+	found.partial = partial
 	return found, err
 }
 
@@ -38,7 +39,7 @@ func (r *run) held(
 	if len(compared) == 0 {
 		return nil, nil
 	}
-	err := r.export(ctx, s, func() { held = picks{}; begin() }, func(id seriesID, exported *rows.Samples, ids []rowID) error {
+	_, err := r.export(ctx, s, func() { held = picks{}; begin() }, func(id seriesID, exported *rows.Samples, ids []rowID) error {
 		if !compared[id] {
 			return nil
 		}

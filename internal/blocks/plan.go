@@ -108,21 +108,29 @@ func (r *run) checkDoubtful(ctx context.Context, found []*block) error {
 	})
 }
 
-// withoutImported drops the spans that an earlier run has recorded, if the cluster still has just the rows that it had then.
-// Nothing else would show that the cluster has been rolled back.
+// withoutImported drops the spans that an earlier run has recorded, if their rows are still saved.
 func (r *run) withoutImported(ctx context.Context, spans []*span, record *record) ([]*span, error) {
 	err := inParallel(ctx, r.Concurrency, len(spans), func(reading context.Context, i int) error {
-		s := spans[i]
-		recorded := record.done[r.keyOf(s)]
-		if recorded == "" {
-			return nil
-		}
-		stored, err := r.stored(reading, s)
-		if err == nil && proofOf(stored.tally) == recorded {
-			r.passOver(ctx, s)
+		saved, err := r.stillSaved(reading, spans[i], record.done[r.keyOf(spans[i])])
+		if saved {
+			r.passOver(ctx, spans[i])
 			spans[i] = nil
 		}
 		return fatal(reading, err) // any other failure shows when the span is imported
 	})
 	return slices.DeleteFunc(spans, func(s *span) bool { return s == nil }), err
+}
+
+// stillSaved reports whether a span's recorded proof holds. Equal rows are not enough, since an export shows those of failed writes too.
+// But saved rows go only with a loss, which makes the export partial, or with a rollback of the site, which begins a new tenure.
+func (r *run) stillSaved(ctx context.Context, s *span, proof string) (bool, error) {
+	if proof == "" || s.Tenure == "" {
+		return false, nil
+	}
+	stored, err := r.stored(ctx, s)
+	if err != nil || stored.partial {
+		return false, err
+	}
+	now, err := r.retention(ctx, s.Tenant) // after the export, which a rollback may have preceded
+	return err == nil && now.Tenure != "" && proofOf(stored.tally, now.Tenure) == proof, err
 }

@@ -80,8 +80,8 @@ func (r *run) keyOf(s *span) string {
 	return fmt.Sprintf("%x", xxh3.Hash128(text).Bytes())
 }
 
-// proofOf stands for all the rows that the cluster has in a span's time.
-func proofOf(stored tally) string {
+// proofOf stands for all the rows that the cluster has in a span's time, and for the tenure in which they were saved.
+func proofOf(stored tally, tenure string) string {
 	all := stored.total()
-	return fmt.Sprintf("%d-%x", all.rows, all.sum)
+	return fmt.Sprintf("%d-%x-%s", all.rows, all.sum, tenure)
 }

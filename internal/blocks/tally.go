@@ -95,9 +95,11 @@ type inventory struct {
 	tally
 	// withExtras has the series with a histogram or a start. The rows of any other have only one form.
 	withExtras map[seriesID]bool
+	// partial says that the cluster has lost saved rows of that time.
+	partial bool
 }
 
-func newInventory() inventory { return inventory{tally{}, map[seriesID]bool{}} }
+func newInventory() inventory { return inventory{tally: tally{}, withExtras: map[seriesID]bool{}} }
 
 // contents is what a block gives to an import.
 type contents struct {

@@ -7,4 +7,14 @@
 - **The kind.** The record had the same flaw: after a rollback, failed writes could make its digest match again. A run now revokes the lines of the blocks that it will send, and fsyncs that first.
 - **Cost.** Not measured. A rerun sends its unrecorded blocks whole, as 0.7.0 did. A block whose series already have rows, with histograms or starts, takes one more export and room in `TMPDIR`. Plain floats no longer need that export before they are sent.
 - **Test.** `TestAnImportTakesNoRowForSavedBecauseAnExportShowsIt` and `TestFailedWritesDoNotReviveAnImportsRecord`.
-- **What remains.** A recorded block was confirmed once. If a rollback then loses it, and failed writes from elsewhere bring back exactly its rows, the record is believed. Those can come from a run with another record, or with other labels or times. `TestKnownFailedWritesOfAnotherRunReviveAnImportsRecord` shows the first, with an empty tenant for the rollback.
+
+## Failed writes of another run
+
+A recorded block was confirmed once. If a rollback then lost it, and failed writes of a run with another record, labels or times brought back exactly its rows, the record was believed.
+
+- **Cause.** The digest of an export cannot tell saved rows from unsaved ones.
+- **Fix.** Saved rows go only with a rollback of the site, which begins a new tenure of control, or with a loss, which makes the export partial. `/api/v1/status/retention` now names the tenure. A line of the record has the one from before its rows were sent,
+  and is compared with the one from after the export. No line is believed over a partial export, or through a node that names no tenure.
+- **Other options.** Believing no record is right, but makes a long import start over after any interruption. An export of saved rows only would need two members to hold each write, which no read checks today.
+- **Cost.** After all of control has restarted, a rerun sends every block again. So does the first rerun of an import of 0.7.1. Checking a line takes one more small request.
+- **Test.** `TestFailedWritesOfAnotherRunDoNotReviveAnImportsRecord` rolls a real site back, and in a second case loses every part and accepts that. It replaces a test in which an empty tenant stood for the rollback, and which so had no new tenure.

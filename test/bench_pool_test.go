@@ -11,22 +11,32 @@ import (
 
 func TestBenchPoolsHeals(t *testing.T) {
 	t.Parallel()
-	for name, args := range map[string][]string{
-		"dense": {"heal", "--dense", "--fault=pause", "--series=2000", "--tenants=5", "--live=2000", "--window=300ms", "--after=1s"},
-		"cells": {"recover", "cells", "--size=0.01", "--days=3", "--tenants=10", "--calm=300ms"},
+	dense := []string{"heal", "--dense", "--series=2000", "--tenants=5", "--live=2000", "--window=300ms", "--after=1s"}
+	pooled := []string{"healing_write_count", "write_p99_over_calm", "query_p99_over_calm", "calm_rows_per_cpu_second", "proven_rows"}
+	for name, c := range map[string]struct{ args, figures []string }{
+		"dense": {
+			slices.Concat(dense, []string{"--fault=pause", "--away=500ms"}),
+			slices.Concat(pooled, []string{"plain_copy_seconds", "useful_seconds", "live_heap_bytes_per_series", "warm_seconds"}),
+		},
+		"roll": {
+			slices.Concat(dense, []string{"--fault=roll"}),
+			slices.Concat(pooled, []string{"until_warm_write_p99_over_calm", "until_warm_query_worst_p99_ms"}),
+		},
+		"missed": {
+			slices.Concat(dense, []string{"--missed=11m", "--span=300", "--early-proof"}),
+			[]string{"wiped_after_seconds", "proven_rows"},
+		},
+		"cells": {
+			[]string{"recover", "cells", "--size=0.01", "--days=3", "--tenants=10", "--calm=300ms", "--hold=1s", "--neighbour=1MB"},
+			slices.Concat(pooled, []string{"plain_copy_seconds", "neighbour_mb_per_second"}),
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			disk := t.TempDir()
-			pooled := []string{"--pooled", "--writes=40", "--queries=40", "--requests=2", "--dir", t.TempDir(), "--disks", disk}
-			report := figures(parallel(t), t, slices.Concat(args, pooled)...)
-			for _, figure := range []string{
-				"healing_write_count", "write_p99_over_calm", "query_p99_over_calm", "calm_rows_per_cpu_second", "plain_copy_seconds", "proven_rows",
-			} {
+			flags := []string{"--pooled", "--writes=40", "--queries=40", "--requests=2", "--check-rows=100000", "--dir", t.TempDir(), "--disks", disk}
+			report := figures(parallel(t), t, slices.Concat(c.args, flags)...)
+			for _, figure := range c.figures {
 				require.Positive(t, report[figure], figure)
-			}
-			if name == "dense" {
-				require.Positive(t, report["useful_seconds"])
-				require.Positive(t, report["live_heap_bytes_per_series"])
 			}
 			left, err := os.ReadDir(disk)
 			require.NoError(t, err)
@@ -39,6 +49,8 @@ func TestBenchRefusesWhatItCannotPool(t *testing.T) {
 	ctx := parallel(t)
 	refuse(t, stemma(ctx, "bench", "recover", "rot", "--pooled"), "cannot be pooled")
 	refuse(t, stemma(ctx, "bench", "heal", "--busy=0.8"), "needs --pooled")
+	refuse(t, stemma(ctx, "bench", "heal", "--fault=roll"), "needs --pooled")
+	refuse(t, stemma(ctx, "bench", "heal", "--fault=wipe", "--missed=4h"), "are for --fault=kill or pause")
 	refuse(t, stemma(ctx, "bench", "heal", "--node-cores=2000"), "for the load")
 }
 

@@ -112,10 +112,12 @@ type benchHeal struct {
 	clickHouseFlags
 	poolFlags
 	Dense      denseFlag     `help:"Run --pooled on nodes of 7.5 million series, 375,000 rows a second and 16 GiB, with uneven tenants and churn."`
-	Fault      bench.Fault   `help:"One of ${enum}." enum:"kill,pause,wipe,flip" default:"kill"`
+	Fault      bench.Fault   `help:"One of ${enum}. The last restarts all three nodes in turn, as ok-to-stop allows." enum:"kill,pause,wipe,flip,roll" default:"kill"`
 	Series     int           `help:"Active series." default:"300000"`
 	Before     int           `help:"15-second steps that all replicas get first." default:"40"`
 	Backlog    int           `help:"Steps that the replica misses, or has on the disk that is wiped or damaged. 1000 is the reference." default:"100"`
+	Away       time.Duration `help:"How long the replica is away under the live load. It then misses the backlog too, unless that is 0."`
+	Missed     time.Duration `help:"In place of --backlog, miss the live rows of this long, such as 4h. They are sent at full speed, and flushed as they would have been."`
 	Span       int           `help:"Steps in one request of the backlog." default:"1"`
 	FlushFirst bool          `help:"Have the nodes flush the first steps, so that they have parts. --dense does."`
 	Midnight   bool          `help:"Lay the backlog across a UTC midnight."`
@@ -124,7 +126,9 @@ type benchHeal struct {
 	Window     time.Duration `help:"How long to watch the calm, and then the absence." default:"5s"`
 	RoundTrip  time.Duration `help:"Delay to add to each round trip between nodes."`
 	Mbit       int64         `help:"Cap on the Mbit/s that a node gets from the others."`
-	SkipProof  bool          `help:"Read every row back without first wiping the other two replicas."`
+	DiskRate   byteSize      `help:"Cap on what each node reads, and writes, in a second. Needs root."`
+	SkipProof  bool          `help:"Read every row back without first wiping the other two replicas." xor:"proof"`
+	EarlyProof bool          `help:"Wipe them as soon as there are three copies, and measure nothing else." xor:"proof"`
 }
 
 func (c *benchHeal) Validate() error {
@@ -134,7 +138,19 @@ func (c *benchHeal) Validate() error {
 	if c.Pooled && (c.Fault == bench.Flip || c.Midnight || c.ClickHouse != "" || c.queries() == 0) {
 		return errors.New("--pooled needs queries, and cannot go with --fault=flip, --midnight or --clickhouse")
 	}
-	return errors.Join(c.validate(),
+	if !c.Pooled && (c.Fault == bench.Roll || c.EarlyProof) {
+		return errors.New("each of --fault=roll and --early-proof needs --pooled")
+	}
+	if c.Fault == bench.Roll && c.Busy > 0 {
+		return errors.New("--fault=roll cannot go with --busy")
+	}
+	if (c.Away != 0 || c.Missed != 0) && c.Fault != bench.Kill && c.Fault != bench.Pause {
+		return errors.New("--away and --missed are for --fault=kill or pause")
+	}
+	if c.ClickHouse != "" && (c.Away != 0 || c.Missed != 0 || c.DiskRate != 0) {
+		return errors.New("--clickhouse cannot go with --away, --missed or --disk-rate")
+	}
+	return errors.Join(c.validate(), notNegative(float64(c.Away), float64(c.Missed)),
 		notNegative(float64(c.Before), float64(c.Backlog), c.queries(), float64(c.Mbit), float64(c.Lifetime), float64(c.History)))
 }
 
@@ -158,6 +174,7 @@ func (c *benchHeal) Run(ctx context.Context) error {
 		Fault: c.Fault, Workload: c.config(c.Series), Disorder: loadgen.Disorder(c.disorderFlags),
 		Before: c.Before, Backlog: c.Backlog, Span: c.Span, Midnight: c.Midnight, FlushFirst: c.FlushFirst,
 		Live: c.Live, Queries: c.queries(), Window: c.Window, SkipProof: c.SkipProof, Pool: c.pooling(),
+		Away: c.Away, Missed: c.Missed, DiskRate: int64(c.DiskRate), EarlyProof: c.EarlyProof,
 	}
 	if c.ClickHouse != "" {
 		return c.print(heal.RunClickHouse(ctx, env, c.programs()))

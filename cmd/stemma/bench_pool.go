@@ -30,7 +30,7 @@ type poolFlags struct {
 	PoolFile  string        `group:"Pooled" placeholder:"FILE" type:"path" help:"Add this run's heals to a file, and also report on all the runs in it. Use one for each build and case."`
 	Busy      float64       `group:"Pooled" placeholder:"SHARE" help:"Speed the load up until the nodes' cores are this busy, such as 0.8."`
 	Admit     string        `group:"Pooled" help:"The probe after which a node that has returned gets clients: ${enum}." enum:"ready,serving" default:"ready"`
-	After     time.Duration `group:"Pooled" help:"How long after each heal to watch for the node to serve its own clients well."`
+	After     time.Duration `group:"Pooled" help:"How long after each heal to watch for the node to serve its own clients well. Three nodes are then also watched until they are warm."`
 	CheckRows int64         `group:"Pooled" help:"About how many rows to read back at the end. 0 is all." default:"50000000"`
 }
 

@@ -26,9 +26,10 @@ type benchRecover struct {
 	timelineFlag
 	poolFlags
 	lostDiskFlags
-	Case      string  `arg:"" help:"One of ${enum}." enum:"cells,parts,slow-source,s3,compacted,past-barrier,rot,scrub,frozen-zone,zone-return,lost-disk,read-only,full-disk,hung-disk,unreachable,slow-disk,slow-link,two-slow-links,flap,strain,old-queries"`
-	Size      float64 `help:"Share of the full case: its rows, tenants, nodes and waits. 0.05 is a quick look." default:"1"`
-	SkipProof bool    `help:"Read every row back without first wiping two zones."`
+	Case      string   `arg:"" help:"One of ${enum}." enum:"cells,parts,slow-source,s3,compacted,past-barrier,rot,scrub,frozen-zone,zone-return,lost-disk,read-only,full-disk,hung-disk,unreachable,slow-disk,slow-link,two-slow-links,flap,strain,old-queries"`
+	Size      float64  `help:"Share of the full case: its rows, tenants, nodes and waits. 0.05 is a quick look." default:"1"`
+	SkipProof bool     `help:"Read every row back without first wiping two zones."`
+	Neighbour byteSize `placeholder:"RATE" help:"Bytes a second that other work writes to the nodes' disks, in the calm too."`
 
 	Nodes    int           `group:"In place of the case's own" help:"Nodes, in a case for a fleet."`
 	Tenants  int           `group:"In place of the case's own" help:"Tenants, of very uneven size."`
@@ -73,7 +74,8 @@ func (c *benchRecover) Run(ctx context.Context) error {
 	recovery := bench.Recovery{
 		Case: c.Case, Size: c.Size, SkipProof: c.SkipProof, Nodes: c.Nodes, Tenants: c.Tenants, Series: c.Series, Days: c.Days,
 		Live: c.Live, Queries: c.Queries, DiskRate: int64(c.DiskRate), Calm: c.Calm, Hold: c.Hold,
-		Uncapped: c.Uncapped, Pool: c.pooling(), Uneven: c.Uneven, SlowReceiver: c.SlowReceiver, Silent: c.Silent, Fit: c.Fit,
+		Neighbour: int64(c.Neighbour),
+		Uncapped:  c.Uncapped, Pool: c.pooling(), Uneven: c.Uneven, SlowReceiver: c.SlowReceiver, Silent: c.Silent, Fit: c.Fit,
 	}
 	return c.print(c.save(recovery.Run(ctx, c.place(c.env()))))
 }

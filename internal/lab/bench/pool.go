@@ -35,7 +35,7 @@ type Pooling struct {
 	Busy float64
 	// Admit is the probe, "ready" or "serving", after which a node that has returned gets clients.
 	Admit string
-	// After is how long the clients of a node that has returned are watched beyond the heal.
+	// After is how long the clients of a node that has returned are watched beyond the heal. If it is set, three nodes are also watched until they are warm.
 	After time.Duration
 	// CheckRows is about how many rows are read back at the end, or 0 for all.
 	CheckRows int64
@@ -51,10 +51,10 @@ func (p Pooling) topSpeed() float64 {
 }
 
 // shape cuts a workload of some rows a second into enough requests, and fits the steps of all heals into the open day.
-func (p Pooling) shape(cfg loadgen.Config, live float64, before, backlog int) loadgen.Config {
-	const longestRun = 20 * time.Minute
+func (p Pooling) shape(cfg loadgen.Config, live float64, bulkSteps int, outages time.Duration) loadgen.Config {
+	longestRun := 20*time.Minute + outages
 	cfg.RequestRows = max(1, int(live/cmp.Or(p.Writes, defaultPooledWrites)))
-	return inOpenDay(cfg, before+maxPooledHeals*backlog+stepsIn(longestRun, live*p.topSpeed(), cfg.Series))
+	return inOpenDay(cfg, bulkSteps+stepsIn(longestRun, live*p.topSpeed(), cfg.Series))
 }
 
 // inOpenDay starts a workload up to four hours ago, with steps close enough that so many of them are in the past.
@@ -79,10 +79,14 @@ type pool struct {
 
 	// maxHeals ends the heals even if there are too few requests.
 	maxHeals int
+	// warmFor is how long the nodes must seem warm to count as such.
+	warmFor time.Duration
 
 	calm    window
 	calmP99 time.Duration // of writes or of queries, whichever is higher
 	heals   []window
+	// untilWarm has the heals again, each drawn out until the nodes were warm.
+	untilWarm []window
 	// away says that the victims have left, and have yet to return.
 	away bool
 	// overloaded says that catchUp has run out of patience.
@@ -99,7 +103,7 @@ func newPool(p Pooling, env Env, r *Report, c *harness.Cluster, victims []*harne
 		}
 	}
 	r.Name += ", pooled"
-	return &pool{Pooling: p, env: env, report: r, c: c, victims: victims, drivers: drivers, maxHeals: maxPooledHeals}
+	return &pool{Pooling: p, env: env, report: r, c: c, victims: victims, drivers: drivers, maxHeals: maxPooledHeals, warmFor: p.After / 4}
 }
 
 func (p *pool) use(nodes []*harness.Node) { p.drivers[0].Client.Use(harness.URLs(nodes...)...) }
@@ -178,12 +182,13 @@ func (p *pool) leave(ctx context.Context) {
 func (p *pool) timeHeal(ctx context.Context, see func(admin.Status), begin func() error) (float64, admin.Status, error) {
 	p.catchUp(ctx)
 	p.away = false
-	sources := pidsOf(p.c.Without(p.victims...))
-	before := harness.UsageOf(sources...)
 	healing := window{from: time.Now()}
 	if err := begin(); err != nil {
 		return 0, admin.Status{}, err
 	}
+	sources := pidsOf(p.c.Without(p.victims...))
+	before := harness.UsageOf(sources...)
+	warmedUp := p.watchWarmth(ctx)
 	admitted := admit(ctx, p.c, p.drivers[0].Client, p.victims, p.Admit)
 	var status admin.AnyStatus
 	err := p.victims[0].Watch(ctx, func(ctx context.Context) (err error) {
@@ -203,6 +208,7 @@ func (p *pool) timeHeal(ctx context.Context, see func(admin.Status), begin func(
 	p.report.add(p.Admit+"_seconds", took.Seconds())
 	p.heals = append(p.heals, healing)
 	p.awaitUseful(ctx, healing)
+	warmedUp(healing)
 	p.catchUp(ctx) // every request that fell due must leave
 	p.env.say("its p99s were %.1f ms for writes and %.1f for queries, and the nodes that stayed used %.2f CPU-seconds",
 		p.drivers[0].Writes.Between(healing.from, healing.to).P99, p.traffic().queries.in(healing).P99, used.CPUSeconds)
@@ -300,6 +306,9 @@ func (p *pool) addTraffic() {
 	if p.After > 0 {
 		p.report.addUseful(p.traffic(), p.calm, p.heals, harness.URLs(p.victims...), p.After)
 	}
+	if len(p.untilWarm) > 0 {
+		p.report.addUntilWarm(p.traffic(), p.calm, p.untilWarm, p.warmFor)
+	}
 	if p.overloaded {
 		p.report.Misses = append(p.report.Misses, "requests stayed slow before or after a heal: the load may be too much")
 	}
@@ -310,8 +319,7 @@ func (p *pool) addTraffic() {
 func (r *Report) addPooled(t traffic, calm window, heals []window, returned []string, enough int) {
 	var failed int
 	var late []time.Duration
-	for i, all := range []requests{t.writes, t.queries} {
-		kind := [...]string{"write", "query"}[i]
+	for kind, all := range t.writesAndQueries() {
 		before, during := all.in(calm), all.during(heals...)
 		whole := loadgen.Summarize(during, nil)
 		failed += before.Failed + whole.Failed
@@ -345,6 +353,7 @@ func (r *Report) addPooled(t traffic, calm window, heals []window, returned []st
 		"share_of_plain_copy_rate", "share_of_busiest_disks_rate",
 		"write_p99_over_calm", "healing_write_p99_ms", "calm_write_p99_ms",
 		"query_p99_over_calm", "healing_query_p99_ms", "calm_query_p99_ms",
+		"warm_seconds", "until_warm_write_p99_over_calm", "until_warm_query_p99_over_calm", "until_warm_failed",
 		"failed", "useful_seconds", "live_heap_bytes_per_series", "calm_rows_per_cpu_second", "calm_busy_share", "load_factor",
 	}
 }

@@ -36,8 +36,7 @@ func (r *Report) addAllRuns(path string, t traffic, calm window, heals []window)
 	}
 	r.add("all_runs_heals", float64(len(all.Heals)))
 	r.add("all_runs_heal_seconds", loadgen.Quantile(all.Heals, 0.5)/1000)
-	for i, rs := range []requests{t.writes, t.queries} {
-		kind := [...]string{"write", "query"}[i]
+	for kind, rs := range t.writesAndQueries() {
 		p99 := func(phase string, times map[string][]time.Duration, windows ...window) float64 {
 			for _, req := range rs.during(windows...) {
 				times[kind] = append(times[kind], req.Took)

@@ -21,6 +21,8 @@ type Recovery struct {
 	Live, Queries                float64       // rows and queries a second
 	DiskRate                     int64         // the cap on each disk, in bytes a second
 	Calm, Hold                   time.Duration // how long the calm is watched, and how long a fault lasts
+	// Neighbour is the bytes a second that other work writes to each disk, from before the calm.
+	Neighbour int64
 	// Uneven is the share by which each disk's cap may differ from DiskRate, either way.
 	// SlowReceiver, if set, is the share of DiskRate that one other disk of the victim's zone has.
 	Uneven, SlowReceiver float64
@@ -145,7 +147,7 @@ func (rc Recovery) sized() (recoveryCase, error) {
 	tenants := cmp.Or(rc.Tenants, scale(cmp.Or(c.Tenants, 300), minTenants))
 	c.Recovery = Recovery{
 		Case: rc.Case, Size: rc.Size, SkipProof: rc.SkipProof, Pool: rc.Pool, Uneven: rc.Uneven, SlowReceiver: rc.SlowReceiver,
-		Silent:   rc.Silent,
+		Silent: rc.Silent, Neighbour: rc.Neighbour,
 		Nodes:    cmp.Or(rc.Nodes, nodes),
 		Tenants:  tenants,
 		Series:   cmp.Or(rc.Series, scale(c.Series, 3*tenants)),
@@ -155,6 +157,9 @@ func (rc Recovery) sized() (recoveryCase, error) {
 		DiskRate: cmp.Or(rc.DiskRate, c.DiskRate),
 		Calm:     cmp.Or(rc.Calm, scaleWait(20*time.Second)),
 		Hold:     cmp.Or(rc.Hold, scaleWait(cmp.Or(c.Hold, 5*time.Second))),
+	}
+	if rc.Case == "cells" { // whose outage is otherwise as long as its backlog takes
+		c.Hold = rc.Hold
 	}
 	if rc.Uncapped {
 		c.DiskRate = 0

@@ -77,8 +77,10 @@ func (r *recoveryRun) refillFromSlowSource(ctx context.Context) error {
 }
 
 // missCells has the victim miss a backlog, and late rows for every tenant and day, while its peers compact.
+// For the rest of the hold it misses the live rows, and the peers merge as they see fit.
 func (r *recoveryRun) missCells(ctx context.Context) error {
 	return r.miss(ctx, func(ctx context.Context) error {
+		began := time.Now()
 		sending, sent := context.WithCancel(ctx)
 		compacted := make(chan error, 1)
 		go func() {
@@ -90,6 +92,9 @@ func (r *recoveryRun) missCells(ctx context.Context) error {
 		}()
 		err := errors.Join(r.history.SendLate(ctx, 0), r.history.SendBacklog(ctx))
 		sent()
+		if err == nil {
+			wait(ctx, r.Hold-time.Since(began))
+		}
 		return errors.Join(err, <-compacted)
 	}, r.compactPeers)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
@@ -255,24 +256,32 @@ func (f *fleetRun) restart(ctx context.Context) error {
 		if i%10 == 0 {
 			f.env.say("restarting node %d of %d", i+1, len(f.c.Nodes))
 		}
-		f.avoid(n)
-		wait(ctx, drainTime)
-		err := harness.Await(ctx, "leave to stop "+n.ID, 50*time.Millisecond, func(ctx context.Context) error {
-			check, err := n.Admin.OkToStop(ctx, quorum.NodeID(n.ID))
-			if err == nil && !check.OK {
-				err = errors.New(strings.Join(check.Reasons, "; "))
-			}
-			return err
-		})
-		if err != nil {
+		if err := stopByRunbook(ctx, f.c, f.d.Client, n); err != nil {
 			return err
 		}
-		if err := inOrder(ctx, n.Stop, n.Run); err != nil {
+		if err := n.Run(ctx); err != nil {
 			return err
 		}
+		f.avoid()
 	}
-	f.avoid()
 	return f.converge(ctx)
+}
+
+// stopByRunbook waits until ok-to-stop allows it, takes a node's clients away, and stops it.
+func stopByRunbook(ctx context.Context, c *harness.Cluster, client *loadgen.Client, n *harness.Node) error {
+	err := harness.Await(ctx, "leave to stop "+n.ID, 50*time.Millisecond, func(ctx context.Context) error {
+		check, err := n.Admin.OkToStop(ctx, quorum.NodeID(n.ID))
+		if err == nil && !check.OK {
+			err = errors.New(strings.Join(check.Reasons, "; "))
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	client.Use(harness.URLs(c.Without(n)...)...)
+	wait(ctx, drainTime)
+	return n.Stop(ctx)
 }
 
 // controlDown kills all of control. Midway a node is frozen, misses rows and must be repaired.

@@ -68,6 +68,11 @@ func (rs requests) worst(w window) (p99, served float64) {
 // traffic is what clients sent during a benchmark.
 type traffic struct{ writes, queries requests }
 
+// writesAndQueries returns both, by name.
+func (t traffic) writesAndQueries() iter.Seq2[string, requests] {
+	return func(yield func(string, requests) bool) { _ = yield("write", t.writes) && yield("query", t.queries) }
+}
+
 // kinds returns the requests that are judged apart, by name. The largest tenant's writes are few among
 // all, so a p99 of all could hide them.
 func (t traffic) kinds() iter.Seq2[string, requests] {

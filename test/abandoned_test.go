@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // A proxy holds back the request that would make the change, as a frozen node's socket does.
@@ -36,7 +36,7 @@ func TestARequestThatArrivesLateUndoesNoLaterCommand(t *testing.T) {
 	names := []string{"acme"}
 
 	f.write(1)
-	_, err = admin.NewClient(proxy.URL, "", nil).SetRetention(f.ctx, names, day, false)
+	_, err = adminapi.NewClient(proxy.URL, "", nil).SetRetention(f.ctx, names, day, false)
 	require.ErrorContains(t, err, "may have been made")
 	_, err = f.peers[0].Admin.SetRetention(f.ctx, names, 2*day, false)
 	f.must(err)

@@ -16,7 +16,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/launch"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
 
@@ -96,12 +96,12 @@ func TestAHoleAndItsReasonStayWithTheTenantThatLostRows(t *testing.T) {
 	f.loseEverything()
 	// After this start, only the index says whose rows the parts had.
 	f.must(harness.Each(f.Nodes, func(n *harness.Node) error { return errors.Join(n.Stop(f.ctx), n.Run(f.ctx)) }))
-	f.awaitStatus("holes", func(s admin.Status) bool { return s.Holes > 0 })
+	f.awaitStatus("holes", func(s adminapi.Status) bool { return s.Holes > 0 })
 	expect(twin, "import", line(`"__name__":"up"`, 777), http.StatusNoContent)
 
 	expect(unlucky, "query?query=up", "", http.StatusServiceUnavailable)
 	require.Contains(t, expect(twin, "query?query=up", "", http.StatusOK), `"777"`)
-	require.Equal(t, []string{unlucky}, ask[admin.Holes](f, "holes").Holes[0].Tenants)
+	require.Equal(t, []string{unlucky}, ask[adminapi.Holes](f, "holes").Holes[0].Tenants)
 	succeed(t, f.operator("holes", "accept", "--all", "--reason=disk fire"))
 	require.Contains(t, expect(unlucky, "query?query=up", "", http.StatusOK), "an operator accepted")
 	require.NotContains(t, expect(twin, "query?query=up", "", http.StatusOK), "an operator accepted")

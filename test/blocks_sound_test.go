@@ -24,7 +24,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/blocks"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // oneRowEach fills a block with a series for each value of the label cluster.
@@ -192,7 +192,7 @@ func (f *fixture) importWatched(dir, suffix string, then func()) blocks.Report {
 				then()
 			}
 		}},
-		Node: admin.NewClient(f.peers[0].URL, "", nil), From: math.MinInt64, To: math.MaxInt64,
+		Node: adminapi.NewClient(f.peers[0].URL, "", nil), From: math.MinInt64, To: math.MaxInt64,
 		Record: f.importRecord(), Concurrency: 1, Patience: time.Minute, Progress: func(string) {},
 	}.Run(f.ctx)
 	f.must(err)

@@ -29,7 +29,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/blocks"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // writeBlock has Prometheus's own code write a block in dir, and returns its path.
@@ -85,7 +85,7 @@ func (f *fixture) importBlocks(source string, flags ...string) (report blocks.Re
 
 // rowsOf returns all of a tenant's rows, by series.
 func (f *fixture) rowsOf(tenant string) map[string]*rows.Samples {
-	resp, err := admin.NewClient(f.peers[0].URL, "", nil).AsTenant(f.ctx, tenant, http.MethodGet, "/api/v1/export?match[]="+url.QueryEscape(`{__name__!=""}`), "", nil)
+	resp, err := adminapi.NewClient(f.peers[0].URL, "", nil).AsTenant(f.ctx, tenant, http.MethodGet, "/api/v1/export?match[]="+url.QueryEscape(`{__name__!=""}`), "", nil)
 	f.must(err)
 	defer resp.Body.Close()
 	var body bytes.Buffer

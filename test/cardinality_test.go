@@ -10,7 +10,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 func TestAnExplosionIsTracedToItsTenantMetricAndLabel(t *testing.T) {
@@ -24,7 +24,7 @@ func TestAnExplosionIsTracedToItsTenantMetricAndLabel(t *testing.T) {
 	f.expect("small-7", f.Nodes[2], "/api/v1/query?query=(", "", http.StatusBadRequest)
 
 	for by, name := range map[string]string{"series": "wild", "rejected": "broken", "errors": "small-7"} {
-		top := ask[admin.Tenants](f, "tenants", "--sort", by, "--top", "2").Tenants
+		top := ask[adminapi.Tenants](f, "tenants", "--sort", by, "--top", "2").Tenants
 		require.Len(t, top, 2)
 		require.Equal(t, name, top[0].Name, by)
 	}
@@ -32,7 +32,7 @@ func TestAnExplosionIsTracedToItsTenantMetricAndLabel(t *testing.T) {
 		`stemma_tenant_active_series{tenant="[others]"} 22`+"\n", `stemma_tenant_recent_rejected_rows{tenant="broken"} 1`+"\n",
 		"stemma_tenants_active 31\n", "stemma_tenants_count_partial 0\n")
 	f.settle(f.Nodes...)
-	require.EqualValues(t, series+1, ask[admin.Tenants](f, "tenants", "show", "wild").Tenants[0].ActiveSeries, "from parts")
+	require.EqualValues(t, series+1, ask[adminapi.Tenants](f, "tenants", "show", "wild").Tenants[0].ActiveSeries, "from parts")
 
 	f.must(f.victim.Kill(f.ctx))
 	get := func(call string, phrases ...string) string {

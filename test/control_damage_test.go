@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 func TestAFollowerRejoinsALeaderWhoseDatabaseHasAFlippedBit(t *testing.T) {
@@ -58,7 +58,7 @@ func TestAFollowerRejoinsALeaderWhoseDatabaseHasAFlippedBit(t *testing.T) {
 	f.must(f.Control[follower].Start())
 	require.NoError(t, f.Control[follower].Watch(f.ctx, func(ctx context.Context) error {
 		return harness.Await(ctx, "the follower", 100*time.Millisecond, func(ctx context.Context) error {
-			return admin.NewClient("http://"+addr(follower), "", nil).Request(ctx, http.MethodGet, "/-/ready")
+			return adminapi.NewClient("http://"+addr(follower), "", nil).Request(ctx, http.MethodGet, "/-/ready")
 		})
 	}), "the follower crashes as it rejoins")
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 func TestControlProcessesUseNoProxy(t *testing.T) {
@@ -40,7 +40,7 @@ func TestControlProcessesUseNoProxy(t *testing.T) {
 	}
 	for i := range processes {
 		err := harness.Await(ctx, "control", 100*time.Millisecond, func(ctx context.Context) error {
-			return admin.NewClient("http://"+addr(i, 1), "", nil).Request(ctx, http.MethodGet, "/-/ready")
+			return adminapi.NewClient("http://"+addr(i, 1), "", nil).Request(ctx, http.MethodGet, "/-/ready")
 		})
 		require.NoError(t, context.Cause(ctx))
 		require.NoError(t, err)

@@ -14,7 +14,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/launch"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // startWatched runs a cluster whose control processes serve their metrics and probes.
@@ -27,7 +27,7 @@ func startWatched(t *testing.T, addr func(process int) string) *fixture {
 }
 
 func (f *fixture) activeAt(addr string) bool {
-	metrics, err := admin.NewClient("http://"+addr, "", nil).Metrics(f.ctx)
+	metrics, err := adminapi.NewClient("http://"+addr, "", nil).Metrics(f.ctx)
 	return err == nil && metrics["stemma_control_active"] == 1
 }
 
@@ -73,7 +73,7 @@ func TestReplacingTwoControlMachinesLeavesOneActive(t *testing.T) {
 	// A node tells them, unless they first see the kept machine lead and give up their quorum. Either is for good.
 	f.must(harness.Await(f.ctx, "the old control to stand down", 100*time.Millisecond, func(ctx context.Context) error {
 		down := slices.ContainsFunc([]int{1, 2}, func(machine int) bool {
-			err := admin.NewClient("http://"+addr(machine, 0), "", nil).Request(ctx, http.MethodGet, "/-/ready")
+			err := adminapi.NewClient("http://"+addr(machine, 0), "", nil).Request(ctx, http.MethodGet, "/-/ready")
 			return err != nil && (strings.Contains(err.Error(), "have been replaced") || strings.Contains(err.Error(), "is waiting for the other"))
 		})
 		return errorUnless(down && !active(1, 2) && active(0, 3, 4), "two controls stay active")

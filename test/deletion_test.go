@@ -17,7 +17,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // filesWith lists a node's logs, parts and label files that have a text. The index keeps the names of deleted tenants.
@@ -62,7 +62,7 @@ func TestATenantIsHiddenBroughtBackAndPurged(t *testing.T) {
 		require.Equal(t, http.StatusNoContent, save(namesake, age))
 	}
 
-	used := ask[admin.Tenants](f, "tenants", "show", doomed).Tenants[0]
+	used := ask[adminapi.Tenants](f, "tenants", "show", doomed).Tenants[0]
 	require.EqualValues(t, 1, used.ActiveSeries)
 	require.Positive(t, used.StoredBytes)
 	require.Contains(t, succeed(t, f.operator("tenants")), namesake)
@@ -107,7 +107,7 @@ func TestATenantIsHiddenBroughtBackAndPurged(t *testing.T) {
 	t.Logf("no file had the tenant after %v", time.Since(began))
 
 	f.must(stopLoad())
-	gone := ask[admin.Tenants](f, "tenants", "show", doomed).Tenants[0]
+	gone := ask[adminapi.Tenants](f, "tenants", "show", doomed).Tenants[0]
 	require.Equal(t, "deleted", gone.State)
 	require.Zero(t, gone.StoredBytes)
 	succeed(t, f.operator("tenants", "reopen", doomed))
@@ -187,9 +187,9 @@ func TestARebuildConfirmsTheRulesOrLeavesThatToTheOperator(t *testing.T) {
 	loseControl(func() {
 		expect(gone, "query?query=m", "", http.StatusOK, `"result":[]`)
 		// Until then, status may go by control's word from before its loss.
-		f.awaitStatus("the loss of control", func(s admin.Status) bool { return !s.Control.Up })
+		f.awaitStatus("the loss of control", func(s adminapi.Status) bool { return !s.Control.Up })
 	})
-	f.awaitStatus("the rebuild", func(s admin.Status) bool { return s.Control.Up && s.Converged && !s.Control.Rebuilding })
+	f.awaitStatus("the rebuild", func(s adminapi.Status) bool { return s.Control.Up && s.Converged && !s.Control.Rebuilding })
 	require.Contains(t, succeed(t, f.operator("tenants", "confirm")), "Every rule is confirmed")
 	expect(gone, "query?query=m", "", http.StatusOK, `"result":[]`)
 	f.must(stopLoad())
@@ -206,7 +206,7 @@ func TestARebuildConfirmsTheRulesOrLeavesThatToTheOperator(t *testing.T) {
 			f.must(n.Start())
 		}
 	})
-	f.awaitStatus("the unconfirmed rules", func(s admin.Status) bool {
+	f.awaitStatus("the unconfirmed rules", func(s adminapi.Status) bool {
 		return s.Doubts > 0 && strings.Contains(strings.Join(s.Warnings, ""), "2 tenants is unconfirmed")
 	})
 	f.must(harness.Await(f.ctx, "the end of the doubts", time.Second, func(ctx context.Context) error {
@@ -221,7 +221,7 @@ func TestARebuildConfirmsTheRulesOrLeavesThatToTheOperator(t *testing.T) {
 	expect(gone, "export?match[]=m", "", http.StatusServiceUnavailable, "unconfirmed")
 	expect(gone, "labels", "", http.StatusServiceUnavailable, "unconfirmed")
 	expect(gone, "import", row, http.StatusServiceUnavailable, "unconfirmed")
-	require.Equal(t, "unconfirmed", ask[admin.Tenants](f, "tenants", "show", gone).Tenants[0].State)
+	require.Equal(t, "unconfirmed", ask[adminapi.Tenants](f, "tenants", "show", gone).Tenants[0].State)
 	unconfirmed, err := f.victim.Counter(f.ctx, "stemma_node_unconfirmed_rules")
 	f.must(err)
 	require.Equal(t, 2, int(unconfirmed))

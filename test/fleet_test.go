@@ -8,7 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 func TestControlIsRebuiltFromTheNodes(t *testing.T) {
@@ -22,7 +22,7 @@ func TestControlIsRebuiltFromTheNodes(t *testing.T) {
 	for _, c := range f.Control {
 		f.must(c.Start())
 	}
-	f.awaitStatus("the rebuild", func(s admin.Status) bool { return s.Control.Up && s.Converged && !s.Control.Rebuilding })
+	f.awaitStatus("the rebuild", func(s adminapi.Status) bool { return s.Control.Up && s.Converged && !s.Control.Rebuilding })
 	f.must(stop())
 	require.Empty(t, f.d.Writes.Summarize(nil).FirstError)
 
@@ -40,7 +40,7 @@ func TestSecondFailureStopsNothingOnceStandInsSit(t *testing.T) {
 	f.settle(f.Nodes...)
 
 	f.must(f.victim.Kill(f.ctx))
-	f.awaitStatus("stand-ins", func(s admin.Status) bool { return s.StandIns >= 24 && s.Moves == 0 })
+	f.awaitStatus("stand-ins", func(s adminapi.Status) bool { return s.StandIns >= 24 && s.Moves == 0 })
 	f.write(5)
 	f.must(second.Kill(f.ctx))
 	f.write(5)

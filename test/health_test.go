@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 func TestANodeThatCannotWriteIsEvictedAndLetBack(t *testing.T) {
@@ -22,7 +22,7 @@ func TestANodeThatCannotWriteIsEvictedAndLetBack(t *testing.T) {
 	mend, err := f.victim.RefuseWrites()
 	f.must(err)
 	f.write(1)
-	f.awaitStatus("the eviction", func(s admin.Status) bool {
+	f.awaitStatus("the eviction", func(s adminapi.Status) bool {
 		n := f.victim.In(s)
 		return n.Evicted && n.Health == "failed" && n.Shards == 0
 	})

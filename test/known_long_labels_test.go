@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // Labels that differ only at their end take a hundredth of their size in a part.
@@ -33,7 +33,7 @@ func TestKnownAVerifyAndAMergeOfLongLabelsKeepToTheBudget(t *testing.T) {
 		b.must(b.flushAll(b.ctx))
 	}
 	b.keepsToBudget(func(context.Context) error {
-		v := ask[admin.Verification](b.fixture, "verify")
+		v := ask[adminapi.Verification](b.fixture, "verify")
 		require.Empty(t, v.Problems)
 		require.EqualValues(t, count*scrapes, v.Rows)
 		return nil

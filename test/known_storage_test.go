@@ -18,7 +18,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 func TestKnownASeriesOfOver256MiBInADayIsRepaired(t *testing.T) {
@@ -102,7 +102,7 @@ func TestKnownAVerifyOfLongSeriesKeepsToTheBudget(t *testing.T) {
 		}
 		b.converge()
 		b.settle(b.victim)
-		v := ask[admin.Verification](b.fixture, "verify")
+		v := ask[adminapi.Verification](b.fixture, "verify")
 		require.Empty(t, v.Problems)
 		require.EqualValues(t, requests*(each+100_000), v.Rows)
 		return nil

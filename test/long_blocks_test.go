@@ -18,9 +18,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
-	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/salvage"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
@@ -56,7 +56,7 @@ func (f *fixture) backupOfOneBlock(count, buckets int) (at string, blockBytes in
 }
 
 // narrowClient calls a node through a proxy that passes no more than a piece either way.
-func (f *fixture) narrowClient() *admin.Client {
+func (f *fixture) narrowClient() *adminapi.Client {
 	const most = salvage.PieceBytes + 64<<10
 	node, err := url.Parse(f.peers[0].URL)
 	f.must(err)
@@ -67,7 +67,7 @@ func (f *fixture) narrowClient() *admin.Client {
 	}
 	server := httptest.NewServer(http.MaxBytesHandler(proxy, most))
 	f.t.Cleanup(server.Close)
-	client := admin.NewClient(server.URL, "", nil)
+	client := adminapi.NewClient(server.URL, "", nil)
 	client.LongBytes = 1
 	return client
 }

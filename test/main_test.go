@@ -21,7 +21,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // binary is the stemma under test. It has the race detector if the tests do.
@@ -180,7 +180,7 @@ func (f *fixture) settle(nodes ...*harness.Node) {
 	f.must(harness.Each(nodes, func(n *harness.Node) error { return n.Settle(f.ctx) }))
 }
 
-func (f *fixture) converge() admin.Status {
+func (f *fixture) converge() adminapi.Status {
 	f.t.Helper()
 	status, err := f.Converge(f.ctx, f.peers[0])
 	f.must(err)
@@ -188,11 +188,11 @@ func (f *fixture) converge() admin.Status {
 }
 
 // parts returns a node's live parts.
-func (f *fixture) parts(n *harness.Node) []admin.Part {
+func (f *fixture) parts(n *harness.Node) []adminapi.Part {
 	f.t.Helper()
 	all, err := n.Admin.Parts(f.ctx)
 	f.must(err)
-	return slices.DeleteFunc(all.Parts, func(p admin.Part) bool { return p.State != admin.Live })
+	return slices.DeleteFunc(all.Parts, func(p adminapi.Part) bool { return p.State != adminapi.Live })
 }
 
 // awaitRows waits until live load has saved some more rows.

@@ -17,7 +17,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/launch"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 func TestAlertsAndDashboardNameOnlyRealMetrics(t *testing.T) {
@@ -88,7 +88,7 @@ func TestStatusShowsWhenTheCertificateExpires(t *testing.T) {
 func TestANodeExportsTheStatusOfTheCluster(t *testing.T) {
 	f := start(t, harness.Config{}, oneTenant)
 	f.write(1)
-	version := ask[admin.Status](f, "status").Nodes[0].Version
+	version := ask[adminapi.Status](f, "status").Nodes[0].Version
 	require.NotEmpty(t, version)
 	f.must(f.victim.Kill(f.ctx))
 	f.must(harness.Await(f.ctx, "the metrics show the loss", 100*time.Millisecond, func(context.Context) error {

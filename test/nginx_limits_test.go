@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 func TestBehindNginxACapHoldsThroughRestartsAndAFlood(t *testing.T) {
@@ -87,7 +87,7 @@ func TestBehindNginxACapHoldsThroughRestartsAndAFlood(t *testing.T) {
 	senders.Wait()
 
 	f.converge()
-	active := ask[admin.Tenants](f, "tenants", "show", "acme").Tenants[0].ActiveSeries
+	active := ask[adminapi.Tenants](f, "tenants", "show", "acme").Tenants[0].ActiveSeries
 	t.Logf("%d series are active, after %d scrapes and %d refused requests of the flood", active, scrapes.Load(), refusals.Load())
 	require.InEpsilon(t, limit, active, 0.1)
 }

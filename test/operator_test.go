@@ -17,7 +17,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // operator prepares an operator's command, sent to a node that no test harms.
@@ -71,7 +71,7 @@ func (f *fixture) loseEverything() (backup map[string][]byte) {
 		}
 	}
 	f.must(harness.Each(f.Nodes, func(n *harness.Node) error { return n.Run(f.ctx) }))
-	f.awaitStatus("holes", func(s admin.Status) bool {
+	f.awaitStatus("holes", func(s adminapi.Status) bool {
 		return s.Holes > 0 && s.Nodes[0].Proven && s.Nodes[1].Proven && s.Nodes[2].Proven
 	})
 	// One member's word makes a hole. Until the others' searches have ended too, the list says that it may grow.
@@ -85,7 +85,7 @@ func (f *fixture) loseEverything() (backup map[string][]byte) {
 	return backup
 }
 
-func (f *fixture) awaitStatus(what string, reached func(admin.Status) bool) {
+func (f *fixture) awaitStatus(what string, reached func(adminapi.Status) bool) {
 	f.t.Helper()
 	f.must(harness.Await(f.ctx, what, 10*time.Millisecond, func(ctx context.Context) error {
 		status, err := f.peers[0].Admin.Status(ctx)
@@ -103,9 +103,9 @@ func TestAHoleHealsByTheCommandsThatItSuggests(t *testing.T) {
 	f.write(10)
 	backup := f.loseEverything()
 
-	hole := ask[admin.Holes](f, "holes").Holes[0]
+	hole := ask[adminapi.Holes](f, "holes").Holes[0]
 	require.Equal(t, []string{"default"}, hole.Tenants)
-	require.Equal(t, []admin.Answer{{Node: "n0", Verdict: "damaged"}, {Node: "n1", Verdict: "damaged"}, {Node: "n2", Verdict: "damaged"}}, hole.Answers)
+	require.Equal(t, []adminapi.Answer{{Node: "n0", Verdict: "damaged"}, {Node: "n1", Verdict: "damaged"}, {Node: "n2", Verdict: "damaged"}}, hole.Answers)
 	require.Contains(t, succeed(t, f.operator("status")), "NOT CONVERGED")
 	refuse(t, f.operator("status", "--wait=1ms"), "did not converge")
 	refuse(t, f.operator("verify"), hole.ID)
@@ -113,7 +113,7 @@ func TestAHoleHealsByTheCommandsThatItSuggests(t *testing.T) {
 	_, metrics := f.call(http.MethodGet, "/metrics", "")
 	require.Regexp(t, `(?m)^stemma_node_holes [1-9]`, metrics)
 
-	follow := func(step admin.Step) string { return succeed(t, f.operator(strings.Fields(step.Command)[1:]...)) }
+	follow := func(step adminapi.Step) string { return succeed(t, f.operator(strings.Fields(step.Command)[1:]...)) }
 	require.Contains(t, follow(hole.Next[0]), "holds none of it")
 	for path, content := range backup {
 		if filepath.Dir(path) == f.Nodes[0].Bucket {
@@ -121,8 +121,8 @@ func TestAHoleHealsByTheCommandsThatItSuggests(t *testing.T) {
 		}
 	}
 	follow(hole.Next[1])
-	require.True(t, ask[admin.Status](f, "status", "--wait=3m").Converged)
-	require.Equal(t, f.d.Ledger.Rows(), ask[admin.Verification](f, "verify").Rows)
+	require.True(t, ask[adminapi.Status](f, "status", "--wait=3m").Converged)
+	require.Equal(t, f.d.Ledger.Rows(), ask[adminapi.Verification](f, "verify").Rows)
 	f.must(f.Check(f.ctx, f.d))
 }
 
@@ -130,13 +130,13 @@ func TestAcceptingALossEndsRefusalsButNotWarnings(t *testing.T) {
 	f := start(t, harness.Config{NodeFlags: []string{forgetLog}}, oneTenant)
 	f.write(10)
 	f.loseEverything()
-	open := ask[admin.Holes](f, "holes").Holes
+	open := ask[adminapi.Holes](f, "holes").Holes
 	query := fmt.Sprintf(`/api/v1/series?match[]={__name__=~".%%2B"}&start=%d&end=%d`, open[0].From.Unix(), open[0].To.Unix())
 
 	refuse(t, f.operator("holes", "accept", open[0].ID), "give a reason")
 	refuse(t, f.operator("holes", "accept", open[0].ID, "hole-0", "--reason=typo"), `"hole-0" is not open`)
-	require.Len(t, ask[admin.Accepted](f, "holes", "accept", "--all", "--dry-run").Losses, len(open))
-	require.Equal(t, open, ask[admin.Holes](f, "holes").Holes, "nothing has been accepted so far")
+	require.Len(t, ask[adminapi.Accepted](f, "holes", "accept", "--all", "--dry-run").Losses, len(open))
+	require.Equal(t, open, ask[adminapi.Holes](f, "holes").Holes, "nothing has been accepted so far")
 	code, _ := f.call(http.MethodGet, query, "")
 	require.Equal(t, http.StatusServiceUnavailable, code)
 
@@ -171,8 +171,8 @@ func (f *fixture) acceptADoubt() (from time.Time) {
 	}
 	// Neither can be proven before both have registered, as each needs the other's known.
 	f.must(harness.Each(f.Nodes[1:], func(n *harness.Node) error { return n.Run(f.ctx) }))
-	f.awaitStatus("a doubt", func(s admin.Status) bool { return s.Doubts == 1 && s.Wants == 0 })
-	doubt := ask[admin.Holes](f, "holes").Doubts[0]
+	f.awaitStatus("a doubt", func(s adminapi.Status) bool { return s.Doubts == 1 && s.Wants == 0 })
+	doubt := ask[adminapi.Holes](f, "holes").Doubts[0]
 	require.Equal(t, []string{"default"}, doubt.Tenants)
 	require.Contains(t, succeed(t, f.operator("holes")), "stemma holes accept "+doubt.ID+" --from")
 
@@ -211,19 +211,19 @@ func TestLineageFollowsAPartAcrossReplicas(t *testing.T) {
 	f.write(5)
 	f.converge()
 	succeed(t, f.operator("flush", "n2"))
-	flushed := ask[admin.Parts](f, "parts", "n2").Parts[0]
+	flushed := ask[adminapi.Parts](f, "parts", "n2").Parts[0]
 	f.write(5)
 	f.converge()
 	f.settle(f.Nodes...)
 
-	found := ask[admin.Lineage](f, "lineage", filepath.Join(f.victim.Bucket, flushed.File))
+	found := ask[adminapi.Lineage](f, "lineage", filepath.Join(f.victim.Bucket, flushed.File))
 	require.True(t, flushed.Extent.Equal(found.Extent))
 	require.Len(t, found.Replicas, 3)
 	for _, family := range found.Replicas {
 		rest := found.Extent
 		for _, relative := range family.Parts {
 			if relative.Covers {
-				require.Equal(t, admin.Live, relative.State)
+				require.Equal(t, adminapi.Live, relative.State)
 				rest = rest.Subtract(relative.Extent)
 			}
 		}
@@ -241,7 +241,7 @@ func TestVerifyIsQuietUnderIngestAndFindsRot(t *testing.T) {
 		go func() { burst <- f.d.Advance(f.ctx, 15, loadgen.Plan{Senders: 4, Rate: 50_000}) }()
 		f.awaitRows(6000)
 		for ingesting := true; ingesting; ingesting = len(burst) == 0 {
-			require.Positive(t, ask[admin.Verification](f, "verify").Rows)
+			require.Positive(t, ask[adminapi.Verification](f, "verify").Rows)
 		}
 		f.must(<-burst)
 	}
@@ -264,11 +264,11 @@ func TestStatusAnswersWhileControlAndANodeAreFrozen(t *testing.T) {
 	for _, control := range f.Control {
 		f.must(control.Pause())
 	}
-	f.awaitStatus("control to be missed", func(s admin.Status) bool { return !s.Control.Up && s.Converged })
+	f.awaitStatus("control to be missed", func(s adminapi.Status) bool { return !s.Control.Up && s.Converged })
 	refuse(t, f.operator("ok-to-stop", f.victim.ID), "control is down")
 
 	f.must(f.victim.Pause())
-	status := ask[admin.Status](f, "status")
+	status := ask[adminapi.Status](f, "status")
 	require.False(t, status.Converged)
 	require.False(t, f.victim.In(status).Up)
 	require.Contains(t, status.Reasons[0], f.victim.ID+" is down")
@@ -283,21 +283,21 @@ func TestANodeIsDrainedStoppedAndForgotten(t *testing.T) {
 	leaving := f.Nodes[3]
 	f.d.Client.Use(f.peers[0].URL)
 	require.Contains(t, succeed(t, f.operator("throttle", "80MB")), "80 MB/s")
-	f.awaitStatus("the throttle", func(s admin.Status) bool { return s.Control.BulkBytesPerSecond == 80e6 })
+	f.awaitStatus("the throttle", func(s adminapi.Status) bool { return s.Control.BulkBytesPerSecond == 80e6 })
 	refuse(t, f.operator("forget", leaving.ID), "is running")
 
 	require.Empty(t, f.converge().Warnings, "a drain needs room: set TMPDIR to a disk that has it")
 	succeed(t, f.operator("drain", leaving.ID))
 	require.Zero(t, leaving.In(f.converge()).Shards)
 	succeed(t, f.operator("drain", leaving.ID, "--undo"))
-	f.awaitStatus("shards to come back", func(s admin.Status) bool { return leaving.In(s).Shards > 0 })
+	f.awaitStatus("shards to come back", func(s adminapi.Status) bool { return leaving.In(s).Shards > 0 })
 	succeed(t, f.operator("drain", leaving.ID))
 
 	succeed(t, f.operator("ok-to-stop", leaving.ID))
 	f.must(leaving.Stop(f.ctx))
 	succeed(t, f.operator("forget", leaving.ID))
-	f.awaitStatus("three nodes", func(s admin.Status) bool { return s.Converged && len(s.Nodes) == 3 })
-	require.Equal(t, f.d.Ledger.Rows(), ask[admin.Verification](f, "verify").Rows)
+	f.awaitStatus("three nodes", func(s adminapi.Status) bool { return s.Converged && len(s.Nodes) == 3 })
+	require.Equal(t, f.d.Ledger.Rows(), ask[adminapi.Verification](f, "verify").Rows)
 }
 
 func TestBadAdminRequestsNameTheCause(t *testing.T) {
@@ -319,7 +319,7 @@ func TestBadAdminRequestsNameTheCause(t *testing.T) {
 		"POST throttle?bytes_per_second=-1":                           "400 .*negative",
 	} {
 		method, path, _ := strings.Cut(request, " ")
-		code, reply := f.call(method, admin.Prefix+path, "")
+		code, reply := f.call(method, adminapi.Prefix+path, "")
 		require.Regexp(t, "^"+want, fmt.Sprint(code, " ", reply), request)
 	}
 	f.must(f.victim.Kill(f.ctx))

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // A node-pool upgrade replaces every disk in turn, and waits for nothing but /-/ready.
@@ -20,7 +20,7 @@ func TestEveryDiskIsReplacedInTurn(t *testing.T) {
 		f.must(n.Wipe(f.ctx))
 		n.Command = append(slices.Clip(n.Command), "--repair-cycle-bytes=1") // a block at a time
 		f.must(n.Run(f.ctx))
-		require.Zero(t, n.In(ask[admin.Status](f, "status")).Wants)
+		require.Zero(t, n.In(ask[adminapi.Status](f, "status")).Wants)
 	}
 	f.must(f.Check(f.ctx, f.d))
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // copyDisk kills a node, and returns a copy of its directory.
@@ -50,7 +50,7 @@ func (f *fixture) rollBackPeers() (old, last string) {
 func (f *fixture) awaitDoubt() {
 	f.t.Helper()
 	f.must(harness.Each(f.Nodes, func(n *harness.Node) error { return n.Start() }))
-	f.awaitStatus("a doubt", func(s admin.Status) bool {
+	f.awaitStatus("a doubt", func(s adminapi.Status) bool {
 		return s.Doubts > 0 && s.Nodes[0].Proven && s.Nodes[1].Proven && s.Nodes[2].Proven
 	})
 	_, err := f.d.Verify(f.ctx)
@@ -80,7 +80,7 @@ func TestSalvage(t *testing.T) {
 	refuse(t, f.operator("salvage", t.TempDir(), "--bucket", t.TempDir()), "neither a node's index nor any parts")
 
 	before := contents(t, last)
-	report := ask[admin.Salvaged](f, "salvage", last)
+	report := ask[adminapi.Salvaged](f, "salvage", last)
 	require.Positive(t, report.Bytes)
 	require.Positive(t, report.Settled)
 	require.Equal(t, before, contents(t, last))

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket/s3test"
 )
 
@@ -21,7 +21,7 @@ func TestSalvageOnS3(t *testing.T) {
 		f.awaitDoubt()
 
 		refuse(t, f.operator("salvage", last), "name the place that has the node's parts")
-		report := ask[admin.Salvaged](f, "salvage", last, "--bucket", url, "--cluster", flagOf(f.victim.Process, "--cluster"), "--id", f.peers[0].ID)
+		report := ask[adminapi.Salvaged](f, "salvage", last, "--bucket", url, "--cluster", flagOf(f.victim.Process, "--cluster"), "--id", f.peers[0].ID)
 		require.Positive(t, report.Settled)
 		f.must(f.Check(f.ctx, f.d))
 	})

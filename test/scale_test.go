@@ -15,7 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 )
 
@@ -31,11 +31,11 @@ func (f *fixture) restart(n *harness.Node, flags ...string) {
 }
 
 // claimsBehind returns the claims by which a node came by one of its parts.
-func (f *fixture) claimsBehind(n *harness.Node, p admin.Part) []lineage.Claim {
+func (f *fixture) claimsBehind(n *harness.Node, p adminapi.Part) []lineage.Claim {
 	f.t.Helper()
 	tree, err := n.Admin.Lineage(f.ctx, p.ID)
 	f.must(err)
-	i := slices.IndexFunc(tree.Replicas, func(family admin.Family) bool { return string(family.Node) == n.ID })
+	i := slices.IndexFunc(tree.Replicas, func(family adminapi.Family) bool { return string(family.Node) == n.ID })
 	require.GreaterOrEqual(f.t, i, 0)
 	return tree.Replicas[i].Claims
 }
@@ -56,8 +56,8 @@ func depth(claims []lineage.Claim) int {
 	return deepest
 }
 
-func largest(parts []admin.Part) admin.Part {
-	return slices.MaxFunc(parts, func(a, b admin.Part) int { return cmp.Compare(a.Bytes, b.Bytes) })
+func largest(parts []adminapi.Part) adminapi.Part {
+	return slices.MaxFunc(parts, func(a, b adminapi.Part) int { return cmp.Compare(a.Bytes, b.Bytes) })
 }
 
 func TestClosureOf4000ClaimsAnswers256Wants(t *testing.T) {
@@ -90,7 +90,7 @@ func TestClosureOf4000ClaimsAnswers256Wants(t *testing.T) {
 
 func TestTrimmedCatalogHealsADeepPartBesideItsStaleAncestor(t *testing.T) {
 	f := start(t, harness.Config{NodeFlags: []string{forgetLog, "--catalog-claims=8"}}, loadgen.Config{Series: 600})
-	generation := func() admin.Part {
+	generation := func() adminapi.Part {
 		f.write(5)
 		f.converge()
 		f.settle(f.Nodes...)
@@ -101,7 +101,7 @@ func TestTrimmedCatalogHealsADeepPartBesideItsStaleAncestor(t *testing.T) {
 	ancestor := generation()
 	stale, err := f.victim.ReadPart(f.ctx, ancestor.File)
 	f.must(err)
-	var descendant admin.Part
+	var descendant adminapi.Part
 	for range 8 {
 		descendant = generation()
 	}
@@ -192,7 +192,7 @@ func TestUnreadablePartsDoNotStopMerges(t *testing.T) {
 		f.must(f.victim.Admin.Flush(f.ctx))
 	}
 	f.settle(f.victim)
-	holdsTheNewRows := func(p admin.Part) bool { return p.Rows >= 30*600 }
+	holdsTheNewRows := func(p adminapi.Part) bool { return p.Rows >= 30*600 }
 	require.True(t, slices.ContainsFunc(f.parts(f.victim), holdsTheNewRows), "the readable parts were merged")
 
 	f.converge()

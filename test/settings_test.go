@@ -8,7 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/launch"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 func TestAZoneIsTheSameInAnyLetterCase(t *testing.T) {
@@ -17,7 +17,7 @@ func TestAZoneIsTheSameInAnyLetterCase(t *testing.T) {
 	}}, oneTenant)
 	status := f.converge()
 	require.Equal(t, status.Shards, f.Nodes[0].In(status).Shards+f.Nodes[3].In(status).Shards, "the two share one replica")
-	require.Len(t, ask[admin.StopCheck](f, "ok-to-stop", "--zone=A").Nodes, 2)
+	require.Len(t, ask[adminapi.StopCheck](f, "ok-to-stop", "--zone=A").Nodes, 2)
 }
 
 func TestAMisspeltVariableStopsTheCommand(t *testing.T) {

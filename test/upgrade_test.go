@@ -23,7 +23,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/launch"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -88,7 +88,7 @@ func testUpgrade(u *upgraded) {
 
 	// New rows join the old ones' series and days, and merges rewrite the old parts.
 	u.addRows()
-	u.eachNode(func(client *admin.Client) error { return errors.Join(client.Flush(u.ctx), client.Compact(u.ctx)) })
+	u.eachNode(func(client *adminapi.Client) error { return errors.Join(client.Flush(u.ctx), client.Compact(u.ctx)) })
 	u.checkReplicas()
 
 	// What this build has made of the files opens too.
@@ -262,11 +262,11 @@ func (u *upgraded) call(tokenFile, path, body string) (string, error) {
 	return string(text), err
 }
 
-func (u *upgraded) admin(p launch.Process) *admin.Client {
-	return admin.NewClient(p.URL, u.file("admin.token"), u.tls)
+func (u *upgraded) admin(p launch.Process) *adminapi.Client {
+	return adminapi.NewClient(p.URL, u.file("admin.token"), u.tls)
 }
 
-func (u *upgraded) eachNode(f func(*admin.Client) error) {
+func (u *upgraded) eachNode(f func(*adminapi.Client) error) {
 	u.t.Helper()
 	for _, p := range u.plan.Nodes {
 		require.NoError(u.t, f(u.admin(p)), p.ID)
@@ -325,7 +325,7 @@ func (u *upgraded) checkReplicas() {
 		return err
 	})
 	u.checkRows()
-	verification, err := first.Verify(u.ctx, func(admin.Verification) {})
+	verification, err := first.Verify(u.ctx, func(adminapi.Verification) {})
 	require.NoError(u.t, err)
 	require.True(u.t, verification.OK, verification.Problems)
 	want := len(releasedTenants) * len(u.rows[releasedTenants[0]])
@@ -333,7 +333,7 @@ func (u *upgraded) checkReplicas() {
 		want += releasedSettingRows
 	}
 	require.EqualValues(u.t, want, verification.Rows)
-	u.eachNode(func(client *admin.Client) error {
+	u.eachNode(func(client *adminapi.Client) error {
 		if err := client.Scrub(u.ctx); err != nil {
 			return err
 		}

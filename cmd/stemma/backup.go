@@ -12,8 +12,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/time/rate"
 
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -65,7 +65,7 @@ func copyProgress() backup.Progress {
 type createBackupCmd struct{ placeArg }
 
 func (c *createBackupCmd) Run(ctx context.Context, b *backupCmd) error {
-	made, err := operate(b.operator, func(client *admin.Client) (place.Summary, error) {
+	made, err := operate(b.operator, func(client *adminapi.Client) (place.Summary, error) {
 		return withPlace(c.placeArg, true, func(p place.Place) (place.Summary, error) {
 			return backup.Create(ctx, client.Backups(), p, copyProgress())
 		})

@@ -7,7 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/bench"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 type benchWatch struct {
@@ -27,7 +27,7 @@ func (c *benchWatch) Run(ctx context.Context) error {
 	return reportFlags{JSON: c.JSON}.print(report, c.explain(err))
 }
 
-func (c *benchWatch) watch(ctx context.Context, client *admin.Client) (*bench.Report, error) {
+func (c *benchWatch) watch(ctx context.Context, client *adminapi.Client) (*bench.Report, error) {
 	env := bench.Env{Progress: os.Stderr}
 	if c.Lost != "" {
 		return bench.WatchLoss(ctx, env, client, quorum.NodeID(c.Lost), int64(c.DiskRate), c.Duration)

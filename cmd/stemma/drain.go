@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 type drainCmd struct {
@@ -18,17 +19,17 @@ type drainCmd struct {
 }
 
 func (c *drainCmd) Run(ctx context.Context) error {
-	_, err := operate(c.operator, func(client *admin.Client) (admin.Done, error) { return c.drain(ctx, client) })
+	_, err := operate(c.operator, func(client *adminapi.Client) (adminapi.Done, error) { return c.drain(ctx, client) })
 	return err
 }
 
 // drainer is what a drain needs of an admin.Client.
 type drainer interface {
-	Drain(ctx context.Context, node quorum.NodeID, undo bool) (admin.Done, error)
-	Status(ctx context.Context) (admin.Status, error)
+	Drain(ctx context.Context, node quorum.NodeID, undo bool) (adminapi.Done, error)
+	Status(ctx context.Context) (adminapi.Status, error)
 }
 
-func (c *drainCmd) drain(ctx context.Context, client drainer) (admin.Done, error) {
+func (c *drainCmd) drain(ctx context.Context, client drainer) (adminapi.Done, error) {
 	done, err := client.Drain(ctx, c.Node, c.Undo)
 	if err != nil || c.Undo || c.Detach {
 		return done, err
@@ -36,7 +37,7 @@ func (c *drainCmd) drain(ctx context.Context, client drainer) (admin.Done, error
 	if done.Provisional {
 		progress("%s", done.Message)
 	}
-	_, err = poll(ctx, forever, func() (admin.Status, string, error) {
+	_, err = poll(ctx, forever, func() (adminapi.Status, string, error) {
 		status, err := client.Status(ctx)
 		if err != nil {
 			return status, "", err
@@ -56,11 +57,11 @@ func (c *drainCmd) drain(ctx context.Context, client drainer) (admin.Done, error
 }
 
 // left says what the node still holds, or returns "" once it is drained.
-func (c *drainCmd) left(status admin.Status) (string, error) {
+func (c *drainCmd) left(status adminapi.Status) (string, error) {
 	if status.Shards == 0 || !status.Control.Up || status.Control.Rebuilding {
 		return "waiting for control", nil
 	}
-	i := slices.IndexFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.ID == c.Node })
+	i := slices.IndexFunc(status.Nodes, func(n adminapi.NodeStatus) bool { return n.ID == c.Node })
 	if i < 0 {
 		return "", fmt.Errorf("%s is no longer in the cluster", c.Node)
 	}

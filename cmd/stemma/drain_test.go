@@ -9,17 +9,18 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // Only a node itself can say that it has no files which it cannot read.
 func TestADrainEndsOnlyOnTheNodesOwnWord(t *testing.T) {
-	for want, node := range map[string]admin.NodeStatus{
+	for want, node := range map[string]adminapi.NodeStatus{
 		"":                 {ID: "n0", Up: true, Proven: true},
 		"n0 is down":       {ID: "n0"},
 		"n0 is starting":   {ID: "n0", Up: true},
 		"and 0 to release": {ID: "n0", Up: true, Proven: true, Unread: []string{"1.log"}},
 	} {
-		left, err := (&drainCmd{Node: "n0"}).left(admin.Status{Shards: 1, Control: admin.ControlStatus{Up: true}, Nodes: []admin.NodeStatus{node}})
+		left, err := (&drainCmd{Node: "n0"}).left(adminapi.Status{Shards: 1, Control: adminapi.ControlStatus{Up: true}, Nodes: []adminapi.NodeStatus{node}})
 		require.NoError(t, err)
 		require.Contains(t, left, want)
 		require.Equal(t, want == "", left == "", "%+v", node)
@@ -29,13 +30,13 @@ func TestADrainEndsOnlyOnTheNodesOwnWord(t *testing.T) {
 // emptyNode is a cluster whose node holds nothing. So many answers to a drain are provisional.
 type emptyNode int
 
-func (e *emptyNode) Drain(context.Context, quorum.NodeID, bool) (admin.Done, error) {
+func (e *emptyNode) Drain(context.Context, quorum.NodeID, bool) (adminapi.Done, error) {
 	*e--
-	return admin.Done{Provisional: *e >= 0}, nil
+	return adminapi.Done{Provisional: *e >= 0}, nil
 }
 
-func (*emptyNode) Status(context.Context) (admin.Status, error) {
-	return admin.Status{Shards: 1, Control: admin.ControlStatus{Up: true}, Nodes: []admin.NodeStatus{{ID: "n0", Up: true, Proven: true}}}, nil
+func (*emptyNode) Status(context.Context) (adminapi.Status, error) {
+	return adminapi.Status{Shards: 1, Control: adminapi.ControlStatus{Up: true}, Nodes: []adminapi.NodeStatus{{ID: "n0", Up: true, Proven: true}}}, nil
 }
 
 func TestADrainThatHasEndedSaysIfItIsStillProvisional(t *testing.T) {

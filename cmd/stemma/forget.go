@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 type forgetCmd struct {
@@ -14,6 +14,6 @@ type forgetCmd struct {
 }
 
 func (c *forgetCmd) Run(ctx context.Context) error {
-	_, err := operate(c.operator, func(client *admin.Client) (admin.Done, error) { return client.Forget(ctx, c.Node, c.Force) })
+	_, err := operate(c.operator, func(client *adminapi.Client) (adminapi.Done, error) { return client.Forget(ctx, c.Node, c.Force) })
 	return err
 }

@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 type holesCmd struct {
@@ -17,7 +17,7 @@ type holesCmd struct {
 type listHolesCmd struct{}
 
 func (*listHolesCmd) Run(ctx context.Context, holes *holesCmd) error {
-	_, err := operate(holes.operator, func(client *admin.Client) (admin.Holes, error) { return client.Holes(ctx) })
+	_, err := operate(holes.operator, func(client *adminapi.Client) (adminapi.Holes, error) { return client.Holes(ctx) })
 	return err
 }
 
@@ -31,8 +31,8 @@ type acceptCmd struct {
 }
 
 func (c *acceptCmd) Run(ctx context.Context, holes *holesCmd) error {
-	req := admin.AcceptRequest{IDs: c.IDs, All: c.All, Reason: c.Reason, DryRun: c.DryRun, From: c.From.at, To: c.To.at}
-	_, err := operate(holes.operator, func(client *admin.Client) (admin.Accepted, error) { return client.Accept(ctx, req) })
+	req := adminapi.AcceptRequest{IDs: c.IDs, All: c.All, Reason: c.Reason, DryRun: c.DryRun, From: c.From.at, To: c.To.at}
+	_, err := operate(holes.operator, func(client *adminapi.Client) (adminapi.Accepted, error) { return client.Accept(ctx, req) })
 	return err
 }
 
@@ -42,14 +42,14 @@ type dismissCmd struct {
 }
 
 func (c *dismissCmd) Run(ctx context.Context, holes *holesCmd) error {
-	req := admin.DismissRequest{IDs: c.IDs, All: c.All}
-	_, err := operate(holes.operator, func(client *admin.Client) (admin.Dismissed, error) { return client.Dismiss(ctx, req) })
+	req := adminapi.DismissRequest{IDs: c.IDs, All: c.All}
+	_, err := operate(holes.operator, func(client *adminapi.Client) (adminapi.Dismissed, error) { return client.Dismiss(ctx, req) })
 	return err
 }
 
 type settleCmd struct{}
 
 func (*settleCmd) Run(ctx context.Context, holes *holesCmd) error {
-	_, err := operate(holes.operator, func(client *admin.Client) (admin.Settled, error) { return client.Settle(ctx) })
+	_, err := operate(holes.operator, func(client *adminapi.Client) (adminapi.Settled, error) { return client.Settle(ctx) })
 	return err
 }

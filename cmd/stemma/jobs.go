@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 type (
@@ -17,14 +17,14 @@ type (
 	scrubCmd struct{ jobCmd }
 )
 
-func (c *flushCmd) Run(ctx context.Context) error { return c.run(ctx, admin.Flush) }
-func (c *scrubCmd) Run(ctx context.Context) error { return c.run(ctx, admin.Scrub) }
+func (c *flushCmd) Run(ctx context.Context) error { return c.run(ctx, adminapi.Flush) }
+func (c *scrubCmd) Run(ctx context.Context) error { return c.run(ctx, adminapi.Scrub) }
 
 func (c *compactCmd) Run(ctx context.Context) error {
 	if c.Force {
-		return c.run(ctx, admin.ForcedCompact)
+		return c.run(ctx, adminapi.ForcedCompact)
 	}
-	return c.run(ctx, admin.Compact)
+	return c.run(ctx, adminapi.Compact)
 }
 
 // jobProgressInterval is how often a job's node is looked at while it works.
@@ -35,8 +35,8 @@ type jobCmd struct {
 	Node quorum.NodeID `arg:"" optional:"" help:"The node's id. The default is the node at --addr."`
 }
 
-func (c *jobCmd) run(ctx context.Context, job admin.Job) error {
-	_, err := operate(c.operator, func(client *admin.Client) (admin.Done, error) {
+func (c *jobCmd) run(ctx context.Context, job adminapi.Job) error {
+	_, err := operate(c.operator, func(client *adminapi.Client) (adminapi.Done, error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		go c.watch(ctx, client, job)
@@ -45,7 +45,7 @@ func (c *jobCmd) run(ctx context.Context, job admin.Job) error {
 	return err
 }
 
-func (c *jobCmd) watch(ctx context.Context, client *admin.Client, job admin.Job) {
+func (c *jobCmd) watch(ctx context.Context, client *adminapi.Client, job adminapi.Job) {
 	for start := time.Now(); ; {
 		select {
 		case <-ctx.Done():

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/api/limits"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/quota"
 )
 
@@ -43,7 +43,7 @@ func (l *limitValue) UnmarshalText(text []byte) error {
 }
 
 func (c *tenantLimitsCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
-	change := admin.LimitsChange{Tenants: c.Names, Defaults: c.Defaults, Values: map[quota.Limit]*uint32{}}
+	change := adminapi.LimitsChange{Tenants: c.Names, Defaults: c.Defaults, Values: map[quota.Limit]*uint32{}}
 	for limit, flag := range map[quota.Limit]limitValue{quota.ActiveSeries: c.ActiveSeries, quota.RowsPerSecond: c.RowsPerSecond, quota.BurstRows: c.BurstRows} {
 		if flag.given {
 			change.Values[limit] = flag.value
@@ -52,7 +52,7 @@ func (c *tenantLimitsCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
 	if len(change.Values) > 0 && c.Defaults == (len(c.Names) > 0) {
 		return errors.New("give either tenants or --defaults, as in: stemma tenants limits acme --active-series 500000")
 	}
-	_, err := operate(tenants.operator, func(client *admin.Client) (admin.Limits, error) {
+	_, err := operate(tenants.operator, func(client *adminapi.Client) (adminapi.Limits, error) {
 		if len(change.Values) == 0 {
 			return client.Limits(ctx, c.Names...)
 		}

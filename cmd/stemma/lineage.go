@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 )
 
@@ -22,6 +22,6 @@ func (c *lineageCmd) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	_, err := operate(c.operator, func(client *admin.Client) (admin.Lineage, error) { return client.Lineage(ctx, id) })
+	_, err := operate(c.operator, func(client *adminapi.Client) (adminapi.Lineage, error) { return client.Lineage(ctx, id) })
 	return err
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 type okToStopCmd struct {
@@ -40,8 +40,8 @@ func (c *okToStopCmd) nodes() (ids []quorum.NodeID) {
 }
 
 func (c *okToStopCmd) Run(ctx context.Context) error {
-	check, err := operate(c.operator, func(client *admin.Client) (admin.StopCheck, error) {
-		return poll(ctx, c.Wait, func() (check admin.StopCheck, waitingFor string, err error) {
+	check, err := operate(c.operator, func(client *adminapi.Client) (adminapi.StopCheck, error) {
+		return poll(ctx, c.Wait, func() (check adminapi.StopCheck, waitingFor string, err error) {
 			if c.Zone != "" {
 				check, err = client.OkToStopZone(ctx, c.Zone)
 			} else {

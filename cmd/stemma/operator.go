@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 	"github.com/corvane-telemetry/stemma/internal/sys/textfile"
 )
@@ -39,7 +39,7 @@ type operator struct {
 type printer interface{ Print(io.Writer) }
 
 // operate makes a request of the cluster and prints the reply.
-func operate[Reply printer](o operator, request func(*admin.Client) (Reply, error)) (reply Reply, err error) {
+func operate[Reply printer](o operator, request func(*adminapi.Client) (Reply, error)) (reply Reply, err error) {
 	client, err := o.client()
 	if err != nil {
 		return reply, err
@@ -60,7 +60,7 @@ func (o operator) print(reply printer) error {
 	return out.Encode(reply)
 }
 
-func (o operator) client() (client *admin.Client, err error) {
+func (o operator) client() (client *adminapi.Client, err error) {
 	var tlsConfig *tls.Config
 	if o.CA != "" {
 		if tlsConfig, err = creds.ClientTLS(o.CA); err != nil {
@@ -81,12 +81,12 @@ func (o operator) client() (client *admin.Client, err error) {
 	if _, err := strconv.ParseUint(o.Addr, 10, 16); err == nil { // a port alone
 		o.Addr = "127.0.0.1:" + o.Addr
 	}
-	return admin.NewClient(o.Addr, o.Token, tlsConfig), nil
+	return adminapi.NewClient(o.Addr, o.Token, tlsConfig), nil
 }
 
 // explain adds the flag that would fix an error.
 func (o operator) explain(err error) error {
-	refusal, _ := errors.AsType[*admin.Error](err)
+	refusal, _ := errors.AsType[*adminapi.Error](err)
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	switch {
 	case errors.Is(err, syscall.ECONNREFUSED):
@@ -109,7 +109,7 @@ func progress(format string, args ...any) { fmt.Fprintf(os.Stderr, format+"\n", 
 func poll[Reply any](ctx context.Context, patience time.Duration, ask func() (reply Reply, waitingFor string, err error)) (Reply, error) {
 	for start, shown := time.Now(), ""; ; {
 		reply, waitingFor, err := ask()
-		paused := errors.Is(err, admin.ErrSilent) && patience != forever
+		paused := errors.Is(err, adminapi.ErrSilent) && patience != forever
 		if (paused || errors.Is(err, syscall.ECONNREFUSED)) && time.Since(start) < patience { // the node may be starting
 			waitingFor, err = err.Error(), nil
 		}

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 type partsCmd struct {
@@ -13,6 +13,6 @@ type partsCmd struct {
 }
 
 func (c *partsCmd) Run(ctx context.Context) error {
-	_, err := operate(c.operator, func(client *admin.Client) (admin.Parts, error) { return client.PartsOf(ctx, c.Node) })
+	_, err := operate(c.operator, func(client *adminapi.Client) (adminapi.Parts, error) { return client.PartsOf(ctx, c.Node) })
 	return err
 }

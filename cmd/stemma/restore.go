@@ -8,8 +8,8 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
@@ -33,7 +33,7 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	if c.Abandon {
 		return c.abandon(ctx, req)
 	}
-	restored, err := operate(c.operator, func(client *admin.Client) (backup.Restored, error) {
+	restored, err := operate(c.operator, func(client *adminapi.Client) (backup.Restored, error) {
 		return withPlace(placeArg{c.Place}, false, func(p place.Place) (backup.Restored, error) {
 			return backup.Restore(ctx, p, client.Backups(), req, copyProgress())
 		})
@@ -67,7 +67,7 @@ func (c *restoreCmd) abandon(ctx context.Context, req backup.Request) error {
 	if c.Place != "" || req != (backup.Request{Tenant: req.Tenant, MinTime: math.MinInt64, MaxTime: math.MaxInt64}) {
 		return errors.New("--abandon takes no place, and selects only by --tenant")
 	}
-	ended, err := operate(c.operator, func(client *admin.Client) (backup.Abandoned, error) {
+	ended, err := operate(c.operator, func(client *adminapi.Client) (backup.Abandoned, error) {
 		return backup.Abandon(ctx, client.Backups(), req.Tenant)
 	})
 	if err == nil && ended.Shards == 0 {

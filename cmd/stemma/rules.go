@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/api/rulesapi"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
 )
@@ -28,7 +28,9 @@ type rulesCmd struct {
 
 // rulesCall makes one tenant's requests, and prints their outcome.
 func rulesCall[Reply printer](c *rulesCmd, request func(rulesapi.Client) (Reply, error)) error {
-	_, err := operate(c.operator, func(node *admin.Client) (Reply, error) { return request(rulesapi.Client{Node: node, Tenant: c.Tenant}) })
+	_, err := operate(c.operator, func(node *adminapi.Client) (Reply, error) {
+		return request(rulesapi.Client{Node: node, Tenant: c.Tenant})
+	})
 	return err
 }
 

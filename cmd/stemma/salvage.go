@@ -10,8 +10,8 @@ import (
 	"path/filepath"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
-	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/salvage"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/sys/dirlock"
@@ -49,7 +49,7 @@ func (c *salvageCmd) Run(ctx context.Context) error {
 	}
 	defer source.Close(ctx)
 	opts := salvage.Options{Trust: c.Force, Progress: func(day extent.Day) { progress("salvaging the rows of %v", day) }}
-	_, err = operate(c.operator, func(client *admin.Client) (admin.Salvaged, error) { return client.Salvage(ctx, source, opts) })
+	_, err = operate(c.operator, func(client *adminapi.Client) (adminapi.Salvaged, error) { return client.Salvage(ctx, source, opts) })
 	return err
 }
 

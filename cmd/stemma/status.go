@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 type statusCmd struct {
@@ -14,8 +14,8 @@ type statusCmd struct {
 }
 
 func (c *statusCmd) Run(ctx context.Context) error {
-	status, err := operate(c.operator, func(client *admin.Client) (admin.Status, error) {
-		return poll(ctx, c.Wait, func() (admin.Status, string, error) {
+	status, err := operate(c.operator, func(client *adminapi.Client) (adminapi.Status, error) {
+		return poll(ctx, c.Wait, func() (adminapi.Status, string, error) {
 			s, err := client.Status(ctx)
 			switch {
 			case err != nil || s.Converged:

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
@@ -25,7 +25,7 @@ type tenantsCmd struct {
 }
 
 // call makes one request about tenants, and prints the reply.
-func (c *tenantsCmd) call(request func(*admin.Client) (admin.Tenants, error)) error {
+func (c *tenantsCmd) call(request func(*adminapi.Client) (adminapi.Tenants, error)) error {
 	_, err := operate(c.operator, request)
 	return err
 }
@@ -36,7 +36,7 @@ type listTenantsCmd struct {
 }
 
 func (c *listTenantsCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
-	return tenants.call(func(client *admin.Client) (admin.Tenants, error) {
+	return tenants.call(func(client *adminapi.Client) (adminapi.Tenants, error) {
 		all, err := client.Tenants(ctx)
 		if err != nil {
 			return all, err
@@ -50,7 +50,7 @@ type showTenantsCmd struct {
 }
 
 func (c *showTenantsCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
-	shown, err := operate(tenants.operator, func(client *admin.Client) (admin.Tenants, error) {
+	shown, err := operate(tenants.operator, func(client *adminapi.Client) (adminapi.Tenants, error) {
 		return client.Tenants(ctx, c.Names...)
 	})
 	if err == nil && len(shown.Tenants) == 0 {
@@ -69,8 +69,8 @@ type deleteTenantCmd struct {
 }
 
 func (c *deleteTenantCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
-	req := admin.DeleteRequest{Name: c.Name, Reason: c.Reason, Now: c.Now, Undo: c.Undo, DryRun: c.DryRun}
-	return tenants.call(func(client *admin.Client) (admin.Tenants, error) { return client.DeleteTenant(ctx, req) })
+	req := adminapi.DeleteRequest{Name: c.Name, Reason: c.Reason, Now: c.Now, Undo: c.Undo, DryRun: c.DryRun}
+	return tenants.call(func(client *adminapi.Client) (adminapi.Tenants, error) { return client.DeleteTenant(ctx, req) })
 }
 
 type reopenTenantCmd struct {
@@ -78,7 +78,7 @@ type reopenTenantCmd struct {
 }
 
 func (c *reopenTenantCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
-	return tenants.call(func(client *admin.Client) (admin.Tenants, error) { return client.ReopenTenant(ctx, c.Name) })
+	return tenants.call(func(client *adminapi.Client) (adminapi.Tenants, error) { return client.ReopenTenant(ctx, c.Name) })
 }
 
 type repeatPurgeCmd struct {
@@ -94,7 +94,7 @@ func (c *repeatPurgeCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
 	}
 	progress("The place knows the tenant's purges up to %s. If it was purged again after that, also run `delete --now` and `reopen` before you restore.",
 		as.AsOf.Format(time.RFC3339))
-	return tenants.call(func(client *admin.Client) (admin.Tenants, error) {
+	return tenants.call(func(client *adminapi.Client) (adminapi.Tenants, error) {
 		return client.RepeatPurge(ctx, c.Name, as, c.DryRun)
 	})
 }
@@ -105,7 +105,9 @@ type confirmRulesCmd struct {
 }
 
 func (c *confirmRulesCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
-	return tenants.call(func(client *admin.Client) (admin.Tenants, error) { return client.ConfirmRules(ctx, c.Names, c.DryRun) })
+	return tenants.call(func(client *adminapi.Client) (adminapi.Tenants, error) {
+		return client.ConfirmRules(ctx, c.Names, c.DryRun)
+	})
 }
 
 type tenantRetentionCmd struct {
@@ -124,7 +126,7 @@ func (c *tenantRetentionCmd) Run(ctx context.Context, tenants *tenantsCmd) error
 			return err
 		}
 	}
-	return tenants.call(func(client *admin.Client) (admin.Tenants, error) {
+	return tenants.call(func(client *adminapi.Client) (adminapi.Tenants, error) {
 		return client.SetRetention(ctx, names, time.Duration(keep), c.DryRun)
 	})
 }

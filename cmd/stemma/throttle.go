@@ -4,7 +4,7 @@ import (
 	"context"
 	"strings"
 
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 type throttleCmd struct {
@@ -19,6 +19,6 @@ func (c *throttleCmd) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	_, err := operate(c.operator, func(client *admin.Client) (admin.Done, error) { return client.Throttle(ctx, int64(rate)) })
+	_, err := operate(c.operator, func(client *adminapi.Client) (adminapi.Done, error) { return client.Throttle(ctx, int64(rate)) })
 	return err
 }

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 type upgradeCmd struct {
@@ -17,7 +17,7 @@ type upgradeCmd struct {
 type upgradeStatusCmd struct{ operator }
 
 func (c *upgradeStatusCmd) Run(ctx context.Context) error {
-	_, err := operate(c.operator, func(client *admin.Client) (admin.Versions, error) { return client.Versions(ctx) })
+	_, err := operate(c.operator, func(client *adminapi.Client) (adminapi.Versions, error) { return client.Versions(ctx) })
 	return err
 }
 
@@ -27,12 +27,12 @@ type upgradeFinishCmd struct {
 }
 
 func (c *upgradeFinishCmd) Run(ctx context.Context) error {
-	_, err := operate(c.operator, func(client *admin.Client) (admin.Done, error) {
+	_, err := operate(c.operator, func(client *adminapi.Client) (adminapi.Done, error) {
 		var refusal error
-		done, err := poll(ctx, c.Wait, func() (admin.Done, string, error) {
+		done, err := poll(ctx, c.Wait, func() (adminapi.Done, string, error) {
 			done, err := client.FinishUpgrade(ctx)
 			refusal = nil
-			if e, ok := errors.AsType[*admin.Error](err); ok && (e.Code == http.StatusConflict || e.Code == http.StatusServiceUnavailable) {
+			if e, ok := errors.AsType[*adminapi.Error](err); ok && (e.Code == http.StatusConflict || e.Code == http.StatusServiceUnavailable) {
 				refusal = err
 				return done, err.Error(), nil
 			}

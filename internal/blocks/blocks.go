@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -24,7 +24,7 @@ const progressEvery = 2 * time.Second
 // Import says what to import, and where to.
 type Import struct {
 	Source Source
-	Node   *admin.Client
+	Node   *adminapi.Client
 	// Tenant takes the blocks that lie in no tenant's directory. Among such directories it chooses one.
 	Tenant string
 	// From and To are the first and last times to import, in Unix milliseconds.

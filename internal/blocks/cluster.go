@@ -17,7 +17,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/api/jsonl"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -40,7 +40,7 @@ func fatal(ctx context.Context, err error) error {
 
 // statusOf returns that of a refusal, or 0.
 func statusOf(err error) int {
-	if refusal, ok := errors.AsType[*admin.Error](err); ok {
+	if refusal, ok := errors.AsType[*adminapi.Error](err); ok {
 		return refusal.Code
 	}
 	return 0

@@ -16,6 +16,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/census"
 	"github.com/corvane-telemetry/stemma/internal/node/fetch"
 	"github.com/corvane-telemetry/stemma/internal/node/ingest"
 	"github.com/corvane-telemetry/stemma/internal/node/keep"
@@ -140,6 +141,7 @@ type Node struct {
 	Compactor *compact.Compactor
 	Reader    *query.Reader
 	Quota     *quota.Service
+	Census    *census.Taker
 	Admin     *admin.Admin
 	Vitals    *vitals.Monitor
 
@@ -259,10 +261,13 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Reader: n.Reader, Write: n.Router.Write,
 		Memory: n.Memory, MemoryBytes: cfg.LimitBytes, Shares: n.Budget.Shares, Log: log, Metrics: cfg.Metrics,
 	})
-	n.Admin = admin.New(admin.Config{
+	n.Census = census.NewTaker(census.Config{
 		Runtime: background, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Keeper: n.Keeper,
-		Credentials: cfg.Credentials, Fetcher: n.Fetcher, Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,
-		Reader: n.Reader, Quota: n.Quota, Budget: n.Budget, Unchecked: n.unsampled, Labels: n.labels,
+		Credentials: cfg.Credentials, Fetcher: n.Fetcher, Log: log, Unchecked: n.unsampled,
+	})
+	n.Admin = admin.New(admin.Config{
+		Runtime: background, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Census: n.Census,
+		Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics, Reader: n.Reader, Quota: n.Quota, Budget: n.Budget, Labels: n.labels,
 	})
 	n.countMemory(cfg)
 	n.watchdog = &watchdog{rt: rt, log: log, probes: n.probes()}
@@ -278,7 +283,7 @@ func (n *Node) Start(ctx context.Context) error {
 	if err := n.Session.Join(ctx); err != nil {
 		return err
 	}
-	n.tasks.Go(func() { n.Fetcher.Run(n.life, n.Repairer, n.Keeper, n.Admin.Spares) })
+	n.tasks.Go(func() { n.Fetcher.Run(n.life, n.Repairer, n.Keeper, n.Census.Spares) })
 	n.tasks.Go(func() { n.Keeper.Run(n.life) })
 	n.tasks.Go(func() { n.Repairer.Run(n.life) })
 	n.tasks.Go(n.awaitRefill)

@@ -96,12 +96,12 @@ func (n *Node) refill() bool {
 	switch disk := n.Session.Disk(); disk.Loss {
 	case member.NoLoss:
 	case member.MayBeOld:
-		if _, err := n.Admin.AwaitRestored(n.life, disk.Refilling, disk.Unchecked); err != nil {
+		if _, err := n.Census.AwaitRestored(n.life, disk.Refilling, disk.Unchecked); err != nil {
 			return false
 		}
 	case member.LostRows:
 		n.Session.Log.Warn("started on an empty, old or damaged disk, and is not ready until its rows are restored")
-		away, err := n.Admin.AwaitRestored(n.life, disk.Refilling, nil)
+		away, err := n.Census.AwaitRestored(n.life, disk.Refilling, nil)
 		if err != nil {
 			return false
 		}

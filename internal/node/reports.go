@@ -21,7 +21,7 @@ func (n *Node) reports(heavy placement.Heavy) ([]wire.ShardReport, *wire.ShelfRe
 		reports[i] = wire.ShardReport{Shard: rec.Ref(), Proven: n.View.Proven(rec), Lagging: n.Repairer.Lagging(rec), Load: loads[i]}
 	}
 	var copying wire.Copying
-	if speed := n.Admin.CopySpeed(); heavy.MovingShelfBytes > 0 {
+	if speed := n.Census.CopySpeed(); heavy.MovingShelfBytes > 0 {
 		copying = n.Keeper.Copying()
 		copying.BytesPerSecond, copying.Unwanted = speed, n.Fetcher.Unwanted()
 	}

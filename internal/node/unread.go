@@ -18,7 +18,7 @@ func (n *Node) dropUnread(ctx context.Context, log *slog.Logger) {
 		if len(n.Store.Unread()) == 0 {
 			continue
 		}
-		if lost, accounted := n.Admin.LostTimes(ctx); accounted {
+		if lost, accounted := n.Census.LostTimes(ctx); accounted {
 			if err := n.Store.DropUnread(ctx, lost...); err != nil && ctx.Err() == nil {
 				log.Warn("could not give up the files that cannot be read", "error", err)
 			}

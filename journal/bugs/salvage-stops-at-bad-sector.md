@@ -7,7 +7,7 @@
 **Cause.** Salvage leaned on what a running node does in the background. The store only queues a check after an I/O error, so the part was still listed, and salvage took
 that for a failure. The same went for a file of the directory that could not be opened, and for its label.
 
-**Fix.** After a failed read, salvage has the store read that day's wanted files at once, and offers again (`internal/node/admin/salvage/give.go`). A file that cannot be
+**Fix.** After a failed read, salvage has the store read that day's wanted files at once, and offers again (`internal/node/salvage/give.go`). A file that cannot be
 opened counts as damage, so the disk gives its rows and settles no doubt.
 
 **Cost.** A day with a bad sector is read twice.

@@ -14,12 +14,12 @@ import (
 
 	"github.com/prometheus/common/model"
 
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // Client calls a node about one tenant's rules.
 type Client struct {
-	Node   *admin.Client
+	Node   *adminapi.Client
 	Tenant string
 }
 

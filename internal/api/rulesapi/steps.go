@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"net/url"
 
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
 )
 
@@ -65,7 +65,7 @@ func (c Client) change(ctx context.Context, method, path string, body []byte) er
 		return err
 	}
 	_, _, err = c.call(ctx, method, path+url.QueryEscape(reply.Ticket), body)
-	if refusal, ok := errors.AsType[*admin.Error](err); err == nil || ok && refusal.Code < http.StatusInternalServerError {
+	if refusal, ok := errors.AsType[*adminapi.Error](err); err == nil || ok && refusal.Code < http.StatusInternalServerError {
 		return err
 	}
 	return fmt.Errorf("the change may have been made, and is safe to repeat: %w", err)

@@ -22,6 +22,7 @@ func (t *Testimony) Weight() int {
 	return 0
 }
 
+// RunsAsMember reports whether the witness is a running start that has seen records.
 func (t *Testimony) RunsAsMember() bool { return t.Formed && t.Start > 0 }
 
 // Unformed explains a control that has no shards, to whoever waits for it.

@@ -160,5 +160,5 @@ func (shelves *Shelves) UnmarshalCBOR(data []byte) (err error) {
 	return err
 }
 
-// An operator's reason for a loss may be any bytes.
+// Decoding reads control's messages and records, in which an operator's reason for a loss may be any bytes.
 var Decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()

@@ -138,6 +138,7 @@ type Registration struct {
 	Kept calendar.Kept
 }
 
+// Identity returns what the start would say of itself in any other call.
 func (r *Registration) Identity() Identity {
 	return Identity{
 		Node: r.Node.ID, Seen: r.Seen, Formed: r.Formed, Addr: r.Node.Addr, Cluster: r.Cluster, Build: r.Build, ClusterVersion: r.ClusterVersion,

@@ -14,6 +14,7 @@ func (id *Identity) SetTenants(rules tenant.Rules) {
 	id.TenantsVersion, id.TenantsHistory = rules.Version, rules.History
 }
 
+// TenantsStamp returns the version and the history of the start's rules, without the rules.
 func (id *Identity) TenantsStamp() tenant.Rules {
 	return tenant.Rules{Version: id.TenantsVersion, History: id.TenantsHistory}
 }

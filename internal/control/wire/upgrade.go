@@ -16,6 +16,7 @@ import (
 // maxNamed is how many nodes a message names.
 const maxNamed = 10
 
+// NameNodes lists the first few nodes, and counts the others.
 func NameNodes(ids []quorum.NodeID) string {
 	var names []string
 	for _, id := range ids[:min(len(ids), maxNamed)] {

@@ -10,7 +10,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/bench/peer"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // A full-size disk holds fullDiskBytes, and moves fullDiskRate of them in a second.
@@ -19,28 +19,28 @@ const fullDiskBytes, fullDiskRate = 5e12, 150 * mebibyte
 // goal is a state of a cluster that a clock runs until.
 type goal struct {
 	name    string
-	reached func(admin.AnyStatus) bool
-	see     func(admin.Status) // may be nil
+	reached func(adminapi.AnyStatus) bool
+	see     func(adminapi.Status) // may be nil
 	// leastPause is the shortest time between two looks.
 	leastPause time.Duration
 }
 
 var (
-	converged = goal{name: "converged", reached: func(s admin.AnyStatus) bool { return s.Converged }}
+	converged = goal{name: "converged", reached: func(s adminapi.AnyStatus) bool { return s.Converged }}
 	// threeCopies takes the word "converged" from a build that does not have this one.
-	threeCopies = goal{name: "three copies", reached: func(s admin.AnyStatus) bool {
+	threeCopies = goal{name: "three copies", reached: func(s adminapi.AnyStatus) bool {
 		if s.ThreeCopies == nil {
 			return s.Converged
 		}
 		return *s.ThreeCopies
 	}}
-	atRest = goal{name: "at rest", reached: func(s admin.AnyStatus) bool {
+	atRest = goal{name: "at rest", reached: func(s adminapi.AnyStatus) bool {
 		return settled(s.Status) == nil && (s.BytesToMove == nil || *s.BytesToMove == 0)
 	}}
 )
 
 // seenBy returns the goal with a function, which may be nil, that is shown each status on the way.
-func (g goal) seenBy(see func(admin.Status)) goal {
+func (g goal) seenBy(see func(adminapi.Status)) goal {
 	g.see = see
 	return g
 }
@@ -53,7 +53,7 @@ func (g goal) everySecond() goal {
 
 // await asks for the status until the goal is reached, and returns that status. Each call costs every node
 // some work, so the pause grows with the cluster and with the wait, of which it stays a small share.
-func (g goal) await(ctx context.Context, client *admin.Client) (status admin.AnyStatus, err error) {
+func (g goal) await(ctx context.Context, client *adminapi.Client) (status adminapi.AnyStatus, err error) {
 	const pausesInWait, pausePerNode = 40, 2 * time.Millisecond
 	began := time.Now()
 	err = harness.Await(ctx, "the status "+g.name, 0, func(ctx context.Context) error {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // The demo sends demoRounds times demoSteps of each series: once to all nodes, then with one away.
@@ -41,7 +41,7 @@ type demoRun struct {
 	d      *loadgen.Driver
 	victim *harness.Node
 	peers  []*harness.Node
-	parts  []admin.Part // the victim's, when it died
+	parts  []adminapi.Part // the victim's, when it died
 
 	showLineage bool
 	healed      time.Duration
@@ -119,7 +119,7 @@ func (dm *demoRun) heal(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	tree.Replicas = slices.DeleteFunc(tree.Replicas, func(f admin.Family) bool { return string(f.Node) != dm.victim.ID })
+	tree.Replicas = slices.DeleteFunc(tree.Replicas, func(f adminapi.Family) bool { return string(f.Node) != dm.victim.ID })
 	for _, family := range tree.Replicas {
 		dm.env.say("no node had a copy of the lost part; %d claims lead from it to the parts that now hold its rows (--lineage lists them)", len(family.Claims))
 	}

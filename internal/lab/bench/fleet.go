@@ -9,7 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // tenantSenders is how many requests of a kind a small tenant may have in flight.
@@ -237,7 +237,7 @@ func (f *fleetRun) avoid(nodes ...*harness.Node) {
 }
 
 // status asks the first node, which no scenario takes away for long.
-func (f *fleetRun) status(ctx context.Context) (admin.Status, error) {
+func (f *fleetRun) status(ctx context.Context) (adminapi.Status, error) {
 	return f.c.Nodes[0].Admin.Status(ctx)
 }
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 const (
@@ -179,18 +179,18 @@ func (p *pool) leave(ctx context.Context) {
 
 // timeHeal calls begin, and returns the seconds from then until three copies, and the status that showed them.
 // Each victim gets its share of the clients as soon as it passes its probe. see is as for goal.seenBy.
-func (p *pool) timeHeal(ctx context.Context, see func(admin.Status), begin func() error) (float64, admin.Status, error) {
+func (p *pool) timeHeal(ctx context.Context, see func(adminapi.Status), begin func() error) (float64, adminapi.Status, error) {
 	p.catchUp(ctx)
 	p.away = false
 	healing := window{from: time.Now()}
 	if err := begin(); err != nil {
-		return 0, admin.Status{}, err
+		return 0, adminapi.Status{}, err
 	}
 	sources := pidsOf(p.c.Without(p.victims...))
 	before := harness.UsageOf(sources...)
 	warmedUp := p.watchWarmth(ctx)
 	admitted := admit(ctx, p.c, p.drivers[0].Client, p.victims, p.Admit)
-	var status admin.AnyStatus
+	var status adminapi.AnyStatus
 	err := p.victims[0].Watch(ctx, func(ctx context.Context) (err error) {
 		status, err = threeCopies.seenBy(see).await(ctx, p.c.Nodes[0].Admin)
 		return err

@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // rebuildTrace follows who fetches how much to replace a node's disk. It shows whether the time goes in
 // noticing, in copying, or in waiting for the last receiver.
 type rebuildTrace struct {
-	lost admin.NodeStatus
+	lost adminapi.NodeStatus
 	// earlier has each node's count of fetched bytes before the loss, and fetched what it has added since.
 	earlier, fetched map[quorum.NodeID]int64
 	totals           []fetchedAt
@@ -29,7 +29,7 @@ type fetchedAt struct {
 	eta   float64 // seconds that the status said were left, or 0 if it did not say
 }
 
-func newRebuildTrace(lost admin.NodeStatus, before admin.Status) *rebuildTrace {
+func newRebuildTrace(lost adminapi.NodeStatus, before adminapi.Status) *rebuildTrace {
 	t := &rebuildTrace{lost: lost, earlier: map[quorum.NodeID]int64{}, fetched: map[quorum.NodeID]int64{}}
 	for _, n := range before.Nodes {
 		t.earlier[n.ID] = n.RepairBytesIn
@@ -39,12 +39,12 @@ func newRebuildTrace(lost admin.NodeStatus, before admin.Status) *rebuildTrace {
 }
 
 // hasBegun reports whether a status shows other nodes copying the lost one's rows.
-func (t *rebuildTrace) hasBegun(status admin.Status) bool {
+func (t *rebuildTrace) hasBegun(status adminapi.Status) bool {
 	return status.Progress.BytesLeft > t.lost.Bytes/10
 }
 
 // note takes in a status from after the loss.
-func (t *rebuildTrace) note(status admin.Status, at time.Time) {
+func (t *rebuildTrace) note(status adminapi.Status, at time.Time) {
 	var total int64
 	for _, n := range status.Nodes {
 		t.fetched[n.ID] = max(t.fetched[n.ID], n.RepairBytesIn-t.earlier[n.ID])

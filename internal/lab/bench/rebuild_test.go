@@ -6,16 +6,16 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 func TestAnETAIsJudgedFromAFifthOfTheWayOn(t *testing.T) {
 	const seconds = 100
 	began := time.Unix(1000, 0)
 	judge := func(eta func(left float64) float64) *Report {
-		trace := newRebuildTrace(admin.NodeStatus{}, admin.Status{})
+		trace := newRebuildTrace(adminapi.NodeStatus{}, adminapi.Status{})
 		for i := range seconds + 1 {
-			trace.note(admin.Status{Progress: admin.Progress{ETASeconds: eta(float64(seconds - i))}}, began.Add(time.Duration(i)*time.Second))
+			trace.note(adminapi.Status{Progress: adminapi.Progress{ETASeconds: eta(float64(seconds - i))}}, began.Add(time.Duration(i)*time.Second))
 		}
 		r := &Report{}
 		r.addETA(trace, began, seconds)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // This file has the recoveries of a fleet.
@@ -39,7 +39,7 @@ func (r *recoveryRun) loseDisk(ctx context.Context) error {
 		return err
 	}
 	began := time.Now()
-	traced := threeCopies.seenBy(func(s admin.Status) { trace.note(s, time.Now()) })
+	traced := threeCopies.seenBy(func(s adminapi.Status) { trace.note(s, time.Now()) })
 	var started time.Time
 	seconds, _, err := r.timeUntil(ctx, "healing", traced, func() error {
 		// A disk that was slow before the rebuild would be evicted, and be no receiver.

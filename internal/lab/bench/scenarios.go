@@ -12,7 +12,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // drainTime is how long clients get to finish with a node that they were told to avoid.
@@ -64,8 +64,8 @@ func (f *fleetRun) partnerOf(ctx context.Context, n *harness.Node) (partner *har
 		if err != nil {
 			return nil, err
 		}
-		shared := slices.DeleteFunc(theirs.Parts, func(p admin.Part) bool {
-			return !slices.ContainsFunc(own.Parts, func(q admin.Part) bool { return p.Keys.Overlaps(q.Keys) })
+		shared := slices.DeleteFunc(theirs.Parts, func(p adminapi.Part) bool {
+			return !slices.ContainsFunc(own.Parts, func(q adminapi.Part) bool { return p.Keys.Overlaps(q.Keys) })
 		})
 		if len(shared) > most {
 			partner, most = other, len(shared)
@@ -151,7 +151,7 @@ func (f *fleetRun) supplied(ctx context.Context, nodes []*harness.Node) (bytes [
 	return bytes, nil
 }
 
-func fetchedBytes(status admin.Status) (bytes int64) {
+func fetchedBytes(status adminapi.Status) (bytes int64) {
 	for _, n := range status.Nodes {
 		bytes += n.RepairBytesIn
 	}
@@ -159,25 +159,25 @@ func fetchedBytes(status admin.Status) (bytes int64) {
 }
 
 // settled returns nil if the cluster has converged, and no shard is on the move.
-func settled(status admin.Status) error {
+func settled(status adminapi.Status) error {
 	if !status.Converged || status.Moves > 0 {
 		return fmt.Errorf("%d moves; %s", status.Moves, strings.Join(status.Reasons, "; "))
 	}
 	return nil
 }
 
-func sameSeats(a, b admin.NodeStatus) bool { return a.Shards == b.Shards && a.Former == b.Former }
+func sameSeats(a, b adminapi.NodeStatus) bool { return a.Shards == b.Shards && a.Former == b.Former }
 
 func leaveRoom(cfg *harness.Config, f Fleet) { cfg.Room = f.Nodes / 4 }
 
 // awaitStill waits until no shard has moved or split for the hold, although control was free to. It returns
 // the status then, and when the last one did.
-func (f *fleetRun) awaitStill(ctx context.Context) (admin.Status, time.Time, error) {
+func (f *fleetRun) awaitStill(ctx context.Context) (adminapi.Status, time.Time, error) {
 	return f.awaitStillFor(ctx, f.Hold, true)
 }
 
 // awaitStillFor is awaitStill for another time. Unless it is patient, it does not wait for control to be free to balance.
-func (f *fleetRun) awaitStillFor(ctx context.Context, still time.Duration, patient bool) (last admin.Status, lastMove time.Time, err error) {
+func (f *fleetRun) awaitStillFor(ctx context.Context, still time.Duration, patient bool) (last adminapi.Status, lastMove time.Time, err error) {
 	f.env.say("waiting until no shard has moved for %v", still)
 	err = harness.Await(ctx, "shards to stop moving", time.Second, func(ctx context.Context) error {
 		status, err := f.status(ctx)

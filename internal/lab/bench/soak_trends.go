@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
@@ -68,19 +68,19 @@ func (r *soakRun) sample(ctx context.Context) error {
 		r.trends.add(name, day, value)
 		line = append(line, name+"="+format(value))
 	}
-	sum := func(of func(*harness.Node, admin.NodeStatus) int64) (total float64) {
+	sum := func(of func(*harness.Node, adminapi.NodeStatus) int64) (total float64) {
 		for _, n := range c.Nodes {
 			total += float64(of(n, n.In(status)))
 		}
 		return total
 	}
-	add("memory_mib", sum(func(n *harness.Node, _ admin.NodeStatus) int64 { return harness.MemoryOf(n.Pid()) })/mebibyte)
-	add("disk_mb", sum(func(n *harness.Node, _ admin.NodeStatus) int64 { return usedBytes(n.Dir) })/megabyte)
-	add("parts", sum(func(_ *harness.Node, s admin.NodeStatus) int64 { return int64(s.Parts) }))
-	add("claims", sum(func(_ *harness.Node, s admin.NodeStatus) int64 { return int64(s.Claims) }))
+	add("memory_mib", sum(func(n *harness.Node, _ adminapi.NodeStatus) int64 { return harness.MemoryOf(n.Pid()) })/mebibyte)
+	add("disk_mb", sum(func(n *harness.Node, _ adminapi.NodeStatus) int64 { return usedBytes(n.Dir) })/megabyte)
+	add("parts", sum(func(_ *harness.Node, s adminapi.NodeStatus) int64 { return int64(s.Parts) }))
+	add("claims", sum(func(_ *harness.Node, s adminapi.NodeStatus) int64 { return int64(s.Claims) }))
 	add("shards", float64(status.Shards))
 	add("shelves", float64(status.Shelves))
-	add("descriptors", sum(func(n *harness.Node, _ admin.NodeStatus) int64 { return int64(harness.DescriptorsOf(n.Pid())) }))
+	add("descriptors", sum(func(n *harness.Node, _ adminapi.NodeStatus) int64 { return int64(harness.DescriptorsOf(n.Pid())) }))
 	add("elder_memory_mib", float64(harness.MemoryOf(r.elder.Pid()))/mebibyte)
 	add("elder_goroutines", metrics["go_goroutines"])
 	var controlMemory, controlDisk int64

@@ -8,7 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 
 // Watch measures a running cluster for a time, while something else loads it. It follows
 // convergence only if asked to, because each status makes every node survey its partners.
-func Watch(ctx context.Context, env Env, client *admin.Client, duration time.Duration, convergence bool) (*Report, error) {
+func Watch(ctx context.Context, env Env, client *adminapi.Client, duration time.Duration, convergence bool) (*Report, error) {
 	status, err := client.Status(ctx)
 	if err != nil {
 		return nil, err
@@ -64,7 +64,7 @@ func Watch(ctx context.Context, env Env, client *admin.Client, duration time.Dur
 }
 
 // watchStatus narrates convergence until ctx ends, and returns the longest time without it.
-func watchStatus(ctx context.Context, env Env, client *admin.Client) (longest time.Duration) {
+func watchStatus(ctx context.Context, env Env, client *adminapi.Client) (longest time.Duration) {
 	converged, since, said := true, time.Now(), time.Time{}
 	for ; ctx.Err() == nil; loadgen.Sleep(ctx, statusEvery) {
 		s, err := client.Status(ctx)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // lossStatusEvery is the pause between two statuses of a fleet that has lost a disk.
@@ -21,7 +21,7 @@ const lossReasonsEvery = 4 * time.Second
 // WatchLoss times the way back to three copies, while something else loads a running cluster and wipes or forgets
 // one of its nodes. diskRate is the cap on each disk, or 0 if there is none.
 func WatchLoss(
-	ctx context.Context, env Env, client *admin.Client, lost quorum.NodeID, diskRate int64, patience time.Duration,
+	ctx context.Context, env Env, client *adminapi.Client, lost quorum.NodeID, diskRate int64, patience time.Duration,
 ) (*Report, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -72,17 +72,17 @@ type lossClock struct {
 	lost  quorum.NodeID
 	stage lossStage
 	// before is the last status with three copies, and trace follows those after it.
-	before admin.Status
+	before adminapi.Status
 	trace  *rebuildTrace
 	// onset is when before was asked for. The rebuild runs from the last time that the node was not yet back, or forgotten.
 	onset   time.Time
 	rebuild window
 }
 
-func (c *lossClock) isLost(n admin.NodeStatus) bool { return n.ID == c.lost }
+func (c *lossClock) isLost(n adminapi.NodeStatus) bool { return n.ID == c.lost }
 
 // note takes in a status, with the time from its call to its answer.
-func (c *lossClock) note(status admin.AnyStatus, call window) {
+func (c *lossClock) note(status adminapi.AnyStatus, call window) {
 	struck := c.stage == away || c.stage == rebuilding
 	i := slices.IndexFunc(status.Nodes, c.isLost)
 	down := i >= 0 && !status.Nodes[i].Up
@@ -113,7 +113,7 @@ func (c *lossClock) note(status admin.AnyStatus, call window) {
 
 func (c *lossClock) report(diskRate int64) *Report {
 	node := c.trace.lost
-	zone := slices.DeleteFunc(slices.Clone(c.before.Nodes), func(n admin.NodeStatus) bool { return n.Zone != node.Zone })
+	zone := slices.DeleteFunc(slices.Clone(c.before.Nodes), func(n adminapi.NodeStatus) bool { return n.Zone != node.Zone })
 	r := &Report{Name: "watch: lost disk"}
 	r.add("seconds_from_onset", c.rebuild.to.Sub(c.onset).Seconds())
 	r.addRebuild(c.trace, c.rebuild.from, c.rebuild.seconds())

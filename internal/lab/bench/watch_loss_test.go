@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 func TestOnlyABuildWithoutThreeCopiesIsTimedByConvergence(t *testing.T) {
@@ -16,7 +16,7 @@ func TestOnlyABuildWithoutThreeCopiesIsTimedByConvergence(t *testing.T) {
 		`{"converged": true, "three_copies": false}`: false,
 		`{"converged": false, "three_copies": true}`: true,
 	} {
-		var status admin.AnyStatus
+		var status adminapi.AnyStatus
 		require.NoError(t, json.Unmarshal([]byte(reply), &status))
 		require.Equal(t, want, threeCopies.reached(status), reply)
 	}
@@ -35,14 +35,14 @@ func TestTheClockOfALostDisk(t *testing.T) {
 		clock := lossClock{lost: "n1"}
 		for i, letter := range statuses {
 			require.NotEqual(t, rebuilt, clock.stage, statuses)
-			status := admin.AnyStatus{ThreeCopies: new(letter == 'W')}
-			status.Nodes = []admin.NodeStatus{{ID: "n0", Up: true}}
+			status := adminapi.AnyStatus{ThreeCopies: new(letter == 'W')}
+			status.Nodes = []adminapi.NodeStatus{{ID: "n0", Up: true}}
 			if i == len(statuses)-1 {
 				status.Nodes[0].RepairBytesIn = 90e6
 			}
 			if letter != 'F' {
 				bytes := map[rune]int64{'W': 180e6, 'L': 180e6}[letter] // half of it is no longer its own
-				status.Nodes = append(status.Nodes, admin.NodeStatus{ID: "n1", Up: letter != 'D', Bytes: bytes})
+				status.Nodes = append(status.Nodes, adminapi.NodeStatus{ID: "n1", Up: letter != 'D', Bytes: bytes})
 			}
 			clock.note(status, window{second(float64(i)), second(float64(i) + 0.5)})
 		}

@@ -17,7 +17,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 	"github.com/corvane-telemetry/stemma/internal/launch"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
 
@@ -141,7 +141,7 @@ func pin(p *launch.Process, cpus string) Process {
 func (c *Cluster) adoptNodes() {
 	for i := len(c.Nodes); i < len(c.plan.Nodes); i++ {
 		p := pin(&c.plan.Nodes[i], cmp.Or(inTurn(c.cfg.NodeCPUs, i), c.cfg.CPUs))
-		c.Nodes = append(c.Nodes, &Node{Process: p, Admin: admin.NewClient(p.URL, c.adminToken, c.tls), cluster: c})
+		c.Nodes = append(c.Nodes, &Node{Process: p, Admin: adminapi.NewClient(p.URL, c.adminToken, c.tls), cluster: c})
 	}
 }
 
@@ -250,7 +250,7 @@ func IssueTokens(a creds.Authority, w *loadgen.Workload) (loadgen.Tokens, error)
 }
 
 // Converge asks a node for the cluster's status until it is converged, and returns that status.
-func (c *Cluster) Converge(ctx context.Context, via *Node) (status admin.Status, err error) {
+func (c *Cluster) Converge(ctx context.Context, via *Node) (status adminapi.Status, err error) {
 	// A status call reaches every node, so a large cluster is asked less often.
 	pause := time.Duration(len(c.Nodes)) * 2 * time.Millisecond
 	err = Await(ctx, "the cluster to converge", pause, func(ctx context.Context) error {

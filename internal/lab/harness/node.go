@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-telemetry/stemma/internal/launch"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 )
 
@@ -44,7 +44,7 @@ func (p Process) Resume() error { return p.Signal(syscall.SIGCONT) }
 // Node is one node of a Cluster. The methods that change its files are for a node that is down.
 type Node struct {
 	Process
-	Admin *admin.Client
+	Admin *adminapi.Client
 
 	cluster *Cluster
 	s3      bucket.Bucket // opened when first needed

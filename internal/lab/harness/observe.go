@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
@@ -18,18 +18,18 @@ import (
 func (c *Cluster) Copies() int { return quorum.Replicas }
 
 // In returns the node's entry in a status, or zeros if it has none.
-func (n *Node) In(status admin.Status) admin.NodeStatus {
+func (n *Node) In(status adminapi.Status) adminapi.NodeStatus {
 	for _, s := range status.Nodes {
 		if string(s.ID) == n.ID {
 			return s
 		}
 	}
-	return admin.NodeStatus{}
+	return adminapi.NodeStatus{}
 }
 
 // ForceCompact has the node merge all that it has, whatever its partners lack.
 func (n *Node) ForceCompact(ctx context.Context) error {
-	return n.Admin.Request(ctx, http.MethodPost, admin.Prefix+"compact?force=true")
+	return n.Admin.Request(ctx, http.MethodPost, adminapi.Prefix+"compact?force=true")
 }
 
 // AwaitReady waits until the node says that it takes requests. It fails if the node exits.

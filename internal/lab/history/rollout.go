@@ -19,7 +19,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 const (
@@ -246,7 +246,7 @@ func (r *rollout) finishAfter(ctx context.Context, zone string) error {
 	}
 	err := r.restartNodes(ctx, func(p harness.Process) error {
 		_, err := via.FinishUpgrade(ctx)
-		if refusal, ok := errors.AsType[*admin.Error](err); !ok || refusal.Code != http.StatusConflict || !strings.Contains(refusal.Message, p.ID) {
+		if refusal, ok := errors.AsType[*adminapi.Error](err); !ok || refusal.Code != http.StatusConflict || !strings.Contains(refusal.Message, p.ID) {
 			return errors.Join(fmt.Errorf("the finish was not refused because of %s, which is down on the previous release", p.ID), err)
 		}
 		return run(r.next)(p)

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
-	"github.com/corvane-telemetry/stemma/internal/node/admin/verify"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/verify"
 )
 
 const (
@@ -180,7 +180,7 @@ func (s *session) persist(ctx context.Context, try func(context.Context) error) 
 func (s *session) verify(ctx context.Context) error {
 	var mismatch error
 	err := s.persist(ctx, func(ctx context.Context) error {
-		result, err := admin.NewClient(s.order(false)[0], s.AdminToken, s.TLS).Verify(ctx, nil)
+		result, err := adminapi.NewClient(s.order(false)[0], s.AdminToken, s.TLS).Verify(ctx, nil)
 		if err != nil || result.OK {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 )
 
@@ -22,13 +23,13 @@ import (
 const overtaken = "has changed since"
 
 type (
-	firstCall  func(*admin.Admin, context.Context) (admin.Basis, error)
+	firstCall  func(*admin.Admin, context.Context) (adminapi.Basis, error)
 	secondCall func(context.Context, *admin.Admin) error
 )
 
 // abandon makes a command's first call through a node, and returns a function that delivers the second.
 func (s *story) abandon(via *sim.Host, first firstCall, second secondCall) (deliver func() error) {
-	var basis admin.Basis
+	var basis adminapi.Basis
 	s.Await("the first call is answered", func() bool {
 		return via.Do(func(ctx context.Context, n *node.Node) (err error) {
 			basis, err = first(n.Admin, ctx)
@@ -42,7 +43,7 @@ func (s *story) abandon(via *sim.Host, first firstCall, second secondCall) (deli
 
 func errorOf[T any](_ T, err error) error { return err }
 
-func deleting(req admin.DeleteRequest) secondCall {
+func deleting(req adminapi.DeleteRequest) secondCall {
 	req.Reason = "simulated"
 	return func(ctx context.Context, a *admin.Admin) error { return errorOf(a.DeleteTenant(ctx, req)) }
 }
@@ -95,7 +96,7 @@ func (s *story) subjects(random *rand.Rand) []subject {
 		[]secondCall{deleting(hide), deleting(undo), deleting(deleteNow), retaining(2 * oneDay), retaining(0)},
 		func() {
 			if i := random.IntN(4); i < 2 {
-				s.NoError(s.DeleteTenant([]admin.DeleteRequest{hide, undo}[i]))
+				s.NoError(s.DeleteTenant([]adminapi.DeleteRequest{hide, undo}[i]))
 			} else {
 				s.NoError(s.SetRetention(sim.Doomed, time.Duration(i-2)*30*oneDay))
 			}
@@ -160,7 +161,7 @@ func TestAnAbandonedForgetSparesANodeThatHasComeBack(t *testing.T) {
 		forget := func() func() error {
 			s.c.Kill()
 			s.Sleep(20 * time.Second)
-			return s.abandon(s.a, func(a *admin.Admin, ctx context.Context) (admin.Basis, error) { return a.ForgetBasis(ctx, s.c.ID) },
+			return s.abandon(s.a, func(a *admin.Admin, ctx context.Context) (adminapi.Basis, error) { return a.ForgetBasis(ctx, s.c.ID) },
 				func(ctx context.Context, a *admin.Admin) error { return errorOf(a.Forget(ctx, s.c.ID, true)) })
 		}
 		late := forget()
@@ -178,10 +179,10 @@ func TestAnAbandonedCommandForAllSettlesNoLaterDoubt(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(s.a)
 		accept := s.abandon(s.c, (*admin.Admin).AcceptBasis, func(ctx context.Context, a *admin.Admin) error {
-			return errorOf(a.Accept(ctx, admin.AcceptRequest{All: true, Reason: "simulated"}))
+			return errorOf(a.Accept(ctx, adminapi.AcceptRequest{All: true, Reason: "simulated"}))
 		})
 		dismissal := func(ctx context.Context, a *admin.Admin) error {
-			return errorOf(a.Dismiss(ctx, admin.DismissRequest{All: true}))
+			return errorOf(a.Dismiss(ctx, adminapi.DismissRequest{All: true}))
 		}
 		dismiss := s.abandon(s.c, (*admin.Admin).DismissBasis, dismissal)
 		s.cutPower()
@@ -200,7 +201,7 @@ func TestAnAbandonedEndOfARestoreLiftsNoLaterMarks(t *testing.T) {
 	playTenants(t, func(s *story) {
 		began := s.World.Now()
 		s.markDoomed(s.a)
-		var basis admin.Basis
+		var basis adminapi.Basis
 		s.NoError(s.a.Do(func(ctx context.Context, n *node.Node) (err error) {
 			basis, err = n.Admin.ControlBasis(ctx)
 			return err

@@ -8,7 +8,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
@@ -78,7 +78,7 @@ func TestABackupNamesAHoleUnlessThePlaceHasItsRows(t *testing.T) {
 		s.backUp(s.a, s.NewPlace(), place.Partial)
 		s.False(s.Status(s.a).ThreeCopies, "a backup is no copy")
 
-		s.NoError(s.Accept(s.a, admin.AcceptRequest{All: true, Reason: "lost"}))
+		s.NoError(s.Accept(s.a, adminapi.AcceptRequest{All: true, Reason: "lost"}))
 		s.Sleep(time.Second)
 		s.NotEmpty(s.backUp(s.a, s.NewPlace(), place.Whole).Gaps)
 	}, partsOnly)
@@ -128,7 +128,7 @@ func TestALaterBackupCopiesOnlyNewRowsOfAMergedPart(t *testing.T) {
 			}
 			for _, h := range s.Hosts {
 				s.NoError(h.Do(func(ctx context.Context, n *node.Node) error {
-					_, err := n.Admin.Run(ctx, admin.ForcedCompact, "")
+					_, err := n.Admin.Run(ctx, adminapi.ForcedCompact, "")
 					return err
 				}))
 			}

@@ -13,9 +13,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
-	"github.com/corvane-telemetry/stemma/internal/node/admin/verify"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
+	"github.com/corvane-telemetry/stemma/internal/node/verify"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -28,7 +28,7 @@ const (
 )
 
 // Status asks a node about the whole cluster. If the answer is that every row has three copies, that is checked.
-func (c *Cluster) Status(via *Host) (status admin.Status) {
+func (c *Cluster) Status(via *Host) (status adminapi.Status) {
 	asked, before, crowded := c.World.Elapsed(), c.auditAfterDrains(), c.auditIfCrowded()
 	c.statusCalls++
 	defer func() { c.statusCalls-- }()
@@ -36,7 +36,7 @@ func (c *Cluster) Status(via *Host) (status admin.Status) {
 		status = n.Admin.Status(ctx)
 		return nil
 	}); err != nil {
-		return admin.Status{Reasons: []string{err.Error()}}
+		return adminapi.Status{Reasons: []string{err.Error()}}
 	}
 	c.World.Tracef("status via %s: converged=%t wants=%d %q", via, status.Converged, status.Wants, status.Reasons)
 	c.checkDrained(asked, status)
@@ -49,7 +49,7 @@ func (c *Cluster) Status(via *Host) (status admin.Status) {
 }
 
 // Holes asks a node for the cluster's holes and doubts, and checks the answer. A node that is down lists none.
-func (c *Cluster) Holes(via *Host) (holes admin.Holes) {
+func (c *Cluster) Holes(via *Host) (holes adminapi.Holes) {
 	asked := c.World.Elapsed()
 	err := via.Do(func(ctx context.Context, n *node.Node) (err error) {
 		holes, err = n.Admin.Holes(ctx)
@@ -195,13 +195,13 @@ func (c *Cluster) acceptLosses(via *Host) {
 		ids = append(ids, doubt.ID)
 	}
 	if len(ids) > 0 {
-		err := c.Accept(via, admin.AcceptRequest{IDs: ids})
+		err := c.Accept(via, adminapi.AcceptRequest{IDs: ids})
 		c.World.Tracef("accepted: %v", err) // what is still open is accepted at the next poll
 	}
 }
 
 // explains reports whether the rules raise a doubt for what has happened to the very nodes that it names.
-func (c *Cluster) explains(doubt admin.Doubt) bool {
+func (c *Cluster) explains(doubt adminapi.Doubt) bool {
 	var named hostSet
 	for number := range c.machines {
 		if slices.Contains(doubt.Nodes, hostID(number)) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // longestWatch is the longest time between two looks at status during a storm.
@@ -60,7 +60,7 @@ func (c *Cluster) auditIfCrowded() map[*Row]hostSet {
 
 // checkThreeCopies checks a claim that every row saved before asked is on three nodes, in three zones where there are three.
 // It excuses the copies that a fault took unnoticed or after the question, and not those of a disk that was wiped before it.
-func (c *Cluster) checkThreeCopies(asked time.Duration, before, crowded map[*Row]hostSet, via *Host, status admin.Status) {
+func (c *Cluster) checkThreeCopies(asked time.Duration, before, crowded map[*Row]hostSet, via *Host, status adminapi.Status) {
 	c.Stats.Events["three copies claimed"]++
 	if before == nil {
 		before = c.undrained // the first drain may have begun since the question

@@ -8,7 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -163,7 +163,7 @@ func TestAcceptingALossKeepsALogThatCannotBeRead(t *testing.T) {
 		s.AddHost().AwaitServing()
 		s.NoError(s.Drain(s.a.ID, false))
 		s.Await("the drain ends", func() bool {
-			return slices.ContainsFunc(s.Status(s.c).Nodes, func(n admin.NodeStatus) bool { return n.ID == s.a.ID && n.Up && !n.Holds() })
+			return slices.ContainsFunc(s.Status(s.c).Nodes, func(n adminapi.NodeStatus) bool { return n.ID == s.a.ID && n.Up && !n.Holds() })
 		})
 		s.Sleep(5 * time.Minute)
 		s.Equal(logs, s.a.Node.Store.Unread())

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // In these stories an operator deals with a doubt.
@@ -13,7 +13,7 @@ import (
 // narrow accepts every doubt for the last two minutes only.
 func (s *story) narrow(via *sim.Host) error {
 	now := s.World.Now()
-	return s.Accept(via, admin.AcceptRequest{All: true, From: now.Add(-2 * time.Minute), To: now})
+	return s.Accept(via, adminapi.AcceptRequest{All: true, From: now.Add(-2 * time.Minute), To: now})
 }
 
 // standInForA kills a, whose disk stays intact, and lets time pass. It returns a's stand-in.
@@ -80,7 +80,7 @@ func TestADoubtIsNotNarrowedIfNoMemberKeptItsKnowledge(t *testing.T) {
 				s.Sleep(time.Minute)
 				s.ErrorContains(s.narrow(s.c), "no member is known to have kept its list of the older writes")
 				s.refused(s.c)
-				s.NoError(s.Accept(s.c, admin.AcceptRequest{All: true}))
+				s.NoError(s.Accept(s.c, adminapi.AcceptRequest{All: true}))
 			}, nodes(4), noSeals)
 		})
 	}

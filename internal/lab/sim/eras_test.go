@@ -12,7 +12,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // recordAt returns a host's record of the shard that is written to.
@@ -176,7 +176,7 @@ func TestRule16ARebuildKeepsADoubtThatOnlyTheOldMachinesRecorded(t *testing.T) {
 func TestRule16ARebuildKeepsALossThatOnlyTheOldMachinesRecorded(t *testing.T) {
 	play(t, func(s *story) {
 		old := s.doubtBeforeTheOldMachines(false)
-		s.NoError(s.Accept(s.c, admin.AcceptRequest{All: true}))
+		s.NoError(s.Accept(s.c, adminapi.AcceptRequest{All: true}))
 		s.Sleep(5 * time.Second)
 		old.Kill()
 		s.heal()

@@ -12,8 +12,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin/verify"
 	"github.com/corvane-telemetry/stemma/internal/node/fetch"
+	"github.com/corvane-telemetry/stemma/internal/node/verify"
 )
 
 func TestThereIsNoHoleWhileAJoinerHasTheRows(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // x has merged two writes into one block. That rots, as do the other copies of the second write.
@@ -39,7 +39,7 @@ func TestAFormerKeeperLeavesOnceItsDamagedRowsAreKeptOrGivenUp(t *testing.T) {
 		}
 		s.Sleep(time.Minute)
 		s.NotEmpty(s.Holes(s.a).Holes)
-		s.NoError(s.Accept(s.a, admin.AcceptRequest{All: true, Reason: "lost"}))
+		s.NoError(s.Accept(s.a, adminapi.AcceptRequest{All: true, Reason: "lost"}))
 		s.shelve(s.a, s.y, s.z)
 		lift()
 		s.Sleep(sim.Deadline)

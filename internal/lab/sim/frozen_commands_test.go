@@ -7,7 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
@@ -38,7 +38,7 @@ func TestAJobEndsIfItsNodeFallsSilent(t *testing.T) {
 		s.delay(time.Hour, func(p simnet.Packet) bool { return p.To == s.c.Addr && calls(s.a, "admin.")(p) })
 		began := s.World.Elapsed()
 		s.ErrorContains(s.a.Do(func(ctx context.Context, n *node.Node) error {
-			return errorOf(n.Admin.Run(context.WithoutCancel(ctx), admin.Scrub, s.c.ID))
+			return errorOf(n.Admin.Run(context.WithoutCancel(ctx), adminapi.Scrub, s.c.ID))
 		}), "stopped answering")
 		s.Less(s.World.Elapsed()-began, 2*time.Minute)
 	})

@@ -8,7 +8,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -36,9 +36,9 @@ func (s *story) seats(h *sim.Host) (seats int) {
 }
 
 // statusOf returns what another node's status says of a host.
-func (s *story) statusOf(h, via *sim.Host) admin.NodeStatus {
+func (s *story) statusOf(h, via *sim.Host) adminapi.NodeStatus {
 	nodes := s.Status(via).Nodes
-	return nodes[slices.IndexFunc(nodes, func(n admin.NodeStatus) bool { return n.ID == h.ID })]
+	return nodes[slices.IndexFunc(nodes, func(n adminapi.NodeStatus) bool { return n.ID == h.ID })]
 }
 
 // awaitEviction requires that others hold all of a host's seats within half a minute.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 func TestAnOperatorsFlushEndsOnAHungDisk(t *testing.T) {
@@ -16,7 +16,7 @@ func TestAnOperatorsFlushEndsOnAHungDisk(t *testing.T) {
 		s.ErrorContains(s.b.Do(func(ctx context.Context, n *node.Node) error {
 			ctx, cancel := s.b.Process.WithTimeout(context.WithoutCancel(ctx), 2*time.Minute)
 			defer cancel()
-			_, err := n.Admin.Run(ctx, admin.Flush, s.a.ID)
+			_, err := n.Admin.Run(ctx, adminapi.Flush, s.a.ID)
 			return err
 		}), "has hung")
 	})

@@ -12,7 +12,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/quota"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
@@ -34,7 +34,7 @@ func (s *story) loseOnTwoDisks(change func()) {
 }
 
 func (s *story) acceptEverything() {
-	s.NoError(s.Accept(s.c, admin.AcceptRequest{All: true}))
+	s.NoError(s.Accept(s.c, adminapi.AcceptRequest{All: true}))
 	s.Sleep(5 * time.Second)
 }
 
@@ -272,7 +272,7 @@ func TestTwoEmptyMembersConfirmNoLimits(t *testing.T) {
 		for _, h := range s.Hosts {
 			s.False(s.confirms(h))
 		}
-		s.NoError(s.Accept(s.c, admin.AcceptRequest{All: true}))
+		s.NoError(s.Accept(s.c, adminapi.AcceptRequest{All: true}))
 		s.Sleep(50 * time.Millisecond) // for the members to hear of it
 		for _, h := range s.Hosts {
 			s.True(s.confirms(h))
@@ -355,7 +355,7 @@ func TestGroupsAndLimitsStayMarkedWhenTheirDoubtExpires(t *testing.T) {
 			l.NoError(limits.Set(l.a))
 		})
 		old := l.World.Now().Add(-40 * oneDay)
-		l.NoError(l.Accept(l.c, admin.AcceptRequest{All: true, From: old, To: old}))
+		l.NoError(l.Accept(l.c, adminapi.AcceptRequest{All: true, From: old, To: old}))
 		l.retain(7 * oneDay)
 		l.Await("the loss's day is purged", func() bool { return l.a.Node.View.PurgeLine().Start() > old.UnixMilli() })
 		l.a.Kill()

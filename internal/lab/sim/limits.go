@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/quota"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -42,8 +42,8 @@ func (c *Cluster) StartLimits() *Limits {
 func (l *Limits) Prepare(via *Host) (finish func() error, _ error) {
 	change := &groupChange{len(l.changes) + 1, never}
 	l.changes = append(l.changes, change)
-	req := admin.LimitsChange{Tenants: []string{Ruled}, Values: map[quota.Limit]*uint32{quota.ActiveSeries: new(uint32(change.revision))}}
-	var version admin.Basis
+	req := adminapi.LimitsChange{Tenants: []string{Ruled}, Values: map[quota.Limit]*uint32{quota.ActiveSeries: new(uint32(change.revision))}}
+	var version adminapi.Basis
 	err := via.Do(func(ctx context.Context, n *node.Node) (err error) {
 		version, err = n.Admin.PrepareLimits(ctx, req)
 		return err

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // Five of six disks are lost, so no member knows of the rows that the last keeper has.
@@ -23,7 +23,7 @@ func TestH4RowsThatOnlyOneKeeperHasAreReadAgain(t *testing.T) {
 				s.Error(s.QueryAll(s.a, false))
 				s.Error(s.narrow(s.a))
 				if away {
-					s.NoError(s.Accept(s.a, admin.AcceptRequest{All: true}))
+					s.NoError(s.Accept(s.a, adminapi.AcceptRequest{All: true}))
 					s.z.Start()
 				}
 				feed()

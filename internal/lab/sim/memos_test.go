@@ -8,8 +8,8 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
-	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/ask"
 	"github.com/corvane-telemetry/stemma/internal/node/memo"
 )
 
@@ -46,7 +46,7 @@ func TestANodeThatMissesADeletionAndItsUndoBringsBackNoMemos(t *testing.T) {
 		s.c.Isolate()
 		for _, undo := range []bool{false, true} {
 			s.NoError(s.a.Do(func(ctx context.Context, n *node.Node) error {
-				_, err := n.Admin.DeleteTenant(ctx, admin.DeleteRequest{Name: sim.Doomed, Reason: "a mistake", Undo: undo})
+				_, err := n.Admin.DeleteTenant(ctx, adminapi.DeleteRequest{Name: sim.Doomed, Reason: "a mistake", Undo: undo})
 				return err
 			}))
 		}

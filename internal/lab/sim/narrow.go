@@ -9,14 +9,14 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // acceptance is the event of an operator giving up on something.
 const acceptance = "loss accepted"
 
 // Accept gives up on holes and doubts through a node.
-func (c *Cluster) Accept(via *Host, req admin.AcceptRequest) error {
+func (c *Cluster) Accept(via *Host, req adminapi.AcceptRequest) error {
 	req.Reason = "destroyed by the simulator"
 	err := via.Do(func(ctx context.Context, n *node.Node) error {
 		_, err := n.Admin.Accept(ctx, req)
@@ -29,15 +29,15 @@ func (c *Cluster) Accept(via *Host, req admin.AcceptRequest) error {
 }
 
 func isRefusal(err error) bool {
-	_, refused := errors.AsType[*admin.Error](err)
+	_, refused := errors.AsType[*adminapi.Error](err)
 	return refused
 }
 
 // narrow accepts a doubt for only the times that it must, as the best informed operator would: those of
 // the rows of which no holder has an unharmed copy. The cluster has to refuse, or know of every other row.
-func (c *Cluster) narrow(via *Host, doubt admin.Doubt) {
+func (c *Cluster) narrow(via *Host, doubt adminapi.Doubt) {
 	from, to := c.timesLost(doubt.Shards)
-	err := c.Accept(via, admin.AcceptRequest{IDs: []string{doubt.ID}, From: time.UnixMilli(from), To: time.UnixMilli(to)})
+	err := c.Accept(via, adminapi.AcceptRequest{IDs: []string{doubt.ID}, From: time.UnixMilli(from), To: time.UnixMilli(to)})
 	if isRefusal(err) {
 		c.note("narrowing refused", err)
 		return
@@ -46,14 +46,14 @@ func (c *Cluster) narrow(via *Host, doubt admin.Doubt) {
 	c.CheckVouchers()
 }
 
-func dismissible(doubt admin.Doubt) bool {
+func dismissible(doubt adminapi.Doubt) bool {
 	return strings.HasPrefix(doubt.Next[0].Command, "stemma holes dismiss")
 }
 
 // dismiss says, truthfully, that no disk is an old copy. That excuses no missing row.
-func (c *Cluster) dismiss(via *Host, doubt admin.Doubt) {
+func (c *Cluster) dismiss(via *Host, doubt adminapi.Doubt) {
 	err := via.Do(func(ctx context.Context, n *node.Node) error {
-		_, err := n.Admin.Dismiss(ctx, admin.DismissRequest{IDs: []string{doubt.ID}})
+		_, err := n.Admin.Dismiss(ctx, adminapi.DismissRequest{IDs: []string{doubt.ID}})
 		return err
 	})
 	c.note("doubt dismissed", doubt.Cause, err)

@@ -11,12 +11,12 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // In these stories a node's disk, or control's, is an old copy that no count shows to be old.
 
-func (s *story) tryDismiss(req admin.DismissRequest) (result admin.Dismissed, err error) {
+func (s *story) tryDismiss(req adminapi.DismissRequest) (result adminapi.Dismissed, err error) {
 	err = s.c.Do(func(ctx context.Context, n *node.Node) (err error) {
 		result, err = n.Admin.Dismiss(ctx, req)
 		return err
@@ -39,7 +39,7 @@ func (s *story) dismissNow() {
 // dismissAll is dismissNow without starting any node.
 func (s *story) dismissAll() {
 	s.Sleep(5 * time.Second) // for the other shards
-	result, err := s.tryDismiss(admin.DismissRequest{All: true})
+	result, err := s.tryDismiss(adminapi.DismissRequest{All: true})
 	s.NoError(err)
 	s.NotEmpty(result.Dismissed)
 	s.Empty(result.Open)
@@ -123,10 +123,10 @@ func TestTheDoubtOfTwoLostDisksIsNotDismissed(t *testing.T) {
 		s.c.PowerCut()
 		lost := s.stopAndLoseDisks(s.a, s.b)
 		s.Sleep(5 * time.Second)
-		result, err := s.tryDismiss(admin.DismissRequest{All: true})
+		result, err := s.tryDismiss(adminapi.DismissRequest{All: true})
 		s.NoError(err)
 		s.Empty(result.Dismissed)
-		_, err = s.tryDismiss(admin.DismissRequest{IDs: result.Open})
+		_, err = s.tryDismiss(adminapi.DismissRequest{IDs: result.Open})
 		s.ErrorContains(err, "cannot be dismissed")
 		s.refused(s.Hosts...)
 
@@ -452,7 +452,7 @@ func TestRule15AnUndoUnderAnOldControlDiscardsNoOtherTenantsRule(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			playTenants(t, func(s *story) {
 				s.NoError(s.DeleteTenant(hide))
-				s.NoError(s.DeleteTenant(admin.DeleteRequest{Name: sim.Namesake}))
+				s.NoError(s.DeleteTenant(adminapi.DeleteRequest{Name: sim.Namesake}))
 				s.a.Kill()
 				s.Sleep(time.Second)
 				backup, old := s.Control.Backup(), images(s.b)
@@ -467,7 +467,7 @@ func TestRule15AnUndoUnderAnOldControlDiscardsNoOtherTenantsRule(t *testing.T) {
 				s.Control.Restore(backup)
 				s.startInTurn(s.a, s.b)
 				s.spendEpochs(s.a, 5)
-				s.NoError(s.DeleteTenant(admin.DeleteRequest{Name: sim.Namesake, Undo: true}))
+				s.NoError(s.DeleteTenant(adminapi.DeleteRequest{Name: sim.Namesake, Undo: true}))
 				s.awaitAllProven()
 				s.Sleep(10 * time.Second)
 				for _, h := range s.Hosts {

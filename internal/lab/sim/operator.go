@@ -10,7 +10,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // Operate repeats an operator's command, through any node, until control carries it out or refuses it.
@@ -20,7 +20,7 @@ func (c *Cluster) Operate(command func(context.Context, *node.Node) error) (err 
 			c.Sleep(time.Second)
 		}
 		c.Control.identifyIfNeeded()
-		refusal, ok := errors.AsType[*admin.Error](err)
+		refusal, ok := errors.AsType[*adminapi.Error](err)
 		return err == nil || (ok && refusal.Code == http.StatusConflict)
 	})
 	return err
@@ -54,21 +54,21 @@ func (c *Cluster) Drain(id quorum.NodeID, undo bool) error {
 
 // Forget declares a destroyed node gone, as soon as control has missed it, and whatever that costs.
 func (c *Cluster) Forget(id quorum.NodeID) {
-	c.forgetUntil(id, true, func(admin.Done) bool { return true })
+	c.forgetUntil(id, true, func(adminapi.Done) bool { return true })
 }
 
 // forgetWithCare does as the answers say: it forces only what is refused, and goes on while the result is provisional.
 func (c *Cluster) forgetWithCare(id quorum.NodeID) {
-	c.forgetUntil(id, false, func(done admin.Done) bool { return !done.Provisional })
+	c.forgetUntil(id, false, func(done adminapi.Done) bool { return !done.Provisional })
 }
 
-func (c *Cluster) forgetUntil(id quorum.NodeID, force bool, enough func(admin.Done) bool) {
+func (c *Cluster) forgetUntil(id quorum.NodeID, force bool, enough func(adminapi.Done) bool) {
 	c.note("forget", id)
 	if c.harm.forgotten = true; !slices.Contains(c.forgotten, id) {
 		c.forgotten = append(c.forgotten, id)
 	}
 	c.Await("control forgets "+string(id), func() bool {
-		var done admin.Done
+		var done adminapi.Done
 		err := c.Operate(func(ctx context.Context, n *node.Node) (err error) {
 			done, err = n.Admin.Forget(ctx, id, force)
 			return err

@@ -9,12 +9,12 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // These stories are of an operator's commands, and a control that loses its disks right after them.
 
-func (s *story) throttleTo(via *sim.Host, rate int64) (done admin.Done) {
+func (s *story) throttleTo(via *sim.Host, rate int64) (done adminapi.Done) {
 	s.NoError(via.Do(func(ctx context.Context, n *node.Node) (err error) {
 		done, err = n.Admin.Throttle(ctx, rate)
 		return err

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // addHistory backfills some more days, and waits until they lie in merged parts on their keepers.
@@ -31,7 +31,7 @@ func TestADrainCountsDown(t *testing.T) {
 		s.setBulkRate(stored / seconds)
 		s.NoError(s.Drain(s.x.ID, false))
 		s.Sleep(seconds / 5 * time.Second) // so the first status must have the right rate too
-		seen := map[time.Duration]admin.Progress{}
+		seen := map[time.Duration]adminapi.Progress{}
 		var done []int64
 		for p := s.Status(s.y).Progress; p.BytesLeft > 0; p = s.Status(s.y).Progress {
 			seen[s.World.Elapsed()], done = p, append(done, p.BytesDone)

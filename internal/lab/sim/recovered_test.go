@@ -6,7 +6,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // These stories are of rows that turned up after their loss had been accepted.
@@ -24,7 +24,7 @@ func (s *story) acceptThenSalvage(hosts ...*sim.Host) {
 		s.Sleep(time.Second)
 		return len(s.Holes(s.a).Holes) > 0
 	})
-	s.NoError(s.Accept(s.a, admin.AcceptRequest{All: true}))
+	s.NoError(s.Accept(s.a, adminapi.AcceptRequest{All: true}))
 	s.Converge()
 	s.salvage(image)
 	s.Sleep(2 * time.Minute)
@@ -124,7 +124,7 @@ func TestRecoveredRowsThatAreLostAgainAreASecondHole(t *testing.T) {
 		s.Len(s.Holes(s.a).Holes, 1)
 		s.False(s.Status(s.a).ThreeCopies)
 		s.refused(s.a)
-		s.NoError(s.Accept(s.a, admin.AcceptRequest{All: true}))
+		s.NoError(s.Accept(s.a, adminapi.AcceptRequest{All: true}))
 		s.Converge()
 	}
 	t.Run("of an open day", func(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
@@ -21,7 +21,7 @@ import (
 
 // warnings returns those that come with the doomed tenant's usage, which must be of no bytes.
 func (s *story) warnings() string {
-	var shown admin.Tenants
+	var shown adminapi.Tenants
 	s.NoError(s.b.Do(func(ctx context.Context, n *node.Node) (err error) {
 		shown, err = n.Admin.Tenants(ctx, sim.Doomed)
 		return err
@@ -136,7 +136,7 @@ func TestAMisspeltTenantIsRefused(t *testing.T) {
 	playTenants(t, func(s *story) {
 		misspelt := strings.ToUpper(sim.Doomed)
 		s.NoError(s.DeleteTenant(hide))
-		s.ErrorContains(try(s.a, admin.DeleteRequest{Name: misspelt, Undo: true}), "names are case-sensitive")
+		s.ErrorContains(try(s.a, adminapi.DeleteRequest{Name: misspelt, Undo: true}), "names are case-sensitive")
 		s.ErrorContains(s.a.Do(func(ctx context.Context, n *node.Node) error {
 			_, err := n.Admin.ReopenTenant(ctx, misspelt)
 			return err
@@ -145,7 +145,7 @@ func TestAMisspeltTenantIsRefused(t *testing.T) {
 			s.NoError(s.DeleteTenant(undo))
 		}
 		s.c.Kill()
-		s.ErrorContains(try(s.a, admin.DeleteRequest{Name: misspelt}), "no node that answered")
+		s.ErrorContains(try(s.a, adminapi.DeleteRequest{Name: misspelt}), "no node that answered")
 	})
 }
 

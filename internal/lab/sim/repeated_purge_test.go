@@ -8,11 +8,12 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
 func (s *story) repeatPurge(as place.Reopening) error {
-	return s.Order(sim.Doomed, func(ctx context.Context, a *admin.Admin) (admin.Tenants, error) {
+	return s.Order(sim.Doomed, func(ctx context.Context, a *admin.Admin) (adminapi.Tenants, error) {
 		return a.RepeatPurge(ctx, sim.Doomed, as, false)
 	})
 }

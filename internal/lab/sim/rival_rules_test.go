@@ -11,13 +11,13 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
 // The old machines keep only c, so their command fails, but it has the higher version.
 func TestAFailedCommandToReplacedControlMachinesTakesBackNoOther(t *testing.T) {
-	for name, command := range map[string]admin.DeleteRequest{"an undo": undo, "a purge": deleteNow} {
+	for name, command := range map[string]adminapi.DeleteRequest{"an undo": undo, "a purge": deleteNow} {
 		for _, retained := range []string{sim.Doomed, sim.Namesake} {
 			for version, at := range versions {
 				t.Run(name+" and a retention for "+retained+version, func(t *testing.T) {
@@ -34,7 +34,7 @@ func TestAFailedCommandToReplacedControlMachinesTakesBackNoOther(t *testing.T) {
 func TestACommandOutlivesItsControlAndARivalsChangeOfTheSameRule(t *testing.T) {
 	for fate, end := range endsOfControl {
 		for name, c := range map[string]struct {
-			command admin.DeleteRequest
+			command adminapi.DeleteRequest
 			rival   func(*story)
 		}{
 			"an undo and a retention": {undo, func(s *story) { s.failRetention(sim.Doomed) }},
@@ -67,7 +67,7 @@ func (s *story) failRetention(tenant string) {
 }
 
 // commandBesideOldMachines requires a command to the new control machines to stand, with no operator, after the old ones have failed one through c.
-func (s *story) commandBesideOldMachines(command admin.DeleteRequest, beforeTheHeal, rival func()) {
+func (s *story) commandBesideOldMachines(command adminapi.DeleteRequest, beforeTheHeal, rival func()) {
 	s.NoError(s.DeleteTenant(hide))
 	s.Sleep(time.Minute)
 	old := s.ReplaceTwoControls(true)
@@ -234,7 +234,7 @@ func (s *story) loseControlAndADisk() {
 	s.Converge()
 }
 
-func (s *story) confirm(dryRun bool) (reply admin.Tenants) {
+func (s *story) confirm(dryRun bool) (reply adminapi.Tenants) {
 	s.NoError(s.a.Do(func(ctx context.Context, n *node.Node) (err error) {
 		reply, err = n.Admin.ConfirmRules(ctx, nil, dryRun)
 		return err

@@ -11,7 +11,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
@@ -74,7 +74,7 @@ func (r *rivalry) run() {
 	}
 	for _, name := range rivalTenants {
 		r.NoError(r.SetRetention(name, 0)) // so that it has a rule
-		r.NoError(r.DeleteTenant(admin.DeleteRequest{Name: name, Undo: true}))
+		r.NoError(r.DeleteTenant(adminapi.DeleteRequest{Name: name, Undo: true}))
 	}
 }
 
@@ -93,7 +93,7 @@ func (r *rivalry) step(h *sim.Host) {
 		r.lifts[h] = r.keepFromControl(h)
 	default:
 		which, undo := r.random.IntN(2), r.random.IntN(2) == 0
-		if try(h, admin.DeleteRequest{Name: rivalTenants[which], Undo: undo}) == nil {
+		if try(h, adminapi.DeleteRequest{Name: rivalTenants[which], Undo: undo}) == nil {
 			r.mayShow[which], r.mayHide[which] = false, false
 		}
 		r.mayShow[which], r.mayHide[which] = r.mayShow[which] || undo, r.mayHide[which] || !undo

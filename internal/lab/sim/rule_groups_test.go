@@ -16,6 +16,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
@@ -108,7 +109,7 @@ func loseADeletion(t *testing.T, refusal string, changes ...setting) {
 		r.ErrorContains(err, refusal)
 		r.Error(r.Load(r.c, r.groups[1]))
 
-		r.NoError(r.Accept(r.c, admin.AcceptRequest{All: true}))
+		r.NoError(r.Accept(r.c, adminapi.AcceptRequest{All: true}))
 		r.Sleep(5 * time.Second)
 		_, err = r.Groups(r.c)
 		r.ErrorContains(err, "an operator accepted their loss")
@@ -141,19 +142,19 @@ func TestRuleGroupsOutlastRetentionAndGoWithTheirTenant(t *testing.T) {
 		r.Sleep(3 * time.Minute)
 		r.Equal(r.groups, r.listed(r.b))
 
-		r.NoError(r.DeleteTenant(admin.DeleteRequest{Name: sim.Ruled}))
+		r.NoError(r.DeleteTenant(adminapi.DeleteRequest{Name: sim.Ruled}))
 		r.ErrorIs(r.Load(r.b, "late"), ruler.ErrTenantDeleted)
 		r.Sleep(3 * time.Second)
 		r.CheckCalm(nil)
-		r.NoError(r.DeleteTenant(admin.DeleteRequest{Name: sim.Ruled, Undo: true}))
+		r.NoError(r.DeleteTenant(adminapi.DeleteRequest{Name: sim.Ruled, Undo: true}))
 		r.Equal(r.groups, r.listed(r.b))
 		r.Sleep(5 * time.Second)
 		r.CheckCalm(r.groups)
 
 		for range 2 { // the second time within the same minute
 			r.ForgetChanges()
-			r.NoError(r.DeleteTenant(admin.DeleteRequest{Name: sim.Ruled, Now: true}))
-			r.NoError(r.Order(sim.Ruled, func(ctx context.Context, a *admin.Admin) (admin.Tenants, error) {
+			r.NoError(r.DeleteTenant(adminapi.DeleteRequest{Name: sim.Ruled, Now: true}))
+			r.NoError(r.Order(sim.Ruled, func(ctx context.Context, a *admin.Admin) (adminapi.Tenants, error) {
 				return a.ReopenTenant(ctx, sim.Ruled)
 			}))
 			r.Empty(r.listed(r.c))
@@ -161,7 +162,7 @@ func TestRuleGroupsOutlastRetentionAndGoWithTheirTenant(t *testing.T) {
 			r.Equal([]string{"again"}, r.listed(r.a))
 		}
 		r.ForgetChanges()
-		r.NoError(r.DeleteTenant(admin.DeleteRequest{Name: sim.Ruled, Now: true}))
+		r.NoError(r.DeleteTenant(adminapi.DeleteRequest{Name: sim.Ruled, Now: true}))
 		r.Sleep(time.Minute)
 		r.Empty(r.Holders(rows.AnnexOf(sim.Ruled), math.MaxInt64))
 	}, purgeInAMinute)

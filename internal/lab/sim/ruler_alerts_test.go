@@ -12,7 +12,7 @@ import (
 	promrules "github.com/prometheus/prometheus/rules"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -127,9 +127,9 @@ func TestAQueryDuringWhichATenantWasDeletedFiresNoAlert(t *testing.T) {
 		q.Sleep(10 * time.Second)
 		q.slowQueries("up", 400*time.Millisecond)
 		for range 8 {
-			q.NoError(q.DeleteTenant(admin.DeleteRequest{Name: sim.Ruled}))
+			q.NoError(q.DeleteTenant(adminapi.DeleteRequest{Name: sim.Ruled}))
 			q.Sleep(150 * time.Millisecond)
-			q.NoError(q.DeleteTenant(admin.DeleteRequest{Name: sim.Ruled, Undo: true}))
+			q.NoError(q.DeleteTenant(adminapi.DeleteRequest{Name: sim.Ruled, Undo: true}))
 			q.Sleep(2300 * time.Millisecond)
 		}
 		q.Empty(q.notices)
@@ -274,7 +274,7 @@ func TestADeletedTenantsAlertsStopInADoubt(t *testing.T) {
 		}
 		q.Sleep(20 * time.Second)
 		q.doubtBesideC(0)
-		q.NoError(q.DeleteTenant(admin.DeleteRequest{Name: sim.Ruled}))
+		q.NoError(q.DeleteTenant(adminapi.DeleteRequest{Name: sim.Ruled}))
 		q.Sleep(2 * time.Second)
 		q.notices = nil
 		q.Sleep(150 * time.Second)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/alertnote"
 )
 
@@ -170,7 +170,7 @@ func TestAPurgeErasesTheNotesOnATenantsAlerts(t *testing.T) {
 		q.Sleep(20 * time.Second)
 		q.Contains(string(q.a.Disk.Bytes(sim.DataDir, alertnote.FileName)), sim.Ruled)
 		q.ForgetChanges()
-		q.NoError(q.DeleteTenant(admin.DeleteRequest{Name: sim.Ruled, Now: true}))
+		q.NoError(q.DeleteTenant(adminapi.DeleteRequest{Name: sim.Ruled, Now: true}))
 		q.Sleep(takeover)
 		for _, h := range q.Hosts {
 			q.NotContains(string(h.Disk.Bytes(sim.DataDir, alertnote.FileName)), sim.Ruled)

@@ -7,8 +7,8 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
-	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/salvage"
 )
 
 // In these stories a lost disk turns up.
@@ -256,7 +256,7 @@ func TestSalvageDoesNotEndAHalt(t *testing.T) {
 		}
 		s.awaitAllProven()
 		s.Equal([]string{"old machines may still be saving writes, which no disk can rule out"}, s.salvage(lost[s.a]).Open)
-		result, err := s.tryDismiss(admin.DismissRequest{All: true})
+		result, err := s.tryDismiss(adminapi.DismissRequest{All: true})
 		s.NoError(err)
 		s.Empty(result.Dismissed)
 		s.refused(s.Hosts...)

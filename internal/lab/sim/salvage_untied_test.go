@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
-	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
+	"github.com/corvane-telemetry/stemma/internal/node/salvage"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/part/parttest"

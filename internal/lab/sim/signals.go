@@ -8,7 +8,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // Whenever a node tells an operator that something is safe, that is checked against the disks.
@@ -17,7 +17,7 @@ import (
 func (h *Host) Ask(f func(context.Context, *node.Node) error) error { return h.operate(f) }
 
 // Verify has the nodes compare their rows. If that passes, every row that was saved before must have three copies.
-func (c *Cluster) Verify(via *Host) (result admin.Verification) {
+func (c *Cluster) Verify(via *Host) (result adminapi.Verification) {
 	asked := c.World.Elapsed()
 	_ = via.Do(func(ctx context.Context, n *node.Node) error { // the result says what went wrong
 		result = n.Admin.Verify(ctx, nil)
@@ -30,7 +30,7 @@ func (c *Cluster) Verify(via *Host) (result admin.Verification) {
 }
 
 // OkToStop asks whether some hosts can stop. If so, each row that they have must be on two others.
-func (c *Cluster) OkToStop(via *Host, stopping ...*Host) (check admin.StopCheck) {
+func (c *Cluster) OkToStop(via *Host, stopping ...*Host) (check adminapi.StopCheck) {
 	asked := c.World.Elapsed()
 	_ = via.Do(func(ctx context.Context, n *node.Node) (err error) { // no answer is no
 		var ids []quorum.NodeID
@@ -59,7 +59,7 @@ func (c *Cluster) MayForget(via, h *Host) bool {
 // checkHoles checks a list of holes. No saved row of one may be on a disk that no fault has touched. If all nodes answered, each
 // saved row that went with disks which were wiped before the question must be in a hole, a doubt or an accepted loss, unless
 // its shard is said to be unsettled.
-func (c *Cluster) checkHoles(asked time.Duration, via *Host, listed admin.Holes) {
+func (c *Cluster) checkHoles(asked time.Duration, via *Host, listed adminapi.Holes) {
 	if len(listed.Holes) == 0 && c.harm.struck == 0 {
 		return
 	}
@@ -69,7 +69,7 @@ func (c *Cluster) checkHoles(asked time.Duration, via *Host, listed admin.Holes)
 		if r.saved >= asked || r.mayBePurged() || r.day() < horizon {
 			continue
 		}
-		inHole := slices.ContainsFunc(listed.Holes, func(h admin.Hole) bool { return h.Day == r.day() && r.isIn(h.Extent) })
+		inHole := slices.ContainsFunc(listed.Holes, func(h adminapi.Hole) bool { return h.Day == r.day() && r.isIn(h.Extent) })
 		switch sound, rec := copies[r]&^r.struck&^c.harm.failing, table.At(r.series.Key); {
 		case inHole && len(r.writes) == 1 && !r.destroyed && len(c.hostsIn(sound)) > 0: // a row that was sent again is in several writes
 			c.Failf("%s lists a hole, but %v have %v", via, c.hostsIn(sound), r)
@@ -82,7 +82,7 @@ func (c *Cluster) checkHoles(asked time.Duration, via *Host, listed admin.Holes)
 }
 
 // checkDrained checks the nodes of which status says that they hold nothing. One that a fault has struck may have an old disk, and not have told yet.
-func (c *Cluster) checkDrained(asked time.Duration, status admin.Status) {
+func (c *Cluster) checkDrained(asked time.Duration, status adminapi.Status) {
 	for _, n := range status.Nodes {
 		if h := c.Host(n.ID); h != nil && n.Draining && n.Drained() && status.Shards > 0 && c.harm.struck&h.bit() == 0 {
 			c.checkClaim(claim{what: h.Addr + " is said to be drained", before: asked, copies: quorum.Replicas - 1, going: h.bit()})

@@ -11,8 +11,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
-	"github.com/corvane-telemetry/stemma/internal/node/admin/verify"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/verify"
 )
 
 // These stories are of what an operator is told is safe.
@@ -114,7 +114,7 @@ func (s *story) moveToNewMachines() (outsiders []*sim.Host) {
 		s.NoError(s.Drain(h.ID, false))
 	}
 	s.Await("they hold nothing", func() bool {
-		return !slices.ContainsFunc(s.Status(s.a).Nodes, func(n admin.NodeStatus) bool { return n.Draining && n.Holds() })
+		return !slices.ContainsFunc(s.Status(s.a).Nodes, func(n adminapi.NodeStatus) bool { return n.Draining && n.Holds() })
 	})
 	for _, h := range old {
 		h.Destroy()
@@ -203,7 +203,7 @@ func TestANodeThatHasNotRegisteredCannotTell(t *testing.T) {
 		s.NoError(s.a.Ask(func(ctx context.Context, n *node.Node) error {
 			_, err := n.Admin.Holes(ctx)
 			s.ErrorContains(err, "not registered")
-			_, err = n.Admin.Accept(ctx, admin.AcceptRequest{All: true, DryRun: true})
+			_, err = n.Admin.Accept(ctx, adminapi.AcceptRequest{All: true, DryRun: true})
 			s.ErrorContains(err, "not registered")
 			check, err := n.Admin.OkToStop(ctx, []quorum.NodeID{s.b.ID}, "")
 			s.False(check.OK)

@@ -9,7 +9,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 func TestStatusCountsTheShardsThatRefuse(t *testing.T) {
@@ -21,12 +21,12 @@ func TestStatusCountsTheShardsThatRefuse(t *testing.T) {
 
 		s.c.Kill()
 		status := s.Status(s.a)
-		s.Equal(admin.Refusing{Writes: status.Shards, Queries: status.Shards}, status.Refusing)
+		s.Equal(adminapi.Refusing{Writes: status.Shards, Queries: status.Shards}, status.Refusing)
 		s.Error(s.Write(s.a, s.Scrape()))
 		s.refused(s.a)
 
 		s.c.AwaitServing()
-		s.Await("nothing is refused", func() bool { return s.Status(s.a).Refusing == admin.Refusing{} })
+		s.Await("nothing is refused", func() bool { return s.Status(s.a).Refusing == adminapi.Refusing{} })
 		s.save(s.a)
 		s.whole(s.a)
 	})
@@ -42,7 +42,7 @@ func TestStatusCountsWhatAnOutageOfS3Refuses(t *testing.T) {
 		s.loseBuckets(sim.Refusing, s.c)
 		s.Sleep(noticeTime)
 		status := s.Status(s.a)
-		s.Equal(admin.Refusing{Queries: status.Shards}, status.Refusing)
+		s.Equal(adminapi.Refusing{Queries: status.Shards}, status.Refusing)
 		s.refused(s.a)
 	}, onS3)
 }
@@ -66,12 +66,12 @@ func TestRefusedUploadsCountAsRefusedWritesOnlyOnceTheHeadsAreFull(t *testing.T)
 
 		s.Await("the heads are full", func() bool { return s.Write(s.a, s.Scrape()) != nil })
 		status := s.Status(s.a)
-		s.Equal(admin.Refusing{Writes: status.Shards}, status.Refusing)
+		s.Equal(adminapi.Refusing{Writes: status.Shards}, status.Refusing)
 
 		for _, h := range s.Hosts {
 			h.Disk.SetHook(nil)
 		}
-		s.Await("nothing is refused", func() bool { return s.Status(s.a).Refusing == admin.Refusing{} })
+		s.Await("nothing is refused", func() bool { return s.Status(s.a).Refusing == adminapi.Refusing{} })
 	}, onS3, func(s *sim.Settings) { s.Tuning.FlushInterval, s.Tuning.MaxHeadBytes = 2*time.Second, 64<<10 })
 }
 

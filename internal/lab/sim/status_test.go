@@ -9,33 +9,33 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
-	"github.com/corvane-telemetry/stemma/internal/node/admin/verify"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/verify"
 )
 
 // These stories are of what status and the operator's commands say about copies.
 
-func (s *story) requireSafe(via *sim.Host) admin.Status {
+func (s *story) requireSafe(via *sim.Host) adminapi.Status {
 	status := s.Status(via)
 	s.True(status.ThreeCopies && status.Converged, "%q", status.Reasons)
 	s.Zero(status.BytesOnTwoCopies + status.BytesOnOneCopy)
 	return status
 }
 
-func (s *story) requireExposed(via *sim.Host, reason string) admin.Status {
+func (s *story) requireExposed(via *sim.Host, reason string) adminapi.Status {
 	status := s.Status(via)
 	s.False(status.ThreeCopies || status.Converged)
 	s.Contains(status.Reasons, reason)
 	return status
 }
 
-func (s *story) okToStop(via *sim.Host, hosts ...*sim.Host) (check admin.StopCheck) {
+func (s *story) okToStop(via *sim.Host, hosts ...*sim.Host) (check adminapi.StopCheck) {
 	check = s.OkToStop(via, hosts...)
 	s.NotEmpty(check.Nodes, "no answer")
 	return check
 }
 
-func (s *story) verified(via *sim.Host) (result admin.Verification) {
+func (s *story) verified(via *sim.Host) (result adminapi.Verification) {
 	result = s.Verify(via)
 	s.True(result.Done, "no answer")
 	return result

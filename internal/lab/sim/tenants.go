@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
@@ -84,13 +85,13 @@ func (l *ledger) checkHidden(req query.Request, asked time.Duration, answer quer
 }
 
 // Order repeats a command about one tenant until control carries it out or refuses it, and tells the ledger the outcome.
-func (c *Cluster) Order(tenant string, command func(context.Context, *admin.Admin) (admin.Tenants, error)) error {
+func (c *Cluster) Order(tenant string, command func(context.Context, *admin.Admin) (adminapi.Tenants, error)) error {
 	f := c.ledger.fateOf(tenant)
 	before := f.orders[len(f.orders)-1].line
 	f.orders = append(f.orders, order{ended: never})
 	wasPurgeable := f.purgeable
 	f.purgeable = math.MaxInt64
-	var reply admin.Tenants
+	var reply adminapi.Tenants
 	err := c.Operate(func(ctx context.Context, n *node.Node) (err error) {
 		reply, err = command(ctx, n.Admin)
 		return err
@@ -120,14 +121,14 @@ func lineAt(t time.Time) int64 {
 }
 
 // DeleteTenant is an Order to delete a tenant, or to undo that.
-func (c *Cluster) DeleteTenant(req admin.DeleteRequest) error {
+func (c *Cluster) DeleteTenant(req adminapi.DeleteRequest) error {
 	req.Reason = "simulated"
-	return c.Order(req.Name, func(ctx context.Context, a *admin.Admin) (admin.Tenants, error) { return a.DeleteTenant(ctx, req) })
+	return c.Order(req.Name, func(ctx context.Context, a *admin.Admin) (adminapi.Tenants, error) { return a.DeleteTenant(ctx, req) })
 }
 
 // SetRetention is an Order to give a tenant a retention. The ledger does not follow its horizon past midnight.
 func (c *Cluster) SetRetention(tenant string, retention time.Duration) error {
-	return c.Order(tenant, func(ctx context.Context, a *admin.Admin) (admin.Tenants, error) {
+	return c.Order(tenant, func(ctx context.Context, a *admin.Admin) (adminapi.Tenants, error) {
 		return a.SetRetention(ctx, []string{tenant}, retention, false)
 	})
 }
@@ -152,7 +153,7 @@ func (s *storm) meddle() {
 		s.Failf("set a retention: %w", err)
 	}
 	for s.rest(s.ctx, 2*s.gap) {
-		req := admin.DeleteRequest{Name: Doomed, Undo: s.World.Chance(0.5)}
+		req := adminapi.DeleteRequest{Name: Doomed, Undo: s.World.Chance(0.5)}
 		req.Now = !req.Undo && s.World.Chance(0.2)
 		if err := s.DeleteTenant(req); err != nil && !req.Undo { // only an undo can come too late
 			s.Failf("delete a tenant: %w", err)
@@ -166,12 +167,12 @@ func (c *Cluster) decideRules() {
 		if !c.harm.controlLost {
 			c.Failf("the rule of %s is unconfirmed, though control has lost nothing", name)
 		}
-		command := func(ctx context.Context, a *admin.Admin) (admin.Tenants, error) {
+		command := func(ctx context.Context, a *admin.Admin) (adminapi.Tenants, error) {
 			return a.ConfirmRules(ctx, []string{name}, false)
 		}
 		if line, _ := c.ledger.fateOf(name).lines(c.World.Elapsed() + 1); line == math.MinInt64 {
-			command = func(ctx context.Context, a *admin.Admin) (admin.Tenants, error) {
-				return a.DeleteTenant(ctx, admin.DeleteRequest{Name: name, Undo: true})
+			command = func(ctx context.Context, a *admin.Admin) (adminapi.Tenants, error) {
+				return a.DeleteTenant(ctx, adminapi.DeleteRequest{Name: name, Undo: true})
 			}
 		}
 		if err := c.Order(name, command); err != nil {

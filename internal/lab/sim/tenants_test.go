@@ -18,6 +18,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
@@ -25,9 +26,9 @@ import (
 // In these stories the ledger fails any whole answer that has a hidden row, or lacks one that is not.
 
 var (
-	hide      = admin.DeleteRequest{Name: sim.Doomed}
-	undo      = admin.DeleteRequest{Name: sim.Doomed, Undo: true}
-	deleteNow = admin.DeleteRequest{Name: sim.Doomed, Now: true}
+	hide      = adminapi.DeleteRequest{Name: sim.Doomed}
+	undo      = adminapi.DeleteRequest{Name: sim.Doomed, Undo: true}
+	deleteNow = adminapi.DeleteRequest{Name: sim.Doomed, Now: true}
 )
 
 func namesakes(s *sim.Settings) { s.Namesakes, s.Tenants, s.SeriesPerTenant = true, 2, 12 }
@@ -56,7 +57,7 @@ func (s *story) erasedInAMinute() {
 }
 
 // try runs a command once through a node, without telling the ledger.
-func try(via *sim.Host, req admin.DeleteRequest) error {
+func try(via *sim.Host, req adminapi.DeleteRequest) error {
 	req.Reason = "simulated"
 	return via.Do(func(ctx context.Context, n *node.Node) error {
 		_, err := n.Admin.DeleteTenant(ctx, req)
@@ -65,7 +66,7 @@ func try(via *sim.Host, req admin.DeleteRequest) error {
 }
 
 func (s *story) reopen() error {
-	return s.Order(sim.Doomed, func(ctx context.Context, a *admin.Admin) (admin.Tenants, error) {
+	return s.Order(sim.Doomed, func(ctx context.Context, a *admin.Admin) (adminapi.Tenants, error) {
 		return a.ReopenTenant(ctx, sim.Doomed)
 	})
 }
@@ -80,7 +81,7 @@ func (s *story) reopenUnsearched() error {
 	return s.reopen()
 }
 
-func (s *story) verifiedVia(via *sim.Host) (result admin.Verification) {
+func (s *story) verifiedVia(via *sim.Host) (result adminapi.Verification) {
 	s.NoError(via.Do(func(ctx context.Context, n *node.Node) error {
 		result = n.Admin.Verify(ctx, nil)
 		return nil
@@ -356,7 +357,7 @@ func TestKeepersAndFormerKeepersEraseADeletedTenant(t *testing.T) {
 
 func TestUsageCountsEachRowAndSeriesOnceAndEveryCopysBytes(t *testing.T) {
 	playTenants(t, func(s *story) {
-		list := func() (list admin.Tenants) {
+		list := func() (list adminapi.Tenants) {
 			s.NoError(s.b.Do(func(ctx context.Context, n *node.Node) (err error) {
 				list, err = n.Admin.Tenants(ctx)
 				return err

@@ -13,7 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
@@ -326,7 +326,7 @@ func playDoubtUnderASlowClock(t *testing.T, late time.Duration) {
 		s.Error(s.Query(s.c, query.Request{
 			Tenant: s.Series[0].Tenant, MinTime: now.Add(-5 * time.Minute).UnixMilli(), MaxTime: now.UnixMilli(),
 		}))
-		s.NoError(s.Accept(s.c, admin.AcceptRequest{All: true}))
+		s.NoError(s.Accept(s.c, adminapi.AcceptRequest{All: true}))
 		// The seals may have shown a hole too, which has its write's own times.
 		doubts := slices.DeleteFunc(slices.Clone(s.Table().At(s.Series[0].Key).Losses), func(l quorum.Loss) bool { return !l.Extent.IsEmpty() })
 		s.NotEmpty(doubts)

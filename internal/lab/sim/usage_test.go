@@ -7,7 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // activeSeries returns the first tenant's, and what the count says that it left out.
@@ -49,7 +49,7 @@ func TestUsageWarnsWhileItsRowsAreLost(t *testing.T) {
 			s.Len(uncounted, warnings)
 		}
 		requireThree(1)
-		s.NoError(s.Accept(s.a, admin.AcceptRequest{All: true, Reason: "test"}))
+		s.NoError(s.Accept(s.a, adminapi.AcceptRequest{All: true, Reason: "test"}))
 		s.Converge()
 		requireThree(1)
 		s.Sleep(40 * time.Minute)

@@ -9,8 +9,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
-	"github.com/corvane-telemetry/stemma/internal/node/admin/usage"
+	"github.com/corvane-telemetry/stemma/internal/node/ask"
+	"github.com/corvane-telemetry/stemma/internal/node/usage"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 

@@ -2,107 +2,27 @@ package admin
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"net/http"
 
-	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
-	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
-	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
-	"github.com/corvane-telemetry/stemma/internal/node/query"
-)
-
-const (
-	outlinePath  = Prefix + "backup/outline"
-	surveyPath   = Prefix + "backup/survey"
-	readPath     = Prefix + "backup/read"
-	announcePath = Prefix + "backup/announce"
-	markPath     = Prefix + markCommand
-	markCommand  = "backup/mark"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 func (a *Admin) routeBackup(mux *http.ServeMux) {
-	mux.Handle("POST "+outlinePath, serveStep(a.outline, "Confirm"))
-	mux.Handle("POST "+surveyPath, serveStep(a.Backups.Survey))
-	mux.Handle("POST "+readPath, inTurn(a.cfg.Budget.NewTurns(), a.Backups.Answer))
-	mux.Handle("POST "+announcePath, serveStep(a.Backups.Announce, "By"))
-	mux.Handle("POST "+markPath, serveStep(a.Backups.Mark))
-	routePrepare(mux, markCommand, a.prepareControl)
+	mux.Handle("POST "+adminapi.OutlinePath, adminapi.ServeStep(a.outline, "Confirm"))
+	mux.Handle("POST "+adminapi.SurveyPath, adminapi.ServeStep(a.Backups.Survey))
+	mux.Handle("POST "+adminapi.ReadPath, adminapi.InTurn(a.cfg.Budget.NewTurns(), a.Backups.Answer))
+	mux.Handle("POST "+adminapi.AnnouncePath, adminapi.ServeStep(a.Backups.Announce, "By"))
+	mux.Handle("POST "+adminapi.MarkPath, adminapi.ServeStep(a.Backups.Mark))
+	routePrepare(mux, adminapi.MarkCommand, a.prepareControl)
 }
 
 // outline refuses the commands of release 0.6.0 once nothing can go back to it. They do not see the place's later histories,
 // and after a site has been put back their backups can lack a tenant.
 func (a *Admin) outline(ctx context.Context, req *backup.Inquiry) (*backup.Outline, error) {
 	if req.Confirm && req.Release == "" && a.cfg.View.ClusterVersion() >= compat.V7 {
-		return nil, refuse(http.StatusBadRequest, "%v", errEarlier)
+		return nil, adminapi.Refuse(http.StatusBadRequest, "%v", adminapi.ErrEarlier)
 	}
 	return a.Backups.Outline(ctx, req)
-}
-
-// Backups returns the node's end of a backup and of a restore. If that node stops answering, another takes its place.
-func (c *Client) Backups() backup.Cluster {
-	r := remoteServer{new(detour), c}
-	r.via.Store(c)
-	return r
-}
-
-// remoteServer is the backup.Cluster at the other end of a client.
-type remoteServer struct {
-	*detour
-	client *Client
-}
-
-func (r remoteServer) Outline(ctx context.Context, req *backup.Inquiry) (*backup.Outline, error) {
-	outline, err := stepAround[backup.Outline](ctx, r.detour, outlinePath, &backup.Inquiry{Confirm: req.Confirm, Release: compat.Release})
-	if err == nil {
-		r.first.CompareAndSwap(nil, outline)
-	}
-	return outline, err
-}
-
-func (r remoteServer) Survey(ctx context.Context, h *backup.Holdings) (*query.Needs, error) {
-	needs, err := stepAround[query.Needs](ctx, r.detour, surveyPath, h)
-	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Code == http.StatusForbidden {
-		err = fmt.Errorf("%w: %w", backup.ErrForbidden, err)
-	}
-	return needs, err
-}
-
-func (r remoteServer) Read(ctx context.Context, need *query.Need) (*backup.Slices, error) {
-	return backup.ReadInPieces(ctx, func(ctx context.Context, req *backup.Reading) (*backup.Slices, error) {
-		return stepAround[backup.Slices](ctx, r.detour, readPath, req)
-	}, need, r.client.longBytes())
-}
-
-func (r remoteServer) Compare(ctx context.Context, inv *salvage.Inventory) (*salvage.Shortfall, error) {
-	return stepAround[salvage.Shortfall](ctx, r.detour, comparePath, inv)
-}
-
-func (r remoteServer) Give(ctx context.Context, rows *salvage.Rows) (*salvage.Empty, error) {
-	return r.client.give(ctx, rows, func(ctx context.Context, rows *salvage.Rows) (*salvage.Empty, error) {
-		return stepAround[salvage.Empty](ctx, r.detour, givePath, rows)
-	})
-}
-
-func (r remoteServer) Announce(ctx context.Context, inv *salvage.Inventory) (*salvage.Empty, error) {
-	return stepAround[salvage.Empty](ctx, r.detour, announcePath, inv)
-}
-
-func (r remoteServer) Mark(ctx context.Context, req *wire.MarkRequest) (*salvage.Marked, error) {
-	if !req.Abandon && len(req.Add) == 0 { // a lifting stays true however late it comes
-		return stepAround[salvage.Marked](ctx, r.detour, markPath, req)
-	}
-	basis, err := r.via.Load().prepare(ctx, markCommand, nil)
-	if err != nil {
-		if !req.Abandon {
-			_, _ = r.Outline(ctx, &backup.Inquiry{}) // finds another node for the next attempt
-		}
-		return nil, err
-	}
-	based := *req
-	based.Basis = (*quorum.Epoch)(basis)
-	marked, err := stepAround[salvage.Marked](ctx, r.detour, markPath, &based)
-	return marked, unanswered(err, mayBeMade)
 }

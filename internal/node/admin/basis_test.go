@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/sys/hangup"
 )
 
@@ -24,10 +25,10 @@ func TestAOneCallCommandIsDroppedIfItsClientHasGone(t *testing.T) {
 	defer server.Close()
 
 	ctx, mux, made := hangup.WithSocket(t.Context(), server), http.NewServeMux(), 0
-	routeCommand(mux, "change", func(context.Context, *form) (Basis, error) { return 1, nil },
+	routeCommand(mux, "change", func(context.Context, *form) (adminapi.Basis, error) { return 1, nil },
 		func(context.Context, *form) (any, error) { made++; return made, nil })
 	post := func() {
-		mux.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, Prefix+"change", nil))
+		mux.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, adminapi.Prefix+"change", nil))
 	}
 	post()
 	require.Equal(t, 1, made)

@@ -2,28 +2,22 @@ package admin
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
 )
 
 // bucketsAway says which nodes cannot reach their buckets, if any.
-func (c *census) bucketsAway() []string {
+func (c censusView) bucketsAway() []string {
 	var nodes []quorum.NodeID
 	var cause string
-	for _, w := range c.nodes {
-		if w.lacksBucket() {
-			nodes, cause = append(nodes, w.ID), w.report.BucketError
+	for _, w := range c.Nodes {
+		if w.LacksBucket() {
+			nodes, cause = append(nodes, w.ID), w.Report.BucketError
 		}
 	}
 	if len(nodes) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("%s cannot reach S3, and can neither flush nor read parts: %s", inline(nodes, maxInline), cause)}
+	return []string{fmt.Sprintf("%s cannot reach S3, and can neither flush nor read parts: %s", phrase.Inline(nodes, phrase.MaxInline), cause)}
 }
-
-func (c *census) lacksBucket(node quorum.NodeID) bool {
-	return slices.ContainsFunc(c.nodes, func(w witness) bool { return w.ID == node && w.lacksBucket() })
-}
-
-func (w witness) lacksBucket() bool { return w.err == nil && w.report.BucketError != "" }

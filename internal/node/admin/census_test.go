@@ -16,8 +16,11 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/node/admin/verify"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
+	"github.com/corvane-telemetry/stemma/internal/node/census"
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
+	"github.com/corvane-telemetry/stemma/internal/node/verify"
 )
 
 const today extent.Day = 20823
@@ -27,22 +30,22 @@ var noon = today.Start() + 12*time.Hour.Milliseconds()
 // fleet is the answers of a calm cluster, for a test to spoil. Shard i has the
 // members i, i+1 and i+2, and node i is in zone i mod 3.
 type fleet struct {
-	nodes  []witness
+	nodes  []census.Witness
 	shards []*quorum.Record
 }
 
 func newFleet(nodes, shards int) *fleet {
-	f := &fleet{nodes: make([]witness, nodes)}
+	f := &fleet{nodes: make([]census.Witness, nodes)}
 	for i := range f.nodes {
-		f.nodes[i] = witness{Node: quorum.Node{ID: quorum.NodeID(fmt.Sprint("n", i)), Zone: string(rune('a' + i%3))}, report: &report{Registered: true}}
+		f.nodes[i] = census.Witness{Node: quorum.Node{ID: quorum.NodeID(fmt.Sprint("n", i)), Zone: string(rune('a' + i%3))}, Report: &census.Report{Registered: true}}
 	}
 	for i, keys := range extent.All.Split(shards) {
 		r := &quorum.Record{Keys: keys, Epoch: 10}
 		for seat := range r.Members {
 			w := f.nodes[(i+seat)%nodes]
 			r.Members[seat].Node = w.ID
-			w.report.Shards = append(w.report.Shards, repair.ShardStatus{Record: r, Proven: true, Converged: true, Copies: repair.Shared, Bytes: 1000})
-			w.report.Tenants = append(w.report.Tenants, []string{fmt.Sprint("tenant", i)})
+			w.Report.Shards = append(w.Report.Shards, repair.ShardStatus{Record: r, Proven: true, Converged: true, Copies: repair.Shared, Bytes: 1000})
+			w.Report.Tenants = append(w.Report.Tenants, []string{fmt.Sprint("tenant", i)})
 		}
 		f.shards = append(f.shards, r)
 	}
@@ -50,16 +53,16 @@ func newFleet(nodes, shards int) *fleet {
 }
 
 func (f *fleet) seat(node, shard int) *repair.ShardStatus {
-	for i, s := range f.nodes[node].report.Shards {
+	for i, s := range f.nodes[node].Report.Shards {
 		if s.Record == f.shards[shard] {
-			return &f.nodes[node].report.Shards[i]
+			return &f.nodes[node].Report.Shards[i]
 		}
 	}
 	panic("not a member")
 }
 
 func (f *fleet) kill(node int) {
-	f.nodes[node].report, f.nodes[node].err = nil, errors.New("connection refused")
+	f.nodes[node].Report, f.nodes[node].Err = nil, errors.New("connection refused")
 }
 
 func (f *fleet) lag(node, shard int) {
@@ -89,9 +92,9 @@ func (f *fleet) doubt(cause string, shards ...int) {
 	}
 }
 
-func (f *fleet) census() *census {
-	c := newCensus(f.nodes, nil)
-	c.overview = &wire.Overview{Active: "c0"}
+func (f *fleet) census() *censusView {
+	c := &censusView{census.Of(f.nodes, nil)}
+	c.Overview = &wire.Overview{Active: "c0"}
 	return c
 }
 
@@ -103,10 +106,10 @@ func printed(reply interface{ Print(io.Writer) }) string {
 
 func TestWarnings(t *testing.T) {
 	f := newFleet(6, 6)
-	f.nodes[1].report.FreeBytes, f.nodes[1].report.TotalBytes = 11, 100
+	f.nodes[1].Report.FreeBytes, f.nodes[1].Report.TotalBytes = 11, 100
 	require.Empty(t, f.census().status().Warnings)
 
-	f.nodes[1].report.FreeBytes, f.nodes[2].Zone = 9, "a"
+	f.nodes[1].Report.FreeBytes, f.nodes[2].Zone = 9, "a"
 	status := f.census().status()
 	require.Equal(t, []string{
 		"under 10% of the disk is free on 1 of 6 nodes (n1), so no shard moves there for balance or a drain: add space or nodes",
@@ -122,14 +125,14 @@ func TestWarnings(t *testing.T) {
 
 func TestADrainWaitsForFilesThatCannotBeRead(t *testing.T) {
 	f := newFleet(4, 1)
-	f.nodes[3].report.Unread = []string{"00000007.log"}
+	f.nodes[3].Report.Unread = []string{"00000007.log"}
 	c := f.census()
-	c.overview.Nodes = []wire.NodeOverview{{Node: f.nodes[3].Node, Draining: true}}
+	c.Overview.Nodes = []wire.NodeOverview{{Node: f.nodes[3].Node, Draining: true}}
 	s := c.status()
 	require.True(t, s.ThreeCopies)
 	require.True(t, s.Nodes[3].Holds())
 	require.Equal(t, []string{"n3 has files that it cannot read, and keeps them until every row has three copies: 00000007.log"}, s.Warnings)
-	require.Equal(t, []Wait{{For: "the new owners to have all the rows of n3, which is draining", Nodes: []quorum.NodeID{"n3"}}}, c.waits(&s, time.Time{}))
+	require.Equal(t, []adminapi.Wait{{For: "the new owners to have all the rows of n3, which is draining", Nodes: []quorum.NodeID{"n3"}}}, c.waits(&s, time.Time{}))
 }
 
 func TestCopiesInTooFewZonesHaveNotConverged(t *testing.T) {
@@ -137,24 +140,24 @@ func TestCopiesInTooFewZonesHaveNotConverged(t *testing.T) {
 	f.nodes[2].Zone = "a"
 	c := f.census()
 	for _, w := range f.nodes {
-		c.overview.Nodes = append(c.overview.Nodes, wire.NodeOverview{Node: w.Node, HoldsZone: true})
+		c.Overview.Nodes = append(c.Overview.Nodes, wire.NodeOverview{Node: w.Node, HoldsZone: true})
 	}
 	require.Equal(t, []string{"the copies are in 2 of 3 zones (3 shards)"}, c.status().Reasons)
 
-	c.overview.Nodes[5].HoldsZone = false
+	c.Overview.Nodes[5].HoldsZone = false
 	require.False(t, c.status().Converged, "control has given up on the third zone's last node, but it answers")
 
-	c.overview.Nodes[5].Draining = true
+	c.Overview.Nodes[5].Draining = true
 	require.True(t, c.status().Converged, "the third zone has no node left")
 
-	c.overview.Nodes[5].Draining, c.nodes[5].err = false, errors.New("timeout")
-	require.Equal(t, 2, zonesOf(c.nodes, c.overview).wanted, "its last node is long gone")
-	c.nodes[5].err = nil
+	c.Overview.Nodes[5].Draining, c.Nodes[5].Err = false, errors.New("timeout")
+	require.Equal(t, 2, census.ZonesOf(c.Nodes, c.Overview).Wanted, "its last node is long gone")
+	c.Nodes[5].Err = nil
 
-	c.overview.Nodes = nil
+	c.Overview.Nodes = nil
 	require.False(t, c.status().Converged, "a control that has lost its data knows of no zone")
 
-	c.overview, c.controlErr = nil, errors.New("timeout")
+	c.Overview, c.ControlErr = nil, errors.New("timeout")
 	require.False(t, c.status().Converged, "without control, the nodes show that there are three")
 }
 
@@ -167,7 +170,7 @@ func TestWhatKeepsAClusterFromConverging(t *testing.T) {
 		"n1 is down (3 shards)": func(f *fleet) { f.kill(1) },
 		"n1 has yet to check its data with its partners (1 shard)":                                                  func(f *fleet) { f.seat(1, 0).Proven = false },
 		"control has yet to note that n0 has recovered (1 shard)":                                                   func(f *fleet) { f.shards[0].Members[0].Forgetful = true },
-		"control has yet to tell n1 that its rebuild is over":                                                       func(f *fleet) { f.nodes[1].report.Bound = true },
+		"control has yet to tell n1 that its rebuild is over":                                                       func(f *fleet) { f.nodes[1].Report.Bound = true },
 		"n1 lacks writes (2 shards)":                                                                                func(f *fleet) { f.lag(1, 0); f.lag(1, 1) },
 		"n1 says: n2 is silent (1 shard)":                                                                           func(f *fleet) { f.seat(1, 0).Converged, f.seat(1, 0).Reason = false, "n2 is silent" },
 		"another node stands in for n5 (1 shard)":                                                                   func(f *fleet) { f.shards[0].Members[0].For = "n5" },
@@ -189,51 +192,37 @@ func TestStatusNeedsNeitherControlNorNodesWithoutShards(t *testing.T) {
 	f := newFleet(6, 1)
 	f.kill(5)
 	f.shards[0].Losses = []quorum.Loss{{Reason: "disk fire"}}
-	c := newCensus(f.nodes, nil)
-	c.controlErr = errors.New("connection refused")
+	c := censusView{census.Of(f.nodes, nil)}
+	c.ControlErr = errors.New("connection refused")
 	status := c.status()
 	require.True(t, status.Converged)
 	require.Equal(t, 1, status.Losses)
 	require.Contains(t, printed(status), "control: DOWN (connection refused)")
-	require.Equal(t, NodeStatus{ID: "n5", Zone: "c", Error: "connection refused", Health: "unreachable", HealthReason: "connection refused"}, status.Nodes[5])
+	require.Equal(t, adminapi.NodeStatus{ID: "n5", Zone: "c", Error: "connection refused", Health: "unreachable", HealthReason: "connection refused"}, status.Nodes[5])
 }
 
 func TestProgress(t *testing.T) {
 	f := newFleet(6, 6)
 	f.lag(1, 0)
 	f.lag(1, 1)
-	f.nodes[1].report.Healed, f.nodes[1].report.Rate = 800, 100
+	f.nodes[1].Report.Healed, f.nodes[1].Report.Rate = 800, 100
 	status := f.census().status()
-	require.Equal(t, Progress{BytesDone: 800, BytesLeft: 1200, BytesPerSecond: 100, ETASeconds: 12, BytesShort: 1200, ThreeCopiesETASeconds: 12}, status.Progress)
+	require.Equal(t, adminapi.Progress{BytesDone: 800, BytesLeft: 1200, BytesPerSecond: 100, ETASeconds: 12, BytesShort: 1200, ThreeCopiesETASeconds: 12}, status.Progress)
 	require.Equal(t, 2, status.Wants)
 	require.Contains(t, printed(status), "healing: 800 B fetched, about 1.2 kB left, at 100 B/s, ETA 13s")
 }
 
-func TestMeterFollowsTheRecentRateOfOneHeal(t *testing.T) {
-	var m meter
-	m.read(time.Minute, 5000, activity{})
-	var got copyPace
-	for second := range int64(60) {
-		got = m.read(time.Minute+time.Duration(second)*time.Second, 5000+100*second+900*max(second-25, 0), activity{wanting: true, short: true})
-	}
-	require.Equal(t, copyPace{done: 36500, rate: 1000, speed: 1000, proven: 1000}, got)
-	got = m.read(200*time.Second, 45000, activity{wanting: true})
-	require.Zero(t, got.rate, "what was fetched at some time since the last look says nothing of now")
-	require.EqualValues(t, 40000, m.read(201*time.Second, 45000, activity{shared: true}).done, "control may give it more")
-	require.Zero(t, m.read(4*time.Minute, 50000, activity{}))
-}
-
 func TestProgressHasMovesAndWhatControlHasYetToDeal(t *testing.T) {
 	f := newFleet(6, 6)
-	f.nodes[0].report.MovingOfPast, f.nodes[0].report.Rate = 9000, 100
-	f.nodes[1].report.MovingOfPast, f.nodes[1].report.Rate = 1000, 100
-	f.nodes[2].report.MovingOfPast = 1 // a late row
+	f.nodes[0].Report.MovingOfPast, f.nodes[0].Report.Rate = 9000, 100
+	f.nodes[1].Report.MovingOfPast, f.nodes[1].Report.Rate = 1000, 100
+	f.nodes[2].Report.MovingOfPast = 1 // a late row
 	c := f.census()
-	c.overview.BulkBytesPerSecond = 1e6
+	c.Overview.BulkBytesPerSecond = 1e6
 	require.InDelta(t, 90, c.status().Progress.ETASeconds, 0.1, "the slower node sets the time")
-	c.overview.BulkBytesPerSecond = 200
+	c.Overview.BulkBytesPerSecond = 200
 	require.InDelta(t, 50, c.status().Progress.ETASeconds, 0.1, "it will have all of the throttle")
-	c.overview.Undealt.Moving = 30000
+	c.Overview.Undealt.Moving = 30000
 	f.lag(1, 0)
 	require.Contains(t, printed(c.status()), "about 41 kB left, at 200 B/s, ETA 3m24s, three copies in 7s")
 }
@@ -242,11 +231,11 @@ func TestARebuildsLastStepsTakeLongerOnSlowerDisks(t *testing.T) {
 	for speed, want := range map[int64]float64{320 << 10: 22.5, 100 << 20: 20.5} {
 		f := newFleet(6, 6)
 		for _, n := range f.nodes[:2] {
-			n.report.ShortOfPast, n.report.Rate = 20*speed, speed
+			n.Report.ShortOfPast, n.Report.Rate = 20*speed, speed
 		}
-		f.nodes[2].report.Rate = 1 // late rows
+		f.nodes[2].Report.Rate = 1 // late rows
 		c := f.census()
-		c.overview.Dealing = true
+		c.Overview.Dealing = true
 		require.InDelta(t, want, c.status().Progress.ThreeCopiesETASeconds, 0.1)
 	}
 }
@@ -257,8 +246,8 @@ func TestALongListOfReasonsIsCutShort(t *testing.T) {
 		f.kill(i)
 	}
 	status := f.census().status()
-	require.Len(t, status.Reasons, maxListed+1)
-	require.Equal(t, "and 313 more", status.Reasons[maxListed])
+	require.Len(t, status.Reasons, phrase.MaxListed+1)
+	require.Equal(t, "and 313 more", status.Reasons[phrase.MaxListed])
 }
 
 func TestAHoleWhoseTenantsNamesAreLostIsNotSaidToHaveNone(t *testing.T) {
@@ -308,28 +297,28 @@ func TestAcceptTakesOnlyWhatIsNamed(t *testing.T) {
 	holes := c.holes()
 	require.Equal(t, []string{"tenant0", "tenant1"}, holes.Doubts[0].Tenants)
 
-	losses, _, err := c.planAccept(AcceptRequest{IDs: []string{holes.Holes[0].ID}, Reason: "no backup"}, today-90)
+	losses, _, err := c.planAccept(adminapi.AcceptRequest{IDs: []string{holes.Holes[0].ID}, Reason: "no backup"}, today-90)
 	require.NoError(t, err)
 	require.Equal(t, []wire.Acceptance{{Shard: f.shards[0].Ref(), Loss: quorum.Loss{
 		Day: today, Extent: holes.Holes[0].Extent, MinTime: noon + 70_000, MaxTime: noon + 75_000, Reason: "no backup",
 	}}}, losses)
 
-	losses, _, err = c.planAccept(AcceptRequest{IDs: []string{holes.Doubts[0].ID}, From: timeAt(noon - 5000), To: timeAt(noon + 5000)}, today-90)
+	losses, _, err = c.planAccept(adminapi.AcceptRequest{IDs: []string{holes.Doubts[0].ID}, From: adminapi.TimeAt(noon - 5000), To: adminapi.TimeAt(noon + 5000)}, today-90)
 	require.NoError(t, err)
 	narrowed := quorum.Loss{MinTime: noon - 5000, MaxTime: noon}
 	require.Equal(t, []wire.Acceptance{{Shard: f.shards[0].Ref(), Doubt: 7, Loss: narrowed}, {Shard: f.shards[1].Ref(), Doubt: 8, Loss: narrowed}}, losses)
 
-	losses, listed, err := c.planAccept(AcceptRequest{All: true}, today-90)
+	losses, listed, err := c.planAccept(adminapi.AcceptRequest{All: true}, today-90)
 	require.NoError(t, err)
 	require.Len(t, listed, 4)
 	require.Equal(t, quorum.Loss{MinTime: (today - 90).Start(), MaxTime: noon}, losses[3].Loss)
 
-	for code, req := range map[int]AcceptRequest{
+	for code, req := range map[int]adminapi.AcceptRequest{
 		http.StatusNotFound:   {IDs: []string{holes.Doubts[0].ID, "hole-0"}},
-		http.StatusBadRequest: {IDs: []string{holes.Doubts[0].ID}, From: timeAt(noon + 1)},
+		http.StatusBadRequest: {IDs: []string{holes.Doubts[0].ID}, From: adminapi.TimeAt(noon + 1)},
 	} {
 		losses, _, err = c.planAccept(req, today-90)
-		var refusal *Error
+		var refusal *adminapi.Error
 		require.ErrorAs(t, err, &refusal)
 		require.Equal(t, code, refusal.Code)
 		require.Empty(t, losses)
@@ -366,7 +355,7 @@ func TestOkToStop(t *testing.T) {
 		require.Equal(t, test.want, strings.Join(check.Reasons, "|"), name)
 		require.Equal(t, test.want == "", check.OK, name)
 	}
-	require.False(t, newCensus(newFleet(6, 6).nodes, nil).okToStop([]quorum.NodeID{"n0"}).OK, "nothing restarts without control")
+	require.False(t, censusView{census.Of(newFleet(6, 6).nodes, nil)}.okToStop([]quorum.NodeID{"n0"}).OK, "nothing restarts without control")
 }
 
 func TestUsersTextCannotControlTheTerminal(t *testing.T) {
@@ -374,8 +363,8 @@ func TestUsersTextCannotControlTheTerminal(t *testing.T) {
 	f := newFleet(3, 1)
 	f.lose(0, 1, 1, escape)
 	f.shards[0].Losses = []quorum.Loss{{Reason: escape}}
-	f.nodes[0].report.DiskError = escape
-	out := printed(f.census().holes()) + printed(f.census().status()) + printed(Verification{Problems: []verify.Problem{{Detail: escape}}})
+	f.nodes[0].Report.DiskError = escape
+	out := printed(f.census().holes()) + printed(f.census().status()) + printed(adminapi.Verification{Problems: []verify.Problem{{Detail: escape}}})
 	require.NotContains(t, out, "\x1b")
 	require.Equal(t, 4, strings.Count(out, `\x1b[2J\nconverged`))
 }
@@ -383,23 +372,23 @@ func TestUsersTextCannotControlTheTerminal(t *testing.T) {
 // BenchmarkStatusOfAThousandNodes is the work of the node that is asked, less the calls.
 func BenchmarkStatusOfAThousandNodes(b *testing.B) {
 	f := newFleet(1000, 8000)
-	table := f.census().table
+	table := f.census().Table
 	for b.Loop() {
-		c := newCensus(f.nodes, table)
-		c.overview = &wire.Overview{}
+		c := censusView{census.Of(f.nodes, table)}
+		c.Overview = &wire.Overview{}
 		c.status()
 	}
 }
 
 func TestStatusSaysWhatAHealWaitsFor(t *testing.T) {
-	now := timeAt(noon)
-	waits := func(spoil func(*fleet), overview func(*wire.Overview) *wire.Overview) (Status, string) {
+	now := adminapi.TimeAt(noon)
+	waits := func(spoil func(*fleet), overview func(*wire.Overview) *wire.Overview) (adminapi.Status, string) {
 		f := newFleet(6, 6)
 		spoil(f)
 		c := f.census()
-		c.overview.ReplaceAfter = 3 * time.Hour
-		c.overview.Nodes = []wire.NodeOverview{{Node: f.nodes[1].Node, Quiet: time.Hour}}
-		c.overview, c.controlErr = overview(c.overview), errors.New("timeout")
+		c.Overview.ReplaceAfter = 3 * time.Hour
+		c.Overview.Nodes = []wire.NodeOverview{{Node: f.nodes[1].Node, Quiet: time.Hour}}
+		c.Overview, c.ControlErr = overview(c.Overview), errors.New("timeout")
 		status := c.status()
 		return status, fmt.Sprint(c.waits(&status, now))
 	}
@@ -408,7 +397,7 @@ func TestStatusSaysWhatAHealWaitsFor(t *testing.T) {
 		f.kill(1)
 		f.shards[3].Members[1].For, f.shards[3].Former = "n1", []quorum.NodeID{"n1"}
 		f.lag(4, 3)
-		f.nodes[4].report.Rate = 10
+		f.nodes[4].Report.Rate = 10
 	}
 
 	_, text := waits(func(*fleet) {}, up)
@@ -427,17 +416,17 @@ func TestStatusSaysWhatAHealWaitsFor(t *testing.T) {
 	status, text = waits(func(f *fleet) {
 		f.lag(1, 0)
 		f.lag(4, 3)
-		f.nodes[1].report.Rate, f.nodes[4].report.DiskError = 100, "no space left"
+		f.nodes[1].Report.Rate, f.nodes[4].Report.DiskError = 100, "no space left"
 	}, up)
 	require.Equal(t, "[waiting for n4 to fetch about 600 B: it cannot write to its disk: no space left]", text)
 	require.Zero(t, status.Progress.ETASeconds, "one node's copying is not running")
 }
 
 func TestStatusShowsVersionsAndWarnsOfCertificates(t *testing.T) {
-	f, now := newFleet(3, 1), timeAt(noon)
+	f, now := newFleet(3, 1), adminapi.TimeAt(noon)
 	for i, version := range []string{"v1", "v2", "v1"} {
-		f.nodes[i].report.Supports = compat.Newest
-		f.nodes[i].report.Version, f.nodes[i].report.CertificateExpiry = version, now.AddDate(0, 0, 29+2*i).Unix()
+		f.nodes[i].Report.Supports = compat.Newest
+		f.nodes[i].Report.Version, f.nodes[i].Report.CertificateExpiry = version, now.AddDate(0, 0, 29+2*i).Unix()
 	}
 	status := f.census().status()
 	require.Contains(t, printed(status), "version: v1 on n0, n2; v2 on n1\n")

@@ -8,7 +8,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
+	"github.com/corvane-telemetry/stemma/internal/node/ask"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
@@ -17,7 +19,7 @@ const familyClaims = 48
 
 var (
 	locateMethod = rpc.NewMethod[lineage.PartID, location]("admin.locate")
-	familyMethod = rpc.NewMethod[location, Family]("admin.family")
+	familyMethod = rpc.NewMethod[location, adminapi.Family]("admin.family")
 )
 
 // location is a part as one node's catalog has it.
@@ -30,10 +32,10 @@ type location struct {
 
 // Lineage finds a part in any node's catalog, and asks every holder of its keys
 // how they came by its rows.
-func (a *Admin) Lineage(ctx context.Context, id lineage.PartID) (Lineage, error) {
+func (a *Admin) Lineage(ctx context.Context, id lineage.PartID) (adminapi.Lineage, error) {
 	at, finder, err := a.locate(ctx, id)
 	if err != nil {
-		return Lineage{}, err
+		return adminapi.Lineage{}, err
 	}
 	nodes, history := []quorum.NodeID{finder}, a.cfg.View.History()
 	var keepers []quorum.NodeID
@@ -48,12 +50,12 @@ func (a *Admin) Lineage(ctx context.Context, id lineage.PartID) (Lineage, error)
 			}
 		}
 	}
-	nodes = sortedSet(nodes)
-	result := Lineage{Part: id, Day: at.Day, Extent: at.Extent}
-	families, errs := ask.All(ctx, a.peers, familyMethod, nodes, at, callTimeout)
+	nodes = phrase.SortedSet(nodes)
+	result := adminapi.Lineage{Part: id, Day: at.Day, Extent: at.Extent}
+	families, errs := ask.All(ctx, a.peers, familyMethod, nodes, at, ask.Timeout)
 	for i, family := range families {
 		if errs[i] != nil {
-			family = &Family{Node: nodes[i], Error: errs[i].Error()}
+			family = &adminapi.Family{Node: nodes[i], Error: errs[i].Error()}
 		}
 		family.Keeper = slices.Contains(keepers, nodes[i])
 		if len(keepers) > 0 && !family.Keeper && family.Error == "" && len(family.Claims) == 0 && family.Missing.Equal(at.Extent) {
@@ -67,11 +69,11 @@ func (a *Admin) Lineage(ctx context.Context, id lineage.PartID) (Lineage, error)
 // locate looks here first, and then everywhere.
 func (a *Admin) locate(ctx context.Context, id lineage.PartID) (*location, quorum.NodeID, error) {
 	var everyone, silent []quorum.NodeID
-	for _, n := range a.nodes() {
+	for _, n := range a.peers.Nodes() {
 		everyone = append(everyone, n.ID)
 	}
 	for _, nodes := range [][]quorum.NodeID{{a.cfg.View.Self()}, everyone} {
-		replies, errs := ask.All(ctx, a.peers, locateMethod, nodes, &id, callTimeout)
+		replies, errs := ask.All(ctx, a.peers, locateMethod, nodes, &id, ask.Timeout)
 		for i, at := range replies {
 			if errs[i] != nil {
 				silent = append(silent, nodes[i])
@@ -81,9 +83,9 @@ func (a *Admin) locate(ctx context.Context, id lineage.PartID) (*location, quoru
 		}
 	}
 	if len(silent) > 0 {
-		return nil, "", refuse(http.StatusNotFound, "no node that answered knows part %v; there was no answer from %s", id, inline(silent, maxInline))
+		return nil, "", adminapi.Refuse(http.StatusNotFound, "no node that answered knows part %v; there was no answer from %s", id, phrase.Inline(silent, phrase.MaxInline))
 	}
-	return nil, "", refuse(http.StatusNotFound, "no node knows part %v: it never existed, has expired, or was replaced long ago", id)
+	return nil, "", adminapi.Refuse(http.StatusNotFound, "no node knows part %v: it never existed, has expired, or was replaced long ago", id)
 }
 
 func (a *Admin) serveLocate(_ context.Context, id *lineage.PartID) (*location, error) {
@@ -105,8 +107,8 @@ func (a *Admin) serveLocate(_ context.Context, id *lineage.PartID) (*location, e
 	return &location{}, nil
 }
 
-func (a *Admin) serveFamily(_ context.Context, at *location) (*Family, error) {
-	states := map[lineage.PartID]PartState{}
+func (a *Admin) serveFamily(_ context.Context, at *location) (*adminapi.Family, error) {
+	states := map[lineage.PartID]adminapi.PartState{}
 	kin := []lineage.PartID{at.Part}
 	var live []lineage.Piece
 	for _, p := range a.cfg.Store.Parts() {
@@ -115,7 +117,7 @@ func (a *Admin) serveFamily(_ context.Context, at *location) (*Family, error) {
 		}
 	}
 	for _, p := range a.cfg.Store.Lost(extent.All, at.Day) {
-		if states[p.ID] = Lost; p.Extent.Overlaps(at.Extent) {
+		if states[p.ID] = adminapi.Lost; p.Extent.Overlaps(at.Extent) {
 			kin = append(kin, p.ID)
 		}
 	}
@@ -129,10 +131,10 @@ func (a *Admin) serveFamily(_ context.Context, at *location) (*Family, error) {
 	}
 
 	catalog.Fold(kin, familyClaims)
-	family := &Family{Node: a.cfg.View.Self(), Claims: append([]lineage.Claim{}, catalog.Chain(kin...)...), Parts: []Relative{}, Missing: missing}
+	family := &adminapi.Family{Node: a.cfg.View.Self(), Claims: append([]lineage.Claim{}, catalog.Chain(kin...)...), Parts: []adminapi.Relative{}, Missing: missing}
 	for _, claim := range family.Claims {
 		for _, out := range claim.Outputs {
-			relative := Relative{ID: out.Part, State: choose(claim.Node == string(family.Node), Replaced, Foreign)}
+			relative := adminapi.Relative{ID: out.Part, State: phrase.Choose(claim.Node == string(family.Node), adminapi.Replaced, adminapi.Foreign)}
 			relative.Extent, _ = catalog.Extent(out.Part)
 			relative.Covers = slices.ContainsFunc(picks, func(p lineage.Pick) bool { return p.Part == out.Part })
 			if state, ok := states[out.Part]; ok {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
@@ -19,8 +20,8 @@ import (
 const tellTimeout = 15 * time.Second
 
 // Drain starts moving every shard and shelf off a node, or with undo lets it take shards again.
-func (a *Admin) Drain(ctx context.Context, node quorum.NodeID, undo bool) (Done, error) {
-	done := Done{Node: node, Message: fmt.Sprintf("%s is draining", node)}
+func (a *Admin) Drain(ctx context.Context, node quorum.NodeID, undo bool) (adminapi.Done, error) {
+	done := adminapi.Done{Node: node, Message: fmt.Sprintf("%s is draining", node)}
 	if undo {
 		done.Message = fmt.Sprintf("%s takes shards again", node)
 	}
@@ -28,36 +29,36 @@ func (a *Admin) Drain(ctx context.Context, node quorum.NodeID, undo bool) (Done,
 }
 
 // ForgetBasis is the first call of a forget.
-func (a *Admin) ForgetBasis(ctx context.Context, node quorum.NodeID) (Basis, error) {
+func (a *Admin) ForgetBasis(ctx context.Context, node quorum.NodeID) (adminapi.Basis, error) {
 	overview, err := tell(ctx, a, wire.GetOverview, &wire.Empty{})
 	if err != nil {
 		return 0, err
 	}
 	for _, n := range overview.Nodes {
 		if n.Node.ID == node {
-			return Basis(n.Changes), nil
+			return adminapi.Basis(n.Changes), nil
 		}
 	}
 	return 0, nil
 }
 
 // Forget declares a node that is down gone for good. Without force it is refused if that could lose saved rows.
-func (a *Admin) Forget(ctx context.Context, node quorum.NodeID, force bool) (Done, error) {
+func (a *Admin) Forget(ctx context.Context, node quorum.NodeID, force bool) (adminapi.Done, error) {
 	if !force {
 		if err := a.CheckForget(ctx, node); err != nil {
-			return Done{}, err
+			return adminapi.Done{}, err
 		}
 	}
-	done := Done{Node: node, Message: fmt.Sprintf("%s is forgotten. Other nodes take over its shards, and its id can be used again only on an empty disk", node)}
+	done := adminapi.Done{Node: node, Message: fmt.Sprintf("%s is forgotten. Other nodes take over its shards, and its id can be used again only on an empty disk", node)}
 	return order(ctx, a, wire.Forget, &wire.ForgetRequest{Node: node, Basis: (*uint64)(basisOf(ctx))}, done)
 }
 
 // Throttle sets the fleet's rate of bulk copying. Zero restores the default.
-func (a *Admin) Throttle(ctx context.Context, bytesPerSecond int64) (Done, error) {
+func (a *Admin) Throttle(ctx context.Context, bytesPerSecond int64) (adminapi.Done, error) {
 	if bytesPerSecond < 0 {
-		return Done{}, refuse(http.StatusBadRequest, "a rate cannot be negative")
+		return adminapi.Done{}, adminapi.Refuse(http.StatusBadRequest, "a rate cannot be negative")
 	}
-	done := Done{Message: "bulk copying runs at its default rate"}
+	done := adminapi.Done{Message: "bulk copying runs at its default rate"}
 	if bytesPerSecond > 0 {
 		done.Message = fmt.Sprintf("bulk copying is limited to %s/s across the cluster", humanize.Bytes(uint64(bytesPerSecond)))
 	}
@@ -68,10 +69,10 @@ func (a *Admin) Throttle(ctx context.Context, bytesPerSecond int64) (Done, error
 const ProvisionalNote = ". Too few nodes have stored that yet: repeat it if control loses all its disks first"
 
 // order has control carry out a request, and logs that it did.
-func order[Req any](ctx context.Context, a *Admin, m rpc.Method[Req, wire.Ordered], req *Req, done Done) (Done, error) {
+func order[Req any](ctx context.Context, a *Admin, m rpc.Method[Req, wire.Ordered], req *Req, done adminapi.Done) (adminapi.Done, error) {
 	ordered, err := tell(ctx, a, m, req)
 	if err != nil {
-		return Done{}, err
+		return adminapi.Done{}, err
 	}
 	if done.Provisional = ordered.Provisional; done.Provisional {
 		done.Message += ProvisionalNote
@@ -84,13 +85,13 @@ func order[Req any](ctx context.Context, a *Admin, m rpc.Method[Req, wire.Ordere
 func tell[Req, Reply any](ctx context.Context, a *Admin, m rpc.Method[Req, Reply], req *Req) (*Reply, error) {
 	ctx, cancel := a.cfg.Runtime.WithTimeout(ctx, tellTimeout)
 	defer cancel()
-	defer a.overview.expire()
+	defer a.cfg.Census.ExpireOverview()
 	reply, err := member.CallControl(ctx, a.cfg.Session, m, req)
 	switch {
 	case errors.Is(err, wire.ErrRefused):
-		return nil, refuse(http.StatusConflict, "%v", err)
+		return nil, adminapi.Refuse(http.StatusConflict, "%v", err)
 	case errors.Is(err, wire.ErrLate), errors.Is(err, wire.ErrRuleChanged):
-		return nil, errOvertaken
+		return nil, adminapi.ErrOvertaken
 	case err != nil:
 		return nil, fmt.Errorf("control did not confirm the change, which is safe to repeat: %w", err)
 	}

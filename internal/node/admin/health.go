@@ -1,10 +1,13 @@
 package admin
 
-import "github.com/corvane-telemetry/stemma/internal/control/health"
+import (
+	"github.com/corvane-telemetry/stemma/internal/control/health"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+)
 
 // setHealth gives a node control's verdict. Where that finds nothing wrong, or control
 // is away, what the node itself has just answered decides.
-func (n *NodeStatus) setHealth(v health.Verdict) {
+func setHealth(n *adminapi.NodeStatus, v health.Verdict) {
 	switch {
 	case v.State != health.OK && (n.Up || v.State == health.Unreachable):
 	case !n.Up:

@@ -2,20 +2,18 @@ package admin
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
-
-// Prefix is where the API is served.
-const Prefix = "/admin/v1/"
 
 // maxFormBytes bounds a request's body.
 const maxFormBytes = 1 << 20
@@ -25,7 +23,7 @@ const maxFormBytes = 1 << 20
 func (a *Admin) Handler() http.Handler {
 	mux := http.NewServeMux()
 	route := func(method, path string, serve func(context.Context, *form) (any, error)) {
-		mux.Handle(method+" "+Prefix+path, serveJSON(serve))
+		mux.Handle(method+" "+adminapi.Prefix+path, serveJSON(serve))
 	}
 	route("GET", "status", func(ctx context.Context, _ *form) (any, error) { return a.Status(ctx), nil })
 	route("GET", "holes", func(ctx context.Context, _ *form) (any, error) { return a.Holes(ctx) })
@@ -34,17 +32,17 @@ func (a *Admin) Handler() http.Handler {
 	route("GET", "ok-to-stop", a.getOkToStop)
 	routeCommand(mux, "holes/accept", a.prepareAccept, a.postAccept)
 	routeCommand(mux, "holes/settle", a.prepareControl, func(ctx context.Context, _ *form) (any, error) { return a.Settle(ctx) })
-	routeCommand(mux, "holes/dismiss", func(ctx context.Context, _ *form) (Basis, error) { return a.DismissBasis(ctx) }, a.postDismiss)
+	routeCommand(mux, "holes/dismiss", func(ctx context.Context, _ *form) (adminapi.Basis, error) { return a.DismissBasis(ctx) }, a.postDismiss)
 	routeCommand(mux, "drain", a.prepareControl, a.postDrain)
-	routeCommand(mux, "forget", func(ctx context.Context, f *form) (Basis, error) { return a.ForgetBasis(ctx, f.node()) }, a.postForget)
+	routeCommand(mux, "forget", func(ctx context.Context, f *form) (adminapi.Basis, error) { return a.ForgetBasis(ctx, f.node()) }, a.postForget)
 	routeCommand(mux, "throttle", a.prepareControl, a.postThrottle)
 	route("POST", "upgrade/finish", func(ctx context.Context, _ *form) (any, error) { return a.FinishUpgrade(ctx) })
-	route("POST", string(Compact), a.postCompact)
-	for _, job := range []Job{Flush, Scrub} {
+	route("POST", string(adminapi.Compact), a.postCompact)
+	for _, job := range []adminapi.Job{adminapi.Flush, adminapi.Scrub} {
 		route("POST", string(job), func(ctx context.Context, f *form) (any, error) { return a.Run(ctx, job, f.node()) })
 	}
-	mux.HandleFunc("POST "+Prefix+"verify", a.postVerify)
-	mux.HandleFunc("POST "+Prefix+jobPath, a.postJob)
+	mux.HandleFunc("POST "+adminapi.Prefix+"verify", a.postVerify)
+	mux.HandleFunc("POST "+adminapi.Prefix+adminapi.JobPath, a.postJob)
 	a.routeSalvage(mux)
 	a.routeBackup(mux)
 	a.routeTenants(mux)
@@ -55,7 +53,7 @@ func (a *Admin) Handler() http.Handler {
 func (a *Admin) getLineage(ctx context.Context, f *form) (any, error) {
 	id, err := lineage.ParsePartID(f.PathValue("part"))
 	if err != nil {
-		return nil, refuse(http.StatusBadRequest, "%v", err)
+		return nil, adminapi.Refuse(http.StatusBadRequest, "%v", err)
 	}
 	return a.Lineage(ctx, id)
 }
@@ -69,7 +67,7 @@ func (a *Admin) getOkToStop(ctx context.Context, f *form) (any, error) {
 }
 
 func (a *Admin) postAccept(ctx context.Context, f *form) (any, error) {
-	req := AcceptRequest{
+	req := adminapi.AcceptRequest{
 		IDs: f.Form["id"], All: optional(f, "all", strconv.ParseBool), Reason: f.Form.Get("reason"),
 		DryRun: optional(f, "dry_run", strconv.ParseBool), From: optional(f, "from", ParseTime), To: optional(f, "to", ParseTime),
 	}
@@ -98,9 +96,9 @@ func (a *Admin) postForget(ctx context.Context, f *form) (any, error) {
 }
 
 func (a *Admin) postCompact(ctx context.Context, f *form) (any, error) {
-	job := Compact
+	job := adminapi.Compact
 	if optional(f, "force", strconv.ParseBool) {
-		job = ForcedCompact
+		job = adminapi.ForcedCompact
 	}
 	if f.err != nil {
 		return nil, f.err
@@ -120,10 +118,10 @@ func (a *Admin) postThrottle(ctx context.Context, f *form) (any, error) {
 // postVerify streams a Verification a line. Only the last is done, so a stream
 // that breaks off cannot pass for a result.
 func (a *Admin) postVerify(w http.ResponseWriter, r *http.Request) {
-	var latest atomic.Pointer[Verification]
-	latest.Store(&Verification{})
-	stream(w, latest.Load, func() *Verification {
-		return new(a.Verify(r.Context(), func(v Verification) { latest.Store(&v) }))
+	var latest atomic.Pointer[adminapi.Verification]
+	latest.Store(&adminapi.Verification{})
+	adminapi.Stream(w, latest.Load, func() *adminapi.Verification {
+		return new(a.Verify(r.Context(), func(v adminapi.Verification) { latest.Store(&v) }))
 	})
 }
 
@@ -133,32 +131,12 @@ func serveJSON(serve func(context.Context, *form) (any, error)) http.HandlerFunc
 		r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
 		err := r.ParseForm()
 		if err != nil {
-			err = refuse(http.StatusBadRequest, "bad parameters: %v", err)
+			err = adminapi.Refuse(http.StatusBadRequest, "bad parameters: %v", err)
 		} else {
 			reply, err = serve(r.Context(), &form{Request: r})
 		}
-		writeJSON(w, reply, err)
+		adminapi.WriteJSON(w, reply, err)
 	}
-}
-
-// writeJSON writes a reply, or an error if there is one.
-func writeJSON(w http.ResponseWriter, reply any, err error) {
-	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.Header().Set("Cache-Control", "no-store")
-	if err != nil {
-		failure := failureOf(err)
-		w.WriteHeader(failure.Code)
-		reply = failure
-	}
-	_ = json.NewEncoder(w).Encode(reply) // fails only if the client has gone
-}
-
-func failureOf(err error) *Error {
-	if failure, ok := errors.AsType[*Error](err); ok {
-		return failure
-	}
-	return &Error{http.StatusServiceUnavailable, err.Error()}
 }
 
 // form is a request's parameters, from its query or its body, and the first that was bad.
@@ -171,7 +149,7 @@ func (f *form) node() quorum.NodeID { return quorum.NodeID(f.Form.Get("node")) }
 
 func (f *form) require(name string) {
 	if f.err == nil && f.Form.Get(name) == "" {
-		f.err = refuse(http.StatusBadRequest, "parameter %s is required", name)
+		f.err = adminapi.Refuse(http.StatusBadRequest, "parameter %s is required", name)
 	}
 }
 
@@ -183,7 +161,7 @@ func optional[T any](f *form, name string, parse func(string) (T, error)) (value
 	}
 	value, err := parse(f.Form.Get(name))
 	if err != nil {
-		f.err = refuse(http.StatusBadRequest, "parameter %s: %v", name, err)
+		f.err = adminapi.Refuse(http.StatusBadRequest, "parameter %s: %v", name, err)
 	}
 	return value
 }
@@ -194,11 +172,20 @@ func parseInt(s string) (int64, error) { return strconv.ParseInt(s, 10, 64) }
 func ParseTime(s string) (time.Time, error) {
 	const year10000 = 253402300800
 	if seconds, err := strconv.ParseFloat(s, 64); err == nil && seconds >= 0 && seconds < year10000 {
-		return timeAt(int64(math.Round(seconds * 1000))), nil
+		return adminapi.TimeAt(int64(math.Round(seconds * 1000))), nil
 	}
 	t, err := time.Parse(time.RFC3339Nano, s)
 	if err != nil {
 		return t, errors.New(strconv.Quote(s) + " is neither Unix seconds nor a time like 2027-01-05T03:00:00Z")
 	}
 	return t, nil
+}
+
+func (a *Admin) postJob(w http.ResponseWriter, r *http.Request) {
+	job, node := adminapi.Job(r.URL.Query().Get("job")), quorum.NodeID(r.URL.Query().Get("node"))
+	if !slices.Contains([]adminapi.Job{adminapi.Flush, adminapi.Compact, adminapi.ForcedCompact, adminapi.Scrub}, job) {
+		adminapi.WriteJSON(w, nil, adminapi.Refuse(http.StatusBadRequest, "%.40q is no job", job))
+		return
+	}
+	adminapi.StreamJob(w, func() (adminapi.Done, error) { return a.Run(r.Context(), job, node) })
 }

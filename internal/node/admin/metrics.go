@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
 )
 
 // scrapeCheckTimeout bounds the look for holes that a scrape may cause.
@@ -33,9 +34,9 @@ func (a *Admin) register(registry prometheus.Registerer) {
 	perShard("shards", "Shards of which this node is a member.",
 		func(*quorum.Record, *quorum.Member) int { return 1 })
 	perShard("unproven_shards", "Shards for which this node is a member but may not vouch yet.",
-		func(r *quorum.Record, _ *quorum.Member) int { return choose(a.cfg.View.Proven(r), 0, 1) })
+		func(r *quorum.Record, _ *quorum.Member) int { return phrase.Choose(a.cfg.View.Proven(r), 0, 1) })
 	perShard("stand_in_shards", "Shards in which this node stands in for one that is away.",
-		func(_ *quorum.Record, seat *quorum.Member) int { return choose(seat.For != "", 1, 0) })
+		func(_ *quorum.Record, seat *quorum.Member) int { return phrase.Choose(seat.For != "", 1, 0) })
 	perShard("doubts", "Open doubts, counted once for each of this node's shards that has them.",
 		func(r *quorum.Record, _ *quorum.Member) int { return len(r.Doubts) })
 	perShard("accepted_losses", "Accepted losses on this node's shards.",
@@ -46,7 +47,7 @@ func (a *Admin) register(registry prometheus.Registerer) {
 	}, func() float64 { return float64(len(a.cfg.View.Tenants().Unconfirmed())) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "stemma_node_started_without_rows", Help: "1 if this start found its disk or bucket empty, old or damaged, though the rows may be back by now.",
-	}, func() float64 { return float64(choose(a.cfg.Session.LostRows(), 1, 0)) })
+	}, func() float64 { return float64(phrase.Choose(a.cfg.Session.LostRows(), 1, 0)) })
 }
 
 func (a *Admin) countHoles() float64 {

@@ -23,7 +23,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/node/admin/usage"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/usage"
 )
 
 // markup returns text that, if it were ever parsed, would add an element and run a script.
@@ -95,47 +96,49 @@ func troubledFleet() *fleet {
 	f.doubt(markup("doubt"), 1)
 	f.shards[2].Losses = []quorum.Loss{{Reason: markup("reason")}}
 	f.lag(3, 3)
-	f.nodes[3].report.Healed, f.nodes[3].report.Rate = 400, 20
-	f.nodes[4].report.DiskError = markup("disk")
+	f.nodes[3].Report.Healed, f.nodes[3].Report.Rate = 400, 20
+	f.nodes[4].Report.DiskError = markup("disk")
 	f.kill(5)
 	f.nodes[5].Zone = markup("zone")
 	return f
 }
 
 // lostPart is part 1 and the two halves that it was split into.
-func lostPart() Lineage {
+func lostPart() adminapi.Lineage {
 	all, halves := extent.Of(extent.All, extent.IDsOf(extent.Run{Stream: 1, First: 1, Last: 60})), extent.All.Split(2)
-	return Lineage{Part: 1, Day: today, Extent: all, Replicas: []Family{{
+	return adminapi.Lineage{Part: 1, Day: today, Extent: all, Replicas: []adminapi.Family{{
 		Node: "n1",
 		Claims: []lineage.Claim{
 			{Kind: lineage.Flush, Node: markup("claim"), Roots: all, Outputs: []lineage.Output{{Part: 1}}},
 			{Kind: lineage.Split, Inputs: []lineage.PartID{1}, Outputs: []lineage.Output{{Part: 2}, {Part: 3}}},
 		},
-		Parts: []Relative{{1, Replaced, all, false}, {2, Live, all.Clip(halves[0]), true}, {3, Live, all.Clip(halves[1]), true}},
+		Parts: []adminapi.Relative{{ID: 1, State: adminapi.Replaced, Extent: all, Covers: false}, {ID: 2, State: adminapi.Live, Extent: all.Clip(halves[0]), Covers: true}, {ID: 3, State: adminapi.Live, Extent: all.Clip(halves[1]), Covers: true}},
 	}, {Node: "n5", Error: markup("error")}}}
 }
 
-func busyTenants() Traffic {
+func busyTenants() adminapi.Traffic {
 	large, refused := usage.Usage{ActiveSeries: 1_200_000, RowsPerSecond: 20}, usage.Usage{ActiveSeries: 5, LastMinute: usage.Traffic{RejectedRows: 910, Failed: 3}}
-	return Traffic{
+	return adminapi.Traffic{
 		Total: large.Plus(refused), ActiveTenants: 2, Uncounted: []string{markup("uncounted")},
-		Top: []Tenant{{Name: markup("large"), Usage: &large}, {Name: "refused", Usage: &refused}},
+		Top: []adminapi.Tenant{{Name: markup("large"), Usage: &large}, {Name: "refused", Usage: &refused}},
 	}
 }
 
 func TestPageInABrowser(t *testing.T) {
-	var current atomic.Pointer[census]
+	var current atomic.Pointer[censusView]
 	current.Store(troubledFleet().census())
 	mux := http.NewServeMux()
 	servePage(mux)
 	for path, reply := range map[string]func() any{
-		"status":                   func() any { return current.Load().status() },
-		"traffic":                  func() any { return busyTenants() },
-		"holes":                    func() any { return current.Load().holes() },
-		"parts":                    func() any { return Parts{"n0", []Part{{ID: 1, State: Quarantined, Day: today, Rows: 12345}}} },
+		"status":  func() any { return current.Load().status() },
+		"traffic": func() any { return busyTenants() },
+		"holes":   func() any { return current.Load().holes() },
+		"parts": func() any {
+			return adminapi.Parts{Node: "n0", Parts: []adminapi.Part{{ID: 1, State: adminapi.Quarantined, Day: today, Rows: 12345}}}
+		},
 		"lineage/0000000000000001": func() any { return lostPart() },
 	} {
-		mux.Handle(Prefix+path, serveJSON(func(context.Context, *form) (any, error) { return reply(), nil }))
+		mux.Handle(adminapi.Prefix+path, serveJSON(func(context.Context, *form) (any, error) { return reply(), nil }))
 	}
 	server := httptest.NewServer(mux)
 	defer server.Close()

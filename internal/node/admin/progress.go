@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
 )
 
 // throttledAbove is the share of the throttle from which it, and no node's disk, is taken to set the rate of moves.
@@ -13,18 +15,6 @@ const throttledAbove = 0.7
 // Work that has begun cannot be shared out again. So a rebuild takes longer than its bytes do,
 // by the time that one receiver needs for lastStepsBytes, and then by lastStepsSeconds.
 const lastStepsBytes, lastStepsSeconds = 640 << 10, 0.5
-
-// readMeter returns how this node's copying goes.
-func (a *Admin) readMeter() copyPace {
-	kept, bulk := a.cfg.Keeper.Backlog(), a.cfg.View.Bulk()
-	wanting := kept.Wants > 0 || kept.Moving > 0 && !bulk.Paused() || slices.ContainsFunc(a.cfg.View.Mine(), a.cfg.Repairer.Lagging)
-	stored, _ := a.cfg.Fetcher.Stored()
-	return a.meter.read(a.cfg.Runtime.Uptime(), stored, activity{wanting: wanting, fetching: a.cfg.Fetcher.Fetching(), short: kept.Wants > 0, shared: bulk.Copying})
-}
-
-// CopySpeed returns the bytes a second that this node has lately fetched, while it had any to fetch.
-// Each heartbeat calls it, so that even the first status of a long copy has the recent rate.
-func (a *Admin) CopySpeed() int64 { return a.readMeter().proven }
 
 // workload is what one node has yet to copy.
 type workload struct {
@@ -38,51 +28,51 @@ func (w workload) all() int64 { return w.short + w.moving }
 
 // deduct takes off what is written but not yet held. Some of the work is left until it is.
 func (w *workload) deduct(bytes int64) {
-	if first := choose(w.short > 0, &w.short, &w.moving); *first > 0 {
+	if first := phrase.Choose(w.short > 0, &w.short, &w.moving); *first > 0 {
 		*first = max(*first-bytes, 1)
 	}
 }
 
 // workloads returns one for each node.
-func (c *census) workloads() []workload {
-	loads, byID := make([]workload, len(c.nodes)), map[quorum.NodeID]*workload{}
-	for i, w := range c.nodes {
-		if w.err == nil {
+func (c censusView) workloads() []workload {
+	loads, byID := make([]workload, len(c.Nodes)), map[quorum.NodeID]*workload{}
+	for i, w := range c.Nodes {
+		if w.Err == nil {
 			byID[w.ID] = &loads[i]
 		}
 	}
 	// The members' count of closed days is the rougher. It serves for a keeper that has yet to find what it lacks.
 	counted := map[quorum.NodeID]int64{}
-	for _, r := range c.table {
-		copies := c.copiesOf(r)
-		for _, lack := range copies.past.Lacking {
+	for _, r := range c.Table {
+		copies := c.CopiesOf(r)
+		for _, lack := range copies.Past.Lacking {
 			counted[lack.Keeper] += lack.Bytes
 		}
 		for _, m := range r.Members {
-			switch seat := c.seat(m.Node, r); {
+			switch seat := c.Seat(m.Node, r); {
 			case seat == nil || seat.Wants <= len(seat.Holes) || m.For != "": // a stand-in leaves older rows where they are
-			case copies.three:
-				byID[m.Node].moving += c.fullest(r) - seat.Bytes
+			case copies.Three:
+				byID[m.Node].moving += c.Fullest(r) - seat.Bytes
 			default:
-				byID[m.Node].short += c.fullest(r) - seat.Bytes
+				byID[m.Node].short += c.Fullest(r) - seat.Bytes
 			}
 		}
 	}
-	for i, w := range c.nodes {
-		if w.err != nil {
+	for i, w := range c.Nodes {
+		if w.Err != nil {
 			continue
 		}
-		if loads[i].speed = cmp.Or(w.report.Speed, w.report.Rate); !slices.Contains(c.unwell, w.ID) {
-			loads[i].short += cmp.Or(w.report.ShortOfPast, counted[w.ID])
-			loads[i].moving += w.report.MovingOfPast
-			loads[i].deduct(w.report.Uncommitted)
+		if loads[i].speed = cmp.Or(w.Report.Speed, w.Report.Rate); !slices.Contains(c.Unwell, w.ID) {
+			loads[i].short += cmp.Or(w.Report.ShortOfPast, counted[w.ID])
+			loads[i].moving += w.Report.MovingOfPast
+			loads[i].deduct(w.Report.Uncommitted)
 		}
 	}
 	return loads
 }
 
 // addProgress fills in the progress of the cluster and of each node.
-func (c *census) addProgress(s *Status) {
+func (c censusView) addProgress(s *adminapi.Status) {
 	loads, total := c.workloads(), &s.Progress
 	for i, load := range loads {
 		p := &s.Nodes[i].Progress
@@ -94,7 +84,7 @@ func (c *census) addProgress(s *Status) {
 		total.BytesPerSecond += p.BytesPerSecond
 	}
 	var throttled, dealing bool
-	if o := c.overview; o != nil {
+	if o := c.Overview; o != nil {
 		total.BytesLeft += o.Undealt.Short + o.Undealt.Moving
 		total.BytesShort += o.Undealt.Short
 		dealing = o.Dealing
@@ -118,13 +108,13 @@ func (c *census) addProgress(s *Status) {
 			continue
 		}
 		if load.speed == 0 {
-			all, short = 0, choose(load.short > 0, 0, short)
+			all, short = 0, phrase.Choose(load.short > 0, 0, short)
 		}
 		if short > 0 {
 			short = max(short, secondsFor(load.short, load.speed))
 		}
 		if all > 0 {
-			all = max(all, short, secondsFor(choose(throttled, 0, load.all()), load.speed))
+			all = max(all, short, secondsFor(phrase.Choose(throttled, 0, load.all()), load.speed))
 		}
 	}
 	total.ETASeconds, total.ThreeCopiesETASeconds = all, short

@@ -19,7 +19,7 @@ func TestStatusSaysFirstHowManyShardsRefuse(t *testing.T) {
 		"a zone down":           {func(f *fleet) { f.kill(0); f.kill(3) }, "NOT CONVERGED"},
 		"two zones' nodes down": {func(f *fleet) { f.kill(0); f.kill(1) }, "REFUSING: 2 of 6 shards refuse writes and queries\n"},
 		"a failed disk beside a node that is down": {
-			func(f *fleet) { f.kill(0); f.nodes[2].refusesWrites = true }, "REFUSING: 1 of 6 shards refuses writes\n",
+			func(f *fleet) { f.kill(0); f.nodes[2].RefusesWrites = true }, "REFUSING: 1 of 6 shards refuses writes\n",
 		},
 		"an unproven member beside one that is down": {
 			func(f *fleet) { f.kill(0); f.seat(1, 0).Proven = false }, "REFUSING: 1 of 6 shards refuses queries\n",

@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 const (
@@ -17,25 +18,11 @@ const (
 	usualLag = 24 * time.Hour
 )
 
-// Retention is which days the cluster keeps, as the node last heard from control. Until it has, all are absent.
-type Retention struct {
-	// Period is how long rows are kept, as --retention takes it.
-	Period string `json:"retention,omitempty"`
-	// Horizon is the first day that clients can read and write.
-	Horizon *extent.Day `json:"horizon,omitempty"`
-	// PurgeLine is the first day that has not been deleted. It is absent if none has.
-	PurgeLine *extent.Day `json:"purge_line,omitempty"`
-	// AppliesFrom is when a retention that was lengthened will be met, if days that it asks for had been deleted.
-	AppliesFrom *extent.Day `json:"retention_applies_from,omitempty"`
-	// CommittedTime is the time by which days expire.
-	CommittedTime time.Time `json:"committed_time,omitzero"`
-}
-
-func describeRetention(c calendar.Calendar) Retention {
+func describeRetention(c calendar.Calendar) adminapi.Retention {
 	if c.Time == 0 {
-		return Retention{}
+		return adminapi.Retention{}
 	}
-	r := Retention{Period: formatPeriod(c.Retention), Horizon: &c.Horizon, CommittedTime: timeAt(c.Time)}
+	r := adminapi.Retention{Period: adminapi.FormatPeriod(c.Retention), Horizon: &c.Horizon, CommittedTime: adminapi.TimeAt(c.Time)}
 	if c.PurgeLine > extent.MinDay {
 		r.PurgeLine = &c.PurgeLine
 	}
@@ -43,27 +30,6 @@ func describeRetention(c calendar.Calendar) Retention {
 		r.AppliesFrom = new(extent.DayOf(c.Floor().Start() + c.Retention.Milliseconds()))
 	}
 	return r
-}
-
-// formatPeriod prefers days, which is how retentions are usually given.
-func formatPeriod(d time.Duration) string {
-	const day = 24 * time.Hour
-	if d%day == 0 {
-		return fmt.Sprintf("%dd", d/day)
-	}
-	return model.Duration(d).String()
-}
-
-// retentionLine describes the retention for people.
-func (r Retention) retentionLine() string {
-	if r.Horizon == nil {
-		return "not heard from control yet"
-	}
-	text := fmt.Sprintf("%s; rows from %v on", r.Period, r.Horizon)
-	if r.AppliesFrom != nil {
-		text += fmt.Sprintf("; earlier ones were deleted, so it applies in full from %v", r.AppliesFrom)
-	}
-	return text
 }
 
 // timeWarnings names the rows that are about to be deleted in bulk, and what is wrong with the time.
@@ -81,7 +47,7 @@ func timeWarnings(c calendar.Calendar, now time.Time, doubt error) (warnings []s
 	if doubt != nil {
 		return append(warnings, fmt.Sprintf("%v; check the machines' clocks", doubt))
 	}
-	if lag := now.Sub(timeAt(c.Time)); lag > usualLag {
+	if lag := now.Sub(adminapi.TimeAt(c.Time)); lag > usualLag {
 		warnings = append(warnings, fmt.Sprintf(
 			"the clocks are %v ahead of the committed time, so rows expire late: check them, unless control has been stopped for that long",
 			model.Duration(lag.Round(time.Hour))))

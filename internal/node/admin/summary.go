@@ -7,7 +7,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
+	"github.com/corvane-telemetry/stemma/internal/node/ask"
+	"github.com/corvane-telemetry/stemma/internal/node/census"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
@@ -31,36 +34,36 @@ type summary map[string]float64
 
 var clusterGauges = []struct {
 	name, help string
-	value      func(*Status) float64
+	value      func(*adminapi.Status) float64
 }{
 	{"shards_refusing_writes", "Shards that cannot take writes.",
-		func(s *Status) float64 { return float64(s.Refusing.Writes) }},
+		func(s *adminapi.Status) float64 { return float64(s.Refusing.Writes) }},
 	{"shards_refusing_queries", "Shards that refuse some or all queries.",
-		func(s *Status) float64 { return float64(s.Refusing.Queries) }},
+		func(s *adminapi.Status) float64 { return float64(s.Refusing.Queries) }},
 	{"version", "The cluster version, which `stemma upgrade finish` raises.",
-		func(s *Status) float64 { return float64(s.Upgrade.ClusterVersion) }},
+		func(s *adminapi.Status) float64 { return float64(s.Upgrade.ClusterVersion) }},
 	{"converged", "Whether the cluster has converged.",
-		func(s *Status) float64 { return choose(s.Converged, 1.0, 0) }},
+		func(s *adminapi.Status) float64 { return phrase.Choose(s.Converged, 1.0, 0) }},
 	{"three_copies", "Whether every saved row is on three healthy nodes, in three zones where there are three.",
-		func(s *Status) float64 { return choose(s.ThreeCopies, 1.0, 0) }},
+		func(s *adminapi.Status) float64 { return phrase.Choose(s.ThreeCopies, 1.0, 0) }},
 	{"bytes_on_two_copies", "Estimated size of one copy of the rows that have only two.",
-		func(s *Status) float64 { return float64(s.BytesOnTwoCopies) }},
+		func(s *adminapi.Status) float64 { return float64(s.BytesOnTwoCopies) }},
 	{"bytes_on_one_copy", "Estimated size of the rows that have only one copy.",
-		func(s *Status) float64 { return float64(s.BytesOnOneCopy) }},
+		func(s *adminapi.Status) float64 { return float64(s.BytesOnOneCopy) }},
 	{"bytes_to_move", "Estimated size of what hand-overs, drains and balancing have yet to copy or release.",
-		func(s *Status) float64 { return float64(s.BytesToMove) }},
+		func(s *adminapi.Status) float64 { return float64(s.BytesToMove) }},
 	{"heal_bytes_left", "Estimated size of what heals, rebuilds, drains and other moves have yet to copy.",
-		func(s *Status) float64 { return float64(s.Progress.BytesLeft) }},
+		func(s *adminapi.Status) float64 { return float64(s.Progress.BytesLeft) }},
 	{"heal_eta_seconds", "Estimated time until the copying that is running ends, or 0 if none is, or some is stalled.",
-		func(s *Status) float64 { return s.Progress.ETASeconds }},
+		func(s *adminapi.Status) float64 { return s.Progress.ETASeconds }},
 	{"heal_bytes_per_second", "Recent rate of that copying.",
-		func(s *Status) float64 { return float64(s.Progress.BytesPerSecond) }},
+		func(s *adminapi.Status) float64 { return float64(s.Progress.BytesPerSecond) }},
 	{"three_copies_eta_seconds", "Estimated time until the copying of rows that lack a copy ends, or 0 if none is running.",
-		func(s *Status) float64 { return s.Progress.ThreeCopiesETASeconds }},
+		func(s *adminapi.Status) float64 { return s.Progress.ThreeCopiesETASeconds }},
 	{"heal_waits", "Things that a heal is waiting for, other than copying. `stemma status` names them.",
-		func(s *Status) float64 { return float64(len(s.Waiting)) }},
+		func(s *adminapi.Status) float64 { return float64(len(s.Waiting)) }},
 	{"heal_waits_until_timestamp_seconds", "When other nodes begin to copy the rows of one that is away, or 0 if that is not due.",
-		func(s *Status) float64 {
+		func(s *adminapi.Status) float64 {
 			for _, w := range s.Waiting {
 				if !w.Until.IsZero() {
 					return float64(w.Until.Unix())
@@ -69,27 +72,27 @@ var clusterGauges = []struct {
 			return 0
 		}},
 	{"nodes_up", "Nodes that answered for these figures. Those from the smaller side of a partition have fewer.",
-		func(s *Status) (up float64) {
+		func(s *adminapi.Status) (up float64) {
 			for _, n := range s.Nodes {
-				up += choose(n.Up, 1.0, 0)
+				up += phrase.Choose(n.Up, 1.0, 0)
 			}
 			return up
 		}},
 	{"warnings", "Warnings in `stemma status`, such as of rows that have nowhere to go.",
-		func(s *Status) float64 { return float64(len(s.Warnings)) }},
+		func(s *adminapi.Status) float64 { return float64(len(s.Warnings)) }},
 }
 
 // summarize gets a summary from a node before this one, or else makes it.
 func (a *Admin) summarize(ctx context.Context) (*summary, error) {
 	tried := 0
-	for _, n := range a.nodes() {
+	for _, n := range a.peers.Nodes() {
 		if n.ID >= a.cfg.View.Self() || tried == summarySources {
 			break
 		}
 		if a.cfg.View.Suspect(n.ID) {
 			continue
 		}
-		if _, err := ask.One(ctx, a.peers, ask.Ping, n.ID, &struct{}{}, pingTimeout); err != nil {
+		if _, err := ask.One(ctx, a.peers, ask.Ping, n.ID, &struct{}{}, census.PingTimeout); err != nil {
 			continue
 		}
 		if s, err := ask.One(ctx, a.peers, summaryMethod, n.ID, &empty{}, summaryTimeout); err == nil {
@@ -108,8 +111,8 @@ func (a *Admin) summarize(ctx context.Context) (*summary, error) {
 }
 
 func (a *Admin) serveSummary(ctx context.Context, _ *empty) (*summary, error) {
-	a.summary.refresh()(ctx, summaryTimeout)
-	s, err := a.summary.get()
+	a.summary.Refresh()(ctx, summaryTimeout)
+	s, err := a.summary.Get()
 	return s, errors.Join(err, ctx.Err())
 }
 
@@ -130,8 +133,8 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	if !c.cfg.View.Ready() || c.cfg.Session.Vitals.CutOff() { // alone, it would take every other node for lost
 		return
 	}
-	c.summary.refresh()(context.Background(), scrapePatience)
-	s, err := c.summary.get()
+	c.summary.Refresh()(context.Background(), scrapePatience)
+	s, err := c.summary.Get()
 	if err != nil {
 		return
 	}

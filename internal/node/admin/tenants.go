@@ -13,7 +13,8 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
-	"github.com/corvane-telemetry/stemma/internal/node/admin/usage"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -27,45 +28,18 @@ const (
 	searchEvery, erasePatience = 2 * time.Second, 45 * time.Second
 )
 
-// Tenants lists tenants, by name.
-type Tenants struct {
-	// Message says what a change has done.
-	Message string   `json:"message,omitempty"`
-	Tenants []Tenant `json:"tenants"`
-	// Uncounted says what the figures leave out, because nodes did not answer or lack rows, or because deleted rows are in files that do not count.
-	Uncounted []string `json:"uncounted"`
-}
-
-// Tenant is one that has rows, or a rule of its own.
-type Tenant struct {
-	Name string `json:"name"`
-	// Usage is nil in the reply to a change other than a deletion.
-	*usage.Usage
-	// State is "active", "hidden" during the grace of a deletion, "deleted" or "unconfirmed".
-	State string `json:"state"`
-	// Retention is the tenant's own, if it has one.
-	Retention string `json:"retention,omitempty"`
-	// Rows before RowsFrom cannot be read or written. Those before PurgedBefore cannot be brought back.
-	RowsFrom     time.Time `json:"rows_from,omitzero"`
-	PurgedBefore time.Time `json:"purged_before,omitzero"`
-	DeletedAt    time.Time `json:"deleted_at,omitzero"`
-	Reason       string    `json:"reason,omitempty"`
-	// Unconfirmed says what more the rule may hide. Queries and writes of those rows get a 503 until an operator decides.
-	Unconfirmed string `json:"unconfirmed,omitempty"`
-}
-
-func describeTenant(r *tenant.Rule) Tenant {
-	t := Tenant{Name: r.Name, State: "active", Unconfirmed: describeClaim(r)}
+func describeTenant(r *tenant.Rule) adminapi.Tenant {
+	t := adminapi.Tenant{Name: r.Name, State: "active", Unconfirmed: describeClaim(r)}
 	if r.Retention != 0 {
-		t.Retention = formatPeriod(r.Retention)
+		t.Retention = adminapi.FormatPeriod(r.Retention)
 	}
 	if r.Floor != 0 {
-		t.PurgedBefore = timeAt(r.Floor)
+		t.PurgedBefore = adminapi.TimeAt(r.Floor)
 	}
 	if d := r.Deletion; d != nil {
-		t.State, t.Reason, t.DeletedAt = choose(r.DeletedForGood(), "deleted", "hidden"), d.Reason, timeAt(d.At)
+		t.State, t.Reason, t.DeletedAt = phrase.Choose(r.DeletedForGood(), "deleted", "hidden"), d.Reason, adminapi.TimeAt(d.At)
 	} else if r.From() > 0 {
-		t.RowsFrom = timeAt(r.From())
+		t.RowsFrom = adminapi.TimeAt(r.From())
 	}
 	if r.Unconfirmed != nil {
 		t.State = "unconfirmed"
@@ -74,9 +48,9 @@ func describeTenant(r *tenant.Rule) Tenant {
 }
 
 // Tenants returns the usage and the rules of the named tenants, or with no names of all.
-func (a *Admin) Tenants(ctx context.Context, names ...string) (Tenants, error) {
+func (a *Admin) Tenants(ctx context.Context, names ...string) (adminapi.Tenants, error) {
 	if err := cmp.Or(checkTenantNames(names), a.cfg.View.Unready()); err != nil {
-		return Tenants{}, err
+		return adminapi.Tenants{}, err
 	}
 	rules := a.cfg.View.Tenants()
 	totals, uncounted := a.Usage.Count(ctx, rules, names...)
@@ -86,7 +60,7 @@ func (a *Admin) Tenants(ctx context.Context, names ...string) (Tenants, error) {
 			names = append(names, r.Name)
 		}
 	}
-	list := Tenants{Tenants: []Tenant{}, Uncounted: shortened(uncounted)}
+	list := adminapi.Tenants{Tenants: []adminapi.Tenant{}, Uncounted: phrase.Shortened(uncounted)}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		if used, hasRows := totals[name]; hasRows || rules.Of(name).Version != 0 {
 			t := describeTenant(a.cfg.View.Tenant(name))
@@ -100,46 +74,40 @@ func (a *Admin) Tenants(ctx context.Context, names ...string) (Tenants, error) {
 func checkTenantNames(names []string) error {
 	for _, name := range names {
 		if err := tenant.Check(name); err != nil {
-			return refuse(http.StatusBadRequest, "%v", err)
+			return adminapi.Refuse(http.StatusBadRequest, "%v", err)
 		}
 	}
 	return nil
 }
 
-// DeleteRequest is a deletion of one tenant, or with Undo its end.
-type DeleteRequest struct {
-	Name, Reason      string
-	Now, Undo, DryRun bool
-}
-
 // DeleteTenant hides a tenant's rows and refuses its writes. The rows are purged after the grace, or with Now at once.
-func (a *Admin) DeleteTenant(ctx context.Context, req DeleteRequest) (Tenants, error) {
+func (a *Admin) DeleteTenant(ctx context.Context, req adminapi.DeleteRequest) (adminapi.Tenants, error) {
 	change := wire.TenantChange{Action: wire.DeleteTenant, Names: []string{req.Name}, Reason: req.Reason, DryRun: req.DryRun}
 	switch {
 	case req.Undo && req.Now:
-		return Tenants{}, refuse(http.StatusBadRequest, "give undo or now, not both")
+		return adminapi.Tenants{}, adminapi.Refuse(http.StatusBadRequest, "give undo or now, not both")
 	case req.Undo:
 		change.Action = wire.UndoDeletion
 		return a.endDeletion(ctx, change)
 	case strings.TrimSpace(req.Reason) == "":
-		return Tenants{}, refuse(http.StatusBadRequest, "give a reason; it is kept, and shown in the list of tenants")
+		return adminapi.Tenants{}, adminapi.Refuse(http.StatusBadRequest, "give a reason; it is kept, and shown in the list of tenants")
 	case len(req.Reason) > maxReasonBytes:
-		return Tenants{}, refuse(http.StatusBadRequest, "the reason has %d bytes, and the limit is %d", len(req.Reason), maxReasonBytes)
+		return adminapi.Tenants{}, adminapi.Refuse(http.StatusBadRequest, "the reason has %d bytes, and the limit is %d", len(req.Reason), maxReasonBytes)
 	case req.Now:
 		change.Action = wire.DeleteTenantNow
 	}
 	before, err := a.Tenants(ctx, req.Name)
 	if err != nil {
-		return Tenants{}, err
+		return adminapi.Tenants{}, err
 	}
 	// A misspelt name must not pass for a deletion.
 	if len(before.Tenants) == 0 {
-		return Tenants{}, refuse(http.StatusNotFound, "no node %shas rows of a tenant named %q; names are case-sensitive",
-			choose(len(before.Uncounted) > 0, "that answered ", ""), req.Name)
+		return adminapi.Tenants{}, adminapi.Refuse(http.StatusNotFound, "no node %shas rows of a tenant named %q; names are case-sensitive",
+			phrase.Choose(len(before.Uncounted) > 0, "that answered ", ""), req.Name)
 	}
 	after, err := a.changeTenants(ctx, change)
 	if err != nil {
-		return Tenants{}, err
+		return adminapi.Tenants{}, err
 	}
 	if req.DryRun {
 		after.Tenants = before.Tenants
@@ -151,27 +119,27 @@ func (a *Admin) DeleteTenant(ctx context.Context, req DeleteRequest) (Tenants, e
 }
 
 // ReopenTenant lets the name of a tenant that is deleted for good take new rows.
-func (a *Admin) ReopenTenant(ctx context.Context, name string) (Tenants, error) {
+func (a *Admin) ReopenTenant(ctx context.Context, name string) (adminapi.Tenants, error) {
 	return a.endDeletion(ctx, wire.TenantChange{Action: wire.ReopenTenant, Names: []string{name}})
 }
 
 // endDeletion is changeTenants for one that has a rule, as it still has when the command is repeated. A misspelt name has none.
-func (a *Admin) endDeletion(ctx context.Context, change wire.TenantChange) (Tenants, error) {
+func (a *Admin) endDeletion(ctx context.Context, change wire.TenantChange) (adminapi.Tenants, error) {
 	if err := checkTenantNames(change.Names); err != nil {
-		return Tenants{}, err
+		return adminapi.Tenants{}, err
 	}
 	rehearsal := change
 	rehearsal.DryRun = true
 	would, err := a.tellChange(ctx, rehearsal)
 	if err != nil {
-		return Tenants{}, err
+		return adminapi.Tenants{}, err
 	} else if would.Rules[0].Version == 0 {
-		return Tenants{}, cmp.Or(a.forestallDeletion(ctx, change),
-			refuse(http.StatusNotFound, "no tenant named %q has been deleted; names are case-sensitive", change.Names[0]))
+		return adminapi.Tenants{}, cmp.Or(a.forestallDeletion(ctx, change),
+			adminapi.Refuse(http.StatusNotFound, "no tenant named %q has been deleted; names are case-sensitive", change.Names[0]))
 	}
 	if change.Action == wire.ReopenTenant {
 		if err := a.awaitErased(ctx, change.Names[0]); err != nil {
-			return Tenants{}, err
+			return adminapi.Tenants{}, err
 		}
 	}
 	return a.openTenant(ctx, change)
@@ -190,7 +158,7 @@ func (a *Admin) forestallDeletion(ctx context.Context, change wire.TenantChange)
 }
 
 // openTenant is changeTenants, and then waits until no node refuses the tenant's writes.
-func (a *Admin) openTenant(ctx context.Context, change wire.TenantChange) (Tenants, error) {
+func (a *Admin) openTenant(ctx context.Context, change wire.TenantChange) (adminapi.Tenants, error) {
 	ended, err := a.changeTenants(ctx, change)
 	if err == nil && !change.DryRun && !sched.Sleep(ctx, a.cfg.Runtime, member.DeletionLease) {
 		err = ctx.Err()
@@ -212,8 +180,8 @@ func (a *Admin) awaitErased(ctx context.Context, name string) error {
 			return nil
 		}
 		if len(silent) > 0 || rt.Uptime()-began > erasePatience || !sched.Sleep(ctx, rt, searchEvery) {
-			return refuse(http.StatusConflict, "tenant %q cannot be reopened until every node has shown that its rows are gone: %s. "+
-				"Start or forget any node that is down, and repeat `stemma tenants delete --now` if rows stay", name, strings.Join(shortened(left), "; "))
+			return adminapi.Refuse(http.StatusConflict, "tenant %q cannot be reopened until every node has shown that its rows are gone: %s. "+
+				"Start or forget any node that is down, and repeat `stemma tenants delete --now` if rows stay", name, strings.Join(phrase.Shortened(left), "; "))
 		}
 	}
 }
@@ -229,24 +197,24 @@ func (a *Admin) presentRules(ctx context.Context) (tenant.Rules, error) {
 }
 
 // SetRetention gives tenants a retention of their own, or with 0 the cluster's. They need not have rows yet.
-func (a *Admin) SetRetention(ctx context.Context, names []string, retention time.Duration, dryRun bool) (Tenants, error) {
+func (a *Admin) SetRetention(ctx context.Context, names []string, retention time.Duration, dryRun bool) (adminapi.Tenants, error) {
 	return a.changeTenants(ctx, wire.TenantChange{Action: wire.SetTenantRetention, Names: names, Retention: retention, DryRun: dryRun})
 }
 
 // changeTenants has control make a change, and returns once it is safe.
-func (a *Admin) changeTenants(ctx context.Context, change wire.TenantChange) (Tenants, error) {
+func (a *Admin) changeTenants(ctx context.Context, change wire.TenantChange) (adminapi.Tenants, error) {
 	change.Names = slices.Compact(slices.Sorted(slices.Values(change.Names)))
 	if len(change.Names) == 0 {
-		return Tenants{}, refuse(http.StatusBadRequest, "name a tenant")
+		return adminapi.Tenants{}, adminapi.Refuse(http.StatusBadRequest, "name a tenant")
 	}
 	if err := checkTenantNames(change.Names); err != nil {
-		return Tenants{}, err
+		return adminapi.Tenants{}, err
 	}
 	changed, err := a.tellChange(ctx, change)
 	if err != nil {
-		return Tenants{}, err
+		return adminapi.Tenants{}, err
 	}
-	reply := Tenants{Message: outcomeOf(change, changed), Uncounted: []string{}}
+	reply := adminapi.Tenants{Message: outcomeOf(change, changed), Uncounted: []string{}}
 	if slices.ContainsFunc(changed.Rules, func(r *tenant.Rule) bool { return r.Unconfirmed != nil }) {
 		reply.Message += " Part of the rule is still unconfirmed; see `stemma tenants confirm --dry-run`."
 	}
@@ -268,7 +236,7 @@ func (a *Admin) changeTenants(ctx context.Context, change wire.TenantChange) (Te
 func (a *Admin) awaitPurge(ctx context.Context, changed *wire.TenantsChanged) error {
 	rt, rule := a.cfg.Runtime, changed.Rules[0]
 	if rule.Unconfirmed != nil {
-		return refuse(http.StatusConflict, "tenant %q is deleted for good, but none of its rows is purged while part of its rule is unconfirmed; "+
+		return adminapi.Refuse(http.StatusConflict, "tenant %q is deleted for good, but none of its rows is purged while part of its rule is unconfirmed; "+
 			"run `stemma tenants confirm` for it", rule.Name)
 	}
 	look := wire.TenantChange{Action: wire.DeleteTenant, Names: []string{rule.Name}, DryRun: true}
@@ -314,8 +282,8 @@ func (a *Admin) awaitSpread(ctx context.Context, changed *wire.TenantsChanged) e
 
 // outcomeOf says what a change has done.
 func outcomeOf(change wire.TenantChange, changed *wire.TenantsChanged) string {
-	r, grace := changed.Rules[0], formatPeriod(changed.Grace)
-	who := choose(len(changed.Rules) == 1, r.Name, count(len(changed.Rules), "tenant"))
+	r, grace := changed.Rules[0], adminapi.FormatPeriod(changed.Grace)
+	who := phrase.Choose(len(changed.Rules) == 1, r.Name, phrase.Count(len(changed.Rules), "tenant"))
 	switch {
 	case change.Action == wire.ConfirmRule:
 		return fmt.Sprintf("Confirmed the rules of %s. Rows that they hide are purged after %s, or at once if that had begun.", who, grace)
@@ -323,19 +291,19 @@ func outcomeOf(change wire.TenantChange, changed *wire.TenantsChanged) string {
 		return fmt.Sprintf("The cluster's retention applies to %s. Rows that were hidden and not purged are back.", who)
 	case change.Action == wire.SetTenantRetention:
 		return fmt.Sprintf("A retention of %s applies to %s. Rows before %s are hidden, and are purged once they have been for %s; "+
-			"until then a longer one brings them back.", formatPeriod(r.Retention), who, timeAt(r.Horizon).Format(time.DateOnly), grace)
+			"until then a longer one brings them back.", adminapi.FormatPeriod(r.Retention), who, adminapi.TimeAt(r.Horizon).Format(time.DateOnly), grace)
 	case r.DeletedForGood():
 		return who + " is deleted for good. Its writes are refused, and nodes are erasing its rows. Backups still have them."
 	case r.Deletion != nil:
 		return fmt.Sprintf("%s is hidden, and its writes are refused. Its rows are purged %s after it was deleted; "+
 			"until then --undo brings them back.", who, grace)
 	case change.Action == wire.RepeatPurge:
-		return fmt.Sprintf("The rows of %s before %s are purged, and it takes rows from then on.", who, timeAt(r.Floor).Format(time.RFC3339))
+		return fmt.Sprintf("The rows of %s before %s are purged, and it takes rows from then on.", who, adminapi.TimeAt(r.Floor).Format(time.RFC3339))
 	case change.Action == wire.ReopenTenant && r.Floor != 0:
-		return fmt.Sprintf("%s takes rows with times from %s on.", who, timeAt(r.Floor).Format(time.RFC3339))
+		return fmt.Sprintf("%s takes rows with times from %s on.", who, adminapi.TimeAt(r.Floor).Format(time.RFC3339))
 	case r.Floor != 0:
 		return fmt.Sprintf("%s is not deleted, but its rows before %s were purged and stay gone. It can be read and written from then on.",
-			who, timeAt(r.Floor).Format(time.RFC3339))
+			who, adminapi.TimeAt(r.Floor).Format(time.RFC3339))
 	}
 	return who + " is not deleted: it can be read and written."
 }

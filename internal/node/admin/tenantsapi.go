@@ -4,28 +4,23 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"net/http"
-	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
+
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // This file carries the calls about tenants over HTTP, and prints their replies.
 
-// clustersRetention stands for a tenant's retention of 0.
-const clustersRetention = "default"
-
 func (a *Admin) routeTenants(mux *http.ServeMux) {
-	mux.Handle("GET "+Prefix+"tenants", serveJSON(a.getTenants))
-	mux.Handle("GET "+Prefix+"traffic", serveJSON(func(ctx context.Context, _ *form) (any, error) { return a.Traffic(ctx) }))
-	mux.HandleFunc("GET "+TenantMetricsPath, a.serveTenantMetrics)
-	mux.Handle("GET "+Prefix+"tenants/limits", serveJSON(func(ctx context.Context, f *form) (any, error) {
+	mux.Handle("GET "+adminapi.Prefix+"tenants", serveJSON(a.getTenants))
+	mux.Handle("GET "+adminapi.Prefix+"traffic", serveJSON(func(ctx context.Context, _ *form) (any, error) { return a.Traffic(ctx) }))
+	mux.HandleFunc("GET "+adminapi.TenantMetricsPath, a.serveTenantMetrics)
+	mux.Handle("GET "+adminapi.Prefix+"tenants/limits", serveJSON(func(ctx context.Context, f *form) (any, error) {
 		return a.Limits(ctx, f.tenants()...)
 	}))
 	routeCommand(mux, "tenants/limits", a.prepareLimits, a.postLimits)
@@ -47,7 +42,7 @@ func (f *form) tenants() (names []string) {
 // tenant returns the one tenant that a request must name.
 func (f *form) tenant() string {
 	if f.err == nil && len(f.Form["tenant"]) != 1 {
-		f.err = refuse(http.StatusBadRequest, "give the parameter tenant exactly once")
+		f.err = adminapi.Refuse(http.StatusBadRequest, "give the parameter tenant exactly once")
 	}
 	return f.Form.Get("tenant")
 }
@@ -65,7 +60,7 @@ func (a *Admin) getTenants(ctx context.Context, f *form) (any, error) {
 }
 
 func (a *Admin) postDeleteTenant(ctx context.Context, f *form) (any, error) {
-	req := DeleteRequest{
+	req := adminapi.DeleteRequest{
 		Name: f.tenant(), Reason: f.Form.Get("reason"), Now: optional(f, "now", strconv.ParseBool),
 		Undo: optional(f, "undo", strconv.ParseBool), DryRun: optional(f, "dry_run", strconv.ParseBool),
 	}
@@ -101,103 +96,12 @@ func (a *Admin) postRetention(ctx context.Context, f *form) (any, error) {
 }
 
 func parseRetention(text string) (time.Duration, error) {
-	if text == clustersRetention {
+	if text == adminapi.ClustersRetention {
 		return 0, nil
 	}
 	retention, err := model.ParseDuration(text)
 	if err != nil || retention == 0 {
-		return 0, errors.New(strconv.Quote(text) + " is neither a duration like 30d nor " + clustersRetention)
+		return 0, errors.New(strconv.Quote(text) + " is neither a duration like 30d nor " + adminapi.ClustersRetention)
 	}
 	return time.Duration(retention), nil
-}
-
-// Tenants returns the usage and the rules of the named tenants, or with no names of all.
-func (c *Client) Tenants(ctx context.Context, names ...string) (Tenants, error) {
-	return getByNames(ctx, c, "tenants", names, func(all *Tenants, more Tenants) {
-		all.Tenants, all.Uncounted = append(all.Tenants, more.Tenants...), append(all.Uncounted, more.Uncounted...)
-		slices.Sort(all.Uncounted)
-		all.Uncounted = slices.Compact(all.Uncounted)
-	})
-}
-
-// namesPerURL is how many of the longest names fit in a URL.
-const namesPerURL = 500
-
-// getByNames asks about any number of tenants, in order, and joins the replies.
-func getByNames[Reply any](ctx context.Context, c *Client, path string, names []string, join func(all *Reply, more Reply)) (Reply, error) {
-	names = sortedSet(names)
-	first := min(len(names), namesPerURL)
-	all, err := call[Reply](ctx, c, http.MethodGet, path, url.Values{"tenant": names[:first]})
-	if err != nil {
-		return all, err
-	}
-	for some := range slices.Chunk(names[first:], namesPerURL) {
-		more, err := call[Reply](ctx, c, http.MethodGet, path, url.Values{"tenant": some})
-		if err != nil {
-			return more, err
-		}
-		join(&all, more)
-	}
-	return all, nil
-}
-
-// DeleteTenant deletes a tenant, or undoes that.
-func (c *Client) DeleteTenant(ctx context.Context, req DeleteRequest) (Tenants, error) {
-	return command[Tenants](ctx, c, "tenants/delete", url.Values{
-		"tenant": {req.Name}, "reason": {req.Reason},
-		"now": {strconv.FormatBool(req.Now)}, "undo": {strconv.FormatBool(req.Undo)}, "dry_run": {strconv.FormatBool(req.DryRun)},
-	})
-}
-
-// ReopenTenant lets the name of a tenant that is deleted for good take new rows.
-func (c *Client) ReopenTenant(ctx context.Context, name string) (Tenants, error) {
-	return command[Tenants](ctx, c, "tenants/reopen", url.Values{"tenant": {name}})
-}
-
-// ConfirmRules confirms the unconfirmed rules of the named tenants, or with no names of all.
-func (c *Client) ConfirmRules(ctx context.Context, names []string, dryRun bool) (Tenants, error) {
-	form := url.Values{"dry_run": {strconv.FormatBool(dryRun)}}
-	if len(names) > 0 {
-		form.Set("tenant", strings.Join(names, ","))
-	}
-	return command[Tenants](ctx, c, "tenants/confirm", form)
-}
-
-// SetRetention gives tenants a retention of their own, or with 0 the cluster's.
-func (c *Client) SetRetention(ctx context.Context, names []string, retention time.Duration, dryRun bool) (Tenants, error) {
-	return command[Tenants](ctx, c, "tenants/retention", url.Values{
-		"tenant": {strings.Join(names, ",")}, "dry_run": {strconv.FormatBool(dryRun)},
-		"retention": {choose(retention == 0, clustersRetention, model.Duration(retention).String())},
-	})
-}
-
-// Print writes what a change has done, and a table of the tenants whose usage was counted.
-func (ts Tenants) Print(w io.Writer) {
-	if ts.Message != "" {
-		fmt.Fprintln(w, ts.Message)
-		if len(ts.Tenants) == 0 || ts.Tenants[0].Usage == nil {
-			return
-		}
-		fmt.Fprintln(w)
-	}
-	table := newTable(w, "TENANT", "ROWS/S", "ACTIVE SERIES", "STORED", "REJECTED/MIN", "ERRORS/MIN", "RETENTION", "STATE")
-	for _, t := range ts.Tenants {
-		rate := strconv.FormatFloat(t.RowsPerSecond, 'f', 1, 64)
-		table.row(t.Name, rate, t.ActiveSeries, size(t.StoredBytes), t.LastMinute.RejectedRows, t.LastMinute.Refused+t.LastMinute.Failed,
-			cmp.Or(t.Retention, clustersRetention), t.stateLine())
-	}
-	table.flush()
-	for _, line := range ts.Uncounted {
-		fmt.Fprintf(w, "warning: not counted: %s\n", printable(line))
-	}
-}
-
-func (t Tenant) stateLine() string {
-	if t.Unconfirmed != "" {
-		return t.State + ": " + t.Unconfirmed
-	}
-	if t.Reason == "" {
-		return t.State
-	}
-	return fmt.Sprintf("%s since %s: %s", t.State, t.DeletedAt.Format(time.RFC3339), strings.TrimSpace(t.Reason))
 }

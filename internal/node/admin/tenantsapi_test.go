@@ -11,20 +11,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/quota"
 )
 
 func TestAnyNumberOfTenantsCanBeShown(t *testing.T) {
 	mux := http.NewServeMux()
-	mux.Handle(Prefix+"tenants", serveJSON(func(_ context.Context, f *form) (any, error) {
-		list := Tenants{Uncounted: []string{"n1 is down"}}
+	mux.Handle(adminapi.Prefix+"tenants", serveJSON(func(_ context.Context, f *form) (any, error) {
+		list := adminapi.Tenants{Uncounted: []string{"n1 is down"}}
 		for _, name := range f.tenants() {
-			list.Tenants = append(list.Tenants, Tenant{Name: name})
+			list.Tenants = append(list.Tenants, adminapi.Tenant{Name: name})
 		}
 		return list, f.err
 	}))
-	mux.Handle(Prefix+"tenants/limits", serveJSON(func(_ context.Context, f *form) (any, error) {
-		list := Limits{Tenants: map[string]map[quota.Limit]uint32{}}
+	mux.Handle(adminapi.Prefix+"tenants/limits", serveJSON(func(_ context.Context, f *form) (any, error) {
+		list := adminapi.Limits{Tenants: map[string]map[quota.Limit]uint32{}}
 		for _, name := range f.tenants() {
 			list.Tenants[name] = nil
 		}
@@ -34,7 +35,7 @@ func TestAnyNumberOfTenantsCanBeShown(t *testing.T) {
 	server.Config.MaxHeaderBytes = 256 << 10 // as a node's limit on URLs
 	server.Start()
 	defer server.Close()
-	client, names := NewClient(server.URL, "", nil), make([]string, 12_001)
+	client, names := adminapi.NewClient(server.URL, "", nil), make([]string, 12_001)
 	for i := range names {
 		names[i] = fmt.Sprintf("%05d%s", i%12_000, strings.Repeat("!", tenant.MaxNameBytes-5))
 	}

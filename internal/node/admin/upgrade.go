@@ -4,169 +4,73 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"maps"
 	"net/http"
-	"slices"
 	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
-// Upgrade is how far the cluster has come from one release to the next.
-type Upgrade struct {
-	// ClusterVersion is what the processes send and store, and Newest the latest that the node which answers supports.
-	ClusterVersion compat.Version `json:"cluster_version"`
-	Newest         compat.Version `json:"newest"`
-	// WaitingFor says why the upgrade cannot be finished yet. It is empty if it can be, or has been.
-	WaitingFor []string `json:"waiting_for"`
-}
-
-// Finished reports whether the cluster is at the newest version.
-func (u Upgrade) Finished() bool { return u.ClusterVersion >= u.Newest }
-
 // upgrade goes by the nodes' own word, and for those that are down by control's.
-func (c *census) upgrade(heard, newest compat.Version, controls []wire.Process) Upgrade {
-	u := Upgrade{ClusterVersion: heard, Newest: newest, WaitingFor: []string{}}
-	if c.overview != nil {
-		u.ClusterVersion = max(heard, c.overview.Version)
+func (c censusView) upgrade(heard, newest compat.Version, controls []wire.Process) adminapi.Upgrade {
+	u := adminapi.Upgrade{ClusterVersion: heard, Newest: newest, WaitingFor: []string{}}
+	if c.Overview != nil {
+		u.ClusterVersion = max(heard, c.Overview.Version)
 	}
 	if u.Finished() {
 		return u
 	}
-	if !c.table.Complete() {
+	if !c.Table.Complete() {
 		u.WaitingFor = append(u.WaitingFor, "the cluster has not formed, or this node has not heard from control")
 		return u
 	}
-	if c.overview == nil || c.overview.Rebuilding {
+	if c.Overview == nil || c.Overview.Rebuilding {
 		u.WaitingFor = append(u.WaitingFor, "control is down, or is being rebuilt")
 	}
-	builds, nodes := c.builds(), make([]wire.NodeOverview, len(c.nodes))
-	for i, w := range c.nodes {
-		nodes[i] = wire.NodeOverview{Node: w.Node, Live: w.err == nil, Build: builds[w.ID]}
+	builds, nodes := c.builds(), make([]wire.NodeOverview, len(c.Nodes))
+	for i, w := range c.Nodes {
+		nodes[i] = wire.NodeOverview{Node: w.Node, Live: w.Err == nil, Build: builds[w.ID]}
 	}
 	u.WaitingFor = append(u.WaitingFor, wire.Awaited(newest, controls, nodes)...)
 	return u
 }
 
 // builds returns what each node runs, or ran last.
-func (c *census) builds() map[quorum.NodeID]compat.Build {
-	builds := make(map[quorum.NodeID]compat.Build, len(c.nodes))
-	if c.overview != nil {
-		for _, n := range c.overview.Nodes {
+func (c censusView) builds() map[quorum.NodeID]compat.Build {
+	builds := make(map[quorum.NodeID]compat.Build, len(c.Nodes))
+	if c.Overview != nil {
+		for _, n := range c.Overview.Nodes {
 			builds[n.Node.ID] = n.Build
 		}
 	}
-	for _, w := range c.nodes {
-		if w.err == nil {
-			builds[w.ID] = w.report.build()
+	for _, w := range c.Nodes {
+		if w.Err == nil {
+			builds[w.ID] = w.Report.Build()
 		}
 	}
 	return builds
 }
 
 // FinishUpgrade raises the cluster to the newest version. After that no process can go back to the previous release.
-func (a *Admin) FinishUpgrade(ctx context.Context) (Done, error) {
+func (a *Admin) FinishUpgrade(ctx context.Context) (adminapi.Done, error) {
 	finished, err := tell(ctx, a, wire.FinishUpgrade, &wire.Empty{})
 	if err == nil && finished.Version < a.cfg.Endpoint.Build.Supports {
 		err = fmt.Errorf("control supports only cluster version %d", finished.Version)
 	}
-	if _, refused := errors.AsType[*Error](err); err != nil && !refused { // a control of the previous release cannot say why
+	if _, refused := errors.AsType[*adminapi.Error](err); err != nil && !refused { // a control of the previous release cannot say why
 		if reasons := a.Status(ctx).Upgrade.WaitingFor; len(reasons) > 0 {
-			err = refuse(http.StatusConflict, "%v: %s", wire.ErrRefused, strings.Join(reasons, "; "))
+			err = adminapi.Refuse(http.StatusConflict, "%v: %s", wire.ErrRefused, strings.Join(reasons, "; "))
 		}
 	}
 	if err != nil {
-		return Done{}, err
+		return adminapi.Done{}, err
 	}
-	done := Done{Message: fmt.Sprintf("the upgrade is finished, and the cluster is at version %d", finished.Version), Provisional: finished.Provisional}
+	done := adminapi.Done{Message: fmt.Sprintf("the upgrade is finished, and the cluster is at version %d", finished.Version), Provisional: finished.Provisional}
 	if done.Provisional {
 		done.Message += ProvisionalNote
 	}
 	a.cfg.Log.Info("carried out an operator's request", "result", done.Message)
 	return done, nil
-}
-
-// FinishUpgrade raises the cluster to the newest version.
-func (c *Client) FinishUpgrade(ctx context.Context) (Done, error) {
-	done, err := call[Done](ctx, c, http.MethodPost, "upgrade/finish", nil)
-	if failure, ok := errors.AsType[*Error](err); ok && failure.Code == http.StatusNotFound {
-		return done, errEarlierNode
-	}
-	return done, unanswered(err, "the upgrade may have been finished")
-}
-
-// Versions is the part of Status that says what each process runs.
-type Versions struct {
-	Upgrade
-	// Nodes and Control list the processes by the release that they run. One that is down may be missing.
-	Nodes   map[string][]string `json:"nodes"`
-	Control map[string][]string `json:"control"`
-}
-
-// Versions says what each process runs, and what the upgrade waits for.
-func (c *Client) Versions(ctx context.Context) (Versions, error) {
-	status, err := c.Status(ctx)
-	if err == nil && status.Upgrade.Newest == 0 {
-		err = errEarlierNode
-	}
-	return status.versions(), err
-}
-
-func (s Status) versions() Versions {
-	v := Versions{Upgrade: s.Upgrade, Nodes: map[string][]string{}, Control: map[string][]string{}}
-	for _, n := range s.Nodes {
-		if n.Version != "" {
-			v.Nodes[n.Version] = append(v.Nodes[n.Version], string(n.ID))
-		}
-	}
-	for _, p := range s.Control.Processes {
-		if p.Version != "" {
-			v.Control[p.Version] = append(v.Control[p.Version], p.Addr)
-		}
-	}
-	return v
-}
-
-func (v Versions) releases() []string {
-	return sortedSet(slices.Concat(slices.Collect(maps.Keys(v.Nodes)), slices.Collect(maps.Keys(v.Control))))
-}
-
-// line names the release, or says which processes run which.
-func (v Versions) line(limit int) string {
-	releases := v.releases()
-	if len(releases) == 1 {
-		return releases[0]
-	}
-	for i, release := range releases {
-		var on []string
-		if nodes := v.Nodes[release]; len(nodes) > 0 {
-			on = append(on, inline(nodes, limit))
-		}
-		if addrs := v.Control[release]; len(addrs) > 0 {
-			on = append(on, "control at "+inline(addrs, len(addrs)))
-		}
-		releases[i] += " on " + strings.Join(on, ", and ")
-	}
-	return strings.Join(releases, "; ")
-}
-
-// Print writes what each process runs, and how the upgrade stands.
-func (v Versions) Print(w io.Writer) {
-	fmt.Fprintf(w, "version: %s\n", printable(v.line(maxListed)))
-	v.print(w)
-}
-
-func (u Upgrade) print(w io.Writer) {
-	switch {
-	case u.Finished():
-		fmt.Fprintf(w, "upgrade: finished, at cluster version %d\n", u.ClusterVersion)
-	case len(u.WaitingFor) == 0:
-		fmt.Fprintf(w, "upgrade: every process supports cluster version %d; `stemma upgrade finish` raises it from %d\n", u.Newest, u.ClusterVersion)
-	default:
-		fmt.Fprintf(w, "upgrade: the cluster stays at version %d, since\n", u.ClusterVersion)
-		printIndented(w, u.WaitingFor)
-	}
 }

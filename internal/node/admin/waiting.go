@@ -7,64 +7,66 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
 )
 
 // waits says what heals and drains are waiting for, other than the time that copying takes.
-func (c *census) waits(s *Status, now time.Time) []Wait {
-	waits := []Wait{}
+func (c censusView) waits(s *adminapi.Status, now time.Time) []adminapi.Wait {
+	waits := []adminapi.Wait{}
 	if !s.ThreeCopies {
 		waits = append(waits, c.healWaits(s, now)...)
 	}
 	for _, n := range s.Nodes {
-		if n.Up && n.Draining && n.Holds() && n.Shards+n.Shelves == 0 && len(waits) < maxListed {
-			waits = append(waits, Wait{For: fmt.Sprintf("the new owners to have all the rows of %s, which is draining", n.ID), Nodes: idsOf(n)})
+		if n.Up && n.Draining && n.Holds() && n.Shards+n.Shelves == 0 && len(waits) < phrase.MaxListed {
+			waits = append(waits, adminapi.Wait{For: fmt.Sprintf("the new owners to have all the rows of %s, which is draining", n.ID), Nodes: idsOf(n)})
 		}
 	}
 	return waits
 }
 
 // healWaits says what keeps rows from getting their third copy.
-func (c *census) healWaits(s *Status, now time.Time) (waits []Wait) {
+func (c censusView) healWaits(s *adminapi.Status, now time.Time) (waits []adminapi.Wait) {
 	if s.Holes+s.Doubts > 0 {
-		waits = append(waits, Wait{For: "an operator to salvage or accept what `stemma holes` lists"})
+		waits = append(waits, adminapi.Wait{For: "an operator to salvage or accept what `stemma holes` lists"})
 	}
-	var away, stalled []NodeStatus
+	var away, stalled []adminapi.NodeStatus
 	for _, n := range s.Nodes {
 		switch {
 		case (!n.Up || n.Evicted) && n.Holds():
 			away = append(away, n)
-		case n.stalled():
+		case isStalled(n):
 			stalled = append(stalled, n)
 		}
 	}
 	if len(away) > 0 {
 		waits = append(waits, c.awaitReturn(away, now))
 	}
-	for _, n := range stalled[:min(len(stalled), maxListed)] {
-		waits = append(waits, Wait{For: fmt.Sprintf("%s to fetch about %s: %s", n.ID, size(n.Progress.BytesLeft), c.whyStalled(n)), Nodes: idsOf(n)})
+	for _, n := range stalled[:min(len(stalled), phrase.MaxListed)] {
+		waits = append(waits, adminapi.Wait{For: fmt.Sprintf("%s to fetch about %s: %s", n.ID, phrase.Size(n.Progress.BytesLeft), c.whyStalled(n)), Nodes: idsOf(n)})
 	}
 	for _, why := range c.stuckNodes() {
-		waits = append(waits, Wait{For: "room or a node, since " + why})
+		waits = append(waits, adminapi.Wait{For: "room or a node, since " + why})
 	}
 	return waits
 }
 
 // awaitReturn says how long the rows of some nodes that are down or evicted are left as they are.
-func (c *census) awaitReturn(away []NodeStatus, now time.Time) Wait {
-	w := Wait{Nodes: idsOf(away...)}
-	w.For = inline(w.Nodes, maxInline) + " to be back and well"
+func (c censusView) awaitReturn(away []adminapi.NodeStatus, now time.Time) adminapi.Wait {
+	w := adminapi.Wait{Nodes: idsOf(away...)}
+	w.For = phrase.Inline(w.Nodes, phrase.MaxInline) + " to be back and well"
 	switch {
-	case c.overview == nil:
+	case c.Overview == nil:
 		w.For += ", or for control, which alone can give their rows to other nodes"
 		return w
-	case c.overview.Braked:
+	case c.Overview.Braked:
 		w.For += ": so many nodes are away that their rows are not copied. `stemma forget` those that are gone for good"
 		return w
 	}
-	left := c.overview.ReplaceAfter
-	for _, n := range c.overview.Nodes {
+	left := c.Overview.ReplaceAfter
+	for _, n := range c.Overview.Nodes {
 		if slices.Contains(w.Nodes, n.Node.ID) {
-			left = min(left, cmp.Or(n.Patience, c.overview.ReplaceAfter)-max(n.Quiet, n.EvictedFor))
+			left = min(left, cmp.Or(n.Patience, c.Overview.ReplaceAfter)-max(n.Quiet, n.EvictedFor))
 		}
 	}
 	if left <= 0 {
@@ -77,7 +79,7 @@ func (c *census) awaitReturn(away []NodeStatus, now time.Time) Wait {
 }
 
 // whyStalled says why a node that is up and lacks rows has fetched none lately.
-func (c *census) whyStalled(n NodeStatus) string {
+func (c censusView) whyStalled(n adminapi.NodeStatus) string {
 	switch {
 	case n.DiskError != "":
 		return "it cannot write to its disk: " + n.DiskError
@@ -85,17 +87,19 @@ func (c *census) whyStalled(n NodeStatus) string {
 		return n.BucketError
 	case !n.Proven:
 		return "it has yet to hear from its partners"
-	case c.overview != nil && c.overview.Braked:
+	case c.Overview != nil && c.Overview.Braked:
 		return "so many nodes are away that only rows on one copy are being copied"
 	}
 	return "it has fetched nothing in the last few seconds. If that lasts over a minute, its log says which source fails"
 }
 
-func idsOf(nodes ...NodeStatus) (ids []quorum.NodeID) {
+func idsOf(nodes ...adminapi.NodeStatus) (ids []quorum.NodeID) {
 	for _, n := range nodes {
 		ids = append(ids, n.ID)
 	}
 	return ids
 }
 
-func (n NodeStatus) stalled() bool { return n.Progress.BytesLeft > 0 && n.Progress.BytesPerSecond == 0 }
+func isStalled(n adminapi.NodeStatus) bool {
+	return n.Progress.BytesLeft > 0 && n.Progress.BytesPerSecond == 0
+}

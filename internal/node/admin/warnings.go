@@ -9,17 +9,19 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
 )
 
 // warnings says what the cluster cannot put right by itself, or has not yet.
-func (c *census) warnings() []string {
-	return shortened(slices.Concat(c.crampedNodes(), c.unreadFiles(), c.stuckNodes(), c.sharedZones()))
+func (c censusView) warnings() []string {
+	return phrase.Shortened(slices.Concat(c.crampedNodes(), c.unreadFiles(), c.stuckNodes(), c.sharedZones()))
 }
 
-func (c *census) crampedNodes() []string {
+func (c censusView) crampedNodes() []string {
 	var cramped []quorum.NodeID
-	for _, w := range c.nodes {
-		if w.err == nil && (placement.Node{FreeBytes: w.report.FreeBytes, TotalBytes: w.report.TotalBytes}).Cramped() {
+	for _, w := range c.Nodes {
+		if w.Err == nil && (placement.Node{FreeBytes: w.Report.FreeBytes, TotalBytes: w.Report.TotalBytes}).Cramped() {
 			cramped = append(cramped, w.ID)
 		}
 	}
@@ -27,71 +29,71 @@ func (c *census) crampedNodes() []string {
 		return nil
 	}
 	return []string{fmt.Sprintf("under 10%% of the disk is free on %d of %s (%s), so no shard moves there for balance or a drain: add space or nodes",
-		len(cramped), count(len(c.nodes), "node"), inline(cramped, maxInline))}
+		len(cramped), phrase.Count(len(c.Nodes), "node"), phrase.Inline(cramped, phrase.MaxInline))}
 }
 
-func (c *census) unreadFiles() (lines []string) {
-	for _, w := range c.nodes {
-		if w.err == nil && len(w.report.Unread) > 0 {
+func (c censusView) unreadFiles() (lines []string) {
+	for _, w := range c.Nodes {
+		if w.Err == nil && len(w.Report.Unread) > 0 {
 			lines = append(lines, fmt.Sprintf("%s has files that it cannot read, and keeps them until every row has three copies: %s",
-				w.ID, inline(w.report.Unread, maxInline)))
+				w.ID, phrase.Inline(w.Report.Unread, phrase.MaxInline)))
 		}
 	}
 	return lines
 }
 
 // stuckNodes says why control cannot move what it should.
-func (c *census) stuckNodes() (lines []string) {
-	if c.overview == nil {
+func (c censusView) stuckNodes() (lines []string) {
+	if c.Overview == nil {
 		return nil
 	}
 	byCause := map[string][]quorum.NodeID{}
-	for _, id := range slices.Sorted(maps.Keys(c.overview.Stuck)) {
-		why := c.overview.Stuck[id]
+	for _, id := range slices.Sorted(maps.Keys(c.Overview.Stuck)) {
+		why := c.Overview.Stuck[id]
 		byCause[why] = append(byCause[why], cmp.Or(id, "forgotten nodes"))
 	}
 	for _, why := range slices.Sorted(maps.Keys(byCause)) {
-		lines = append(lines, fmt.Sprintf("the rows of %s have nowhere to go: %s", inline(byCause[why], maxInline), why))
+		lines = append(lines, fmt.Sprintf("the rows of %s have nowhere to go: %s", phrase.Inline(byCause[why], phrase.MaxInline), why))
 	}
 	return lines
 }
 
 // sharedZones counts, for each zone, the shards that would lose their quorum with it.
 // A cluster that is all in one zone was not built to outlive it.
-func (c *census) sharedZones() []string {
-	zones, several := make(map[quorum.NodeID]string, len(c.nodes)), false
-	for _, w := range c.nodes {
-		zones[w.ID], several = w.Zone, several || w.Zone != c.nodes[0].Zone
+func (c censusView) sharedZones() []string {
+	zones, several := make(map[quorum.NodeID]string, len(c.Nodes)), false
+	for _, w := range c.Nodes {
+		zones[w.ID], several = w.Zone, several || w.Zone != c.Nodes[0].Zone
 	}
 	if !several {
 		return nil
 	}
-	var shared tally
-	for _, r := range c.table {
+	var shared phrase.Tally
+	for _, r := range c.Table {
 		seats := map[string]int{}
 		for _, m := range r.Members {
 			if zone, known := zones[m.Node]; known {
 				if seats[zone]++; seats[zone] == 2 {
-					shared.add(fmt.Sprintf("two members share zone %q, whose loss would stop their writes and queries", zone))
+					shared.Add(fmt.Sprintf("two members share zone %q, whose loss would stop their writes and queries", zone))
 				}
 			}
 		}
 	}
-	return shared.lines()
+	return shared.Lines()
 }
 
 // certificateNotice is how long before a certificate expires status warns of it.
 const certificateNotice = 30 * 24 * time.Hour
 
-func certificateWarnings(nodes []NodeStatus, now time.Time) []string {
-	expiring := slices.DeleteFunc(slices.Clone(nodes), func(n NodeStatus) bool {
+func certificateWarnings(nodes []adminapi.NodeStatus, now time.Time) []string {
+	expiring := slices.DeleteFunc(slices.Clone(nodes), func(n adminapi.NodeStatus) bool {
 		return n.CertificateExpiry.IsZero() || n.CertificateExpiry.Sub(now) > certificateNotice
 	})
 	if len(expiring) == 0 {
 		return nil
 	}
-	first := slices.MinFunc(expiring, func(a, b NodeStatus) int { return a.CertificateExpiry.Compare(b.CertificateExpiry) })
+	first := slices.MinFunc(expiring, func(a, b adminapi.NodeStatus) int { return a.CertificateExpiry.Compare(b.CertificateExpiry) })
 	return []string{fmt.Sprintf("the certificate of %s expires on %s, and it cannot be reached after that: "+
 		"run `stemma credentials renew` and copy it out, or replace the files of --tls-cert",
-		inline(idsOf(expiring...), maxInline), first.CertificateExpiry.Format(time.DateOnly))}
+		phrase.Inline(idsOf(expiring...), phrase.MaxInline), first.CertificateExpiry.Format(time.DateOnly))}
 }

@@ -55,15 +55,15 @@ var backupBugs = []bug{
 		{"node/ingest/senders.go", "r.view.OverhearLines(msg.Lines)", ""},
 	}},
 	{"restore: a former owner takes rows", "TestARestoreThroughANodeWithOldShelvesReachesThePresentKeepers", []edit{
-		{"node/admin/salvage/placement.go", "return !slices.Contains(s.owners, r.view.Self())", "return false"},
+		{"node/salvage/placement.go", "return !slices.Contains(s.owners, r.view.Self())", "return false"},
 	}},
 	{"restore: the members are not told of a mark", "TestAMarkReachesEveryQueryBeforeARestoreGoesOn", []edit{
-		{"node/admin/salvage/marks.go", "return r.tellMembers(ctx, &inheritance{Record: records[i]})", "return nil"},
+		{"node/salvage/marks.go", "return r.tellMembers(ctx, &inheritance{Record: records[i]})", "return nil"},
 	}},
 	{"restore: one owner is enough", "TestARestoreNeedsTwoOwners", []edit{
-		{"node/admin/salvage/receive.go", "return 2", "return 1"},
+		{"node/salvage/receive.go", "return 2", "return 1"},
 	}},
 	{"restore: the members are not told", "TestTheMembersKnowRestoredRowsAtOnce", []edit{
-		{"node/admin/salvage/announce.go", "err != nil || inv.Known.IsEmpty()", "err != nil || inv != nil"},
+		{"node/salvage/announce.go", "err != nil || inv.Known.IsEmpty()", "err != nil || inv != nil"},
 	}},
 }

@@ -18,15 +18,15 @@ var operationBugs = []bug{
 		{"node/repair/owed.go", "short.Subtract(excused)", "short.Intersect(copies.Once).Subtract(excused)"},
 	}},
 	{"ready: only the node's own seats count", "TestANodeIsReadyOnceItsLostRowsAreRestoredElsewhere", []edit{
-		{"node/admin/arrears.go", "if c.copiesOf(r).three {", "if c.copiesOf(r).three || len(r.Former) > 0 {"},
+		{"node/census/arrears.go", "if c.CopiesOf(r).Three {", "if c.CopiesOf(r).Three || len(r.Former) > 0 {"},
 	}},
 	{"forget: one other member is enough", "TestForgettingTheNodeThatAnUnprovenMemberNeedsIsRefused", []edit{
-		{"node/admin/forget.go", "witnesses >= 2", "witnesses >= 1"},
+		{"node/census/risks.go", "witnesses >= 2", "witnesses >= 1"},
 	}},
 	{"forget: knowing a write is holding it", "TestForgettingTheLastCopyIsRefused", []edit{
-		{"node/admin/forget.go", ".NoCopy > 0", ".NoCopy < 0"},
+		{"node/census/risks.go", ".NoCopy > 0", ".NoCopy < 0"},
 	}},
 	{"forget: a doubt is no obstacle", "TestForgettingAHolderOfAShardInDoubtIsRefused", []edit{
-		{"node/admin/forget.go", "len(r.Doubts) > 0", "false"},
+		{"node/census/risks.go", "len(r.Doubts) > 0", "false"},
 	}},
 }

@@ -46,13 +46,13 @@ var recoveryBugs = []bug{
 		{"core/quorum/doubt.go", " && d.Start == lost.Start", ""},
 	}},
 	{"salvage: a damaged disk settles a doubt", "TestADamagedDiskGivesItsRowsAndLeavesTheDoubt", []edit{
-		{"node/admin/salvage/settle.go", "k.Damaged || ", ""},
+		{"node/salvage/settle.go", "k.Damaged || ", ""},
 	}},
 	{"salvage: any one disk settles a doubt", "TestThreeLostDisksNeedTwoSalvaged", []edit{
 		{"core/quorum/doubt.go", "return d, !severalSeats(d.Lost)", "return d, true"},
 	}},
 	{"salvage: the members inherit nothing", "TestSalvageGivesTheKnowledgeToo", []edit{
-		{"node/admin/salvage/settle.go", "r.store.Inherit(ctx, req.Cells)", "ctx.Err()"},
+		{"node/salvage/settle.go", "r.store.Inherit(ctx, req.Cells)", "ctx.Err()"},
 	}},
 	{"salvage: a disk ends a halt", "TestSalvageDoesNotEndAHalt", []edit{
 		{"core/quorum/doubt.go", "d.Until != Endless && slices", "slices"},

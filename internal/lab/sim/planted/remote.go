@@ -18,18 +18,18 @@ var remoteBugs = []bug{
 		{"storage/store/away.go", "s.boot.Damaged || s.boot.Behind(start.Commits)", "s.boot.Behind(start.Commits)"},
 	}},
 	{"remote: a member without its bucket counts as whole", "TestOtherReplicasAnswerForOneWithoutItsBucket", []edit{
-		{"node/admin/stop.go", "case c.lacksBucket(m.Node):", "case false:"},
+		{"node/census/risks.go", "case c.lacksBucket(m.Node):", "case false:"},
 	}},
 	{"remote: a part counts while a failed read of it is checked", "TestCopiesDoNotCountWhileAFailedReadIsChecked", []edit{
-		{"node/admin/census.go", " || a.cfg.Store.Unconfirmed()", ""},
+		{"node/census/census.go", " || t.cfg.Store.Unconfirmed()", ""},
 	}},
 	{"remote: a node that cannot flush counts", "TestANodeWhoseUploadsAreRefusedDoesNotCount", []edit{
-		{"node/admin/census.go", " || a.cfg.Store.CannotWrite()", ""},
+		{"node/census/census.go", " || t.cfg.Store.CannotWrite()", ""},
 	}},
 	{"remote: a node is ready before it has seen its bucket", "TestAnEmptiedBucketIsWaitedForInASiteThatRestartsWhileS3IsAway", []edit{
 		{"node/ready.go", "case disk.Check == member.Unlisted:", "case disk.Check == member.Unlisted:\nreturn nil\ncase false:"},
 	}},
 	{"remote: a keeper without its bucket counts as a copy", "TestAKeeperMayNotStopWhileAnotherLacksItsBucket", []edit{
-		{"node/admin/census.go", "w.bucketAway && len(terms.Leaving) > 0", "false"},
+		{"node/census/census.go", "w.bucketAway && len(terms.Leaving) > 0", "false"},
 	}},
 }

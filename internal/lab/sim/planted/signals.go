@@ -6,13 +6,13 @@ var signalBugs = []bug{
 		{"node/repair/past.go", "pt.owed = append(pt.owed, c.owed)", ""},
 	}},
 	{"ready: later writes are waited for too", "TestWritesSinceItsStartDoNotKeepANodeUnready", []edit{
-		{"node/admin/arrears.go", "a.owed.Intersect(short), ", "short, "},
+		{"node/census/arrears.go", "a.owed.Intersect(short), ", "short, "},
 	}},
 	{"ready: a node that has lost rows leaves its shards' records", "TestAWipedNodeMakesUpForTheSuccessorToItsSeat", []edit{
 		{"node/repair/release.go", " && !r.cfg.Refilling()", ""},
 	}},
 	{"forget: a last copy does not count, as the disks show", "TestForgetIsCheckedAgainstTheDisks", []edit{
-		{"node/admin/forget.go", "c.seat(m.Node, r).NoCopy > 0 && c.mayHaveOpen(r, node)", "false"},
+		{"node/census/risks.go", "c.Seat(m.Node, r).NoCopy > 0 && c.mayHaveOpen(r, node)", "false"},
 	}},
 	{"holes: none is listed, as the disks show", "TestHolesAreCheckedAgainstTheDisks", []edit{
 		{"node/admin/holes.go", "all.Holes = append(all.Holes, c.holesOf(r)...)", ""},
@@ -28,6 +28,6 @@ var signalBugs = []bug{
 		{"node/keep/examine.go", "s.delivered, s.landed = s.landed, nil", "s.landed = nil"},
 	}},
 	{"verify: a shortage that lasts is no problem", "TestVerifyFailsWhileABackfillIsShortOfACopy", []edit{
-		{"node/admin/verify.go", "owed := left.owed.Keys()", "var owed extent.Ranges"},
+		{"node/census/arrears.go", "left.uncounted, left.owed.Keys()", "left.uncounted, nil"},
 	}},
 }

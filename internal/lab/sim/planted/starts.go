@@ -9,7 +9,7 @@ var startBugs = []bug{
 		{"storage/store/open.go", "; s.found.mirrorUnread {", "; false {"},
 	}},
 	{"rule 15: a sealed disk ends a rebuild", "TestRule15ASealedNodeThatHasRunElsewhereDoesNotEndARebuild", []edit{
-		{"control/rebuild.go", "return t.Start == 0 })", "return !t.current() })"},
+		{"control/rebuild.go", "return t.Start == 0 })", "return !t.Current() })"},
 	}},
 	{"rule 15: running bystanders end a rebuild", "TestRule15RunningBystandersDoNotEndARebuild", []edit{
 		{"control/rebuild.go", "return len(ts.unsettled(v)) == 0", "return len(ts.unsettled(v)) == 0 || len(ts.running()) >= len(v.nodes)-2 && len(ts.absent(v)) == 1"},

@@ -27,7 +27,7 @@ var statusBugs = []bug{
 		{"node/repair/past.go", "if c.Guessed {", "if true {"},
 	}},
 	{"status: copies are counted in the middle of a brief repair", "TestOneStatusSeesABriefRepairThroughAndCountsNothingMeanwhile", []edit{
-		{"node/admin/census.go", "if w.repairing {", "if false {"},
+		{"node/census/census.go", "if w.repairing {", "if false {"},
 	}},
 	{"status: held is not added up again after a loss", "TestStatusNoticesWhatAKeeperLosesAfterItWasSeen", []edit{
 		{"storage/store/day.go", "if len(d.stale) > 0 {", "if d.stale.Covers(extent.All) && d.inParts.IsEmpty() {"},
@@ -36,7 +36,7 @@ var statusBugs = []bug{
 		{"node/ingest/followers.go", `seat.For == ""`, `seat.For == "" || p.write.Day < extent.DayOf(r.rt.Now().UnixMilli())-1`},
 	}},
 	{"status: a seat's return counts as a shortage", "TestStatusOutwaitsASeatsReturn", []edit{
-		{"node/admin/moves.go", " && !r.Joining(m.For)", ""},
+		{"node/census/moves.go", " && !r.Joining(m.For)", ""},
 	}},
 	{"followers: the keepers are not told of earlier late rows", "TestLateRowsThatAFollowerHasMissedDoNotWaitForTheKeepersNextLook", []edit{
 		{"node/repair/following.go", "; len(late) > 0 {", "; len(late) < 0 {"},
@@ -51,9 +51,9 @@ var statusBugs = []bug{
 		{"node/ingest/coordinate.go", "if rec.Move != nil {", "if false {"},
 	}},
 	{"ok-to-stop: keepers do not count", "TestCommandsCountKeepers", []edit{
-		{"node/admin/stop.go", "case counted.past.Scarce:", "case false:"},
+		{"node/census/risks.go", "case counted.Past.Scarce:", "case false:"},
 	}},
 	{"forget: keepers do not count", "TestCommandsCountKeepers", []edit{
-		{"node/admin/forget.go", "c.copiesOf(r).past.Stranded", "false"},
+		{"node/census/risks.go", "c.CopiesOf(r).Past.Stranded", "false"},
 	}},
 }

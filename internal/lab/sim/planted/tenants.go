@@ -18,7 +18,7 @@ var tenantBugs = []bug{
 		{"control/marks.go", "case begins || ", "case begins && false || "},
 	}},
 	{"usage: a member that lacks rows counts", "TestUsageIsCountedByAMemberThatHasEveryRow", []edit{
-		{"node/admin/usage/activity.go", "if req.Whole {", "if false {"},
+		{"node/usage/activity.go", "if req.Whole {", "if false {"},
 	}},
 	{"tenants: a deletion has no grace", "TestADeletedTenantIsHiddenAndPurgedOnlyAfterItsGrace", []edit{
 		{"control/tenant_floors.go", " && old.Deletion.Since <= ripe", ""},
@@ -48,13 +48,13 @@ var tenantBugs = []bug{
 		{"node/admin/tenants.go", "would.Rules[0].Version == 0", "would == nil"},
 	}},
 	{"tenants: rows in a log count as gone", "TestUsageWarnsOfADeletedTenantInALog", []edit{
-		{"node/admin/usage/remnants.go", "(stored, logged, ", "(stored, logged[:0], "},
+		{"node/usage/remnants.go", "(stored, logged, ", "(stored, logged[:0], "},
 	}},
 	{"tenants: rows in files that cannot be queried count as gone", "TestUsageWarnsOfADeletedTenantInAQuarantinedFile", []edit{
-		{"node/admin/usage/remnants.go", "(stored, logged, ", "(stored[:0], logged, "},
+		{"node/usage/remnants.go", "(stored, logged, ", "(stored[:0], logged, "},
 	}},
 	{"tenants: labels count as gone", "TestTheSearchForAPurgedTenantFindsItsLabels", []edit{
-		{"node/admin/usage/remnants.go", "logged, labelled)", "logged, labelled[:0])"},
+		{"node/usage/remnants.go", "logged, labelled)", "logged, labelled[:0])"},
 	}},
 	{"tenants: label files stay", "TestDeletingNowClearsPartsLogsAndLabelFilesInAMinute", []edit{
 		{"storage/labelindex/builder.go", "	b.discardPurged(ctx)\n", ""},
@@ -66,7 +66,7 @@ var tenantBugs = []bug{
 		{"control/calls.go", "	update.Tenants = s.tenants.After(0)\n", ""},
 	}},
 	{"tenants: verify expects purged rows", "TestRowsThatAreFetchedAfterAPurgeAreErasedAgain", []edit{
-		{"node/admin/verify/purged.go", "kept[i].Samples.Trim(floor, math.MaxInt64)", "_, _ = floor, math.MaxInt64"},
+		{"node/verify/purged.go", "kept[i].Samples.Trim(floor, math.MaxInt64)", "_, _ = floor, math.MaxInt64"},
 	}},
 	{"tenants: a poll brings no rules", "TestANodeWithOldNewsNeitherShowsHiddenRowsNorHidesOthers", []edit{
 		{"node/query/poll.go", "p.cfg.View.OverhearTenants(reply.Tenants)", ""},
@@ -164,7 +164,7 @@ var tenantBugs = []bug{
 		{"node/admin/tenants.go", "a.cfg.Runtime, member.DeletionLease)", "a.cfg.Runtime, member.DeletionLease/100)"},
 	}},
 	{"tenants: a name is reopened past a silent node", "TestANameIsReopenedOnlyOnceEveryNodeHasErasedItsRows", []edit{
-		{"node/admin/usage/remnants.go", "return silent, ", "return silent[:0], "},
+		{"node/usage/remnants.go", "return silent, ", "return silent[:0], "},
 	}},
 	{"tenants: a name is reopened over its rows", "TestANameIsNotReopenedOverRowsThatAreLaterThanItsPurge", []edit{
 		{"node/admin/tenants.go", "len(left) == 0 {", "len(left) >= 0 {"},

@@ -1,0 +1,430 @@
+package census
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control/health"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
+	"github.com/corvane-telemetry/stemma/internal/node/ask"
+	"github.com/corvane-telemetry/stemma/internal/node/keep"
+	"github.com/corvane-telemetry/stemma/internal/node/member"
+	"github.com/corvane-telemetry/stemma/internal/node/repair"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+)
+
+// A census has two rounds, so that a frozen node costs little time and a slow one is still heard.
+// A roll call finds who is there. Those that are then check their shards, without calling the others.
+const (
+	PingTimeout        = time.Second
+	suspectPingTimeout = 200 * time.Millisecond // for a node that has lately been silent
+	longestPing        = 3 * time.Second        // in a congested fleet
+	checkTimeout       = 10 * time.Second
+	// timeoutPerNode is added to each of those, since all nodes are asked at once.
+	timeoutPerNode = 5 * time.Millisecond
+	// slowCensus is how long both rounds must take to be logged.
+	slowCensus = 5 * time.Second
+
+	// A census looks again at the shards that it caught in the middle of a move, until it has paused for movePatience.
+	// On busy nodes the looks themselves take time, and none begins after moveTimeout.
+	movePatience, moveTimeout = 2 * time.Second, 5 * time.Second
+	firstMovePause            = 20 * time.Millisecond
+
+	// OverviewLifetime is how long control's answer, or its silence, is reused.
+	OverviewLifetime = 500 * time.Millisecond
+	OverviewTimeout  = 3 * time.Second
+	// OverviewPatience is how long a census waits for a control plane that was up last time.
+	OverviewPatience = 250 * time.Millisecond
+	// OverviewMaxAge is the age past which its last answer will not do, and the census waits on.
+	OverviewMaxAge = 3 * time.Second
+)
+
+var (
+	rollMethod   = rpc.NewMethod[rollCall, presence]("admin.roll")
+	reportMethod = rpc.NewMethod[reportRequest, Report]("admin.report")
+)
+
+type rollCall struct {
+	// Patient lets a node that is repairing take up to a second to finish first.
+	Patient bool `cbor:",omitempty"`
+}
+
+// presence is a node's answer to the roll call.
+type presence struct {
+	Stamp   uint64
+	Glances []repair.Glance
+	// BucketAway says that it cannot read its parts, and Unchecked that it has yet to see which of them are sound,
+	// after a start or a failed read.
+	BucketAway, Unchecked bool
+	// Failed says that it finds its own disk to have failed, or cannot write to it or to S3, which control may be unable to tell.
+	Failed bool
+	// Faltered says that its disk has just failed a write, and that control may yet find it unwell for that.
+	Faltered bool
+	// LogWorks says that it can commit to its log, even if it has Failed to upload. HeadsFull says that it then needs a flush.
+	LogWorks, HeadsFull bool `cbor:",omitempty"`
+	// Repairing says that it is fetching rows that are short of a copy.
+	Repairing bool `cbor:",omitempty"`
+}
+
+// refusesWrites reports whether the node takes no writes, for a reason that will not pass in a moment.
+func (p *presence) refusesWrites() bool {
+	return p.Failed && !p.LogWorks || p.HeadsFull && (p.Failed || p.BucketAway)
+}
+
+func (t *Taker) serveRoll(ctx context.Context, call *rollCall) (*presence, error) {
+	if call.Patient {
+		t.cfg.Fetcher.AwaitRepairs(ctx)
+	}
+	diskFailed := t.cfg.Session.Vitals.State() == health.Failed
+	return &presence{
+		Stamp: t.cfg.Keeper.Stamp(), Glances: t.cfg.Repairer.Glances(),
+		BucketAway: t.cfg.Store.BucketAway() != nil, Unchecked: t.cfg.Unchecked() || t.cfg.Store.Unconfirmed(),
+		Failed: diskFailed || t.cfg.Store.CannotWrite(), Faltered: t.cfg.Session.Vitals.Faltered(),
+		LogWorks: !diskFailed, HeadsFull: t.cfg.Store.HeadsFull(), Repairing: t.cfg.Fetcher.Repairing(),
+	}, nil
+}
+
+type reportRequest struct {
+	// Within is how long the node may spend asking its partners.
+	Within time.Duration
+	Terms  repair.Terms
+}
+
+// Report is one node's account of itself.
+type Report struct {
+	// Registered says that this start has heard from control, and knows every shard.
+	Registered bool
+	// Version and Supports are its build.
+	Version  string
+	Supports compat.Version `cbor:",omitempty"`
+	// CertificateExpiry is in Unix seconds, and 0 if it has no certificate.
+	CertificateExpiry int64
+	Authorities       []string
+	// Bound says that it has yet to hear the end of a rebuild of control.
+	Bound  bool
+	Shards []repair.ShardStatus
+	// Kept is what it lacks as a keeper, and Shelves counts those that name it, as a keeper or a former one.
+	Kept    keep.Backlog
+	Shelves int
+	// Backfilling says that it is taking many late rows, or that control has the hand-over wait for a backfill.
+	Backfilling bool
+	// Refilling says that it is not ready until rows that it has lost are restored.
+	Refilling bool
+	// Surplus is the size of what it holds and does not own.
+	Surplus int64
+	BytesIn int64
+	// Healed, Rate and Speed are those of its copyPace.
+	Healed, Rate int64
+	Speed        int64 `cbor:",omitempty"`
+	// ShortOfPast and MovingOfPast add up what it has left to copy as a keeper.
+	ShortOfPast, MovingOfPast int64 `cbor:",omitempty"`
+	// Uncommitted is how much of all that it has left is written already.
+	Uncommitted int64 `cbor:",omitempty"`
+	// Tenants parallels Shards, and is filled in for those in doubt.
+	Tenants [][]string
+
+	Parts, Claims                int
+	Bytes, FreeBytes, TotalBytes int64
+	DiskError, BucketError       string
+	Quarantined                  []lineage.PartID
+	Unread                       []string
+}
+
+func (t *Taker) serveReport(ctx context.Context, req *reportRequest) (*Report, error) {
+	ctx, cancel := t.cfg.Runtime.WithTimeout(ctx, req.Within)
+	defer cancel()
+	registered := t.cfg.View.Ready()
+	check, stats := t.cfg.Repairer.Check(ctx, &req.Terms), t.cfg.Store.Stats()
+	r := &Report{
+		Registered: registered, Bound: t.cfg.View.Bound(), Version: t.cfg.Endpoint.Build.Release, Supports: t.cfg.Endpoint.Build.Supports,
+		Shards: check.Shards, BytesIn: check.BytesIn, Tenants: make([][]string, len(check.Shards)),
+		Kept: check.Kept, Shelves: len(t.cfg.View.MyShelves()), Surplus: t.surplusBytes(),
+		Parts: stats.Parts, Claims: stats.Claims, Bytes: stats.Bytes,
+		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, DiskError: stats.DiskError, BucketError: stats.BucketError,
+	}
+	r.CertificateExpiry, r.Authorities = max(t.cfg.Credentials.Expiry().Unix(), 0), t.cfg.Credentials.Authorities()
+	r.Backfilling = t.cfg.Store.Backfilling(t.cfg.View.History().Open) || t.cfg.View.Bulk().Reshaping
+	r.Refilling = registered && t.cfg.Session.Disk().Loss != member.NoLoss
+	r.Unread = stats.Unread[:min(len(stats.Unread), phrase.MaxListed)]
+	if stats.Quarantined > 0 {
+		r.Quarantined = t.quarantined()
+	}
+	for i, s := range check.Shards {
+		if len(s.Record.Doubts) > 0 {
+			r.Tenants[i] = t.cfg.Store.Tenants(s.Record.Keys)
+		}
+	}
+	for _, left := range t.cfg.Keeper.Left() {
+		r.ShortOfPast, r.MovingOfPast = r.ShortOfPast+left.Short, r.MovingOfPast+left.Moving
+	}
+	_, r.Uncommitted = t.cfg.Fetcher.Stored()
+	copying := t.readMeter()
+	r.Healed, r.Rate, r.Speed = copying.done, copying.rate, copying.speed
+	return r, nil
+}
+
+// keepsHistory reports whether any day has closed. Until then the shelves hold nothing.
+func (t *Taker) keepsHistory() bool { return t.cfg.View.History().Open > 0 }
+
+// Census is what every node said at about one moment.
+type Census struct {
+	Nodes []Witness // sorted by id
+	// Table has the newest record that anyone showed, for every key.
+	Table quorum.Table
+	// Horizon is that of the node which took the census.
+	Horizon extent.Day
+	// Shelves is empty until a day has closed.
+	Shelves quorum.Shelves
+	// present lists the nodes that answered the roll call, and unwell those whose copies do not count all the same.
+	present, Unwell []quorum.NodeID
+	// leavers is where the nodes that are leaving may have rows.
+	leavers stock
+	// Overview is nil, and controlErr set, if control did not answer.
+	Overview   *wire.Overview
+	ControlErr error
+
+	seats map[seat]*repair.ShardStatus
+	Down  map[quorum.NodeID]bool
+}
+
+// Witness is a node with its report, or with the reason that it has none.
+type Witness struct {
+	quorum.Node
+	// agreed is the shards that it may check the short way.
+	agreed []repair.Glance
+	// took is how long its report was waited for.
+	took time.Duration
+	// These are from its answer to the roll call.
+	bucketAway, unchecked, failed, Faltered, RefusesWrites, repairing bool
+	Report                                                            *Report
+	Err                                                               error
+}
+
+type seat struct {
+	node  quorum.NodeID
+	shard extent.Range
+}
+
+// Take asks every node how it stands, as if those that are leaving had no copies.
+func (t *Taker) Take(ctx context.Context, leaving ...quorum.NodeID) *Census {
+	return t.countCopies(ctx, repair.Terms{Keys: extent.Ranges{extent.All}, Leaving: leaving})
+}
+
+// TakeWhole is Take for an answer that would be wrong if it left out any shard.
+func (t *Taker) TakeWhole(ctx context.Context) (*Census, error) {
+	c := t.Take(ctx)
+	if !c.Table.Complete() {
+		return nil, cmp.Or(t.cfg.View.Unready(), errors.New("the shards are changing; ask again"))
+	}
+	return c, nil
+}
+
+// countCopies takes a census of what terms ask about. It fills in whose copies count.
+func (t *Taker) countCopies(ctx context.Context, terms repair.Terms) *Census {
+	knewShards := len(t.cfg.View.Table()) > 0
+	c := t.countOnce(ctx, terms)
+	if !knewShards && len(c.Table) > 0 { // they came meanwhile, and with them nodes that were not asked
+		return t.countOnce(ctx, terms)
+	}
+	return c
+}
+
+func (t *Taker) countOnce(ctx context.Context, terms repair.Terms) *Census {
+	began := t.cfg.Runtime.Uptime()
+	awaitOverview := t.beginOverview(ctx, len(terms.Leaving) > 0)
+	witnesses := t.callRoll(ctx, &terms)
+	if len(terms.Leaving) == 0 && !terms.Itemize && t.awaitRepairs(ctx, witnesses) {
+		awaitOverview, witnesses = t.beginOverview(ctx, false), t.callRoll(ctx, &terms)
+	}
+	leavers := t.takeStock(ctx, witnesses, terms.Leaving)
+	terms.LeaversKeys = leavers.Any
+	overview, controlErr := awaitOverview()
+	terms.Unwell, terms.Zones = unwell(overview), ZonesOf(witnesses, overview).Wanted
+	for _, w := range witnesses {
+		cannotStepIn := w.bucketAway && len(terms.Leaving) > 0 // its copies are safe, but could not take the place of others
+		if (cannotStepIn || w.failed || w.unchecked) && !slices.Contains(terms.Unwell, w.ID) {
+			terms.Unwell = append(terms.Unwell, w.ID)
+		}
+	}
+
+	asked := t.cfg.Runtime.Uptime()
+	t.collect(ctx, witnesses, terms)
+	t.logIfSlow(witnesses, began, asked)
+	c := Of(witnesses, t.cfg.View.Table())
+	c.Horizon = t.cfg.View.Horizon()
+	c.Overview, c.ControlErr, c.present, c.Unwell, c.leavers = overview, controlErr, terms.Nodes, terms.Unwell, leavers
+	if !terms.Itemize { // whoever asks for that looks again by itself
+		t.awaitMoves(ctx, c, terms)
+	}
+	if t.keepsHistory() {
+		c.Shelves = t.cfg.View.History().Shelves
+	}
+	return c
+}
+
+// logIfSlow says where a census that has just got its reports spent its time. It is as slow as its slowest node.
+func (t *Taker) logIfSlow(witnesses []Witness, began, asked time.Duration) {
+	if now := t.cfg.Runtime.Uptime(); now-began >= slowCensus && len(witnesses) > 0 {
+		byTime := slices.SortedFunc(slices.Values(witnesses), func(x, y Witness) int { return cmp.Compare(y.took, x.took) })
+		t.cfg.Log.Info("slow status", "roll_call", (asked - began).Round(time.Millisecond), "reports", (now - asked).Round(time.Millisecond),
+			"median_report", byTime[len(byTime)/2].took.Round(time.Millisecond), "slowest", byTime[0].ID)
+	}
+}
+
+// awaitRepairs gives the witnesses that are repairing a moment to finish, and reports whether there were any.
+func (t *Taker) awaitRepairs(ctx context.Context, witnesses []Witness) bool {
+	var repairing []quorum.NodeID
+	for _, w := range witnesses {
+		if w.repairing {
+			repairing = append(repairing, w.ID)
+		}
+	}
+	_, _ = ask.All(ctx, t.peers, rollMethod, repairing, &rollCall{Patient: true}, 2*PingTimeout) // the next roll call finds who has gone
+	return len(repairing) > 0
+}
+
+// beginOverview asks control, and returns a function that waits for its answer. A decision
+// needs a new one. Anything else makes do with a recent one, if control is slow.
+func (t *Taker) beginOverview(ctx context.Context, decision bool) func() (*wire.Overview, error) {
+	if decision {
+		overview, err := t.askControl(ctx)
+		return func() (*wire.Overview, error) { return overview, err }
+	}
+	await := t.overview.Refresh()
+	return func() (*wire.Overview, error) {
+		await(ctx, OverviewPatience)
+		return t.overview.GetRecent(OverviewMaxAge, func() { await(ctx, OverviewTimeout) })
+	}
+}
+
+// callRoll finds which nodes answer, and names them in terms.
+func (t *Taker) callRoll(ctx context.Context, terms *repair.Terms) []Witness {
+	nodes := t.peers.Nodes()
+	witnesses, present := make([]Witness, len(nodes)), make([]*presence, len(nodes))
+	t.peers.Each(len(nodes), len(nodes), func(i int) {
+		limit := min(t.cfg.Endpoint.Stretch(phrase.Choose(t.cfg.View.Suspect(nodes[i].ID), suspectPingTimeout, PingTimeout)), longestPing)
+		witnesses[i].Node = nodes[i]
+		present[i], witnesses[i].Err = ask.One(ctx, t.peers, rollMethod, nodes[i].ID, &rollCall{}, limit+allowanceFor(len(nodes)))
+	})
+	glances := make([][]repair.Glance, len(nodes))
+	terms.Nodes, terms.Stamps = nil, nil
+	for i, w := range witnesses {
+		if w.Err == nil {
+			terms.Nodes, terms.Stamps = append(terms.Nodes, w.ID), append(terms.Stamps, present[i].Stamp)
+			glances[i], witnesses[i].bucketAway, witnesses[i].failed = present[i].Glances, present[i].BucketAway, present[i].Failed
+			witnesses[i].unchecked, witnesses[i].Faltered = present[i].Unchecked, present[i].Faltered
+			witnesses[i].RefusesWrites, witnesses[i].repairing = present[i].refusesWrites(), present[i].Repairing
+		}
+	}
+	for i, agreed := range repair.Agree(glances) {
+		witnesses[i].agreed = agreed
+	}
+	return witnesses
+}
+
+func allowanceFor(nodes int) time.Duration { return time.Duration(nodes) * timeoutPerNode }
+
+// unwell returns the nodes that control has found to have failed.
+func unwell(overview *wire.Overview) (nodes []quorum.NodeID) {
+	if overview == nil {
+		return nil
+	}
+	for _, n := range overview.Nodes {
+		if !n.Health.State.Works() {
+			nodes = append(nodes, n.Node.ID)
+		}
+	}
+	return nodes
+}
+
+// collect gets a report from each witness that has not failed to answer.
+func (t *Taker) collect(ctx context.Context, witnesses []Witness, terms repair.Terms) {
+	allowance := allowanceFor(len(terms.Nodes))
+	t.peers.Stagger(ctx, len(witnesses), func(i int) {
+		if w := &witnesses[i]; w.Err == nil {
+			req := &reportRequest{checkTimeout + allowance, terms}
+			req.Terms.Agreed = w.agreed
+			began := t.cfg.Runtime.Uptime()
+			w.Report, w.Err = ask.One(ctx, t.peers, reportMethod, w.ID, req, req.Within+PingTimeout+allowance)
+			w.took = t.cfg.Runtime.Uptime() - began
+		}
+	})
+}
+
+// Of returns the census that some answers make, given the records that the asker has.
+func Of(nodes []Witness, table quorum.Table) *Census {
+	c := &Census{Nodes: nodes}
+	c.Table = table.Adopt(c.index()...)
+	return c
+}
+
+// index fills in seats and down, and returns the records that the nodes showed.
+func (c *Census) index() (records []*quorum.Record) {
+	c.seats, c.Down = map[seat]*repair.ShardStatus{}, map[quorum.NodeID]bool{}
+	for _, w := range c.Nodes {
+		if c.Down[w.ID] = w.Err != nil; w.Err != nil {
+			continue
+		}
+		for i := range w.Report.Shards {
+			s := &w.Report.Shards[i]
+			c.seats[seat{w.ID, s.Record.Keys}], records = s, append(records, s.Record)
+		}
+	}
+	return records
+}
+
+// Seat returns what the node said of the shard, perhaps at an earlier epoch, or nil.
+func (c *Census) Seat(node quorum.NodeID, r *quorum.Record) *repair.ShardStatus {
+	return c.seats[seat{node, r.Keys}]
+}
+
+// TenantsInDoubt returns the tenants that nodes have seen in a shard that is in doubt.
+func (c *Census) TenantsInDoubt() map[extent.Range][]string {
+	tenants := map[extent.Range][]string{}
+	for _, w := range c.Nodes {
+		if w.Err != nil {
+			continue
+		}
+		for i, names := range w.Report.Tenants {
+			keys := w.Report.Shards[i].Record.Keys
+			tenants[keys] = append(tenants[keys], names...)
+		}
+	}
+	return tenants
+}
+
+func (t *Taker) askControl(ctx context.Context) (*wire.Overview, error) {
+	ctx, cancel := t.cfg.Runtime.WithTimeout(ctx, OverviewTimeout)
+	defer cancel()
+	formed := t.cfg.View.Table().Complete()
+	o, err := t.cfg.Session.Overview(ctx)
+	if err == nil && formed && !o.Formed && !o.Rebuilding {
+		o.Rebuilding, o.Obstacle = true, "it has lost its records, and has yet to hear from a node"
+	}
+	return o, err
+}
+
+func (c *Census) lacksBucket(node quorum.NodeID) bool {
+	return slices.ContainsFunc(c.Nodes, func(w Witness) bool { return w.ID == node && w.LacksBucket() })
+}
+
+// LacksBucket reports whether the node has said that it cannot reach S3.
+func (w Witness) LacksBucket() bool { return w.Err == nil && w.Report.BucketError != "" }
+
+func (t *Taker) quarantined() (ids []lineage.PartID) {
+	for _, p := range t.cfg.Store.Parts() {
+		if _, id, ok := part.ParseName(p.File); ok && p.Quarantined && len(ids) < phrase.MaxListed {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

@@ -45,6 +45,7 @@ func Inline[T any](items []T, limit int) string {
 	return strings.Join(texts, ", ") + Choose(len(items) > limit, fmt.Sprintf(" and %d more", len(items)-limit), "")
 }
 
+// Count returns a number with its noun, in the plural if need be.
 func Count[N int | int64](n N, noun string) string { return english.Plural(int(n), noun, "") }
 
 // CountShelves is Count for shelves.

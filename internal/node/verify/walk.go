@@ -33,7 +33,7 @@ const (
 // Replicas that all lack a row agree with each other, so at the end it adds the problems that count returns, given those so far.
 func (v *Verifier) Run(ctx context.Context, progress func(Result), count func(context.Context, []Problem) []Problem) Result {
 	shards := v.View.Table()
-	r := &run{Verifier: v, progress: progress, result: Result{Shards: len(shards)}}
+	r := &run{Verifier: v, progress: progress, turn: sched.NewSemaphore(v.Runtime, 1), result: Result{Shards: len(shards)}}
 	if !shards.Complete() {
 		r.note(Problem{Kind: Unchecked, Shard: extent.All, Detail: "the cluster has not formed"})
 	}
@@ -67,8 +67,11 @@ type run struct {
 	// writes is the number in all cells. Progress is the share of them that has been compared.
 	writes int64
 
+	// turn guards result, and keeps the calls of progress in order. Those may not be made under a mutex.
+	turn   *sched.Semaphore
+	result Result
+
 	mu       sync.Mutex
-	result   Result
 	problems []Problem
 }
 
@@ -89,8 +92,8 @@ func (r *run) note(problems ...Problem) {
 }
 
 func (r *run) advance(rows, writes int64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	_ = r.turn.Acquire(context.Background()) // no holder blocks
+	defer r.turn.Release()
 	r.result.Rows += rows
 	r.result.Fraction = min(r.result.Fraction+float64(writes)/float64(max(r.writes, 1)), 1)
 	r.progress(r.result)

@@ -1,10 +1,13 @@
 package sim_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // The rechecker's pauses have grown to minutes by the time that the disks work again.
@@ -24,6 +27,35 @@ func TestPartsThatCanBeReadAgainAreNoHole(t *testing.T) {
 		s.Empty(s.Holes(s.a).Holes)
 		s.a.Disk.SetHook(nil)
 		s.b.Disk.SetHook(nil)
+		s.unaided()
+	}, partsOnly)
+}
+
+// Wrong bytes from a server that all replicas share condemn all three copies at once.
+func TestALossIsNotAcceptedOverPartsThatWereMisread(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(1, s.Hosts...)
+		var mends []func()
+		for _, h := range s.Hosts {
+			for _, f := range h.Disk.Files(sim.BucketDir) {
+				if strings.HasSuffix(f.Name, ".part") {
+					right := h.Disk.Bytes(sim.BucketDir, f.Name)
+					mends = append(mends, func() { h.Disk.Put(sim.BucketDir, f.Name, right) })
+					h.Disk.Put(sim.BucketDir, f.Name, make([]byte, len(right)))
+				}
+			}
+		}
+		for _, h := range s.Hosts {
+			s.NoError(h.Scrub())
+		}
+		s.Sleep(5 * time.Minute)
+		holes := s.Holes(s.a).Holes
+		s.NotEmpty(holes)
+
+		for _, mend := range mends {
+			mend()
+		}
+		s.ErrorContains(s.Accept(s.a, adminapi.AcceptRequest{IDs: []string{holes[0].ID}, Reason: "no copy was found"}), "is not open")
 		s.unaided()
 	}, partsOnly)
 }

@@ -89,12 +89,12 @@ func (k *Keeper) search(ctx context.Context, nodes []quorum.NodeID, req *searchR
 	})
 }
 
-// retryUnreadable keeps a disk's passing errors from being taken for a hole, which an operator might accept.
+// recheckCopies keeps passing errors and wrong bytes from being taken for a hole, which an operator might accept.
 // It gives up early, so that a disk which is bad for good does not keep the search from ending.
-func (k *Keeper) retryUnreadable(ctx context.Context, req *searchRequest) {
+func (k *Keeper) recheckCopies(ctx context.Context, req *searchRequest) {
 	ctx, cancel := k.rt.WithTimeout(ctx, askTimeout/3)
 	defer cancel()
-	k.Store.RetryUnreadable(ctx, req.Shard.Keys, req.Ignore)
+	k.Store.Recheck(ctx, req.Shard.Keys, req.Ignore)
 }
 
 func (k *Keeper) serveSearch(ctx context.Context, req *searchRequest) (*searchReply, error) {
@@ -103,7 +103,7 @@ func (k *Keeper) serveSearch(ctx context.Context, req *searchRequest) (*searchRe
 	}
 	k.View.Adopt(req.Shard)
 	k.View.AdoptHistory(req.Open, req.Shelves...)
-	k.retryUnreadable(ctx, req)
+	k.recheckCopies(ctx, req)
 	k.Fetcher.AwaitOffers(ctx, req.Shard.Keys, req.Ignore) // or a question that nobody can answer would hide a hole
 	if err := k.Store.Sync(ctx); err != nil {
 		return nil, err

@@ -18,7 +18,7 @@ type finding struct {
 	bad     extent.Ranges
 	cause   string
 	missing bool
-	// complete means that the whole file was read, so every other key is good.
+	// complete means that every block that the part had given up was read, so every other key counts as good.
 	complete bool
 }
 

@@ -46,7 +46,7 @@ type file struct {
 	// retryAt is the uptime before which a deletion that has failed is not tried again. Each new piece
 	// of garbage wakes the janitor, and a disk that refuses everything makes much of that.
 	retryAt time.Duration
-	// overdue counts the reads that RetryUnreadable has stopped waiting for, and that have not ended.
+	// overdue counts the reads that Recheck has stopped waiting for, and that have not ended.
 	overdue int
 
 	// handle is nil unless it is open. Store.readers.mu guards it.
@@ -81,6 +81,9 @@ func (p *Part) whole() extent.Extent {
 	}
 	return p.Extent
 }
+
+// givenUp returns the writes that damage has taken from the part.
+func (p *Part) givenUp() extent.Extent { return p.whole().Subtract(p.Extent) }
 
 // unread reports whether the part's footer has never been read, so that nobody can say what it has.
 func (p *Part) unread() bool { return p.whole().IsEmpty() }

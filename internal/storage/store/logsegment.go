@@ -54,8 +54,10 @@ type logSegment struct {
 	startAt, flushedAt     time.Duration
 	rows, rowsBeforeOutage int64
 
-	// unread says that it may have writes which no part has, in bytes that could not be read.
+	// unread says that it may have writes which no part has, in bytes that could not be read, or were bad.
 	unread bool
+	// taken has the offsets of those writes of an unread segment that this process has taken into account. Store.mu guards it.
+	taken map[int64]bool
 	// spared says that it would have been deleted, but may have writes that were lost here.
 	spared bool
 	// reread paces the attempts to get either kind out of it.

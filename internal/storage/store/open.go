@@ -346,8 +346,9 @@ func (s *Store) addUnopened(number uint64, length int64) {
 // addScanned adds a segment's writes to known, also those whose rows are lost.
 func (s *Store) addScanned(file *segment.Scanned) {
 	seg := s.addSegment(file.Segment, ended, file.Length())
-	if seg.unread = file.Unreadable != nil; file.Damaged {
+	if seg.unread = file.Fault() != nil; file.Damaged {
 		seg.hurry(hurried) // the scan has found which writes are intact, so it can still serve those
+		seg.noteTaken(file)
 	}
 	for i := range file.Entries {
 		seg.note(&file.Entries[i])

@@ -89,8 +89,11 @@ func (s *Store) adopt(ctx context.Context, strays []*stray, verify bool, report 
 	_ = sched.Each(s.rt, len(strays), s.cfg.Workers, func(i int) error {
 		st := strays[i]
 		s.locked(func() { st.dropped = s.firstLook() != nil && s.dayIfAny(st.file.day).dropped(st.file.id) })
-		st.verified = verify || st.dropped
-		if st.inspection = s.inspect(ctx, st.file, st.size, st.verified, func(extent.Range) {}); st.footer != nil && st.err == nil && !rebuilding {
+		var keys extent.Ranges
+		if st.verified = verify || st.dropped; st.verified {
+			keys = extent.Ranges{extent.All}
+		}
+		if st.inspection = s.inspect(ctx, st.file, st.size, keys, func(extent.Range) {}); st.footer != nil && st.err == nil && !rebuilding {
 			st.err = s.syncStray(ctx, st.file)
 		}
 		return nil
@@ -123,6 +126,9 @@ func (s *Store) adopt(ctx context.Context, strays []*stray, verify bool, report 
 	var err error
 	if len(edit.Days) > 0 {
 		err = s.edit(&pendingEdit{Edit: edit})
+		if slices.ContainsFunc(edit.Days, func(d index.Day) bool { return len(d.Parts) > 0 && d.Parts[0].Damage != nil }) {
+			s.wakeRechecker.Notify()
+		}
 		s.cfg.Changed()
 	}
 	s.locked(func() {
@@ -155,13 +161,15 @@ func (s *Store) syncStray(ctx context.Context, f *file) error {
 	return err
 }
 
-// helps reports whether the stray has good blocks of anything that is known and in no part.
+// helps reports whether the stray has good blocks of anything that is known and in no part. Its bad bytes
+// count too if they may be of lost writes, since another reading may find them good.
 func (st *stray) helps(d *day) bool {
+	lost := d.settle(extent.All).missing()
 	if st.footer == nil {
-		return false
+		return !lost.IsEmpty()
 	}
 	good := st.footer.Extent.Subtract(st.footer.Extent.ClipTo(st.bad))
-	return d.settle(extent.All).known.Extent.Subtract(d.inParts).Overlaps(good)
+	return d.known.Extent.Subtract(d.inParts).Overlaps(good) || lost.Overlaps(st.footer.Extent)
 }
 
 // adopting returns the edit that lists a stray, unless it is garbage. covered

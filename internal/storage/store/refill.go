@@ -57,7 +57,7 @@ func (s *Store) dropRetired() {
 				return false
 			}
 			defer file.Close()
-			if file.Unreadable != nil || slices.ContainsFunc(lost, func(d extent.DayExtent) bool { return len(file.Find(d.Day, d.Extent)) > 0 }) {
+			if file.Fault() != nil || slices.ContainsFunc(lost, func(d extent.DayExtent) bool { return len(file.Find(d.Day, d.Extent)) > 0 }) {
 				return false
 			}
 		}

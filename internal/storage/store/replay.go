@@ -106,8 +106,8 @@ func (s *Store) replaySegment(ctx context.Context, job replayJob) (failure error
 		}
 		s.addWave(ctx, job.segment, wave)
 		for _, r := range wave {
-			if errors.Is(r.err, wal.ErrUnreadable) {
-				s.locked(func() { job.segment.unread = true })
+			if errors.Is(r.err, wal.ErrUnreadable) || errors.Is(r.err, wal.ErrCorrupt) {
+				s.locked(func() { job.segment.unread, job.segment.taken = true, nil })
 			}
 			if r.err != nil && failure == nil {
 				failure = r.err

@@ -17,7 +17,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// A segment may have the last copy of a write: one that could not be read at a start, or one whose part has been lost
+// A segment may have the last copy of a write: one that was unreadable or damaged at a start, or one whose part has been lost
 // since. Such a segment is not deleted. It is read afresh until those writes have been committed again.
 
 const (
@@ -108,7 +108,7 @@ func (s *Store) rescue(ctx context.Context, seg *logSegment) error {
 		switch d := s.dayIfAny(e.Day); {
 		case e.Day < s.horizon || d.holds(e.Keys, e.ID):
 			return want
-		case seg.unread: // no tombstone counts, since it was written without a look at this copy
+		case seg.unread && !seg.taken[e.Place.Offset]: // no tombstone counts, since it was written without a look at this copy
 			return extent.OfWrite(e.Keys, e.ID)
 		default:
 			return d.settle(e.Keys).missing()
@@ -117,15 +117,17 @@ func (s *Store) rescue(ctx context.Context, seg *logSegment) error {
 }
 
 // rescan scans a retired segment afresh, and commits what is wanted of each write. If every byte
-// could be read, what the scan found takes the segment's place. In any case the next attempt has to wait.
+// was good, what the scan found takes the segment's place. In any case the next attempt has to wait.
 func (s *Store) rescan(ctx context.Context, seg *logSegment, wanted func(*segment.Entry) extent.Extent) error {
 	defer s.wakeFlusher.Notify() // the segment may be free to go
 	began := s.rt.Uptime()
 	postpone := func(seg *logSegment) { seg.reread.tried(began, s.rt.Uptime()) }
 	file, err := s.scan(index.Segment{Number: seg.Number})
 	if err == nil {
-		err = cmp.Or(s.recommit(ctx, file, wanted), file.Unreadable)
-		if err != nil || !s.replaceSegment(seg, newLogSegment(file.Segment, retired, seg.length), postpone) {
+		if err = s.recommit(ctx, file, wanted); err == nil {
+			s.locked(func() { seg.noteTaken(file) })
+		}
+		if err = cmp.Or(err, file.Fault()); err != nil || !s.replaceSegment(seg, newLogSegment(file.Segment, retired, seg.length), postpone) {
 			_ = file.Close() // it was only read
 		}
 	} else if errors.Is(err, fs.ErrNotExist) {
@@ -139,7 +141,23 @@ func (s *Store) rescan(ctx context.Context, seg *logSegment, wanted func(*segmen
 	return err
 }
 
-// recommit goes on past the writes that it cannot read. Bad bytes are no error, since they will stay bad.
+// noteTaken records that the intact writes of a scan have been dealt with, so that the next one of an unread
+// segment does not bring back those that have been released or purged since. The caller holds s.mu.
+func (seg *logSegment) noteTaken(file *segment.Scanned) {
+	if !seg.unread {
+		return
+	}
+	if seg.taken == nil {
+		seg.taken = map[int64]bool{}
+	}
+	for i := range file.Entries {
+		if e := &file.Entries[i]; !e.Lost {
+			seg.taken[e.Place.Offset] = true
+		}
+	}
+}
+
+// recommit goes on past the writes that it cannot read, and then fails.
 func (s *Store) recommit(ctx context.Context, file *segment.Scanned, wanted func(*segment.Entry) extent.Extent) error {
 	ctx = s.cfg.Budget.For(ctx, pace.Flush)
 	var writes []rows.Write
@@ -164,7 +182,7 @@ func (s *Store) recommit(ctx context.Context, file *segment.Scanned, wanted func
 		})
 		if ctx.Err() != nil {
 			return ctx.Err()
-		} else if errors.Is(err, wal.ErrUnreadable) {
+		} else if errors.Is(err, wal.ErrUnreadable) || errors.Is(err, wal.ErrCorrupt) {
 			unreadable = err
 		}
 		if len(writes) > 0 && (bytes >= recommitBytes || i == len(file.Entries)-1) {

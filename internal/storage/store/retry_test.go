@@ -33,7 +33,7 @@ func TestARetryDoesNotWaitForAReadThatHangs(t *testing.T) {
 			brief, cancel := w.main.WithTimeout(ctx, time.Second)
 			defer cancel()
 			began := w.main.Uptime()
-			n.RetryUnreadable(brief, extent.All, nil)
+			n.Recheck(brief, extent.All, nil)
 			require.Less(t, w.main.Uptime()-began, 2*time.Second)
 		}
 		for range 20 {

@@ -29,8 +29,6 @@ const (
 	// refusalPatience is how long S3 may take to fail an object, at least twice, before that counts as having repeated.
 	// A read that hangs takes half a minute.
 	refusalPatience = 45 * time.Second
-	// A part that was damaged in that way is read again at pauses that double from retryInterval to lastRecheck.
-	lastRecheck = 10 * time.Minute
 	// Unreadable is the cause of such damage.
 	Unreadable = "the disk cannot read it"
 )
@@ -123,7 +121,13 @@ func (s *Store) verifyFiles(ctx context.Context, files []*file, pass *ScrubPass,
 	})
 }
 
+// verifyFile reads all of a file, and records what it finds.
 func (s *Store) verifyFile(ctx context.Context, f *file) (size int64, damaged int, err error) {
+	return s.verifyBlocks(ctx, f, func(*Part) extent.Ranges { return extent.Ranges{extent.All} })
+}
+
+// verifyBlocks is verifyFile for the blocks of some keys, which must include all that the part has given up.
+func (s *Store) verifyBlocks(ctx context.Context, f *file, keysOf func(*Part) extent.Ranges) (size int64, damaged int, err error) {
 	var p *Part
 	s.locked(func() {
 		if p = f.part; p != nil {
@@ -144,7 +148,7 @@ func (s *Store) verifyFile(ctx context.Context, f *file) (size int64, damaged in
 			s.locked(func() { s.suspects.failing-- })
 		}
 	}()
-	seen := s.inspect(ctx, f, p.Size, true, func(keys extent.Range) {
+	seen := s.inspect(ctx, f, p.Size, keysOf(p), func(keys extent.Range) {
 		if !failing && !p.Extent.Clip(keys).IsEmpty() {
 			failing = true
 			s.locked(func() { s.suspects.failing++ })
@@ -165,44 +169,6 @@ func (s *Store) verifyFile(ctx context.Context, f *file) (size int64, damaged in
 	return p.Size, damaged, err
 }
 
-// recheckStrays has the bucket listed again, after a pause.
-func (s *Store) recheckStrays() {
-	s.locked(func() { s.strayUnread = true })
-	s.wakeRechecker.Notify()
-}
-
-// runRechecker gives back the parts and strays that could not be read for a while, as
-// after a loose cable. They may be the last copies, so this cannot wait for a scrub.
-func (s *Store) runRechecker(ctx context.Context) {
-	var pause sched.Backoff
-	for s.awaitRecheck(ctx, &pause) {
-		parts := s.pinParts(func(p *Part) bool { return p.Quarantined && p.damage.Cause == Unreadable })
-		for _, p := range parts {
-			_, _, _ = s.verifyFile(ctx, p.file) // it is tried again after the pause
-		}
-		s.unpinAll(parts)
-		strays := len(s.clipped(extent.All, extent.MinDay, extent.MaxDay, (*day).vanished)) > 0
-		if s.locked(func() { strays, s.strayUnread = strays || s.strayUnread, false }); strays && s.relist(ctx) != nil {
-			s.locked(func() { s.strayUnread = true })
-		}
-		if len(parts) == 0 && !strays {
-			s.rt.Wait(ctx, s.wakeRechecker, sched.Forever)
-			pause = 0
-		}
-	}
-}
-
-// awaitRecheck waits out the next pause. A new fault starts the pauses again, since an old one may have made them long for good.
-func (s *Store) awaitRecheck(ctx context.Context, pause *sched.Backoff) bool {
-	if rest := pause.Next(retryInterval, lastRecheck) - retryInterval; rest > 0 {
-		s.rt.Wait(ctx, s.wakeRechecker, 0) // the last round's own
-		if s.rt.Wait(ctx, s.wakeRechecker, rest) {
-			*pause = 0
-		}
-	}
-	return sched.Sleep(ctx, s.rt, retryInterval)
-}
-
 // inspection is what a file holds. If err is set, nothing has been learnt.
 type inspection struct {
 	footer *part.Footer // nil if it is damaged
@@ -211,9 +177,9 @@ type inspection struct {
 	err    error
 }
 
-// inspect opens a file afresh and, with verify, reads all its blocks from the disk itself.
+// inspect opens a file afresh, and reads its footer and the blocks of some keys from the disk itself.
 // It calls failed as soon as a read of some keys fails, which may be minutes before it knows whether that lasts.
-func (s *Store) inspect(ctx context.Context, f *file, size int64, verify bool, failed func(extent.Range)) (seen inspection) {
+func (s *Store) inspect(ctx context.Context, f *file, size int64, verify extent.Ranges, failed func(extent.Range)) (seen inspection) {
 	// try reports whether read worked, and notes the keys as bad if it never will.
 	try := func(keys extent.Range, read func() error) bool {
 		pause := readPause
@@ -245,11 +211,13 @@ func (s *Store) inspect(ctx context.Context, f *file, size int64, verify bool, f
 		return seen
 	}
 	defer object.Close()
-	if seen.footer = r.Footer(); !verify {
-		return seen
+	seen.footer = r.Footer()
+	var runs [][]part.Block
+	for _, keys := range verify {
+		runs = slices.AppendSeq(runs, part.Runs(seen.footer.BlocksIn(keys)))
 	}
 	var buf []byte
-	for run := range part.Runs(seen.footer.Blocks) {
+	for _, run := range runs {
 		if seen.err = cmp.Or(seen.err, ctx.Err()); seen.err != nil {
 			break
 		}

@@ -136,7 +136,7 @@ func (s *Store) tidyLog() (next time.Duration, err error) {
 	}
 	for _, seg := range plan.rest {
 		s.replaceSegment(seg, newLogSegment(&segment.Segment{Number: seg.Number}, dormant, seg.length), func(resting *logSegment) {
-			resting.unread = seg.unread
+			resting.unread, resting.taken = seg.unread, seg.taken
 		})
 	}
 	for _, seg := range plan.remove {

@@ -133,6 +133,7 @@ type Store struct {
 	deletesPending bool
 	// strayUnread says that a passing error kept a file in the bucket from being adopted.
 	strayUnread bool
+	relisting   relisting
 	// unreadObjects has the files of unknown contents that the last listing showed, by name (unread.go).
 	unreadObjects map[string]unreadObject
 

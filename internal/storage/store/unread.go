@@ -13,10 +13,11 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
+	"github.com/corvane-telemetry/stemma/internal/storage/wal"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
-// Of some files nobody can say which rows they have: a log segment that a start could not read, a part
+// Of some files nobody can say which rows they have: a log segment that a start could not read whole, a part
 // that was found with no readable footer, a pack with no table. No word of another node about some writes
 // can clear them. They are read again now and then, and kept until no saved row anywhere is short of a copy.
 
@@ -98,7 +99,7 @@ func (s *Store) dropUnreadSegments(ctx context.Context) error {
 		return nil
 	}
 	for _, seg := range unread {
-		if err := s.rescue(ctx, seg); err != nil && !disk.Unreadable(err) {
+		if err := s.rescue(ctx, seg); err != nil && !disk.Unreadable(err) && !errors.Is(err, wal.ErrCorrupt) {
 			return err
 		}
 	}

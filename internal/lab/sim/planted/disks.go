@@ -16,7 +16,7 @@ var diskBugs = []bug{
 		{"sys/disk/waiter.go", "Patience = 30 * time.Second", "Patience = 30 * time.Hour"},
 	}},
 	{"disks: an error that has passed is taken for a hole", "TestPartsThatCanBeReadAgainAreNoHole", []edit{
-		{"node/keep/search.go", "k.retryUnreadable(ctx, req)", ""},
+		{"node/keep/search.go", "k.recheckCopies(ctx, req)", ""},
 	}},
 	{"disks: a part with a bad inode still counts", "TestAPartWithABadInodeIsReplaced", []edit{
 		{"storage/store/scrub.go", "} else if disk.Unreadable(err) {", "} else if disk.Unreadable(err) && !disk.BadInode(err) {"},

@@ -100,6 +100,14 @@ func Scan(scanner wal.Scanner, dir disk.Dir, number uint64, length int64, table 
 	return s, nil
 }
 
+// Fault returns why the segment may have writes that the scan could not give, or nil. Another scan may find them.
+func (s *Scanned) Fault() error {
+	if s.Unreadable == nil && s.Damaged {
+		return wal.ErrCorrupt
+	}
+	return s.Unreadable
+}
+
 // Length returns the bytes that count, which leaves out a torn tail.
 func (s *Scanned) Length() int64 { return max(s.contents.End, wal.HeaderBytes) }
 
@@ -108,7 +116,7 @@ func (s *Scanned) Secure() error { return s.contents.Secure() }
 
 // Sync makes durable whatever the earlier process wrote and did not sync.
 func (s *Scanned) Sync() error {
-	if s.Unreadable != nil {
+	if s.Fault() != nil {
 		return s.Secure() // what seems to be its torn tail may not be
 	}
 	_, err := s.contents.Resume()

@@ -12,6 +12,8 @@ import (
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"gopkg.in/ini.v1"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/outbound"
 )
 
 const (
@@ -83,8 +85,9 @@ type cloudKeys struct {
 }
 
 func newCloudKeys() *cloudKeys {
-	// The client is not S3's, which refuses the replies of any other server.
-	transport := http.DefaultTransport.(*http.Transport).Clone() //nolint:forcetypeassert // as documented
+	// The client is not S3's, which refuses the replies of any other server. It keeps no connection,
+	// since it calls seldom, and would give up on a dead one before the kernel does.
+	transport := outbound.Watched(&http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true})
 	iam := &credentials.IAM{Client: &http.Client{Transport: transport, Timeout: keyServiceTimeout}}
 	switch {
 	case os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE") != "":

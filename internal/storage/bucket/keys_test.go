@@ -13,6 +13,8 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/outbound/outboundtest"
 )
 
 func TestFileKeysRotate(t *testing.T) {
@@ -68,7 +70,7 @@ func TestAProfileWithADotTakesNoKeysOfAnother(t *testing.T) {
 
 // keyService mocks all of the cloud's services for keys, points every setting that could name another at it, and returns its URL.
 // It has no keys to give while broken is set.
-func keyService(t *testing.T, broken *atomic.Bool) string {
+func keyService(t *testing.T, broken *atomic.Bool) (string, *outboundtest.Firewall) {
 	expiry := time.Now().Add(time.Hour).UTC().Format(time.RFC3339)
 	give := func(w http.ResponseWriter, id string) {
 		if broken.Load() {
@@ -91,19 +93,20 @@ func keyService(t *testing.T, broken *atomic.Bool) string {
 			<AccessKeyId>web</AccessKeyId><SecretAccessKey>s</SecretAccessKey><SessionToken>session</SessionToken><Expiration>%s</Expiration>
 			</Credentials></AssumeRoleWithWebIdentityResult></AssumeRoleWithWebIdentityResponse>`, expiry)
 	})
-	server := httptest.NewServer(mux)
-	t.Cleanup(server.Close)
+	server := httptest.NewUnstartedServer(mux)
+	firewall := outboundtest.Before(t, server)
+	server.Start()
 	t.Setenv("AWS_EC2_METADATA_SERVICE_ENDPOINT", server.URL+"/")
 	t.Setenv("AWS_ENDPOINT_URL_STS", server.URL+"/sts")
 	for _, name := range []string{"CREDENTIALS_RELATIVE_URI", "CREDENTIALS_FULL_URI", "AUTHORIZATION_TOKEN", "AUTHORIZATION_TOKEN_FILE"} {
 		t.Setenv("AWS_CONTAINER_"+name, "")
 	}
 	t.Setenv("AWS_WEB_IDENTITY_TOKEN_FILE", "")
-	return server.URL
+	return server.URL, firewall
 }
 
 func TestEachOfTheCloudsServicesGivesKeys(t *testing.T) {
-	service := keyService(t, new(atomic.Bool))
+	service, _ := keyService(t, new(atomic.Bool))
 	const uri = "AWS_CONTAINER_CREDENTIALS_FULL_URI"
 	for id, settings := range map[string]map[string]string{
 		"instance-v2":    {},
@@ -131,7 +134,8 @@ func TestEachOfTheCloudsServicesGivesKeys(t *testing.T) {
 
 func TestValidKeysOutlastAFailureToRenewThem(t *testing.T) {
 	var broken atomic.Bool
-	t.Setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", keyService(t, &broken)+"/container")
+	service, _ := keyService(t, &broken)
+	t.Setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", service+"/container")
 	provider := newCloudKeys()
 	first, err := provider.Retrieve()
 	require.NoError(t, err)
@@ -146,4 +150,17 @@ func TestValidKeysOutlastAFailureToRenewThem(t *testing.T) {
 	_, err = provider.Retrieve()
 	require.ErrorContains(t, err, "cannot get keys")
 	require.True(t, provider.IsExpired())
+}
+
+func TestKeysAreRenewedAfterEveryConnectionHasDied(t *testing.T) {
+	service, firewall := keyService(t, new(atomic.Bool))
+	t.Setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", service+"/container")
+	provider := newCloudKeys()
+	_, err := provider.Retrieve()
+	require.NoError(t, err)
+
+	firewall.Forget()
+	provider.last.Expiration = time.Now()
+	_, err = provider.Retrieve()
+	require.NoError(t, err)
 }

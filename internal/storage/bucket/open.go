@@ -15,6 +15,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/outbound"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -111,6 +112,6 @@ func newClient(options url.Values) (*minio.Client, error) {
 	transport.MaxIdleConnsPerHost = 64 // a query reads many blocks at once
 	return minio.New(endpoint.Host, &minio.Options{
 		Creds: credentials.New(provider), Secure: secure, Region: options.Get("region"),
-		Transport: bodyGuard{replyChecker{transport}}, MaxRetries: s3Attempts,
+		Transport: bodyGuard{replyChecker{outbound.Watched(transport)}}, MaxRetries: s3Attempts,
 	})
 }

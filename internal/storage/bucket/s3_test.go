@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/outbound/outboundtest"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -37,9 +39,13 @@ func scripted(t *testing.T, options string, script ...http.HandlerFunc) bucket.B
 		script[min(int(calls.Add(1)), len(script))-1](w, r)
 	}))
 	t.Cleanup(server.Close)
+	return bucketAt(t, server.URL+options)
+}
+
+func bucketAt(t *testing.T, endpoint string) bucket.Bucket {
 	t.Setenv("AWS_ACCESS_KEY_ID", "key-from-env")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
-	b, err := bucket.Open("s3://bucket/prefix?region=test&endpoint="+server.URL+options, "n0", t.TempDir())
+	b, err := bucket.Open("s3://bucket/prefix?region=test&endpoint="+endpoint, "n0", t.TempDir())
 	require.NoError(t, err)
 	return b
 }
@@ -70,6 +76,35 @@ func TestS3ReadIsRetried(t *testing.T) {
 	got, err := get(t, scripted(t, "", status(http.StatusServiceUnavailable), breakOff, serve), "a", 2, 4)
 	require.NoError(t, err)
 	require.Equal(t, "2345", string(got))
+}
+
+func TestS3IsReadAfterEveryConnectionHasDied(t *testing.T) {
+	const conns = 8 // more than a request has attempts
+	var calls atomic.Int64
+	var together, readers sync.WaitGroup
+	together.Add(conns)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if calls.Add(1) <= conns {
+			together.Done()
+			together.Wait()
+		}
+		w.Header().Set("X-Amz-Request-Id", "1")
+		serve(w, r)
+	}))
+	firewall := outboundtest.Before(t, server)
+	server.Start()
+	b := bucketAt(t, server.URL)
+	read := func() {
+		got, err := get(t, b, "a", 2, 4)
+		assert.NoError(t, err)
+		assert.Equal(t, "2345", string(got))
+	}
+	for range conns {
+		readers.Go(read)
+	}
+	readers.Wait()
+	firewall.Forget()
+	read()
 }
 
 func TestS3TroubleIsNeverTakenForDamage(t *testing.T) {

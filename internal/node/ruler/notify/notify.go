@@ -25,6 +25,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/sys/outbound"
 	"github.com/corvane-telemetry/stemma/internal/sys/redirect"
 )
 
@@ -75,9 +76,9 @@ func New(cfg Config) *Notifier {
 	factory := promauto.With(cfg.Metrics)
 	n := &Notifier{
 		Config: cfg, logLines: rate.NewLimiter(rate.Every(10*time.Second), 1),
-		client: &http.Client{CheckRedirect: redirect.KeepMethod, Transport: &http.Transport{
+		client: &http.Client{CheckRedirect: redirect.KeepMethod, Transport: outbound.Watched(&http.Transport{
 			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: 2 * time.Minute,
-		}},
+		})},
 		requests: factory.NewCounterVec(counter("notifications", "Requests with alerts, by Alertmanager."), []string{"alertmanager"}),
 		failed:   factory.NewCounterVec(counter("notifications_failed", "Those that it has not taken."), []string{"alertmanager"}),
 		dropped:  factory.NewCounterVec(counter("alerts_dropped", "Alerts that did not reach an Alertmanager. Those that fire are sent again."), []string{"alertmanager"}),

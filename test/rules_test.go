@@ -149,6 +149,23 @@ func TestTheRulesAPIIsMimirs(t *testing.T) {
 	expect(http.MethodGet, all, "", 200, "{}")
 }
 
+func TestFilesThatPrometheusToleratesLoadBesideTheOthers(t *testing.T) {
+	f := start(t, harness.Config{}, oneTenant)
+	for _, text := range []string{"", "null\n"} {
+		status, reply := f.call(http.MethodPost, rulesapi.Prefix+"/app", text)
+		require.Equal(t, http.StatusAccepted, status, reply)
+	}
+	const odd = "groups: [{name: g, interval: 1s, labels: {a: '{{'}, rules: [{record: r, expr: 'up[5m]'}, {alert: A, expr: vector(1)}]}]\n---\nx\n"
+	_, reply := f.call(http.MethodPost, rulesapi.Prefix+"/app", odd)
+	require.Contains(t, reply, `"warnings":["line 2: a second document begins`)
+
+	said := succeed(t, f.operator("rules", "load", ruleFile(t, "# none\n"), ruleFile(t, "null\n"), ruleFile(t, odd)))
+	require.Contains(t, said, "Groups: 1.")
+	g := f.awaitGroup("default", f.victim, "both rules have run", func(g rulesapi.Group) bool { return g.Rules[1].Health == "ok" })
+	require.Contains(t, g.Rules[0].LastError, "neither an instant vector nor a scalar")
+	require.Equal(t, "<error expanding template>", g.Rules[1].Alerts[0].Labels["a"])
+}
+
 func TestOnlyARulesTokenChangesRules(t *testing.T) {
 	f := start(t, harness.Config{TLS: true}, oneTenant)
 	file := ruleFile(t, "groups: [{name: g, rules: [{record: r, expr: up}]}]")

@@ -75,6 +75,9 @@ func (c *loadRulesCmd) read(path string) (f ruleFile, err error) {
 	if err != nil {
 		return f, fmt.Errorf("%s: %w", path, err)
 	}
+	for _, warning := range parsed.Warnings {
+		fmt.Fprintf(os.Stderr, "stemma: warning: %s: %s\n", path, warning)
+	}
 	f.path, f.groups = path, parsed.Groups
 	f.namespace = cmp.Or(string(parsed.Namespace), c.Namespace, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
 	if err := rulefile.CheckName(f.namespace); err != nil {
@@ -103,6 +106,10 @@ func (c *loadRulesCmd) Run(ctx context.Context, rules *rulesCmd) error {
 	}
 	return rulesCall(rules, func(client rulesapi.Client) (done said, _ error) {
 		for _, f := range files {
+			if len(f.groups) == 0 {
+				done.Text += fmt.Sprintf("%s has no groups.\n", f.path)
+				continue
+			}
 			if err := client.Load(ctx, f.namespace, f.text); err != nil {
 				fmt.Fprint(os.Stderr, done.Text)
 				return done, fmt.Errorf("%s: %w", f.path, err)

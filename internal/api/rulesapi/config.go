@@ -221,6 +221,7 @@ func (s *server) post(w http.ResponseWriter, r *http.Request) error {
 		finish: func(t ruler.Ticket) error {
 			return s.ruler.FinishPut(ctx, id.Tenant, id.Namespace, file.Groups, most, t)
 		},
+		warnings: file.Warnings,
 	}.serve(w, r)
 }
 

@@ -21,6 +21,8 @@ type changed struct {
 	Status string `json:"status"`
 	// Ticket is set if the change is not made yet.
 	Ticket string `json:"ticket,omitempty"`
+	// Warnings name the mistakes in a file that was taken all the same.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // steps are the ways to make one change.
@@ -28,6 +30,8 @@ type steps struct {
 	whole   func() error
 	prepare func() (ruler.Ticket, error)
 	finish  func(ruler.Ticket) error
+	// warnings go into the reply.
+	warnings []string
 }
 
 // serve takes the step that a request asks for.
@@ -38,7 +42,7 @@ func (s steps) serve(w http.ResponseWriter, r *http.Request) (err error) {
 		err = s.whole()
 	case params.Get(ticketParam) == newTicket:
 		if ticket, err = s.prepare(); err == nil && ticket.Groups > 0 {
-			respondJSON(w, http.StatusOK, changed{"success", ticket.String()})
+			respondJSON(w, http.StatusOK, changed{"success", ticket.String(), s.warnings})
 			return nil
 		}
 	default:
@@ -48,7 +52,7 @@ func (s steps) serve(w http.ResponseWriter, r *http.Request) (err error) {
 		err = s.finish(ticket)
 	}
 	if err == nil {
-		respondJSON(w, http.StatusAccepted, changed{Status: "success"})
+		respondJSON(w, http.StatusAccepted, changed{Status: "success", Warnings: s.warnings})
 	}
 	return err
 }

@@ -38,6 +38,10 @@ const (
 
 	// itemBytes is counted for each rule and label, beside its text.
 	itemBytes = 16
+	// maxWarnings is how many a File has at most.
+	maxWarnings = 10
+	// brokenLabel is the value of a group's label on an alert, if its template cannot be parsed.
+	brokenLabel = "<error expanding template>"
 )
 
 // Parser reads a rule's PromQL.
@@ -48,6 +52,8 @@ type File struct {
 	// Namespace is empty unless the file names one, as mimirtool's do.
 	Namespace Text    `yaml:"namespace,omitempty"`
 	Groups    []Group `yaml:"groups"`
+	// Warnings name the first few mistakes of the kinds that Prometheus loads a file with, each with its line.
+	Warnings []string `yaml:"-"`
 }
 
 // Limits is what one tenant's groups are held to. A zero is no limit.
@@ -59,10 +65,15 @@ type Limits struct {
 }
 
 // Parse reads a rule file, or a single group. Its error names the line of the first mistake.
+// Within the limits, it takes every file that Prometheus takes.
 func Parse(text []byte, limits Limits) (*File, error) {
-	root, err := onlyDocument(text)
+	file := new(File)
+	p := &reader{Limits: limits, file: file, lines: map[Text]int{}}
+	root, err := p.firstDocument(text)
 	if err != nil {
 		return nil, err
+	} else if root == nil {
+		return file, nil
 	}
 	if err := checkKeys(root); err != nil {
 		return nil, err
@@ -71,16 +82,15 @@ func Parse(text []byte, limits Limits) (*File, error) {
 	if err := root.Decode(&whole); err != nil {
 		return nil, at(root, err)
 	}
-	file, groups := new(File), []yaml.Node{*root}
+	groups := []yaml.Node{*root}
 	if top, _ := whole.(map[string]any); top["name"] == nil && top["rules"] == nil {
 		groups = nil
 		if _, err := decodeFields(root, "a rule file", map[string]any{"namespace": &file.Namespace, "groups": &groups}); err != nil {
 			return nil, err
 		}
 	}
-	p := &reader{Limits: limits, lines: map[Text]int{}}
-	for i := range groups {
-		g, err := p.group(&groups[i])
+	for _, n := range slices.DeleteFunc(groups, isNull) {
+		g, err := p.group(&n)
 		if err != nil {
 			return nil, err
 		}
@@ -89,24 +99,29 @@ func Parse(text []byte, limits Limits) (*File, error) {
 	return file, nil
 }
 
-func onlyDocument(text []byte) (root *yaml.Node, _ error) {
-	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
-		var document yaml.Node
+// firstDocument returns the first that is not empty, or nil. As in Prometheus, later ones are left out.
+func (p *reader) firstDocument(text []byte) (root *yaml.Node, _ error) {
+	for decoder, first := yaml.NewDecoder(bytes.NewReader(text)), true; ; first = false {
+		document := yaml.Node{Line: 1}
 		switch err := decoder.Decode(&document); {
-		case errors.Is(err, io.EOF) && root == nil:
-			return nil, errors.New("line 1: the file is empty")
 		case errors.Is(err, io.EOF):
 			return root, nil
+		case err != nil && first:
+			return nil, at(&document, err)
 		case err != nil:
-			return nil, at(&yaml.Node{Line: 1}, err)
-		case document.Content[0].Tag == "!!null":
+			p.warn(&document, fmt.Errorf("%w; the rest of the file is left out", err))
+			return root, nil
+		case isNull(*document.Content[0]):
 		case root != nil:
-			return nil, at(&document, errors.New(`a second document begins; remove the "---" and merge the two, or make it a file of its own`))
+			p.warn(&document, errors.New(`a second document begins, which is left out, as in Prometheus; remove the "---" and merge the two, or make it a file of its own`))
+			return root, nil
 		default:
 			root = document.Content[0]
 		}
 	}
 }
+
+func isNull(n yaml.Node) bool { return n.ShortTag() == "!!null" && n.Content == nil }
 
 // checkKeys comes before any decoding, which compares each key of a mapping with every other.
 func checkKeys(n *yaml.Node) error {
@@ -120,8 +135,8 @@ func checkKeys(n *yaml.Node) error {
 		if n.Kind == yaml.MappingNode && i%2 == 0 && child.Kind == yaml.MappingNode {
 			return at(child, errors.New("put quotes around a value that begins with {"))
 		}
-		if child.Tag == "!!binary" {
-			return at(child, errors.New("binary values are not taken"))
+		if text := ""; child.Tag == "!!binary" && child.Decode(&text) == nil && !utf8.ValidString(text) {
+			return at(child, errors.New("the binary value is not UTF-8"))
 		}
 		if err := checkKeys(child); err != nil {
 			return err
@@ -211,9 +226,16 @@ func expected(into any) string {
 // reader checks the groups of one file.
 type reader struct {
 	Limits
+	file *File
 	// lines has the line of each group so far.
 	lines                 map[Text]int
 	fileBytes, groupBytes int
+}
+
+func (p *reader) warn(n *yaml.Node, err error) {
+	if len(p.file.Warnings) < maxWarnings {
+		p.file.Warnings = append(p.file.Warnings, at(n, err).Error())
+	}
 }
 
 func (p *reader) group(n *yaml.Node) (g Group, _ error) {
@@ -231,6 +253,7 @@ func (p *reader) group(n *yaml.Node) (g Group, _ error) {
 		return g, err
 	}
 	g.QueryOffset, g.Rules, p.groupBytes = cmp.Or(g.QueryOffset, delay), []Rule{}, 0
+	g.Limit, rules = max(g.Limit, 0), slices.DeleteFunc(rules, isNull) // a negative limit is none
 	fail := func(field string, format string, args ...any) (Group, error) {
 		return g, at(keyOf(n, field), fmt.Errorf("group %.60q: %s", g.Name, fmt.Sprintf(format, args...)))
 	}
@@ -244,8 +267,6 @@ func (p *reader) group(n *yaml.Node) (g Group, _ error) {
 		return fail("interval", "the interval must be from %v to %v", model.Duration(least), model.Duration(MaxInterval))
 	case g.Offset() > MaxInterval:
 		return fail("query_offset", "the offset is over the limit of %v", model.Duration(MaxInterval))
-	case g.Limit < 0:
-		return fail("limit", "the limit is negative")
 	case len(sources) > 0:
 		return fail("source_tenants", "source_tenants is not supported: a rule reads its own tenant")
 	case aligned:
@@ -275,15 +296,16 @@ func (p *reader) rule(g *Group, n *yaml.Node) (r Rule, _ error) {
 	if err != nil {
 		return r, err
 	}
-	fail := func(where *yaml.Node, err error) (Rule, error) {
-		return r, at(where, fmt.Errorf("group %.60q, rule %.60q: %w", g.Name, r.Record+r.Alert, err))
-	}
+	named := func(err error) error { return fmt.Errorf("group %.60q, rule %.60q: %w", g.Name, r.Record+r.Alert, err) }
+	fail := func(where *yaml.Node, err error) (Rule, error) { return r, at(where, named(err)) }
 	// The group's labels are copied into each rule.
 	if err := p.count(r.Record+r.Alert+r.Expr, g.Labels, r.Labels, r.Annotations); err != nil {
 		return fail(n, err)
 	}
-	if err := p.checkExpr(string(r.Expr)); err != nil {
+	if kind, err := p.checkExpr(string(r.Expr)); err != nil {
 		return fail(keyOf(n, "expr"), err)
+	} else if kind != parser.ValueTypeVector && kind != parser.ValueTypeScalar {
+		p.warn(keyOf(n, "expr"), named(fmt.Errorf("expr gives a %s, so the rule will fail; it needs an instant vector or a scalar", parser.DocumentedType(kind))))
 	}
 	if err := checkLabelNames(r.Labels); err != nil {
 		return fail(keyOf(n, "labels"), err)
@@ -292,7 +314,14 @@ func (p *reader) rule(g *Group, n *yaml.Node) (r Rule, _ error) {
 		for i, set := range []map[string]string{g.LabelsOf(&r), Strings(r.Annotations)} {
 			field := fields[[]string{"labels", "annotations"}[i]]
 			for _, name := range slices.Sorted(maps.Keys(set)) {
-				if _, err := NewTemplate(set[name]); err != nil {
+				_, err := NewTemplate(set[name])
+				// Prometheus checks only a rule's own templates, and puts the error of a group's in the alert.
+				if _, own := r.Labels[Text(name)]; err != nil && i == 0 && !own && len(set[name]) <= MaxTemplateBytes {
+					p.warn(n, named(fmt.Errorf("the group's label %.60s is %q on its alerts: %w", name, brokenLabel, err)))
+					labels := map[Text]Text{Text(name): brokenLabel}
+					maps.Copy(labels, r.Labels)
+					r.Labels = labels
+				} else if err != nil {
 					return fail(cmp.Or(placed(keyOf(&field, name)), n), fmt.Errorf("%.60s: %w", name, err))
 				}
 			}
@@ -316,23 +345,20 @@ func placed(n *yaml.Node) *yaml.Node {
 	return n
 }
 
-func (p *reader) checkExpr(text string) error {
+func (p *reader) checkExpr(text string) (parser.ValueType, error) {
 	if strings.TrimSpace(text) == "" {
-		return errors.New("the rule has no expr")
+		return "", errors.New("the rule has no expr")
 	}
 	if p.CheckExpr != nil {
 		if err := p.CheckExpr(text); err != nil {
-			return err
+			return "", err
 		}
 	}
 	expr, err := Parser.ParseExpr(text)
 	if err != nil {
-		return fmt.Errorf("expr: %w", err)
+		return "", fmt.Errorf("expr: %w", err)
 	}
-	if kind := expr.Type(); kind != parser.ValueTypeVector && kind != parser.ValueTypeScalar {
-		return fmt.Errorf("expr gives a %s, and a rule needs an instant vector or a scalar", parser.DocumentedType(kind))
-	}
-	return nil
+	return expr.Type(), nil
 }
 
 // count adds to the sizes of the group and the file.

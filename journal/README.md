@@ -30,6 +30,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Deleting a tenant is a line in time](deleting-tenants.md) |
 | | [Rival controls' rules are joined, or left unconfirmed](rival-rules.md) |
 | | [Upgrades with no stop](rolling-upgrades.md) |
+| | [Leaving cluster version 6 behind](leaving-a-version-behind.md) |
 | | [Placement](placement.md) |
 | | [Joining shards](joining-shards.md) |
 | | [Where shelves go](shelves.md) |

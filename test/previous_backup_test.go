@@ -3,19 +3,14 @@
 package test
 
 import (
-	"context"
 	"encoding/json"
-	"errors"
 	"os/exec"
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
-	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
@@ -35,18 +30,6 @@ func shareAPlace(t *testing.T, at string) {
 			return p.Start()
 		})
 		f.converge()
-	}
-	b, err := bucket.Open(at, "", t.TempDir())
-	f.must(err)
-	newFiles := func() (names []string) {
-		entries, err := b.List(f.ctx)
-		f.must(err)
-		for _, e := range entries {
-			if strings.Contains(e.Name, "-h1") {
-				names = append(names, e.Name)
-			}
-		}
-		return names
 	}
 
 	// Each backup follows one more row, so the nth must have n.
@@ -69,25 +52,11 @@ func shareAPlace(t *testing.T, at string) {
 		other.requireRows(map[string]int{"acme": i + 1})
 	}
 
-	require.Empty(t, ask[place.Expired](f, "backup", "expire", at, "--keep=3").Backups, "the old release's backups stay")
-	before := newFiles()
-	require.NotEmpty(t, before)
-	require.Equal(t, 3, strings.Count(succeed(t, old("backup", "expire", at, "--keep=1")), "Expired"))
-	require.Equal(t, before, newFiles(), "the old expiry deletes nothing of the new history")
-	var states []place.State
-	for _, s := range ask[place.Backups](f, "backup", "verify", at).Backups {
-		states = append(states, s.State)
-	}
-	require.Equal(t, []place.State{place.Whole, place.Whole, place.Whole, place.Intact}, states)
-
 	succeed(t, f.operator("upgrade", "finish", "--wait=1m"))
-	f.must(harness.Await(f.ctx, "the node to hear of it", 50*time.Millisecond, func(context.Context) error {
-		if old("restore", at).Run() == nil {
-			return errors.New("it still serves the old command")
-		}
-		return nil
-	}))
-	refuse(t, old("backup", "create", at), "install the cluster's release")
-	refuse(t, old("restore", at), "install the cluster's release")
 	backUp(f.operator)
+	backups := ask[place.Backups](f, "backup", "verify", at).Backups
+	require.Len(t, backups, len(made))
+	for _, s := range backups {
+		require.Equal(t, place.Whole, s.State, s.ID)
+	}
 }

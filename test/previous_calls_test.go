@@ -19,7 +19,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 )
 
-func TestLimitsAndMimirsCallsWorkOrWaitBesideThePreviousRelease(t *testing.T) {
+func TestLimitsAndMimirsCallsWorkBesideThePreviousRelease(t *testing.T) {
 	const path = "/api/v1/import"
 	limits := filepath.Join(t.TempDir(), "limits.json")
 	require.NoError(t, os.WriteFile(limits, []byte(`{"tenants": {"capped": {"active_series": 10}, "batched": {"query_samples": 100}}}`), 0o600))
@@ -48,14 +48,17 @@ func TestLimitsAndMimirsCallsWorkOrWaitBesideThePreviousRelease(t *testing.T) {
 		require.Equal(t, http.StatusOK, reply.StatusCode)
 	}
 
-	refuse(t, f.operator("tenants", "limits", "capped", "--active-series", "5"), "upgrade finish")
-	for _, n := range []*harness.Node{upgraded, old} {
-		f.expect("capped", n, path, numbered("steady", 6), http.StatusNoContent)
-		f.expect("capped", n, path, numbered("flood_"+n.ID, 6), http.StatusBadRequest, "saved 4 rows")
-	}
-	sendMetadata()
-	f.expect("default", upgraded, "/api/v1/metadata", "", http.StatusOK, `"data":{}`, "upgrade finish")
-	f.expect("default", upgraded, "/api/v1/query_exemplars?query=wait_seconds_bucket", "", http.StatusOK, `"data":[]`, "upgrade finish")
+	f.expect("capped", old, path, numbered("steady", 6), http.StatusNoContent)
+	f.expect("capped", upgraded, path, numbered("flood", 6), http.StatusBadRequest, "saved 4 rows")
+	f.must(harness.Await(f.ctx, "the metadata", 50*time.Millisecond, func(context.Context) error {
+		sendMetadata()
+		for _, n := range f.Nodes {
+			if _, text := f.as("default", n, "/api/v1/metadata", ""); !strings.Contains(text, "How long.") {
+				return fmt.Errorf("got %s", text)
+			}
+		}
+		return nil
+	}))
 
 	var names []string // so many that some lie only on old nodes
 	for i := range 16 {
@@ -66,7 +69,6 @@ func TestLimitsAndMimirsCallsWorkOrWaitBesideThePreviousRelease(t *testing.T) {
 	}
 	all := strings.Join(names, "|")
 	f.expect(all, upgraded, "/api/v1/query?query=count(count(rare_name)by(__tenant_id__)==50)", "", http.StatusOK, `"16"`)
-	f.expect(all, old, "/api/v1/query?query=rare_name", "", http.StatusBadRequest)
 	frames := f.expect(all+"|batched", upgraded, "/api/v1/read", readRequest(t, "i", ".+", prompb.ReadRequest_STREAMED_XOR_CHUNKS), http.StatusOK)
 	require.Equal(t, 50*len(names), strings.Count(frames, "rare_name"))
 	for _, name := range names {
@@ -78,17 +80,8 @@ func TestLimitsAndMimirsCallsWorkOrWaitBesideThePreviousRelease(t *testing.T) {
 	}
 	f.converge()
 	succeed(t, f.operator("upgrade", "finish"))
-	f.must(harness.Await(f.ctx, "the metadata", 50*time.Millisecond, func(context.Context) error {
-		sendMetadata()
-		for _, n := range f.Nodes {
-			if _, text := f.as("default", n, "/api/v1/metadata", ""); !strings.Contains(text, "How long.") {
-				return fmt.Errorf("got %s", text)
-			}
-		}
-		return nil
-	}))
 	for _, n := range f.Nodes {
 		f.expect("capped", n, path, numbered("more", 6), http.StatusBadRequest, "saved 0 rows")
-		f.expect("capped", n, path, numbered("steady", 6)+numbered("flood_"+old.ID, 4), http.StatusNoContent)
+		f.expect("capped", n, path, numbered("steady", 6)+numbered("flood", 4), http.StatusNoContent)
 	}
 }

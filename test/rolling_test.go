@@ -26,15 +26,7 @@ func TestARollingUpgradeOnS3SurvivesKillsAndTheLossOfControl(t *testing.T) {
 	testRolling(t, harness.Config{Bucket: s3test.Start(t)}, history.Rollout{Previous: previousRelease(t), Rough: true})
 }
 
-func TestARollingUpgradeFromTheLastPatchFailsNoRequest(t *testing.T) {
-	testRolling(t, harness.Config{TLS: true}, history.Rollout{Previous: releasedBuild(t, lastPatch), Patch: true})
-}
-
-func TestARollingUpgradeFromTheLastPatchSurvivesKillsAndTheLossOfControl(t *testing.T) {
-	testRolling(t, harness.Config{}, history.Rollout{Previous: releasedBuild(t, lastPatch), Patch: true, Rough: true})
-}
-
-// testRolling takes a cluster of an earlier release forward, back, forward and through any finish.
+// testRolling takes a cluster of the last release forward, back, forward and through the finish.
 func testRolling(t *testing.T, cfg harness.Config, plan history.Rollout) {
 	cfg.Binary, cfg.Dir, cfg.Nodes = binary, t.TempDir(), 4
 	t.Cleanup(func() { inspectLogs(t, cfg.Dir) })

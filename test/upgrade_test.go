@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/launch"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
@@ -35,12 +36,13 @@ const (
 	releasedRetention  = 50 * 365 * 24 * time.Hour
 	releasedThrottle   = 123_000_000
 	releasedTenantRows = 7 * 4 * (12*8 + 3 + 2)
-	// releasedSettingRows store the versions of the rule groups and the limits.
-	releasedSettingRows = 17
 )
 
 // exportAll asks for every row that an archive holds.
 const exportAll = "export?match[]=%7Bowner=~%22.%2B%22%7D"
+
+// releasedSettingRows is how many rows store the versions of the rule groups and the limits, by release.
+var releasedSettingRows = map[string]int{"0.7.0": 17, "0.7.1": 24}
 
 var releasedTenants = []string{"payments", "search", "ads"}
 
@@ -54,6 +56,43 @@ func TestAReleasedClusterOpensWhole(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAReleasedClusterKeepsItsMarksAndNotes(t *testing.T) {
+	t.Parallel()
+	for release, archive := range releases(t) {
+		if release >= "0.7.1" {
+			t.Run(release, func(t *testing.T) { testMarksAndNotes(unpackReleased(t, archive, "marked")) })
+		}
+	}
+}
+
+func testMarksAndNotes(u *upgraded) {
+	var notes string
+	for _, p := range u.plan.Nodes {
+		files, _ := filepath.Glob(filepath.Join(p.Dir, "alerts*")) // the pattern is valid
+		for _, file := range files {
+			notes += succeed(u.t, stemma(u.ctx, "dump", file))
+		}
+	}
+	require.Contains(u.t, notes, "hôte 7")
+
+	check := func() {
+		for query, marked := range map[string]bool{"query=lost&time=1710028800": true, "query=metric_0&time=1709251300": false} {
+			var answer string
+			u.await("an answer", func(context.Context) (err error) {
+				answer, err = u.call("search.read", "query?"+query, "")
+				return err
+			})
+			require.Equal(u.t, marked, strings.Contains(answer, `"warnings"`), answer)
+			require.Equal(u.t, marked, strings.Contains(answer, `"result":[]`), answer)
+		}
+		require.Contains(u.t, u.operate("holes"), "its files are gone")
+	}
+	u.start(slices.Concat(u.plan.Control, u.plan.Nodes)...)
+	check()
+	u.finish()
+	check()
 }
 
 // releases returns the path of each release's archive, by its number.
@@ -92,9 +131,7 @@ func testUpgrade(u *upgraded) {
 	u.checkReplicas()
 
 	// What this build has made of the files opens too.
-	if !hasSettings(u.expected) { // a release that has them began at the newest version
-		u.finish()
-	}
+	u.finish()
 	all := slices.Concat(u.plan.Nodes, u.plan.Control)
 	for _, p := range all {
 		require.NoError(u.t, harness.Process{Process: p}.Kill(u.ctx))
@@ -107,9 +144,11 @@ func testUpgrade(u *upgraded) {
 	require.Contains(u.t, u.operate("upgrade", "status"), "upgrade: finished")
 }
 
-// finish raises the cluster's version, which no start has done by itself.
+// finish raises the cluster's version, which a start takes only as far as the oldest.
 func (u *upgraded) finish() {
-	require.NotContains(u.t, u.operate("upgrade", "status"), "upgrade: finished")
+	status, err := u.admin(u.plan.Nodes[0]).Status(u.ctx)
+	require.NoError(u.t, err)
+	require.Equal(u.t, compat.Oldest, status.Upgrade.ClusterVersion)
 	require.Contains(u.t, u.operate("upgrade", "finish", "--wait=1m"), "the upgrade is finished")
 }
 
@@ -125,6 +164,7 @@ func (u *upgraded) operateWith(tokenFile string, args ...string) string {
 type upgraded struct {
 	t        *testing.T
 	ctx      context.Context
+	release  string
 	plan     *launch.Cluster
 	expected string // the archive's directory of tokens and rows
 	rows     map[string][]string
@@ -138,6 +178,7 @@ func unpackReleased(t *testing.T, archive, end string) *upgraded {
 	dir := filepath.Join(root, end)
 	t.Cleanup(func() { inspectLogs(t, dir) })
 	u := &upgraded{t: t, ctx: ctx, expected: filepath.Join(root, "expected"), rows: map[string][]string{}}
+	u.release = strings.TrimSuffix(filepath.Base(archive), ".tar.zst")
 	for _, name := range releasedTenants {
 		u.rows[name] = rowsOf(t, u.file(name+".jsonl"))
 		require.Len(t, u.rows[name], releasedTenantRows)
@@ -328,10 +369,7 @@ func (u *upgraded) checkReplicas() {
 	verification, err := first.Verify(u.ctx, func(adminapi.Verification) {})
 	require.NoError(u.t, err)
 	require.True(u.t, verification.OK, verification.Problems)
-	want := len(releasedTenants) * len(u.rows[releasedTenants[0]])
-	if hasSettings(u.expected) {
-		want += releasedSettingRows
-	}
+	want := len(releasedTenants)*len(u.rows[releasedTenants[0]]) + releasedSettingRows[u.release]
 	require.EqualValues(u.t, want, verification.Rows)
 	u.eachNode(func(client *adminapi.Client) error {
 		if err := client.Scrub(u.ctx); err != nil {

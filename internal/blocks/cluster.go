@@ -96,9 +96,6 @@ func (r *run) retention(ctx context.Context, tenant string) (retention, error) {
 		defer resp.Body.Close()
 		return json.NewDecoder(resp.Body).Decode(&reply)
 	})
-	if statusOf(err) == http.StatusNotFound {
-		err = fmt.Errorf("importing blocks needs nodes of 0.7.0 or later: %w", err)
-	}
 	return reply.Data, err
 }
 

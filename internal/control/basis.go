@@ -6,7 +6,7 @@ import (
 )
 
 // An operator's request can arrive long after he has given it up. It therefore carries a basis, which
-// was read from an Overview while he still waited. Nodes of release 0.7.0 and earlier send none.
+// was read from an Overview while he still waited. A request that is made in one call has none.
 
 // changedSince reports whether something that was last changed at an epoch may have been changed after a basis.
 // A rebuild forgets when things were changed, and a basis above the epoch is from a history that control has lost.

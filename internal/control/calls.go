@@ -31,9 +31,6 @@ func (t *term) trusted(ctx context.Context, id wire.Identity, shards ...quorum.R
 		return nil, wire.ErrBehind
 	}
 	if !s.behind(id, shards...) {
-		if s.awaitsRules(id.Node) {
-			return t.passRules(ctx, id)
-		}
 		return s, nil
 	}
 	// A deposed controller is behind too, but it cannot commit this.
@@ -208,7 +205,7 @@ func (t *term) beat(ctx context.Context, hb *wire.Heartbeat) (*wire.Update, erro
 		}
 		records, left := s.newsFor(hb), deadline-t.Runtime.Uptime()
 		retold = retold || hb.TenantsVersion < s.TenantsVersion || hb.Tenure.Rank < s.tenureFor().Rank || s.ordersAfter(hb.Ordered) != nil
-		retold = retold || hb.ClusterVersion.OrOldest() < s.version()
+		retold = retold || hb.ClusterVersion < s.Version
 		if len(records) > 0 || s.hasShelfNews(hb.Node, hb.Seen) || retold || readdressed || left <= 0 {
 			held := t.Runtime.Uptime() - arrived
 			u := t.updateFor(hb.Identity, s, records)

@@ -49,7 +49,7 @@ func (t *term) form(ctx context.Context, req *wire.FormRequest) (*wire.Empty, er
 			}
 		}
 		d.Cluster = drawCluster(t.Runtime.Uint64())
-		d.raise(min(t.firstVersion(d, controls), cmp.Or(req.Version, compat.Newest)))
+		d.raise(min(t.firstVersion(d, controls), cmp.Or(req.Version, compat.Newest)).OrOldest())
 		d.found(records)
 		t.vote(&d.state)
 		t.keepCalendar(d)

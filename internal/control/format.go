@@ -30,8 +30,8 @@ const (
 
 	valueMagic = "STMC"
 	// Version 1 lacks the shelves and the committed time, and version 2 the digest. Their other fields mean the same.
-	// Version 4 is written from cluster version 7 on, and keeps earlier releases out.
-	digestVersion, formatVersion = 3, 4
+	// Version 4 is written at cluster version 7, and version 5 from 8 on. Each only keeps earlier releases out.
+	digestVersion, formatV7, formatVersion = 3, 4, 5
 
 	headerBytes   = len(valueMagic) + 1
 	checksumBytes = 8
@@ -87,8 +87,8 @@ func decodeEntry(e Entry) (any, error) {
 // finish returns the entries to commit and the state that they make. It brings sums up to date with them.
 func (d *draft) finish(sums *checksums) ([]Entry, *state) {
 	format := byte(formatVersion)
-	if d.version() < compat.V7 {
-		format = formatV6
+	if d.version() < compat.V8 {
+		format = formatV7
 	}
 	var entries []Entry
 	for _, key := range slices.Sorted(maps.Keys(d.writes)) {

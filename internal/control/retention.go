@@ -10,7 +10,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
@@ -152,9 +151,7 @@ func (d *draft) dropPurged() {
 			continue
 		}
 		d.edit(r, func(r *quorum.Record) {
-			if left := r.Expire(d.PurgeLine); d.version() >= compat.V7 { // version 6 has neither
-				r.Outlast(left)
-			}
+			r.Outlast(r.Expire(d.PurgeLine))
 		})
 	}
 }

@@ -31,7 +31,7 @@ type head struct {
 	calendar.Calendar
 	// BulkBytesPerSecond is the operator's throttle, or 0 for the default.
 	BulkBytesPerSecond int64 `cbor:"9,keyasint,omitempty"`
-	// Version is the cluster version, or 0 for the oldest.
+	// Version is the cluster version, or 0 until the cluster has formed, and in records from before version 7.
 	Version compat.Version `cbor:"50,keyasint,omitempty"`
 	// Cluster is 0 until the cluster has formed.
 	Cluster quorum.ClusterID `cbor:"10,keyasint,omitempty"`
@@ -61,7 +61,7 @@ type head struct {
 	// OrderLog is the Log of the Orders, and Throttled their version when the throttle was last set.
 	OrderLog  wire.OrderLog `cbor:"18,keyasint,omitempty"`
 	Throttled quorum.Epoch  `cbor:"19,keyasint,omitempty"`
-	// UndoneAfter is the version of the rules before deletions were undone early, until they are confirmed.
+	// UndoneAfter is only read. Before cluster version 7 it was the version of the rules before an early undo.
 	UndoneAfter *quorum.Epoch `cbor:"33,keyasint,omitempty"`
 	// Lifted is the epoch at which marks of a restore were last lifted or abandoned.
 	Lifted quorum.Epoch `cbor:"63,keyasint,omitempty"`
@@ -105,8 +105,7 @@ type nodeEntry struct {
 	// Lapsed and Unchecked are the answer that the start was given. After a rebuild, Lapsed is that for the next.
 	Lapsed    bool `cbor:"32,keyasint,omitempty"`
 	Unchecked bool `cbor:"40,keyasint,omitempty"`
-	// RulesAtMost, if set, is the latest version of the tenants' rules that control can have told the node.
-	RulesAtMost *quorum.Epoch `cbor:"33,keyasint,omitempty"`
+	// Key 33 is taken.
 	// HeardBy is the ID of the last tenure that admitted the start, or heard it run. Its mirror is a seal only for that one.
 	HeardBy uint64 `cbor:"41,keyasint,omitempty"`
 }

@@ -43,9 +43,7 @@ func (t *term) changeTenants(ctx context.Context, c *wire.TenantChange) (*wire.T
 					return err
 				}
 			}
-			if d.stampsRules() {
-				rule.By = tenant.Unstamped
-			}
+			rule.By = tenant.Unstamped
 			rules = append(rules, rule)
 		}
 		if added := len(slices.DeleteFunc(slices.Clone(rules), isStored)); len(d.tenants.List)+added > maxTenantRules {
@@ -53,11 +51,6 @@ func (t *term) changeTenants(ctx context.Context, c *wire.TenantChange) (*wire.T
 		}
 		if c.DryRun {
 			return nil
-		}
-		if unheard == nil {
-			d.UndoneAfter = nil
-		} else if !d.stampsRules() {
-			d.noteEarlyUndo()
 		}
 		if d.putRules(rules); unheard != nil {
 			d.makeFirm() // the nodes that have stored it may be on old disks
@@ -87,7 +80,7 @@ func (t *term) act(d *draft, c *wire.TenantChange, r *tenant.Rule) error {
 		if r.DeletedForGood() {
 			return fmt.Errorf("%w: the rows of tenant %q are purged; `stemma tenants reopen` lets the name take new ones", wire.ErrRefused, r.Name)
 		}
-		if r.Deletion != nil && d.stampsRules() { // version 6 keeps no metadata or exemplars
+		if r.Deletion != nil {
 			r.Undone = r.Version
 		}
 		r.Deletion = nil
@@ -143,16 +136,12 @@ func answerClaim(action wire.TenantAction, r *tenant.Rule) (spares bool) {
 // putRules gives rules, which the draft then owns, a new version. Every node is told.
 func (d *draft) putRules(rules []*tenant.Rule) {
 	d.TenantsVersion = d.nextEpoch()
-	if d.stampsRules() {
-		d.tenants = d.tenants.StampedBy(d.Tenure.ID, d.TenantsVersion)
-		d.TenantsHistory = d.tenants.History
-		for _, r := range rules {
-			if r.By = r.Commanded(); r.By == tenant.Unstamped {
-				r.By = d.tenants.Stamp()
-			}
-		}
-	}
+	d.tenants = d.tenants.StampedBy(d.Tenure.ID, d.TenantsVersion)
+	d.TenantsHistory = d.tenants.History
 	for _, r := range rules {
+		if r.By = r.Commanded(); r.By == tenant.Unstamped {
+			r.By = d.tenants.Stamp()
+		}
 		r.Version, d.writes[tenantPrefix+r.Name] = d.TenantsVersion, r
 	}
 	d.tenants = d.tenants.With(d.TenantsVersion, rules)

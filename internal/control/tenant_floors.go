@@ -68,7 +68,7 @@ func (t *term) keepTenants(d *draft) {
 	if t.settleRules(d); len(d.tenants.List) == 0 {
 		return
 	}
-	d.Waited, d.UndoneAfter = t.waited(d), nil
+	d.Waited = t.waited(d)
 	now, ripe, stored := t.expiryTime(d), d.Waited-t.PurgeAfter, t.floorsStored(&d.state)
 	var changed []*tenant.Rule
 	var purges bool
@@ -147,7 +147,6 @@ func (d *draft) recoverTenants(newest tenant.Rules) {
 		r.WaitAgain(d.Waited)
 		rules = append(rules, r)
 	}
-	d.UndoneAfter = nil
 	d.tenants = newest.Mark()
 	if d.putRules(rules); newest.History.Firm == tenant.Unstamped {
 		d.makeFirm()

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
@@ -15,15 +14,12 @@ import (
 
 // lacksRules reports whether a node's table has anything that the state's lacks.
 func (s *state) lacksRules(id wire.Identity) bool {
-	return s.hidesRules(id) || id.TenantsVersion > s.TenantsVersion || !s.tenants.Covers(id.TenantsStamp())
+	return id.TenantsVersion > s.TenantsVersion || !s.tenants.Covers(id.TenantsStamp())
 }
 
 // rulesFor returns the rules that a node lacks.
 func (s *state) rulesFor(id wire.Identity) *tenant.News {
-	switch {
-	case s.awaitsRules(id.Node):
-		return nil
-	case !s.tenants.Stamped() && id.Tenure.ID != s.tenureFor().ID:
+	if !s.tenants.Stamped() && id.Tenure.ID != s.tenureFor().ID {
 		return s.tenants.After(0) // another tenure may have given its version to other rules
 	}
 	return s.tenants.For(id.TenantsStamp())
@@ -36,22 +32,16 @@ func (s *state) storesRules(version quorum.Epoch) func(*wire.Heartbeat) bool {
 	}
 }
 
-// stampsRules reports whether each change of the rules gets a stamp.
-func (s *state) stampsRules() bool { return s.version() >= compat.V7 }
-
 // settlingDue returns the step, if any, that takes this tenure's table towards overruling all that it has not heard of.
 // The table gets the tenure's stamp, and once enough nodes have stored that it says so. The caller holds t.mu.
 func (t *term) settlingDue(s *state) (stamp, settle bool) {
-	switch h := s.TenantsHistory; {
-	case !s.stampsRules():
-		return false, false
-	case h.Writer != s.Tenure.ID:
+	h := s.TenantsHistory
+	if h.Writer != s.Tenure.ID {
 		overhears := func(id quorum.NodeID) bool { return t.presence(id).beat != nil && t.presence(id).beat.OverhearsTenants }
 		return s.TenantsVersion > 0 || slices.ContainsFunc(s.ids, overhears), false
-	default:
-		unsettled := h.Settled.Tenure != s.Tenure.ID || h.Settled.Version < s.TenantsBase
-		return false, unsettled && s.TenantsVersion > 0 && t.survivesRebuild(s, s.storesRules(s.TenantsVersion))
 	}
+	unsettled := h.Settled.Tenure != s.Tenure.ID || h.Settled.Version < s.TenantsBase
+	return false, unsettled && s.TenantsVersion > 0 && t.survivesRebuild(s, s.storesRules(s.TenantsVersion))
 }
 
 // settleRules takes that step. The caller holds t.mu, and has passed checkRules.
@@ -67,10 +57,8 @@ func (t *term) settleRules(d *draft) {
 
 // makeFirm has the last change outlive this tenure's branch, even if a rival overrules that.
 func (d *draft) makeFirm() {
-	if d.tenants.Stamped() {
-		d.tenants.History.Firm = d.tenants.Stamp()
-		d.TenantsHistory = d.tenants.History
-	}
+	d.tenants.History.Firm = d.tenants.Stamp()
+	d.TenantsHistory = d.tenants.History
 }
 
 // newestRules returns the table that a rebuild is to have. The caller has yet to change the state.
@@ -82,10 +70,11 @@ func (s *state) newestRules(ts testimonies, v verdict) tenant.Rules {
 			tables, seen[w.Tenants] = append(tables, *w.Tenants), true
 		}
 	}
-	if !s.tenants.Stamped() && !slices.ContainsFunc(tables, tenant.Rules.Stamped) {
-		return s.newestRulesV6(ts.witnesses())
+	tables = append(tables, s.tenants.Facing(tables))
+	joined := tenant.Join(tables...)
+	if !slices.ContainsFunc(tables, tenant.Rules.Stamped) {
+		joined = joined.Disputed(tables)
 	}
-	joined := tenant.Join(append(tables, s.tenants.Facing(tables))...)
 	if !ts.recallEveryCommand(v) {
 		joined.List = slices.Clone(joined.List)
 		for i, r := range joined.List {
@@ -111,11 +100,7 @@ func (ts testimonies) recallEveryCommand(v verdict) bool {
 
 // heedRules takes from the rules of a disk that is alone ahead, which may be nil, what keeps rows. What more they hide is unconfirmed.
 func (d *draft) heedRules(rules *tenant.Rules) {
-	switch {
-	case rules == nil:
-	case !rules.Stamped() && !d.tenants.Stamped():
-		d.keepUndone(rules)
-	case !d.tenants.Covers(*rules):
+	if rules != nil && !d.tenants.Covers(*rules) {
 		changed := d.tenants.Heeding(*rules)
 		for _, r := range changed {
 			r.WaitAgain(d.Waited)

@@ -107,6 +107,11 @@ func takeOver(ctx context.Context, cfg Config, m *metrics, resume bool) (*term, 
 	if !cfg.Endpoint.Build.WorksAt(s.version()) {
 		return nil, ErrLaterVersion
 	}
+	if s.isOutdated() {
+		if err := checkStopped(ctx, cfg.Runtime, cfg.Endpoint, s.presentNodes(nil)); err != nil {
+			return nil, err
+		}
+	}
 	t := &term{Config: cfg, metrics: m, queued: sched.NewSignal(), replan: sched.NewSignal(), counted: sched.NewSignal(), nodes: map[quorum.NodeID]*presence{}}
 	t.clock = calendar.NewClock(cfg.Runtime.Uptime())
 	t.sums = checksumsOf(entries)
@@ -128,6 +133,7 @@ func takeOver(ctx context.Context, cfg Config, m *metrics, resume bool) (*term, 
 	}
 	d.adoptRecords()
 	d.adoptOrders()
+	d.raiseOutdated()
 	if s.guard == nil {
 		d.newGeneration(cfg.Runtime.Uint64())
 		d.Calendar = calendar.At(extent.MinDay)
@@ -222,7 +228,7 @@ func (t *term) commit(ctx context.Context, d *draft) error {
 	}
 	t.metrics.commitSeconds.Observe((t.Runtime.Uptime() - began).Seconds())
 	t.Endpoint.SetCluster(next.Cluster)
-	t.Endpoint.RaiseVersion(next.version())
+	t.Endpoint.RaiseVersion(next.Version)
 	before := t.state.Swap(next)
 	t.mu.Lock()
 	defer t.mu.Unlock()

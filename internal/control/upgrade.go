@@ -28,7 +28,7 @@ func (s *state) version() compat.Version { return s.Version.OrOldest() }
 
 // raise takes the cluster to version v, unless it is there already.
 func (d *draft) raise(v compat.Version) {
-	if v > d.version() {
+	if v > d.Version {
 		d.Version = v
 		for _, id := range d.ids {
 			d.told[id] = true
@@ -63,7 +63,7 @@ func (t *term) finishUpgrade(ctx context.Context, _ *wire.Empty) (*wire.Finished
 	if err != nil {
 		return nil, err
 	}
-	stored, err := t.awaitStored(ctx, s, func(hb *wire.Heartbeat) bool { return hb.VersionStored.OrOldest() >= s.version() })
+	stored, err := t.awaitStored(ctx, s, func(hb *wire.Heartbeat) bool { return hb.VersionStored >= s.version() })
 	return &wire.Finished{Version: s.version(), Provisional: !stored}, err
 }
 
@@ -95,10 +95,15 @@ func (t *term) recallVersion(ctx context.Context, id wire.Identity) error {
 	return err
 }
 
-// recoverVersion gives a rebuilt control the highest version that any witness has.
+// recoverVersion gives a rebuilt control the highest version that any witness has, and at least the oldest.
 func (d *draft) recoverVersion(witnesses []*wire.Testimony) {
+	if d.Cluster != 0 {
+		d.raise(compat.Oldest)
+	}
 	for _, w := range witnesses {
-		d.raise(w.ClusterVersion)
+		if w.ClusterVersion > compat.Oldest {
+			d.raise(w.ClusterVersion)
+		}
 	}
 }
 
@@ -116,7 +121,7 @@ func (p *presence) build(entry *nodeEntry) compat.Build {
 	return entry.Build
 }
 
-// noteBuild stores what a node has reported. A rebuild loses that, and so does a control of the previous release.
+// noteBuild stores what a node has reported. A rebuild loses that.
 func (d *draft) noteBuild(id quorum.NodeID, b compat.Build) {
 	if b.Supports > d.nodes[id].Build.Supports {
 		d.editNode(id).Build = b

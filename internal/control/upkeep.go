@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -337,6 +338,11 @@ func (u *upkeep) tryRebuild(ctx context.Context) {
 			if overdue = now-max(u.lastRoutine, u.firstTestimony) > routineEvery; overdue {
 				u.lastRoutine = now
 				u.Log.Warn("still rebuilding control from the nodes", "why", ts.obstacle(v))
+			}
+		case ts.showOutdatedCluster(&d.state):
+			if now-u.lastRoutine > routineEvery {
+				u.lastRoutine = now
+				u.Log.Error("not rebuilding control from nodes of an earlier release", "err", compat.ErrFarBehind)
 			}
 		case !ts.contradicts(&d.state):
 			d.uphold(ts)

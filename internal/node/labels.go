@@ -28,7 +28,6 @@ const (
 	labelReadBytes = 1 << 20
 )
 
-// A peer of release 0.6.0 has neither method, and so offers nothing.
 var (
 	offerLabels = rpc.NewMethod[labelWant, []labelindex.Offered]("labels.offer").UntilSilentFor(labelPatience)
 	readLabels  = rpc.NewMethod[labelRead, labelBytes]("labels.read").On(rpc.Bulk).UntilSilentFor(labelPatience)

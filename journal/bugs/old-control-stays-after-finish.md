@@ -1,12 +1,12 @@
 # After the finish, a control process of 0.6.0 neither joins nor exits
 
-**Open for 0.6.0.** No record is at risk, and `stemma status` names the process and the reason.
+**It stays, and [the manual](../../docs/upgrading.md#going-back) says what to do.** No record is at risk, and `stemma status` names the process and the reason.
 
 - **Found by** a review of the code, and reproduced on real processes.
 - **How it shows.** On an empty or old directory, the process logs every 5 s that the others speak version 7, and waits.
 - **Cause.** It takes a reply of a later version for a peer that is out of reach.
-- **Fix.** From 0.7.1 on, a process that waits to join exits if all the others answer in a later version. That serves the next upgrade.
-- **Tests.** `TestAProcessExitsIfTheOthersHaveFinishedALaterUpgrade`. `TestKnownAControlProcessOfThePreviousReleaseExitsAfterTheFinish` is expected to fail.
+- **Fix.** From 0.7.1 on, a process that waits to join exits if all the others answer in a later version. That was meant to serve the next upgrade, and mostly does not: only the active process has heard the version, so the real 0.7.1 waits beside 0.8.0 too.
+- **Tests.** `TestAProcessExitsIfTheOthersHaveFinishedALaterUpgrade`. `TestAnEmptyControlProcessOfThePreviousReleaseDoesNotJoinAfterTheFinish` runs the real build.
 
 ## Why the others cannot make 0.6.0 exit
 

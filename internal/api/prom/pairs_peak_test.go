@@ -9,14 +9,11 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
 	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
-	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
-	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 )
 
 // Each server misses a fifth of the scrapes. With two filters, no replica evaluates the query.
@@ -56,17 +53,4 @@ func TestTheTimeOfAPeakIsThatOfTheTwinThatSawIt(t *testing.T) {
 	f.Write(minutely(labels.FromStrings("__name__", "x", pairs.DefaultLabel, "b"), 9, 9, 1))
 	f.answers("query?time=200&query=ts_of_max_over_time(x[5m])", `"60"`)
 	f.answers("query?time=200&query=ts_of_min_over_time(x[5m])", `"120"`)
-}
-
-// Release 0.7.0 joins twins for a plan with MayJoin, and leaves peaks out. Its result would be cached past the upgrade.
-func TestOnlyAReplicaThatSeesEveryPeakIsAskedForOne(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, engine.Config{})
-	written := f.Write(minutely(labels.FromStrings("__name__", "x", pairs.DefaultLabel, "a"), 1))[0]
-	plan := (&pushdown.Plan{Step: 1, Steps: 1, Window: 1, Func: "max_over_time", ReplicaLabel: pairs.DefaultLabel}).ForReplicas()
-	require.False(t, plan.MayJoin)
-	_, err := f.Nodes[0].Reader.Scanner.Scan(t.Context(), &scan.Request{
-		Selection: scan.Selection{Tenant: "t", Matchers: []*labels.Matcher{{Name: rows.MetricName, Value: "x"}}, Plan: plan},
-		Want:      extent.ByDay{}.With(written.Day, extent.OfWrite(extent.All, written.ID)),
-	})
-	require.NoError(t, err)
 }

@@ -112,13 +112,11 @@ func TestASwitchBetweenHistogramsIsNoReset(t *testing.T) {
 	f.answers("query?time=650&query=histogram_count(sum(h))", `[650,"10"]`)
 }
 
-// Release 0.6 joins twins by another rule. Its plans lack MayJoin, and its replicas join none that is Sliced.
-func TestTwinsAreNeverJoinedForAnotherRelease(t *testing.T) {
+func TestAReplicaJoinsTwinsOnlyIfThePlanAllowsIt(t *testing.T) {
 	f := newFixture(t, querytest.Options{}, engine.Config{})
 	written := f.Write(minutely(labels.FromStrings("__name__", "x", pairs.DefaultLabel, "a"), 1))[0]
 	want := extent.ByDay{}.With(written.Day, extent.OfWrite(extent.All, written.ID))
 	plan := &pushdown.Plan{Step: 1, Steps: 2, Window: 1, ReplicaLabel: pairs.DefaultLabel}
-	require.True(t, plan.ForReplicas().Sliced)
 	scanWith := func(plan *pushdown.Plan) error {
 		sel := scan.Selection{Tenant: "t", Matchers: []*labels.Matcher{{Name: rows.MetricName, Value: "x"}}, Plan: plan}
 		_, err := f.Nodes[0].Reader.Scanner.Scan(t.Context(), &scan.Request{Selection: sel, Want: want})
@@ -126,6 +124,10 @@ func TestTwinsAreNeverJoinedForAnotherRelease(t *testing.T) {
 	}
 	require.NoError(t, scanWith(plan.ForReplicas()))
 	require.ErrorIs(t, scanWith(plan), pushdown.ErrPaired)
+	plan.Sliced = true
+	require.ErrorIs(t, scanWith(plan.ForReplicas()), pushdown.ErrPaired)
+	plan.MayJoinPeaks = true
+	require.NoError(t, scanWith(plan))
 }
 
 func TestAShortTimeThatNoTwinSawIsWarnedOf(t *testing.T) {

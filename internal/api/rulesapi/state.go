@@ -170,9 +170,7 @@ func (s *server) report(w http.ResponseWriter, r *http.Request) (groups []ruler.
 	if f.form.Has(extralabel.Param) || len(f.values("extra_filters")) > 0 {
 		return nil, doubts, f, nil
 	}
-	if groups, doubts, err = s.ruler.Report(r.Context(), tenant.From(r.Context())); hasNoGroups(err) {
-		err = nil
-	}
+	groups, doubts, err = s.ruler.Report(r.Context(), tenant.From(r.Context()))
 	return groups, doubts, f, err
 }
 

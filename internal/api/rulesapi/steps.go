@@ -13,7 +13,6 @@ import (
 )
 
 // A client may send a change twice: with ticket=new, and then with the ticket of the reply, if that has one.
-// A node of release 0.7.0 ignores the parameter, and makes the whole change in either call.
 const ticketParam, newTicket = "ticket", "new"
 
 // changed is the reply to a change.

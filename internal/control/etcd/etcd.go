@@ -118,6 +118,9 @@ func enoughVoters(processes int) int { return max(processes-1, 1) }
 
 // Run keeps this process a member until ctx ends. It waits out a full disk, and fails only if etcd cannot run here.
 func (s *Store) Run(ctx context.Context) error {
+	if err := s.checkStart(ctx); err != nil {
+		return err
+	}
 	for {
 		err := s.run(ctx)
 		if err == nil || !tellsOfFullDisk(err.Error()) {

@@ -40,7 +40,7 @@ const (
 )
 
 type standing struct {
-	// Addr is the address of the process that gives it. Release 0.7.0 and earlier give none.
+	// Addr is the address of the process that gives it.
 	Addr  string `cbor:",omitempty"`
 	Phase phase
 	// Serial is how advanced a waiting process's disk is.
@@ -135,7 +135,7 @@ func (s *Store) canvass(ctx context.Context) []standing {
 			return nil
 		}
 		reply, err := askStanding.Call(ctx, s.cfg.Endpoint, s.cfg.Peers[i], &wire.Empty{})
-		if err == nil && reply.Addr != "" && reply.Addr != s.cfg.Peers[i] {
+		if err == nil && reply.Addr != s.cfg.Peers[i] {
 			return s.cfg.Endpoint.Misled(s.cfg.Peers[i], reply.Addr)
 		} else if err == nil {
 			all[i] = *reply

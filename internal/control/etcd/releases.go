@@ -1,11 +1,16 @@
 package etcd
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // barFile has the name that 0.2.0 and 0.3.0 gave to keptDir. They take records of a later version for damage, and
@@ -29,4 +34,11 @@ func barEarlierReleases(dir string) error {
 		}
 	}
 	return errors.Join(os.WriteFile(path, []byte(barText), 0o600), parent.Sync())
+}
+
+// checkStart is control.CheckStart for this process. A disk that cannot be read counts as empty here, and keepBest reports it.
+func (s *Store) checkStart(ctx context.Context) error {
+	held, _, _ := readBest(s.cfg.Dir)
+	others := slices.DeleteFunc(slices.Clone(s.cfg.Peers), func(addr string) bool { return addr == s.cfg.Addr })
+	return control.CheckStart(ctx, wire.Client{Runtime: sched.Real, Endpoint: s.cfg.Endpoint, Addrs: others}, held.entries)
 }

@@ -14,7 +14,7 @@ type CommitCount struct {
 	Commits uint64
 }
 
-// Counted says what has become of a count. Release 0.7.0 sets neither field.
+// Counted says what has become of a count.
 type Counted struct {
 	// Unstored says that it is not durable yet, and Stuck that it may not be soon.
 	Unstored, Stuck bool `cbor:",omitempty"`

@@ -3,6 +3,7 @@ package wire
 import (
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
@@ -24,4 +25,6 @@ type Occupant struct {
 	Disk uint64
 	// Active says that it has registered, and is at work.
 	Active bool
+	// Build is what it runs. Releases before 0.8.0 do not say.
+	Build compat.Build `cbor:",omitzero"`
 }

@@ -49,7 +49,7 @@ const (
 	SetTenantRetention
 	// ConfirmRule has an unconfirmed rule hide all that it may.
 	ConfirmRule
-	// RepeatPurge is DeleteTenantNow and ReopenTenant, with the floors that those once had. A control of 0.7.0 refuses it.
+	// RepeatPurge is DeleteTenantNow and ReopenTenant, with the floors that those once had.
 	RepeatPurge
 )
 

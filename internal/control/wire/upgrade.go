@@ -64,8 +64,6 @@ func Canvass(ctx context.Context, rt sched.Runtime, e *rpc.Endpoint, addrs []str
 			all[i].Down = e.Misled(addrs[i], reply.Addr).Error()
 		case err == nil:
 			all[i] = *reply
-		case cannotDescribeItself(err):
-			all[i].Build = compat.Previous()
 		case ctx.Err() != nil:
 			all[i].Down = "it does not answer"
 		default:
@@ -104,6 +102,3 @@ func Awaited(v compat.Version, controls []Process, nodes []NodeOverview) (reason
 	}
 	return reasons
 }
-
-// cannotDescribeItself reports whether err is how a control process of release 0.6 answers describe.
-func cannotDescribeItself(err error) bool { return rpc.NotServed(err) }

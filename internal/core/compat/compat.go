@@ -11,25 +11,33 @@ import (
 )
 
 // Release is this build's number. The minor number is the newest cluster version that it supports.
-const Release = "0.7.1"
+const Release = "0.8.0"
 
-// Version is a cluster version. Zero is what a build that knows of none reports, and stands for Oldest.
+// Version is a cluster version.
 type Version uint32
 
 // The versions that this build supports.
 const (
-	V6 Version = 6
 	V7 Version = 7
 	V8 Version = 8
 
-	Oldest = V6
-	Newest = V7
+	Oldest = V7
+	Newest = V8
 )
+
+// Unheard is what a process says until it has heard its cluster's version, from its disk or from another process.
+// Data that was stored before Oldest counts as that too. Saying more would raise a cluster that is not ready for it.
+const Unheard Version = 6
 
 // ErrUnfinished refuses a feature that needs a later cluster version. A method whose callers act on it lists it as a sentinel.
 var ErrUnfinished = errors.New("the upgrade is not finished")
 
-// OrOldest returns v, or Oldest if it is zero.
+// ErrFarBehind refuses a start beside a running cluster that this release cannot be part of.
+var ErrFarBehind = errors.New("release " + Release + " cannot join this cluster while it runs, and has changed no data: " +
+	"go back to the previous binary, upgrade every process to 0.7.1, and run `stemma upgrade finish`; " +
+	"or stop every node and control process before you start this release on any")
+
+// OrOldest returns v, or Oldest if that is later.
 func (v Version) OrOldest() Version { return max(v, Oldest) }
 
 // Require returns nil if a cluster at v has a feature that came with version since, and otherwise tells the operator what to do.
@@ -51,6 +59,9 @@ type Build struct {
 // This returns the running build.
 func This() Build { return Build{Release, Newest} }
 
+// Previous returns the build of the last release, which can run beside this one.
+func Previous() Build { return Build{"0.7.1", V7} }
+
 // OrThis returns b, or the running build if b is zero.
 func (b Build) OrThis() Build {
 	if b == (Build{}) {
@@ -60,4 +71,4 @@ func (b Build) OrThis() Build {
 }
 
 // WorksAt reports whether the build may be part of a cluster at version v.
-func (b Build) WorksAt(v Version) bool { return b.Supports.OrOldest() >= v }
+func (b Build) WorksAt(v Version) bool { return b.Supports >= v }

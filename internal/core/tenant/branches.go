@@ -38,8 +38,6 @@ func (bs Branches) Rules(told Rules) Rules {
 		return told
 	case len(bs) > 1:
 		return Join(bs...)
-	case !bs[0].Stamped():
-		return bs[0].besideV6(told)
 	}
 	return bs[0]
 }

@@ -36,7 +36,7 @@ type History struct {
 	Withdrawn Stamp `cbor:"5,keyasint,omitzero"`
 }
 
-// Stamped reports whether the table has a History, which control gives it from cluster version 7 on.
+// Stamped reports whether the table has a History. An empty table may lack one, as does one that was stored before cluster version 7.
 func (rs Rules) Stamped() bool { return len(rs.History.Stamps) > 0 }
 
 // Stamp names the table.

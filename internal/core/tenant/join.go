@@ -3,6 +3,7 @@ package tenant
 import (
 	"cmp"
 	"math"
+	"reflect"
 	"slices"
 	"time"
 
@@ -72,6 +73,25 @@ func Join(tables ...Rules) (joined Rules) {
 	}
 	joined.Version, joined.History.Stamps, joined.History.Writer = version, stamps, 0
 	return joined
+}
+
+// Disputed returns the join of tables that have no History. Their versions do not show which commands succeeded,
+// so where they differ the rule keeps the rows, and what any of them would hide is unconfirmed.
+func (rs Rules) Disputed(tables []Rules) Rules {
+	for _, t := range tables {
+		if t.Version == 0 {
+			continue
+		}
+		var changed []*Rule
+		for _, r := range rs.With(rs.Version, t.List).List {
+			if ours, theirs := rs.Of(r.Name), t.Of(r.Name); !reflect.DeepEqual(ours, theirs) {
+				kept := ours.lesser(theirs, max(ours.Purged, theirs.Purged), max(ours.AnnexPurged, theirs.AnnexPurged))
+				changed = append(changed, kept.claiming(ours, theirs))
+			}
+		}
+		rs = rs.With(rs.Version, changed)
+	}
+	return rs
 }
 
 // Facing returns control's own table as it goes into a rebuild with those of the nodes. A purge that none of those has is

@@ -36,7 +36,7 @@ type Rule struct {
 	// Undone is the Version that the rule had before its deletion was last undone. It tells a node that has missed both commands.
 	Undone quorum.Epoch `cbor:"40,keyasint,omitempty" json:"undone,omitempty"`
 	// Reopenings begins with some earlier Floor, and then has each one at which a deletion for good has ended since.
-	// A control of release 0.7.0 or earlier empties it when it changes the rule.
+	// A rule that release 0.7.0 or earlier has stored has none.
 	Reopenings []int64 `cbor:"32,keyasint,omitempty" json:"reopenings,omitempty"`
 }
 

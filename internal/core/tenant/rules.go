@@ -15,7 +15,7 @@ type Rules struct {
 	Base quorum.Epoch `cbor:"2,keyasint,omitempty"`
 	// List is sorted by name.
 	List []*Rule `cbor:"3,keyasint,omitempty"`
-	// History is empty until cluster version 7.
+	// History is empty in a table that was stored before cluster version 7, until control stamps it.
 	History History `cbor:"5,keyasint,omitzero"`
 }
 
@@ -48,8 +48,7 @@ type News struct {
 	Since quorum.Epoch `cbor:"4,keyasint,omitempty"`
 	// Rivals has the whole tables of any other branches that a peer has heard of.
 	Rivals []Rules `cbor:"6,keyasint,omitempty"`
-	// Left, from a peer whose table has no History, has the eras that its control has left, each with the last version inherited from it.
-	Left []Stamp `cbor:"7,keyasint,omitempty"`
+	// Key 7 is taken.
 }
 
 // After returns what a table of some version lacks, or nil if it is no older than this one.

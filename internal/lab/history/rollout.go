@@ -37,8 +37,6 @@ type Rollout struct {
 	Previous string
 	// Rough kills processes in place of stopping them, kills one more in each stage, and wipes control while the builds are mixed.
 	Rough bool
-	// Patch says that both binaries have the same cluster version. There is no finish then, and rules run throughout.
-	Patch bool
 }
 
 // rollout is a trial that changes its cluster's binary.
@@ -70,29 +68,25 @@ func Roll(ctx context.Context, local Local, load Load, plan Rollout) error {
 func (r *rollout) run(ctx context.Context) error {
 	stop := r.start(ctx)
 	defer stop()
+	ruled, err := r.grantRules(ctx)
+	if err != nil {
+		return err
+	}
+	stopRuling := r.rule(ctx, ruled)
+	defer stopRuling()
 	// Control is wiped once in each direction: beside mixed nodes as either release, and then while it is mixed itself.
 	firstZone := len(r.cluster.Control)
 	stages := []func() error{
 		func() error { return r.roll(ctx, r.next, firstZone, r.zones) },
 		func() error { return r.roll(ctx, r.Previous, firstZone, r.zones) },
 		func() error { return r.roll(ctx, r.next, 0, r.zones[1:]) },
-	}
-	if r.Patch {
-		ruled, err := r.grantRules(ctx)
-		if err != nil {
-			return err
-		}
-		stopRuling := r.rule(ctx, ruled)
-		defer stopRuling()
-		stages = append(stages,
-			func() error { return r.restartNodes(ctx, run(r.next), r.cluster.InZone(r.zones[0])...) },
-			func() error {
-				stopRuling()
-				r.auditRules(ctx, ruled)
-				return nil
-			})
-	} else {
-		stages = append(stages, func() error { return r.finishAfter(ctx, r.zones[0]) }, func() error { return r.shutOutPrevious(ctx) })
+		func() error { return r.finishAfter(ctx, r.zones[0]) },
+		func() error { return r.shutOutPrevious(ctx) },
+		func() error {
+			stopRuling()
+			r.auditRules(ctx, ruled)
+			return nil
+		},
 	}
 	for _, stage := range stages {
 		sleep(ctx, calm)
@@ -281,7 +275,7 @@ func (r *rollout) shutOutPrevious(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, exitPatience)
 		defer cancel()
 		output, err := exec.CommandContext(ctx, r.Previous, p.Command[1:]...).CombinedOutput()
-		if err == nil || ctx.Err() != nil || !bytes.Contains(output, []byte("version 4")) {
+		if err == nil || ctx.Err() != nil || !bytes.Contains(output, []byte("version 5")) {
 			return fmt.Errorf("the previous release did not refuse the directory of %s: %s", p.ID, output)
 		}
 		after, err := checksums(p.Dir, p.Seal)

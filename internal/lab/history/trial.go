@@ -136,7 +136,7 @@ func (t *trial) target(ctx context.Context, local Local) (Target, error) {
 	return target, target.Trust(filepath.Join(authority.NodeDir(), creds.CAFile), authority.AdminTokenFile())
 }
 
-// grantRules returns the tokens of the tenant that has rules, whose Read may change them. The previous release refuses such a token.
+// grantRules returns the tokens of the tenant that has rules, whose Read may change them.
 func (t *trial) grantRules(ctx context.Context) (Tokens, error) {
 	authority := t.cluster.Authority()
 	if authority == "" {

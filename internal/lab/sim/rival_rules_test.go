@@ -51,7 +51,7 @@ func TestACommandOutlivesItsControlAndARivalsChangeOfTheSameRule(t *testing.T) {
 }
 
 var (
-	versions = map[string]setting{"@6": beforeTheFinish, "@7": func(*sim.Settings) {}}
+	versions = map[string]setting{"@7": beforeTheFinish, "@8": func(*sim.Settings) {}}
 
 	endsOfControl = map[string]func(*story){
 		"control restarts":        func(s *story) { s.Control.Kill(); s.Control.Start() },
@@ -119,11 +119,7 @@ func TestAFailedCommandWithTheVersionOfAnUndoDoesNotTakeItBack(t *testing.T) {
 		for version, at := range versions {
 			t.Run(fate+version, func(t *testing.T) {
 				playTenants(t, func(s *story) {
-					failures := 1
-					if version == "@7" {
-						failures += 2 // the versions in which a tenure settles the rules
-					}
-					s.undoBesideAFailedCommand(failures, func() {})
+					s.undoBesideAFailedCommand(3, func() {}) // two versions go to settling the rules
 					s.Equal(s.a.Node.View.ToldTenants().Version, s.c.Node.View.ToldTenants().Version)
 					s.heal()
 					liftA, liftB := s.keepFromControl(s.a), s.keepFromControl(s.b)
@@ -143,13 +139,6 @@ func TestAFailedCommandWithTheVersionOfAnUndoDoesNotTakeItBack(t *testing.T) {
 }
 
 func TestAFailedCommandThatPeersHaveOverheardHidesNoLaterOne(t *testing.T) {
-	t.Run("it stays overheard@6", func(t *testing.T) {
-		playTenants(t, func(s *story) {
-			s.undoBesideAFailedCommand(3, func() { s.a.Node.View.OverhearTenants(s.c.Node.View.Tenants().After(0)) })
-			s.Greater(s.a.Node.View.Tenants().Version, s.a.Node.View.ToldTenants().Version)
-			s.Nil(s.a.Node.View.Tenant(sim.Doomed).Deletion)
-		}, patientControl, beforeTheFinish)
-	})
 	for version, at := range versions {
 		t.Run("the undo stands"+version, func(t *testing.T) {
 			playTenants(t, func(s *story) {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -19,7 +18,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
-	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
 // failOnA makes a change that saves its last rows only on a, and then another while a is down.
@@ -166,38 +164,6 @@ func TestRuleGroupsOutlastRetentionAndGoWithTheirTenant(t *testing.T) {
 		r.Sleep(time.Minute)
 		r.Empty(r.Holders(rows.AnnexOf(sim.Ruled), math.MaxInt64))
 	}, purgeInAMinute)
-}
-
-func TestRuleGroupsWaitForTheUpgradeToBeFinished(t *testing.T) {
-	play(t, func(s *story) {
-		r := s.StartRulers()
-		s.ErrorIs(r.Load(s.a, "g"), compat.ErrUnfinished)
-		s.FinishUpgrade()
-		s.Sleep(5 * time.Second)
-		s.NoError(r.Load(s.a, "g"))
-	}, beforeTheFinish)
-}
-
-// unfinished is a cluster that tells a restore that its upgrade is not finished.
-type unfinished struct{ backup.Cluster }
-
-func (c unfinished) Outline(ctx context.Context, req *backup.Inquiry) (*backup.Outline, error) {
-	outline, err := c.Cluster.Outline(ctx, req)
-	if err == nil {
-		outline.Version = compat.Oldest
-	}
-	return outline, err
-}
-
-func TestARestoreOfRuleGroupsWaitsForTheUpgradeToBeFinished(t *testing.T) {
-	playRuled(t, func(r *ruled) {
-		at := r.NewPlace()
-		r.backUp(r.a, at, place.Whole)
-		everything := backup.Request{MinTime: math.MinInt64, MaxTime: math.MaxInt64}
-		_, err := backup.Restore(context.Background(), at, unfinished{r.a.Backups()}, everything, func(int64) {})
-		r.ErrorIs(err, compat.ErrUnfinished)
-		r.restore(r.a, at)
-	})
 }
 
 func TestRuleGroupsSurviveStorms(t *testing.T) { runSeeds(t, *seedCount/5, sim.ExploreRules) }

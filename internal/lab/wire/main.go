@@ -1,7 +1,7 @@
 // Command wire prints what the source in a directory sends and stores: its methods, their types, and the errors that
 // callers match. Each release's is kept in testdata, and the test compares the present source with it.
 //
-//	go run ./internal/lab/wire . >internal/lab/wire/testdata/v7.json
+//	go run ./internal/lab/wire . >internal/lab/wire/testdata/v8.json
 package main
 
 import (

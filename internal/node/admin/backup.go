@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
@@ -18,10 +17,10 @@ func (a *Admin) routeBackup(mux *http.ServeMux) {
 	routePrepare(mux, adminapi.MarkCommand, a.prepareControl)
 }
 
-// outline refuses the commands of release 0.6.0 once nothing can go back to it. They do not see the place's later histories,
+// outline refuses the commands of release 0.6.0 and earlier. They do not see the place's later histories,
 // and after a site has been put back their backups can lack a tenant.
 func (a *Admin) outline(ctx context.Context, req *backup.Inquiry) (*backup.Outline, error) {
-	if req.Confirm && req.Release == "" && a.cfg.View.ClusterVersion() >= compat.V7 {
+	if req.Confirm && req.Release == "" {
 		return nil, adminapi.Refuse(http.StatusBadRequest, "%v", adminapi.ErrEarlier)
 	}
 	return a.Backups.Outline(ctx, req)

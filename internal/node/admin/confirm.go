@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
@@ -26,9 +25,6 @@ func (a *Admin) ConfirmRules(ctx context.Context, names []string, dryRun bool) (
 	rules, err := a.presentRules(ctx)
 	if err != nil {
 		return adminapi.Tenants{}, err
-	}
-	if err := a.cfg.View.ClusterVersion().Require(compat.V7, "tenants confirm"); err != nil && len(rules.Unconfirmed()) == 0 {
-		return adminapi.Tenants{}, adminapi.Refuse(http.StatusConflict, "%v", err)
 	}
 	if i := slices.IndexFunc(names, func(name string) bool { return rules.Of(name).Version == 0 }); i >= 0 {
 		return adminapi.Tenants{}, adminapi.Refuse(http.StatusNotFound, "no tenant named %q has a rule; names are case-sensitive", names[i])

@@ -83,9 +83,6 @@ func (a *Admin) checkLimitsCall(names []string) error {
 	if err := cmp.Or(checkTenantNames(names), a.cfg.View.Unready()); err != nil {
 		return err
 	}
-	if err := a.cfg.Quota.Enabled(); err != nil {
-		return adminapi.Refuse(http.StatusConflict, "%v", err)
-	}
 	return nil
 }
 

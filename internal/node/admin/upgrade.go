@@ -47,7 +47,7 @@ func (c censusView) builds() map[quorum.NodeID]compat.Build {
 	}
 	for _, w := range c.Nodes {
 		if w.Err == nil {
-			builds[w.ID] = w.Report.Build()
+			builds[w.ID] = compat.Build{Release: w.Report.Version, Supports: w.Report.Supports}
 		}
 	}
 	return builds

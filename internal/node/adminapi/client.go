@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -122,25 +121,13 @@ const (
 func (c *Client) Run(ctx context.Context, job Job, node quorum.NodeID) (Done, error) {
 	form := url.Values{"job": {string(job)}, "node": {string(node)}}
 	last, err := follow(ctx, c, JobPath, form, func(l jobLine) bool { return l != jobLine{} })
-	switch refusal, refused := errors.AsType[*Error](err); {
-	case refused && refusal.Code == http.StatusNotFound:
-		return c.runSilently(ctx, job, node)
+	switch {
 	case err != nil:
 		return Done{}, err
 	case last.Done == nil:
 		return Done{}, &Error{last.Code, last.Error}
 	}
 	return *last.Done, nil
-}
-
-// runSilently is Run through a node of release 0.7.0 or earlier.
-func (c *Client) runSilently(ctx context.Context, job Job, node quorum.NodeID) (Done, error) {
-	form := url.Values{"node": {string(node)}}
-	if job == ForcedCompact {
-		job = Compact
-		form.Set("force", "true")
-	}
-	return callUnbounded[Done](ctx, c, http.MethodPost, string(job), form)
 }
 
 // Flush returns once every row that the node has committed is in a part.

@@ -2,7 +2,6 @@ package adminapi
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -29,9 +28,6 @@ func (u Upgrade) Finished() bool { return u.ClusterVersion >= u.Newest }
 // FinishUpgrade raises the cluster to the newest version.
 func (c *Client) FinishUpgrade(ctx context.Context) (Done, error) {
 	done, err := call[Done](ctx, c, http.MethodPost, "upgrade/finish", nil)
-	if failure, ok := errors.AsType[*Error](err); ok && failure.Code == http.StatusNotFound {
-		return done, errEarlierNode
-	}
 	return done, unanswered(err, "the upgrade may have been finished")
 }
 
@@ -46,9 +42,6 @@ type Versions struct {
 // Versions says what each process runs, and what the upgrade waits for.
 func (c *Client) Versions(ctx context.Context) (Versions, error) {
 	status, err := c.Status(ctx)
-	if err == nil && status.Upgrade.Newest == 0 {
-		err = errEarlierNode
-	}
 	return status.versions(), err
 }
 
@@ -107,6 +100,3 @@ func (u Upgrade) print(w io.Writer) {
 		printIndented(w, u.WaitingFor)
 	}
 }
-
-// errEarlierNode is what a Client makes of a node of release 0.6, which knows nothing of upgrades.
-var errEarlierNode = fmt.Errorf("that node still runs release %s; upgrade it, or name another with --addr", compat.Previous().Release)

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -72,7 +70,7 @@ func (r *Router) successors(ctx context.Context, rec *quorum.Record) quorum.Tabl
 
 // makeUp sends a saved write to each node that is now a member for all its keys, and that it has not reached.
 func (r *Router) makeUp(p *parcel, records quorum.Table, reached []quorum.NodeID) {
-	if len(records) == 0 || !r.mayShip(p.write.Keys, records[0]) {
+	if len(records) == 0 {
 		return
 	}
 	for _, n := range records[0].Voters() {
@@ -80,9 +78,4 @@ func (r *Router) makeUp(p *parcel, records quorum.Table, reached []quorum.NodeID
 			_ = r.peer(n).replica.offer(&parcel{record: records[0], write: p.write, done: func(error) {}}) // or repair brings it
 		}
 	}
-}
-
-// mayShip reports whether a write on some keys can travel under a record. Before version 7 it would be taken to span the record's.
-func (r *Router) mayShip(keys extent.Range, under *quorum.Record) bool {
-	return keys == under.Keys || r.view.ClusterVersion() >= compat.V7
 }

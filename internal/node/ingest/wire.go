@@ -30,7 +30,7 @@ type shipment struct {
 	Items   []item   `cbor:"3,keyasint"`
 	// Gap says that the sender has dropped writes that were meant for the receiver.
 	Gap bool `cbor:"4,keyasint,omitempty"`
-	// Reshaped has the items whose keys are not their records', since their shards have been split or joined. It needs version 7.
+	// Reshaped has the items whose keys are not their records', since their shards have been split or joined.
 	Reshaped []reshaped `cbor:"5,keyasint,omitempty"`
 	// Line is the tenant in whose line a forwarded shipment waits. Those of release 0.6 name none, and share one.
 	Line string `cbor:"6,keyasint,omitempty"`

@@ -155,9 +155,9 @@ func (s *Session) askLodged(ctx context.Context, partners []quorum.Node, latest 
 		count, err := collectCount.Call(ctx, s.View.endpoint, rpc.Address(partners[i]), &s.Self.ID)
 		mu.Lock()
 		defer mu.Unlock()
-		if err != nil && !rpc.NotServed(err) {
+		if err != nil {
 			silent = append(silent, partners[i])
-		} else if err == nil && compareCounts(*count, *latest) > 0 {
+		} else if compareCounts(*count, *latest) > 0 {
 			*latest = *count
 		}
 		return nil

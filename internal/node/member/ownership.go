@@ -53,7 +53,7 @@ func (s *Session) watchBucket(ctx context.Context) {
 }
 
 func (s *Session) serveHello(context.Context, *wire.Empty) (*wire.Occupant, error) {
-	return &wire.Occupant{Disk: s.disk, Active: s.View.Active()}, nil
+	return &wire.Occupant{Disk: s.disk, Active: s.View.Active(), Build: s.View.endpoint.Build}, nil
 }
 
 func (s *Session) serveInquire(ctx context.Context, n *quorum.Node) (*wire.Occupant, error) {

@@ -136,7 +136,7 @@ func (s *Session) borrowOnce(ctx context.Context, borrowed *View) bool {
 	var answered atomic.Bool
 	s.askSome(known, func(addr string) {
 		asked := s.rt.Uptime()
-		if u, err := lend.Call(ctx, s.View.endpoint, addr, &wire.Empty{}); err == nil {
+		if u, err := lend.Call(ctx, s.View.endpoint, addr, &wire.Empty{}); err == nil && s.View.checkVersion(u) == nil {
 			u.Time.Asked = asked
 			borrowed.apply(u)
 			answered.Store(true)

@@ -337,7 +337,12 @@ func askFrom[Req, Reply any](ctx context.Context, s *Session, first int, m rpc.M
 		cancel()
 		if update := updateIn(reply); err == nil && update != nil {
 			update.Time.Asked = asked
-			err = s.follow(update.Tenure)
+			if err = s.View.checkVersion(update); err == nil {
+				err = s.follow(update.Tenure)
+			} else if s.View.Active() { // control had no cluster when the node registered
+				s.Log.Error("stopping", "error", err)
+				s.View.end()
+			}
 		}
 		failure = wire.MoreTelling(failure, err)
 		if errors.Is(err, wire.ErrSuperseded) {

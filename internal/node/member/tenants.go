@@ -35,7 +35,6 @@ type tenancy struct {
 	// stored names the table that the node would remember after a restart.
 	stored  atomic.Pointer[tenant.Stamp]
 	members memberWord
-	eras    erasV6
 }
 
 func rulesIn(p *atomic.Pointer[tenant.Rules]) tenant.Rules {
@@ -53,12 +52,7 @@ func (v *View) Tenants() tenant.Rules { return rulesIn(&v.tenancy.newest) }
 func (v *View) Tenant(name string) *tenant.Rule {
 	told, newest := v.ToldTenants(), v.Tenants()
 	rule := newest.Of(name)
-	switch {
-	case !newest.Stamped() && v.tenancy.eras.forked():
-		return rule.ForkedV6()
-	case !newest.Stamped():
-		return told.Of(name).OverhearingV6(rule)
-	case told.Has(rule.Commanded()):
+	if told.Has(rule.Commanded()) {
 		return rule
 	}
 	v.mu.RLock()
@@ -78,10 +72,7 @@ func (v *View) TenantsChanged() <-chan struct{} { return v.tenancy.changed.Next(
 
 // OverhearTenants takes a peer's news, which may be nil.
 func (v *View) OverhearTenants(news *tenant.News) {
-	if news == nil {
-		return
-	}
-	if v.tenancy.eras.overhear(news, v.ToldTenants()); news.Version == 0 && len(news.Rivals) == 0 {
+	if news == nil || news.Version == 0 && len(news.Rivals) == 0 {
 		return
 	}
 	v.tenancy.mu.Lock()
@@ -104,7 +95,7 @@ func (t *tenancy) note(heard tenant.Branches, told tenant.Rules) {
 
 // TenantNews returns the rules that the holder of another table lacks, or nil.
 func (v *View) TenantNews(asker tenant.Rules) *tenant.News {
-	return v.tenancy.eras.add(v.tenancy.branches().For(asker), v.ToldTenants())
+	return v.tenancy.branches().For(asker)
 }
 
 // hearTenants takes control's news, which may be nil.

@@ -279,7 +279,6 @@ func (v *View) apply(u *wire.Update) {
 		v.endpoint.SetCluster(u.Cluster)
 		v.endpoint.RaiseVersion(u.Version)
 	}
-	v.tenancy.eras.hear(u)
 	v.hearTenants(u.Tenants)
 	v.adoptHistory(u.Open, quorum.Shelves(u.Shelves))
 	if v.Clock.hear(u.Time) {

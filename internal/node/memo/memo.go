@@ -71,7 +71,7 @@ func (e Exemplar) compare(o Exemplar) int {
 type Batch struct {
 	Metadata  []Metadata `cbor:"1,keyasint,omitempty"`
 	Exemplars []Exemplar `cbor:"2,keyasint,omitempty"`
-	// Undone is that of the tenant's rule when they were received. Release 0.7.0 does not say.
+	// Undone is that of the tenant's rule when they were received.
 	Undone *quorum.Epoch `cbor:"3,keyasint,omitempty"`
 }
 
@@ -180,9 +180,6 @@ func (s *Service) Run(ctx context.Context) {
 
 // Find returns what the holders have between them, in order and each once. It fails if none answers, and warns if any may be missing.
 func (s *Service) Find(ctx context.Context, q Query) (all Batch, warnings []string, _ error) {
-	if !s.enabled() {
-		return all, []string{waitsForUpgrade}, nil
-	}
 	q.MinTime = max(q.MinTime, s.cfg.View.Tenant(q.Tenant).SureFrom())
 	holders := s.cfg.Holders(q.Tenant)
 	replies, errs := ask.All(ctx, s.cfg.Peers, findMethod, holders, &q, callTimeout)

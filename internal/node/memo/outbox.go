@@ -51,7 +51,7 @@ func (s *Service) Wants(tenant string, m Metadata) bool {
 
 // Add queues as much of a batch as there is room for, and returns how many exemplars that was. It does not wait.
 func (s *Service) Add(tenant string, b Batch) (exemplars int) {
-	if len(b.Metadata)+len(b.Exemplars) == 0 || !s.enabled() {
+	if len(b.Metadata)+len(b.Exemplars) == 0 {
 		return 0
 	}
 	for _, m := range b.Metadata {

@@ -93,7 +93,7 @@ func (ru *rollup) spans(d time.Duration) bool {
 
 // openSlot returns nil if the plan is not cached, or its node does not answer.
 func (ru *rollup) openSlot(ctx context.Context, room *pace.Place) *results.Slot {
-	if ru.req.NoCache || !ru.spans(minCachedSpan) || !ru.AtV7() {
+	if ru.req.NoCache || !ru.spans(minCachedSpan) {
 		return nil
 	}
 	if ru.plan.Steps == 1 && !ru.spans(2*largeSpan) { // most are rules', whose times never recur

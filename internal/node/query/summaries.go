@@ -22,7 +22,7 @@ const (
 // fromSummaries fills the table, and reports false if the plan must be evaluated from its rows after all.
 func (ru *rollup) fromSummaries(ctx context.Context) (gaps Gaps, done bool, _ error) {
 	parts := ru.plan.Summaries()
-	if len(parts) == 0 || ru.req.NoCache || !ru.AtV7() {
+	if len(parts) == 0 || ru.req.NoCache {
 		return Gaps{}, false, nil
 	}
 	key := ru.key()

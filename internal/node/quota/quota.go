@@ -73,8 +73,6 @@ type Service struct {
 	timedOut sync.Map
 	// started is closed once the node has first looked for the settings.
 	started chan struct{}
-	// countedAlone says that the counts are from before the upgrade was finished.
-	countedAlone atomic.Bool
 }
 
 // New returns a Service that works until life ends, and registers the calls that it serves for other nodes.
@@ -83,7 +81,7 @@ func New(life context.Context, cfg Config) *Service {
 	s.settings.Store(&Settings{})
 	s.look.Store(&look{err: errors.New("the node has just started"), failingSince: cfg.Runtime.Uptime(), standing: Unread})
 	s.counter = NewCounter(life, cfg.Runtime, s.readSeries, cmp.Or(cfg.MemoryBytes, defaultMemoryBytes))
-	s.client = &Client{Runtime: cfg.Runtime, Counters: s.counters, Call: s.call}
+	s.client = &Client{Runtime: cfg.Runtime, Counters: s.Members, Call: s.call}
 	cfg.Memory.Count("limits", s.counter.maxBytes, s.counter.bytes.Load)
 	judgeMethod.Handle(cfg.Endpoint, s.serveJudge)
 	changesMethod.Handle(cfg.Endpoint, s.serveChanges)
@@ -143,7 +141,7 @@ func (s *Service) hangs(n quorum.NodeID) bool {
 // serveJudge passes a request on to a member that ranks higher, if this one can reach it. Two counters would each admit up to the limit.
 func (s *Service) serveJudge(ctx context.Context, req *Request) (*Verdict, error) {
 	s.date(req)
-	if counters := s.counters(req.Tenant); !req.Forwarded && len(counters) > 0 && counters[0] != s.cfg.View.Self() {
+	if counters := s.Members(req.Tenant); !req.Forwarded && len(counters) > 0 && counters[0] != s.cfg.View.Self() {
 		ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, callTimeout*3/4)
 		defer cancel()
 		call := func(req *Request) (*Verdict, error) { return s.call(ctx, counters[0], req) }

@@ -15,7 +15,7 @@ const lostChanges, lostSeries = "changes of limits may have been lost", "the cou
 func (s *Service) Warnings(ctx context.Context, tenant string) (warnings []string) {
 	if err := s.look.Load().err; err != nil {
 		warnings = []string{fmt.Sprintf("these limits are in force on this node, but may not be the cluster's latest: %v", err)}
-	} else if s.Enabled() == nil {
+	} else {
 		warnings = s.probe(ctx, lostChanges, settingsRequest())
 	}
 	return append(warnings, s.probe(ctx, lostSeries, s.seriesRequest(tenant))...)

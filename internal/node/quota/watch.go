@@ -160,9 +160,6 @@ func (s *Service) watch(ctx context.Context) {
 
 // changes returns what either and what both of two members know, in each shard of the settings.
 func (s *Service) changes(ctx context.Context) (either, both extent.Extent, _ error) {
-	if s.Enabled() != nil {
-		return either, both, nil
-	}
 	unplaced := extent.Ranges{settingKeys}
 	for _, rec := range s.cfg.View.Shards(settingKeys) {
 		unplaced = unplaced.Subtract(extent.Ranges{rec.Keys})

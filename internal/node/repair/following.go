@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -57,7 +56,7 @@ func (r *Repairer) followShards(ctx context.Context) {
 
 // dueToFollow stops following the shards that the node no longer can, and returns those that it could and does not.
 func (r *Repairer) dueToFollow(awaiting []*quorum.Record) (due []*quorum.Record) {
-	able := len(awaiting) > 0 && r.view.ClusterVersion() >= compat.V7 && r.cfg.TakesWork()
+	able := len(awaiting) > 0 && r.cfg.TakesWork()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	kept := map[extent.Range]following{}

@@ -28,7 +28,7 @@ type surveyRequest struct {
 	Open extent.Day `cbor:"3,keyasint"`
 	// Records are sent to a peer that was behind.
 	Records []*quorum.Record `cbor:"4,keyasint,omitempty"`
-	// Followed has the keys of all the shards that the asker follows. It needs version 7.
+	// Followed has the keys of all the shards that the asker follows.
 	Followed extent.Ranges `cbor:"44,keyasint,omitempty"`
 	news
 }

@@ -69,7 +69,7 @@ type Rows struct {
 	By *Placement
 	// Turn is the ticket with which that node has waited for the owner.
 	Turn uint64
-	// Piece is set if the bytes are only some of one block. Release 0.7.0 refuses those.
+	// Piece is set if the bytes are only some of one block.
 	Piece *Piece `cbor:",omitempty"`
 }
 

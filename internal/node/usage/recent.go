@@ -27,7 +27,7 @@ func (c *Counter) Recent(ctx context.Context) (totals Totals, missing []string) 
 }
 
 func (c *Counter) serveActivity(ctx context.Context, req *request) (*Totals, error) {
-	if req = c.asMeant(*req); !req.Recent {
+	if !req.Recent {
 		return c.countActivity(ctx, req)
 	}
 	if err := c.polling.Acquire(ctx); err != nil {

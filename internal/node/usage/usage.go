@@ -46,8 +46,6 @@ type request struct {
 	Recent bool `cbor:",omitempty"`
 	// Whole has the count fail unless it reads every saved row.
 	Whole bool `cbor:",omitempty"`
-	// Short takes a count of whatever the node has, since no whole one could be had.
-	Short bool `cbor:",omitempty"`
 }
 
 // Usage is one tenant's.
@@ -174,15 +172,15 @@ func (c *Counter) activity(ctx context.Context, req request, running []quorum.No
 	now, _ := c.peers.View.Clock.Now() // a time that is in doubt will do
 	req.Now, req.Whole = now.UnixMilli(), true
 	totals := Totals{}
-	short, why := c.addActivity(ctx, totals, req, c.thoseThatCheck(ctx, running))
+	short, why := c.addActivity(ctx, totals, req, running)
 	if len(short) == 0 {
 		return totals, nil
 	}
-	req.Keys, req.Whole, req.Short = short, false, true
+	req.Keys, req.Whole = short, false
 	if uncounted, _ := c.addActivity(ctx, totals, req, running); len(uncounted) > 0 {
 		return totals, []string{"the rates and series of shards that no member could count"}
 	}
-	return totals, []string{fmt.Sprintf("some rates and series, since no member is sure to have all their rows (%v)", cmp.Or(why, errUnchecked))}
+	return totals, []string{fmt.Sprintf("some rates and series, since no member is sure to have all their rows (%v)", why)}
 }
 
 // addActivity has one member of each shard count, and the next if that fails. It returns the keys that none counted, with one reason.

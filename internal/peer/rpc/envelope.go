@@ -78,7 +78,7 @@ func (e *Endpoint) open(head []byte, own quorum.ClusterID) (env envelope, rest [
 	flags := c.Byte()
 	env.refused = flags&refusedFlag != 0
 	switch {
-	case env.version < compat.Oldest || env.version > e.Build.Supports:
+	case env.version < compat.Unheard || env.version > e.Build.Supports:
 		err = fmt.Errorf("%q speaks message version %d, and %s speaks %d to %d", env.from, version, e.self, compat.Oldest, e.Build.Supports)
 		if env.version > e.Build.Supports {
 			err = fmt.Errorf("%w: %w", ErrOutgrown, err)
@@ -112,7 +112,7 @@ func (e *Endpoint) refuse(request envelope, err error, sentinels []error) Messag
 			r.Is = sentinel.Error()
 		}
 	}
-	version := min(e.Version(), request.version.OrOldest())
+	version := min(e.Version(), max(request.version, compat.Unheard))
 	msg, _ := e.seal(envelope{version: version, cluster: e.Cluster(), refused: true}, r) // a refusal always encodes
 	return msg
 }

@@ -24,8 +24,9 @@ func (s *Store) anchor(seal *quorum.Seal) {
 
 // adrift reports whether the disk may have been used elsewhere since seal was written: it has been
 // mounted again, or its files are copies. One that was only emptied where it is has not been away.
+// A seal of release 0.6.0 or earlier has no anchor, and so is adrift.
 func (s *Store) adrift(seal *quorum.Seal) bool {
-	if seal == nil || isV6Seal(seal) {
+	if seal == nil {
 		return false
 	}
 	stamp, err := s.cfg.Dir.Stamp(anchorName)

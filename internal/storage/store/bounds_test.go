@@ -185,20 +185,20 @@ func TestOnlyTheDaysOfAnEarlierReleaseAreWidenedAtEveryStart(t *testing.T) {
 	})
 }
 
-// asTheLastReleaseSends returns what a node decodes when it is sent a message of release 0.6.0.
-func asTheLastReleaseSends[T any](t *testing.T, message any) (decoded T) {
+// decodedAs returns what a node decodes when it is sent a message.
+func decodedAs[T any](t *testing.T, message any) (decoded T) {
 	encoded, err := cbor.Marshal(message)
 	require.NoError(t, err)
 	require.NoError(t, cbor.Unmarshal(encoded, &decoded))
 	return decoded
 }
 
-func TestAnEmptyNodeInheritsNoTimeBoundsFromTheLastRelease(t *testing.T) {
+func TestAnEmptyNodeInheritsNoUntrustedTimeBounds(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		old, _ := w.withNarrowBounds(2)
 		n := w.started(store.Config{})
 		sent := map[string]any{"Day": today, "Known": old.cell(today).Known}
-		require.NoError(t, n.Inherit(ctx, []store.Cell{asTheLastReleaseSends[store.Cell](t, sent)}))
+		require.NoError(t, n.Inherit(ctx, []store.Cell{decodedAs[store.Cell](t, sent)}))
 		n.checkHonest()
 		n.powerCut()
 		n.start()
@@ -206,7 +206,7 @@ func TestAnEmptyNodeInheritsNoTimeBoundsFromTheLastRelease(t *testing.T) {
 	})
 }
 
-func TestAnEmptyNodeFetchesNoTimeBoundsFromTheLastRelease(t *testing.T) {
+func TestAnEmptyNodeFetchesNoUntrustedTimeBounds(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		old, peer := w.withNarrowBounds(2)
 		n := w.started(store.Config{})
@@ -216,7 +216,7 @@ func TestAnEmptyNodeFetchesNoTimeBoundsFromTheLastRelease(t *testing.T) {
 		raw := make([]byte, part.Bytes(source.Blocks))
 		require.NoError(t, peer.ReadBlocks(ctx, today, source.Info.ID, source.Blocks, raw))
 		require.NoError(t, n.Install(ctx, store.Slice{
-			Source: source, Origin: originOf(asTheLastReleaseSends[store.Offer](t, sent)), Within: extent.All,
+			Source: source, Origin: originOf(decodedAs[store.Offer](t, sent)), Within: extent.All,
 			Raw: func(yield func([]byte, error) bool) { yield(raw, nil) },
 		}))
 		n.checkHonest()

@@ -25,14 +25,15 @@ const IndexMagic Magic = "STIX"
 
 // The versions of an index, by the cluster version at which they are written.
 const (
-	IndexFormatV6 = 3
+	IndexFormatUnheard = 3
 	IndexFormatV7 = 4
+IndexFormatV8 = 5
 )
 
 // version returns the one that is written unless another is asked for. It covers what the file's records mean, too.
 func (m Magic) version() uint32 {
 	if m == IndexMagic {
-		return IndexFormatV6
+		return IndexFormatUnheard
 	}
 	return oldestVersion
 }
@@ -40,7 +41,7 @@ func (m Magic) version() uint32 {
 // newest returns the last version that is read.
 func (m Magic) newest() uint32 {
 	if m == IndexMagic {
-		return IndexFormatV7
+		return IndexFormatV8
 	}
 	return m.version()
 }

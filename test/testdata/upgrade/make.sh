@@ -8,6 +8,7 @@
 # control processes and tokens.json. "expected" has each tenant's tokens, and its rows as that build exported them.
 # "backups" is a place with two backups, of which the newer has all those rows. 0.2.0 had no backups.
 # From 0.7.0 on, "expected" also has a tenant's rule groups and the limits, and the tokens of "gone", which is purged.
+# From 0.7.1 on, "marked" is the cluster once more, killed with an accepted loss on 10 March and with an alert that fires.
 set -euo pipefail
 stemma=$(realpath "$1") out=$(realpath "$2")
 root=/tmp/stemma-released
@@ -20,11 +21,11 @@ mkdir $root $root/expected
 
 export STEMMA_ADDR=127.0.0.1:$port STEMMA_CA=$secrets/node/ca.pem STEMMA_TOKEN_FILE=$secrets/admin.token
 
-# start runs a process of cluster.json.
+# start runs a process of cluster.json, with any more flags.
 start() {
   mapfile -t command < <(jq -r --arg id "$1" --arg host $peer_host '(.nodes + .control)[] | select(.id == $id) |
     .command[], (select(.url) | "--peer-listen=" + (.peer | sub("127.0.0.1"; $host)))' $live/cluster.json)
-  "${command[@]}" 2>>"$live/logs/$1.log" &
+  "${command[@]}" "${@:2}" 2>>"$live/logs/$1.log" &
 }
 
 # end sends a signal to processes, and waits until they are gone.
@@ -145,5 +146,21 @@ keep stopped
 # This cluster's machines have also rebooted.
 rm -r $root/stopped/seals/*
 
-tar -C $root --owner=0 --group=0 --numeric-owner --sort=name -c backups expected killed stopped | zstd -19 --long=27 -fo "$out"
+for id in c0 c1 c2; do start $id; done
+for id in n0 n1 n2 n3; do start $id --keep-log=1ms; done
+"$stemma" status --wait 1m
+call search write import -d '{"metric":{"__name__":"lost"},"values":[1],"timestamps":[1710028800000]}'
+on flush n0 n1 n2 n3
+"$stemma" status --wait 1m
+end TERM n0 n1 n2 n3
+find $live/n? -type f -path '*2024-03-10*' -delete
+for id in n0 n1 n2 n3; do start $id; done
+until "$stemma" holes accept --all --reason "its files are gone" | grep hole-; do sleep 1; done
+jq -n '{groups: [{name: "fires", interval: "1s", rules: [{alert: "Always", expr: "vector(7)", annotations: {note: "hôte {{ $value }}"}}]}]}' >$root/team.yml
+"$stemma" rules load $root/team.yml --token-file $root/expected/ads.rules
+until for file in $live/n?/alerts.kept.tmp; do "$stemma" dump $file || true; done | grep "hôte 7"; do sleep 1; done
+end KILL n0 n1 n2 n3 c0 c1 c2
+keep marked
+
+tar -C $root --owner=0 --group=0 --numeric-owner --sort=name -c backups expected killed marked stopped | zstd -19 --long=27 -fo "$out"
 rm -r $root "$seals"

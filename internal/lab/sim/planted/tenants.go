@@ -128,7 +128,7 @@ var tenantBugs = []bug{
 		{"storage/compact/merge.go", "entries[0], p.Before)", "entries[0], p.Before+1)"},
 	}},
 	{"rule 17: the higher version wins a rebuild", "TestACommandOutlivesItsControlAndARivalsChangeOfTheSameRule", []edit{
-		{"control/tenant_rivals.go", "if !s.tenants.Stamped() && !slices.ContainsFunc(tables, tenant.Rules.Stamped) {", "if len(tables) >= 0 {"},
+		{"control/tenant_rivals.go", "tenant.Join(tables...)", "slices.MaxFunc(tables, func(a, b tenant.Rules) int { return int(a.Version) - int(b.Version) })"},
 	}},
 	{"rule 17: no table is settled", "TestACommandOutlivesItsControlAndARivalsChangeOfTheSameRule", []edit{
 		{"control/tenant_rivals.go", "return false, unsettled &&", "return false, false && unsettled &&"},

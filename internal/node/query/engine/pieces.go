@@ -197,7 +197,7 @@ func (k *cutter) seriesOnce() func() {
 }
 
 func (k *cutter) cutsBySeries(expr parser.Expr, g grid) bool {
-	return g.step > 0 && isSeriesWise(expr) && k.reader.AtV7()
+	return g.step > 0 && isSeriesWise(expr)
 }
 
 // cutsByTime reports whether fewer steps would help the last piece: because they span more time than one of them looks at,

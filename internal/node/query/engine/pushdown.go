@@ -49,7 +49,7 @@ func (c *Call) exec(ctx context.Context, q promql.Query) *promql.Result {
 	stmt := q.Statement().(*parser.EvalStmt)
 	c.study(stmt)
 	found := slices.DeleteFunc(findPushdowns(stmt), func(p *pushedQuery) bool {
-		return len(c.tenants) > 0 || c.selected[p.selector.LabelMatchers[0]] != nil || p.sent().NeedsV7() && !c.reader.AtV7()
+		return len(c.tenants) > 0 || c.selected[p.selector.LabelMatchers[0]] != nil
 	})
 	err := together(len(found), func(i int) error { return c.push(ctx, found[i]) })
 	c.bulky = false

@@ -69,7 +69,7 @@ type Plan struct {
 	KeepName bool `cbor:"14,keyasint,omitempty"`
 	// Summary asks for a summary of each window in place of the function's result.
 	Summary bool `cbor:"15,keyasint,omitempty"`
-	// MayJoinPeaks takes the place of MayJoin for a function that must see every twin's peaks, which release 0.7.0 does not.
+	// MayJoinPeaks means the same as MayJoin. Release 0.7.1 sets it for some functions.
 	MayJoinPeaks bool `cbor:"16,keyasint,omitempty"`
 }
 
@@ -132,4 +132,11 @@ func (p *Plan) appendGroup(buf []byte, labels string) ([]byte, error) {
 		}
 		labels = rest
 	}
+}
+
+// ForReplicas returns the plan as it is sent. A replica may join twins only if it has all the query's steps.
+func (p *Plan) ForReplicas() *Plan {
+	sent := *p
+	sent.MayJoin = !p.Sliced
+	return &sent
 }

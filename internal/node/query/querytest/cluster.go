@@ -20,7 +20,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -45,7 +44,6 @@ type Options struct {
 	BlockBytes, MaxPartBytes, PageRows, ScanBytes, CacheBytes, IndexBytes int64
 	HeadIndexBytes                                                        int64
 	Nodes, Workers, PageBytes                                             int
-	Version                                                               compat.Version
 	// Dir, if set, puts the files under a real directory, in place of each Node's Disk.
 	Dir string
 }
@@ -115,7 +113,6 @@ func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 		require.NoError(t, err)
 		require.NoError(t, n.Store.Begin(context.Background(), store.Start{Disk: 1}))
 		n.Endpoint = rpc.NewEndpoint(rt, c, "test", quorum.NodeID(id))
-		n.Endpoint.RaiseVersion(cmp.Or(options.Version, compat.V7))
 		index := labelindex.New(labelindex.Config{
 			HeadBytes: cmp.Or(options.HeadIndexBytes, 1<<30), CacheBytes: options.IndexBytes, Runtime: rt, Dir: dir("data"), Metrics: n.Metrics,
 		})

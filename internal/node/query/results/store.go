@@ -46,7 +46,7 @@ type Basis struct {
 	// Covered is the writes of which it has every selected row.
 	Covered   extent.ByDay   `cbor:"4,keyasint"`
 	Conflicts rows.Conflicts `cbor:"5,keyasint,omitzero"`
-	// Sources is the writes of which it may have any row. A store of release 0.7.0 drops them, and the result is then of no use.
+	// Sources is the writes of which it may have any row.
 	Sources extent.ByDay `cbor:"6,keyasint,omitempty"`
 }
 

@@ -45,7 +45,7 @@ type Selection struct {
 	Cut bool `cbor:"12,keyasint,omitempty"`
 	// MayPostpone allows ErrSlow.
 	MayPostpone bool `cbor:"13,keyasint,omitempty"`
-	// Subset, if set, leaves out the series that are not in it. It needs version 7.
+	// Subset, if set, leaves out the series that are not in it.
 	Subset *Subset `cbor:"20,keyasint,omitempty"`
 	// Only, if set, lets the series be left out whose keys end in none of these, which are in order.
 	Only []uint64 `cbor:"30,keyasint,omitempty"`

@@ -60,7 +60,7 @@ type Loaded struct {
 
 // Load reads the index without writing to it. entries is the listing of dir.
 func Load(dir disk.Dir, entries []disk.Entry, rt sched.Runtime, workers int) (*File, Loaded, error) {
-	f := &File{dir: dir, rt: rt, format: formatAt(compat.Oldest), spare: disk.LastSpare(entries, FileName)}
+	f := &File{dir: dir, rt: rt, format: formatAt(compat.Unheard), spare: disk.LastSpare(entries, FileName)}
 	found, err := wal.Scanner{Magic: Magic, Runtime: rt, Workers: workers}.Open(dir, f.name(), 0)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):

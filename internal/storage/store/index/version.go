@@ -9,17 +9,23 @@ import (
 // It keeps a release that does not support that out of the whole directory.
 
 func formatAt(v compat.Version) uint32 {
-	if v < compat.V7 {
-		return wal.IndexFormatV6
+	switch {
+	case v >= compat.V8:
+		return wal.IndexFormatV8
+	case v == compat.V7:
+		return wal.IndexFormatV7
 	}
-	return wal.IndexFormatV7
+	return wal.IndexFormatUnheard
 }
 
 func versionOf(format uint32) compat.Version {
-	if format < wal.IndexFormatV7 {
-		return compat.V6
+	switch format {
+	case wal.IndexFormatV8:
+		return compat.V8
+	case wal.IndexFormatV7:
+		return compat.V7
 	}
-	return compat.V7
+	return compat.Unheard
 }
 
 // Raise has the file say that the cluster is at version v, before any edit of a later Commit is in it.

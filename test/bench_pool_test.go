@@ -54,14 +54,28 @@ func TestBenchRefusesWhatItCannotPool(t *testing.T) {
 	refuse(t, stemma(ctx, "bench", "heal", "--node-cores=2000"), "for the load")
 }
 
-func TestBenchLosesADiskAmongUnevenOnes(t *testing.T) {
+func TestBenchLosesADisk(t *testing.T) {
 	if unix.Access("/sys/fs/cgroup/blkio/cgroup.procs", unix.W_OK) != nil {
 		t.Skip("needs root, and the blkio controller of cgroup v1")
 	}
-	report := figures(parallel(t), t, "recover", "lost-disk", "--dir", t.TempDir(), "--pooled", "--requests=2", "--slow-receiver=0.5",
-		"--uneven=0.1", "--nodes=6", "--size=0.01", "--days=3", "--tenants=10", "--live=1000", "--queries=20", "--calm=300ms", "--disk-rate=20MB")
-	require.InDelta(t, 2.0/3, report["roofline_disk_speeds"], 0.001)
-	for _, figure := range []string{"share_of_roofline", "calm_write_count", "proven_rows"} {
-		require.Positive(t, report[figure], figure)
+	t.Parallel()
+	for name, c := range map[string]struct{ args, figures []string }{
+		"among uneven ones": {
+			[]string{"lost-disk", "--pooled", "--requests=2", "--slow-receiver=0.5", "--uneven=0.1"},
+			[]string{"calm_write_count"},
+		},
+		"with its node": {
+			[]string{"dead-node", "--hold=2s", "--series=120"},
+			[]string{"death_to_three_copies_seconds", "busiest_receiver_over_mean", "healing_last_finished_seconds", "healing_sources_sent_mb"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			report := figures(parallel(t), t, slices.Concat([]string{"recover"}, c.args, []string{"--dir", t.TempDir(),
+				"--nodes=6", "--size=0.01", "--days=3", "--tenants=10", "--live=1000", "--queries=20", "--calm=300ms", "--disk-rate=20MB"})...)
+			require.InDelta(t, 0.77, report["roofline_disk_speeds"], 0.001)
+			for _, figure := range append(c.figures, "share_of_roofline", "proven_rows") {
+				require.Positive(t, report[figure], figure)
+			}
+		})
 	}
 }

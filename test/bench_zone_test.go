@@ -14,7 +14,18 @@ func TestBenchCutsAZone(t *testing.T) {
 	}
 	report := figures(parallel(t), t, "fleet", "zone-cut", "--dir", t.TempDir(), "--sticky", "--nodes=3", "--days=0",
 		"--series=600", "--tenants=10", "--before=2", "--live=2000", "--queries=20", "--calm=1s", "--hold=4s")
-	for _, figure := range []string{"event_largest_write_worst_p99_over_calm", "return_query_worst_p99_ms", "three_copies_seconds", "verified_rows"} {
+	for _, figure := range []string{
+		"event_largest_write_worst_p99_over_calm", "return_other_query_worst_p99_ms", "event_largest_query_unrefused_worst_p99_ms",
+		"cut_survivors_worst_cpu_over_calm", "slowest_status_seconds", "return_last_finished_seconds", "three_copies_seconds", "verified_rows",
+	} {
+		require.Positive(t, report[figure], figure)
+	}
+}
+
+func TestBenchPricesARow(t *testing.T) {
+	report := figures(parallel(t), t, "fleet", "cost", "--dir", t.TempDir(), "--nodes=3",
+		"--series=600", "--tenants=10", "--live=2000", "--queries=20", "--calm=500ms", "--hold=1s", "--verify=1")
+	for _, figure := range []string{"rows_per_node_cpu_second", "event_other_write_p99_ms", "verified_rows"} {
 		require.Positive(t, report[figure], figure)
 	}
 }

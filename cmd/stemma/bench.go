@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/corvane-telemetry/stemma/internal/lab/bench"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
@@ -246,7 +248,7 @@ type benchFleet struct {
 	localFlags
 	timelineFlag
 	placeFlags
-	Scenario string        `arg:"" help:"One of ${enum}." enum:"idle,index,steady,second-failure,replace,grow,restart,control-down,partition,zone-cut,new-tenant,storm"`
+	Scenario scenarioArg   `arg:"" help:"One of ${enum}." enum:"idle,index,steady,cost,second-failure,replace,grow,restart,control-down,partition,zone-cut,new-tenant,storm"`
 	Nodes    int           `help:"Nodes to start with. The default depends on the scenario."`
 	Hold     time.Duration `help:"How long the fault lasts. The default depends on the scenario."`
 	Calm     time.Duration `help:"How long to watch before the event." default:"10s"`
@@ -261,6 +263,15 @@ type benchFleet struct {
 	Sticky   bool          `help:"Keep each agent on one node while that works."`
 	Busy     float64       `placeholder:"SHARE" help:"Scale the writes and queries until the nodes' cores are this busy, such as 0.3."`
 	Verify   float64       `help:"Share of the rows to export and check at the end." default:"1"`
+}
+
+// scenarioArg may change the defaults of flags.
+type scenarioArg string
+
+func (scenarioArg) BeforeResolve(ctx *kong.Context, given *kong.Path) error {
+	return presetIf(ctx, ctx.Value(given).String() == "cost", map[string]any{
+		"tls": "true", "series": "2700000", "tenants": "720", "live": "180000", "queries": "180", "days": "0", "calm": "60s", "verify": "0.01",
+	})
 }
 
 func (c *benchFleet) Validate() error {
@@ -280,11 +291,11 @@ func (c *benchFleet) Run(ctx context.Context) error {
 		}
 	}
 	fleet := bench.Fleet{
-		Scenario: c.Scenario, Nodes: c.Nodes, Calm: c.Calm, Hold: c.Hold, Before: c.Before, Parts: c.Parts, Sticky: c.Sticky, Newcomer: c.Newcomer,
+		Scenario: string(c.Scenario), Nodes: c.Nodes, Calm: c.Calm, Hold: c.Hold, Before: c.Before, Parts: c.Parts, Sticky: c.Sticky, Newcomer: c.Newcomer,
 		Series: c.Series, Tenants: c.Tenants, Days: c.Days, Live: c.Live, Queries: c.Queries, Busy: c.Busy, Verify: c.Verify,
 	}
 	env := c.place(c.env())
-	if c.Scenario != "zone-cut" {
+	if c.Scenario != "zone-cut" && c.Scenario != "cost" {
 		env.Cluster.OtherBuild = false // the others ask control directly, or time the first start
 	}
 	return c.print(c.save(fleet.Run(ctx, env)))

@@ -16,6 +16,7 @@ func (*benchRecover) Help() string {
 	frozen-zone     A zone is frozen for 45 s, with one day stored and with 88.
 	zone-return     A zone misses 120 M rows, and returns on capped disks.
 	lost-disk       One of 60 nodes comes back empty, on capped disks.
+	dead-node       One of 60 stays dead, on capped disks, and control waits as usual.
 	read-only, full-disk, hung-disk, slow-disk, unreachable, slow-link
 	                One of 12 nodes cannot work, and a minute later a second dies.
 	two-slow-links  Two nodes in different zones get 120 ms more delay.
@@ -46,6 +47,7 @@ func (*benchFleet) Help() string {
 	idle            1,000  There is no load.
 	index               3  90 days lie in 20,000 parts, and a node is killed.
 	steady            100  There is load, and no fault.
+	cost               24  The same with TLS and 2.7 M series. It has its own defaults.
 	storm             400  Nodes are killed in turn, and a zone is cut off.
 	partition       1,000  A zone is cut off for five minutes, and all compact.
 	zone-cut           12  A zone is cut off for two minutes.

@@ -67,7 +67,11 @@ func (denseFlag) BeforeResolve(ctx *kong.Context, given *kong.Path) error {
 
 // preset gives values to flags that the command line has left out, unless the flag that was given is false.
 func preset(ctx *kong.Context, given *kong.Path, values map[string]any) error {
-	if reflect.ValueOf(ctx.FlagValue(given.Flag)).Bool() {
+	return presetIf(ctx, reflect.ValueOf(ctx.FlagValue(given.Flag)).Bool(), values)
+}
+
+func presetIf(ctx *kong.Context, wanted bool, values map[string]any) error {
+	if wanted {
 		ctx.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 			return values[flag.Name], nil
 		}))

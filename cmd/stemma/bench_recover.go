@@ -26,7 +26,7 @@ type benchRecover struct {
 	timelineFlag
 	poolFlags
 	lostDiskFlags
-	Case      string   `arg:"" help:"One of ${enum}." enum:"cells,parts,slow-source,s3,compacted,past-barrier,rot,scrub,frozen-zone,zone-return,lost-disk,read-only,full-disk,hung-disk,unreachable,slow-disk,slow-link,two-slow-links,flap,strain,old-queries"`
+	Case      string   `arg:"" help:"One of ${enum}." enum:"cells,parts,slow-source,s3,compacted,past-barrier,rot,scrub,frozen-zone,zone-return,lost-disk,dead-node,read-only,full-disk,hung-disk,unreachable,slow-disk,slow-link,two-slow-links,flap,strain,old-queries"`
 	Size      float64  `help:"Share of the full case: its rows, tenants, nodes and waits. 0.05 is a quick look." default:"1"`
 	SkipProof bool     `help:"Read every row back without first wiping two zones."`
 	Neighbour byteSize `placeholder:"RATE" help:"Bytes a second that other work writes to the nodes' disks, in the calm too."`
@@ -43,12 +43,12 @@ type benchRecover struct {
 	Hold     time.Duration `group:"In place of the case's own" help:"How long the fault lasts."`
 }
 
-// lostDiskFlags are for the case lost-disk.
+// lostDiskFlags are for the cases lost-disk and dead-node.
 type lostDiskFlags struct {
-	Uneven       float64 `group:"For lost-disk" placeholder:"SHARE" help:"Let each disk's cap differ by up to this share, either way, such as 0.1."`
-	SlowReceiver float64 `group:"For lost-disk" placeholder:"SHARE" help:"Give one other disk of the lost one's zone only this share of the cap, such as 0.33."`
-	Silent       bool    `group:"For lost-disk" help:"Leave the node dead. Control gives up on it after --hold, which is then 30s by default."`
-	Fit          bool    `group:"For lost-disk" help:"Also run with a third of the series, and fit time = start + bytes / speed."`
+	Uneven       float64 `group:"For lost-disk and dead-node" placeholder:"SHARE" help:"Let each disk's cap differ by up to this share, either way, such as 0.1."`
+	SlowReceiver float64 `group:"For lost-disk and dead-node" placeholder:"SHARE" help:"Give one other disk of the lost one's zone only this share of the cap, such as 0.33."`
+	Silent       bool    `group:"For lost-disk and dead-node" help:"Leave the node dead. Control gives up on it after --hold, which is then 30s by default."`
+	Fit          bool    `group:"For lost-disk and dead-node" help:"Also run with a third of the series, and fit time = start + bytes / speed."`
 }
 
 func (c *benchRecover) Validate() error {
@@ -57,8 +57,8 @@ func (c *benchRecover) Validate() error {
 		return errors.New("--size must be above 0")
 	case c.Uncapped && c.Case != "zone-return":
 		return errors.New("--uncapped is for zone-return")
-	case c.lostDiskFlags != lostDiskFlags{} && c.Case != "lost-disk":
-		return errors.New("--uneven, --slow-receiver, --silent and --fit are for lost-disk")
+	case c.lostDiskFlags != lostDiskFlags{} && c.Case != "lost-disk" && c.Case != "dead-node":
+		return errors.New("--uneven, --slow-receiver, --silent and --fit are for lost-disk and dead-node")
 	case min(c.Uneven, c.SlowReceiver) < 0 || max(c.Uneven, c.SlowReceiver) >= 1:
 		return errors.New("--uneven and --slow-receiver are shares, at least 0 and below 1")
 	case c.Silent && c.pooling() != nil:

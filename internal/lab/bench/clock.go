@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,11 +17,15 @@ import (
 // A full-size disk holds fullDiskBytes, and moves fullDiskRate of them in a second.
 const fullDiskBytes, fullDiskRate = 5e12, 150 * mebibyte
 
+// rebuildShare is what a node's budget leaves of a capped disk to a rebuild, beside requests.
+const rebuildShare = 0.77
+
 // goal is a state of a cluster that a clock runs until.
 type goal struct {
 	name    string
 	reached func(adminapi.AnyStatus) bool
-	see     func(adminapi.Status) // may be nil
+	see     []func(adminapi.Status)
+	calls   *loadgen.Record // may be nil
 	// leastPause is the shortest time between two looks.
 	leastPause time.Duration
 }
@@ -39,10 +44,26 @@ var (
 	}}
 )
 
-// seenBy returns the goal with a function, which may be nil, that is shown each status on the way.
-func (g goal) seenBy(see func(adminapi.Status)) goal {
-	g.see = see
+// seenBy returns the goal with more functions that are shown each status on the way.
+func (g goal) seenBy(see ...func(adminapi.Status)) goal {
+	g.see = slices.Concat(g.see, see)
 	return g
+}
+
+// timedIn returns the goal with a record of its calls.
+func (g goal) timedIn(calls *loadgen.Record) goal {
+	g.calls = calls
+	return g
+}
+
+// timedStatus asks for the status, and adds the call to a record, which may be nil.
+func timedStatus(ctx context.Context, client *adminapi.Client, calls *loadgen.Record) (adminapi.AnyStatus, error) {
+	asked := time.Now()
+	status, err := client.AnyStatus(ctx)
+	if calls != nil {
+		calls.Add(loadgen.Request{Due: asked, Took: time.Since(asked), Err: err})
+	}
+	return status, err
 }
 
 // everySecond returns the goal with no more looks than an operator's `watch` would take, so that they are not most of what clients feel.
@@ -57,8 +78,10 @@ func (g goal) await(ctx context.Context, client *adminapi.Client) (status admina
 	const pausesInWait, pausePerNode = 40, 2 * time.Millisecond
 	began := time.Now()
 	err = harness.Await(ctx, "the status "+g.name, 0, func(ctx context.Context) error {
-		if status, err = client.AnyStatus(ctx); err == nil && g.see != nil {
-			g.see(status.Status)
+		if status, err = timedStatus(ctx, client, g.calls); err == nil {
+			for _, see := range g.see {
+				see(status.Status)
+			}
 		}
 		if err == nil && g.reached(status) {
 			return nil
@@ -70,12 +93,11 @@ func (g goal) await(ctx context.Context, client *adminapi.Client) (status admina
 }
 
 // addDiskSpeeds records the rate of a rebuild in units of one disk's, beside its roofline: every other disk
-// of the lost one's zone writing, with a third of each left to requests. otherDisks is their rate together, in the same units.
+// of the lost one's zone writing at rebuildShare. otherDisks is their rate together, in the same units.
 func (r *Report) addDiskSpeeds(lostBytes, diskRate int64, otherDisks, seconds float64) {
-	const shareForRebuild = 2.0 / 3
 	speeds := float64(lostBytes) / seconds / float64(diskRate)
 	r.add("disk_speeds", speeds)
-	roofline := max(1, otherDisks) * shareForRebuild
+	roofline := max(1, otherDisks) * rebuildShare
 	r.add("roofline_disk_speeds", roofline)
 	r.add("share_of_roofline", speeds/roofline)
 	r.add("implied_minutes_for_5_tb", fullDiskBytes/(speeds*fullDiskRate)/time.Minute.Seconds())

@@ -46,10 +46,13 @@ type scenario struct {
 	minServed float64
 	// rested waits, under the load, until shards stay where they are. Only then is the calm watched.
 	rested bool
+	// orderly sends no request late or twice.
+	orderly bool
 }
 
 var scenarios = map[string]scenario{
 	"steady":         {nodes: 100, before: 10, hold: 2 * time.Minute, event: (*fleetRun).steady, minServed: 1},
+	"cost":           {nodes: 24, hold: 45 * time.Second, configure: makeSmall, event: (*fleetRun).steady, minServed: 1, orderly: true},
 	"second-failure": {nodes: 12, before: 40, hold: time.Minute, event: (*fleetRun).secondFailure, minServed: minServedShare},
 	"replace":        {nodes: 30, before: 400, hold: 30 * time.Second, noise: true, configure: replaceSoon, event: (*fleetRun).replace, minServed: minServedShare},
 	"grow":           {nodes: 100, before: 400, hold: time.Minute, configure: leaveRoom, event: (*fleetRun).grow, minServed: 1},
@@ -120,6 +123,8 @@ type fleetRun struct {
 	history  *loadgen.History // nil if there is none
 	// phases are those of an event that has several, in which clients are judged apart.
 	phases []phase
+	// statuses has the calls for the status.
+	statuses loadgen.Record
 }
 
 // writeHistory gives every tenant a few rows on each day before the live ones. What a fault costs for
@@ -149,13 +154,21 @@ func (f *fleetRun) fill(ctx context.Context) error {
 
 // watch runs the event under load, and reports what clients saw.
 func (f *fleetRun) watch(ctx context.Context) error {
-	stop := f.d.Start(ctx, loadgen.Plan{Rate: f.Live, Disorder: loadgen.Disorder{Late: 0.01, Repeated: 0.01}}, f.Queries)
+	plan := loadgen.Plan{Rate: f.Live}
+	if !f.scenario.orderly {
+		plan.Disorder = loadgen.Disorder{Late: 0.01, Repeated: 0.01}
+	}
+	stop := f.d.Start(ctx, plan, f.Queries)
+	survivorsCPU := func() cpuLog { return nil }
+	if f.Scenario == "zone-cut" {
+		survivorsCPU = startCPULog(ctx, f.c.Without(f.c.InZone(islandZone)...))
+		defer survivorsCPU()
+	}
 	calm, err := f.watchCalm(ctx)
 	if err != nil {
 		return errors.Join(err, stop())
 	}
-	narrating, hush := context.WithCancel(ctx)
-	go f.narrate(narrating)
+	hush := inBackground(ctx, f.narrate)
 	err = f.scenario.event(f, ctx)
 	hush()
 	event := window{calm.to, time.Now()}
@@ -164,15 +177,15 @@ func (f *fleetRun) watch(ctx context.Context) error {
 	r := f.report
 	r.add("event_seconds", event.seconds())
 	r.atLeast("ingest_saved_share", event.savedShare(f.d, f.Live*f.d.Speed()), minIngestShare)
-	if f.phases == nil { // or the calm is told by kind
-		r.addRequests("calm_write", f.d.Writes.Between(calm.from, calm.to), 1)
-		r.addRequests("calm_query", f.d.Queries.Between(calm.from, calm.to), 1)
-	}
+	r.addRequests("calm_write", f.d.Writes.Between(calm.from, calm.to), 1)
+	r.addRequests("calm_query", f.d.Queries.Between(calm.from, calm.to), 1)
 	r.addRequests("write", f.d.Writes.Between(event.from, event.to), f.scenario.minServed)
 	r.addRequests("query", f.d.Queries.Between(event.from, event.to), f.scenario.minServed)
 	t := traffic{requestsOf(&f.d.Writes), requestsOf(&f.d.Queries)}
 	if f.phases != nil {
 		r.addZoneCut(t, calm, f.phases)
+		r.addSurvivors(survivorsCPU(), calm, f.phases)
+		r.addStatuses(requestsOf(&f.statuses), f.phases)
 		return err
 	}
 	r.addFelt("event", t, event, calm)
@@ -238,7 +251,8 @@ func (f *fleetRun) avoid(nodes ...*harness.Node) {
 
 // status asks the first node, which no scenario takes away for long.
 func (f *fleetRun) status(ctx context.Context) (adminapi.Status, error) {
-	return f.c.Nodes[0].Admin.Status(ctx)
+	status, err := timedStatus(ctx, f.c.Nodes[0].Admin, &f.statuses)
+	return status.Status, err
 }
 
 // maxConvergeSeconds is the guard on the time from the end of a fault.

@@ -18,14 +18,17 @@ func prepareIsland(cfg *harness.Config, _ Fleet) { cfg.Edit = harness.Island(isl
 // partition cuts a zone off. Midway every node, on both sides, flushes and compacts.
 func (f *fleetRun) partition(ctx context.Context) error { return f.cutOff(ctx, true, f.rejoin) }
 
-// rejoin times the convergence after a cut, and then lets clients use every node.
-func (f *fleetRun) rejoin(ctx context.Context) error {
+// rejoin ends a cut, times the convergence after it, and then lets clients use every node.
+func (f *fleetRun) rejoin(ctx context.Context, reconnect func() error) error {
 	defer f.avoid()
+	if err := reconnect(); err != nil {
+		return err
+	}
 	return f.converge(ctx)
 }
 
-// cutOff cuts a zone off for the hold, and then calls rejoin. The zone's clients fail over to the other zones at the cut.
-func (f *fleetRun) cutOff(ctx context.Context, compactMidway bool, rejoin func(context.Context) error) error {
+// cutOff cuts a zone off for the hold, and then has rejoin end that. The zone's clients fail over to the other zones at the cut.
+func (f *fleetRun) cutOff(ctx context.Context, compactMidway bool, rejoin func(ctx context.Context, reconnect func() error) error) error {
 	island := f.c.InZone(islandZone)
 	f.avoid(island...)
 	wait(ctx, drainTime)
@@ -51,59 +54,12 @@ func (f *fleetRun) cutOff(ctx context.Context, compactMidway bool, rejoin func(c
 	f.report.add("stand_ins", float64(status.StandIns))
 	wait(ctx, f.Hold-time.Since(cut))
 	f.env.say("reconnecting")
-	if err := reconnect(); err != nil {
-		return err
-	}
-	if err := rejoin(ctx); err != nil {
+	if err := rejoin(ctx, reconnect); err != nil {
 		return err
 	}
 	healed, err := f.status(ctx)
 	f.report.add("fetched_mb", float64(fetchedBytes(healed)-fetchedBytes(status))/megabyte)
 	return err
-}
-
-// cutZone cuts a zone off, and watches its return for half a hold beyond convergence, in which seats still move.
-// Its clients come back to each of its nodes once that is ready.
-func (f *fleetRun) cutZone(ctx context.Context) error {
-	const maxSeconds = 15
-	cut := window{from: time.Now()}
-	err := f.cutOff(ctx, false, func(ctx context.Context) error {
-		cut.to = time.Now()
-		admitted := admit(ctx, f.c, f.d.Client, f.c.InZone(islandZone), "ready")
-		if _, err := threeCopies.everySecond().await(ctx, f.c.Nodes[0].Admin); err != nil {
-			return err
-		}
-		f.report.atMost("three_copies_seconds", time.Since(cut.to).Seconds(), maxSeconds)
-		if _, err := converged.everySecond().await(ctx, f.c.Nodes[0].Admin); err != nil {
-			return err
-		}
-		f.report.atMost("converge_seconds", time.Since(cut.to).Seconds(), maxConvergeSeconds)
-		_, err := admitted()
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	f.phases = []phase{{"cut", cut}, {"return", window{cut.to, wait(ctx, f.Hold/2).to}}}
-	return nil
-}
-
-// addZoneCut records the worst ten seconds of each phase, and of all together. Those of the calm show what chance alone gives.
-func (r *Report) addZoneCut(t traffic, calm window, phases []phase) {
-	const maxRatio = 3
-	whole := window{phases[0].from, phases[len(phases)-1].to}
-	r.addCalm(t, calm)
-	for kind, rs := range t.kinds() {
-		for _, p := range slices.Concat([]phase{{"calm", calm}}, phases) {
-			p99, _ := rs.worst(p.window)
-			r.add(p.name+"_"+kind+"_worst_p99_ms", p99)
-		}
-		r.Headline = append(r.Headline, "event_"+kind+"_worst_p99_over_calm", "calm_"+kind+"_p99_ms", "event_"+kind+"_worst_served_share")
-	}
-	r.addFeltWithin(maxRatio, "event", t, whole, calm)
-	r.add("failed", float64(t.writes.in(whole).Failed+t.queries.in(whole).Failed))
-	r.Headline = append(r.Headline, "failed", "three_copies_seconds", "converge_seconds", "stand_ins", "calm_busy_share", "calm_rows_per_second")
-	r.Timeline = t.timeline(slices.Concat([]phase{{"calm", calm}}, phases)...)
 }
 
 // storm cuts a zone off in the middle of a long run of crashes.

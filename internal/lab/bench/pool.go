@@ -179,27 +179,27 @@ func (p *pool) leave(ctx context.Context) {
 
 // timeHeal calls begin, and returns the seconds from then until three copies, and the status that showed them.
 // Each victim gets its share of the clients as soon as it passes its probe. see is as for goal.seenBy.
-func (p *pool) timeHeal(ctx context.Context, see func(adminapi.Status), begin func() error) (float64, adminapi.Status, error) {
+func (p *pool) timeHeal(ctx context.Context, see []func(adminapi.Status), begin func() error) (float64, adminapi.Status, error) {
 	p.catchUp(ctx)
 	p.away = false
+	sheet := startTimeSheet(ctx, p.c, p.victims[0].Zone)
+	defer sheet.stop()
 	healing := window{from: time.Now()}
 	if err := begin(); err != nil {
 		return 0, adminapi.Status{}, err
 	}
-	sources := pidsOf(p.c.Without(p.victims...))
-	before := harness.UsageOf(sources...)
 	warmedUp := p.watchWarmth(ctx)
 	admitted := admit(ctx, p.c, p.drivers[0].Client, p.victims, p.Admit)
 	var status adminapi.AnyStatus
 	err := p.victims[0].Watch(ctx, func(ctx context.Context) (err error) {
-		status, err = threeCopies.seenBy(see).await(ctx, p.c.Nodes[0].Admin)
+		status, err = threeCopies.seenBy(see...).seenBy(sheet.note).await(ctx, p.c.Nodes[0].Admin)
 		return err
 	})
 	healing.to = time.Now()
 	if err != nil {
 		return 0, status.Status, err
 	}
-	used := harness.UsageOf(sources...).Since(before)
+	sheet.end(p.env, p.report, "healing", healing)
 	took, err := admitted()
 	if err != nil {
 		return 0, status.Status, err
@@ -210,8 +210,8 @@ func (p *pool) timeHeal(ctx context.Context, see func(adminapi.Status), begin fu
 	p.awaitUseful(ctx, healing)
 	warmedUp(healing)
 	p.catchUp(ctx) // every request that fell due must leave
-	p.env.say("its p99s were %.1f ms for writes and %.1f for queries, and the nodes that stayed used %.2f CPU-seconds",
-		p.drivers[0].Writes.Between(healing.from, healing.to).P99, p.traffic().queries.in(healing).P99, used.CPUSeconds)
+	p.env.say("its p99s were %.1f ms for writes and %.1f for queries",
+		p.drivers[0].Writes.Between(healing.from, healing.to).P99, p.traffic().queries.in(healing).P99)
 	return healing.seconds(), status.Status, nil
 }
 

@@ -19,6 +19,8 @@ type rebuildTrace struct {
 	// earlier has each node's count of fetched bytes before the loss, and fetched what it has added since.
 	earlier, fetched map[quorum.NodeID]int64
 	totals           []fetchedAt
+	// neighbours are the other nodes of the lost one's zone.
+	neighbours []quorum.NodeID
 	// awaited has the first reasons of each status that had any.
 	awaited []string
 }
@@ -33,6 +35,9 @@ func newRebuildTrace(lost adminapi.NodeStatus, before adminapi.Status) *rebuildT
 	t := &rebuildTrace{lost: lost, earlier: map[quorum.NodeID]int64{}, fetched: map[quorum.NodeID]int64{}}
 	for _, n := range before.Nodes {
 		t.earlier[n.ID] = n.RepairBytesIn
+		if n.Zone == lost.Zone && n.ID != lost.ID {
+			t.neighbours = append(t.neighbours, n.ID)
+		}
 	}
 	delete(t.earlier, lost.ID) // its count begins again
 	return t
@@ -72,7 +77,7 @@ func (t *rebuildTrace) course(began time.Time) string {
 	for seen := range slices.Chunk(t.totals, len(t.totals)/moments+1) {
 		fmt.Fprintf(&text, " %.0f:%.0f:%.0f", seen[0].at.Sub(began).Seconds(), 100*float64(seen[0].bytes)/float64(t.lost.Bytes), seen[0].eta)
 	}
-	return fmt.Sprintf("second:percent fetched:ETA%s; the last statuses awaited %q", &text, t.awaited[max(0, len(t.awaited)-4):])
+	return fmt.Sprintf("second:percent fetched:ETA%s; the last statuses awaited %q; %s", &text, t.awaited[max(0, len(t.awaited)-4):], t.shares())
 }
 
 // addRebuild records a trace of a rebuild that began at some time and took some seconds.
@@ -89,6 +94,7 @@ func (r *Report) addRebuild(t *rebuildTrace, began time.Time, seconds float64) {
 	r.add("fetched_mb", float64(total)/megabyte)
 	r.add("receivers", float64(receivers))
 	r.add("busiest_receiver_mb", float64(most)/megabyte)
+	r.addShares(t)
 	for _, mark := range []struct {
 		name    string
 		percent int64
@@ -102,6 +108,32 @@ func (r *Report) addRebuild(t *rebuildTrace, began time.Time, seconds float64) {
 	}
 	r.add("heal_seconds", seconds)
 	r.addETA(t, began, seconds)
+}
+
+// addShares records how evenly the lost node's neighbours shared the work.
+func (r *Report) addShares(t *rebuildTrace) {
+	if len(t.neighbours) == 0 {
+		return
+	}
+	var fetched []float64
+	for _, id := range t.neighbours {
+		fetched = append(fetched, float64(t.fetched[id]))
+	}
+	slices.Sort(fetched)
+	mean := sum(fetched) / float64(len(fetched))
+	underHalf, _ := slices.BinarySearch(fetched, mean/2)
+	r.add("idlest_receiver_over_mean", fetched[0]/mean)
+	r.add("busiest_receiver_over_mean", fetched[len(fetched)-1]/mean)
+	r.add("share_of_receivers_under_half_the_mean", float64(underHalf)/float64(len(fetched)))
+}
+
+// shares gives each neighbour's bytes, as a multiple of an even share of the lost ones.
+func (t *rebuildTrace) shares() string {
+	var text strings.Builder
+	for _, id := range t.neighbours {
+		fmt.Fprintf(&text, " %s:%.2f", id, float64(t.fetched[id])*float64(len(t.neighbours))/float64(t.lostBytes()))
+	}
+	return "each receiver's bytes over an even share:" + text.String()
 }
 
 // addETA records how far the statuses' estimates were from the time that was really left, from a fifth of the way on.
@@ -145,7 +177,7 @@ func (r *Report) addFit(smaller *Report, diskRate int64) {
 	r.add("fit_start_seconds", start)
 	r.add("fit_disk_speeds", speeds)
 	r.add("fit_minutes_for_5_tb", (max(0, start)+fullDiskBytes/(speeds*fullDiskRate))/time.Minute.Seconds())
-	if roofline, _ := r.Get("roofline_disk_speeds"); speeds > roofline*3/2 { // which is all that the disks can write
+	if roofline, _ := r.Get("roofline_disk_speeds"); speeds > roofline/rebuildShare { // which is all that the disks can write
 		r.Misses = append(r.Misses, "the fit is faster than the disks, so the two runs differ in more than size")
 	}
 }

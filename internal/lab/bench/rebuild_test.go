@@ -31,6 +31,18 @@ func TestAnETAIsJudgedFromAFifthOfTheWayOn(t *testing.T) {
 	assert.Equal(t, []string{"eta_worst_error is 1, above 0.3"}, judge(func(float64) float64 { return 0 }).Misses)
 }
 
+func TestAnIdleNeighbourCountsAmongTheReceivers(t *testing.T) {
+	nodes := []adminapi.NodeStatus{{ID: "lost", Zone: "c"}, {ID: "source", Zone: "a"}, {ID: "idle", Zone: "c"}, {ID: "busy", Zone: "c"}}
+	trace := newRebuildTrace(nodes[0], adminapi.Status{Nodes: nodes})
+	nodes[2].RepairBytesIn, nodes[3].RepairBytesIn = 10, 90
+	trace.note(adminapi.Status{Nodes: nodes}, time.Time{})
+	r := &Report{}
+	r.addShares(trace)
+	assert.Equal(t, []Figure{
+		{"idlest_receiver_over_mean", 0.2}, {"busiest_receiver_over_mean", 1.8}, {"share_of_receivers_under_half_the_mean", 0.5},
+	}, r.Figures)
+}
+
 func TestTwoRebuildsGiveAStartAndASpeed(t *testing.T) {
 	rebuild := func(mb, seconds float64) *Report {
 		return &Report{Figures: []Figure{{"lost_mb", mb}, {"heal_seconds", seconds}, {"roofline_disk_speeds", 6}}}

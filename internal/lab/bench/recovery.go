@@ -99,6 +99,10 @@ var recoveryCases = map[string]recoveryCase{
 		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 12_000, Live: 4000, DiskRate: 400e3}, daySteps: 192,
 		hasty: true, poolable: true, once: true, event: (*recoveryRun).loseDisk,
 	},
+	"dead-node": {
+		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 75_000, Live: 4000, DiskRate: 3e6, Silent: true}, daySteps: 192,
+		hasty: true, event: (*recoveryRun).loseDisk,
+	},
 	"read-only":   ailing((*recoveryRun).refuseWrites, false),
 	"full-disk":   ailing((*recoveryRun).fillDisk, true),
 	"hung-disk":   ailing((*recoveryRun).hangDisk, true),
@@ -147,7 +151,7 @@ func (rc Recovery) sized() (recoveryCase, error) {
 	tenants := cmp.Or(rc.Tenants, scale(cmp.Or(c.Tenants, 300), minTenants))
 	c.Recovery = Recovery{
 		Case: rc.Case, Size: rc.Size, SkipProof: rc.SkipProof, Pool: rc.Pool, Uneven: rc.Uneven, SlowReceiver: rc.SlowReceiver,
-		Silent: rc.Silent, Neighbour: rc.Neighbour,
+		Silent: rc.Silent || c.Silent, Neighbour: rc.Neighbour,
 		Nodes:    cmp.Or(rc.Nodes, nodes),
 		Tenants:  tenants,
 		Series:   cmp.Or(rc.Series, scale(c.Series, 3*tenants)),
@@ -182,8 +186,8 @@ func (rc Recovery) Run(ctx context.Context, env Env) (*Report, error) {
 	switch rc.Case {
 	case "s3":
 		return r, run.onS3(ctx)
-	case "lost-disk":
-		if rc.Silent {
+	case "lost-disk", "dead-node":
+		if c.Silent && (rc.Case == "lost-disk" || rc.Hold > 0) { // otherwise control keeps its default
 			run.Hold = cmp.Or(rc.Hold, 30*time.Second) // stand-ins are seated before that
 			run.env.Cluster.ControlFlags = append(run.env.Cluster.ControlFlags, fmt.Sprint("--replace-lone-after=", run.Hold))
 		}

@@ -3,10 +3,12 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
@@ -29,10 +31,12 @@ func (r *recoveryRun) loseDisk(ctx context.Context) error {
 		return err
 	}
 	trace := newRebuildTrace(r.victim.In(before), before)
+	waiting := window{from: time.Now()}
 	if r.Silent {
-		if err := r.awaitReplacement(ctx); err != nil {
+		if waiting.to, err = r.awaitReplacement(ctx); err != nil {
 			return err
 		}
+		r.phases = append(r.phases, phase{"waiting", waiting})
 	}
 	writtenBefore, err := r.c.CappedWrites()
 	if err != nil {
@@ -52,6 +56,15 @@ func (r *recoveryRun) loseDisk(ctx context.Context) error {
 	})
 	if err != nil {
 		return err
+	}
+	if r.Silent { // the rebuild may have begun at any time since the last look
+		seconds, started = seconds+started.Sub(waiting.to).Seconds(), waiting.to
+		r.report.add("waited_seconds", waiting.seconds())
+		r.report.add("death_to_three_copies_seconds", waiting.seconds()+seconds)
+		r.report.Headline = []string{
+			"death_to_three_copies_seconds", "waited_seconds", "heal_seconds", "lost_mb", "disk_speeds", "roofline_disk_speeds",
+			"busiest_receiver_over_mean", "share_of_receivers_under_half_the_mean", "fit_disk_speeds", "fit_minutes_for_5_tb",
+		}
 	}
 	written, err := r.c.CappedWrites()
 	// A cap counts whole blocks, and the file system's own. With small parts that is much of it.
@@ -73,18 +86,26 @@ func (r *recoveryRun) loseDisk(ctx context.Context) error {
 	return errors.Join(err, r.applyCaps())
 }
 
-// awaitReplacement waits until control has given some of the dead victim's shelves to other nodes, and records how long that took.
-func (r *recoveryRun) awaitReplacement(ctx context.Context) error {
-	died, kept := time.Now(), 0
-	err := harness.Await(ctx, "control to give up on the node", 100*time.Millisecond, func(ctx context.Context) error {
+// awaitReplacement waits until control has given some of the dead victim's shelves to other nodes. It returns the last time at which it had not.
+func (r *recoveryRun) awaitReplacement(ctx context.Context) (time.Time, error) {
+	const look, longestDefault = 250 * time.Millisecond, 20 * time.Minute
+	ctx, cancel := context.WithTimeout(ctx, r.Hold+longestDefault)
+	defer cancel()
+	r.env.say("waiting for control to give up on %s", r.victim.ID)
+	notYet, kept := time.Now(), 0
+	for ; ctx.Err() == nil; loadgen.Sleep(ctx, look) {
+		asked := time.Now()
 		status, err := r.status(ctx)
-		if shelves := r.victim.In(status).Shelves; err == nil && shelves >= kept {
-			kept, err = shelves, errors.New("it keeps its shelves")
+		if err != nil {
+			continue
 		}
-		return err
-	})
-	r.report.add("waited_seconds", time.Since(died).Seconds())
-	return err
+		shelves := r.victim.In(status).Shelves
+		if shelves < kept || status.ThreeCopies {
+			return notYet, nil
+		}
+		notYet, kept = asked, shelves
+	}
+	return notYet, fmt.Errorf("%s kept its shelves: %w", r.victim.ID, ctx.Err())
 }
 
 // besideSmaller runs the case with a third of the series and then as it is, and fits a line through the two.
@@ -99,7 +120,6 @@ func (r *recoveryRun) besideSmaller(ctx context.Context) error {
 }
 
 // measureCalmWrites returns the bytes a second that the load writes to all disks.
-// The roofline allows it a third of the caps.
 func (r *recoveryRun) measureCalmWrites(ctx context.Context) (float64, error) {
 	before, errBefore := r.c.CappedWrites()
 	w := wait(ctx, r.Calm/3)

@@ -20,13 +20,24 @@ const drainTime = 200 * time.Millisecond
 
 // steady measures what the load costs when nothing fails.
 func (f *fleetRun) steady(ctx context.Context) error {
-	pids := f.c.Pids()
+	pids, nodesBefore := f.c.Pids(), harness.UsageOf(pidsOf(f.c.Nodes)...)
 	used, w := usageDuring(ctx, f.Hold, pids...)
-	cpu := used.CPUSeconds
+	cpu, nodesCPU := used.CPUSeconds, harness.UsageOf(pidsOf(f.c.Nodes)...).Since(nodesBefore).CPUSeconds
+	rows := float64(f.d.Writes.Summarize(w.sawEnd).Rows)
 	f.report.add("cores", cpu/w.seconds())
-	f.report.add("rows_per_cpu_second", float64(f.d.Writes.Between(w.from, w.to).Rows)/cpu)
+	f.report.add("rows_per_cpu_second", rows/cpu)
+	f.report.add("rows_per_node_cpu_second", rows/nodesCPU) // without control's
 	f.report.add("memory_per_node_mib", float64(harness.MemoryOf(pids...))/mebibyte/float64(f.Nodes))
+	f.report.Headline = []string{
+		"rows_per_node_cpu_second", "rows_per_cpu_second", "event_largest_write_p99_ms", "event_other_write_p99_ms", "query_p99_ms",
+		"write_served_share", "query_served_share",
+	}
 	return nil
+}
+
+// makeSmall sizes each node as a small machine of its own, unless the user's flags say otherwise.
+func makeSmall(cfg *harness.Config, _ Fleet) {
+	cfg.NodeFlags = slices.Concat([]string{"--cores=2", "--memory-bytes=1GiB"}, cfg.NodeFlags)
 }
 
 // secondFailure kills a node, and later another that shared shards with it.

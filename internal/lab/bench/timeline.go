@@ -48,20 +48,29 @@ func (rs requests) via(urls []string) requests {
 	return slices.DeleteFunc(slices.Clone(rs), func(r loadgen.Request) bool { return !slices.Contains(urls, r.URL) })
 }
 
-// worst returns the highest p99 and the lowest share served, over every stretch of a window that begins on
-// one of its seconds or ends with it. A window shorter than the span is the only stretch, so that nothing dilutes it.
+// stretches returns those of worstSpan that begin on one of a window's seconds, or end with it.
+// A shorter window is the only stretch, so that nothing dilutes it.
+func (w window) stretches() iter.Seq[window] {
+	span := min(worstSpan, w.to.Sub(w.from))
+	return func(yield func(window) bool) {
+		last := w.to.Add(-span)
+		for from := w.from; from.Before(last); from = from.Add(time.Second) {
+			if !yield(window{from, from.Add(span)}) {
+				return
+			}
+		}
+		yield(window{last, w.to})
+	}
+}
+
+// worst returns the highest p99 and the lowest share served, over the stretches of a window.
 func (rs requests) worst(w window) (p99, served float64) {
-	span, served := min(worstSpan, w.to.Sub(w.from)), 1.0
-	note := func(from time.Time) {
-		if s := rs.in(window{from, from.Add(span)}); s.Requests > 0 {
+	served = 1
+	for stretch := range w.stretches() {
+		if s := rs.in(stretch); s.Requests > 0 {
 			p99, served = max(p99, s.P99), min(served, s.Served())
 		}
 	}
-	last := w.to.Add(-span)
-	for from := w.from; from.Before(last); from = from.Add(time.Second) {
-		note(from)
-	}
-	note(last)
 	return p99, served
 }
 
@@ -74,13 +83,17 @@ func (t traffic) writesAndQueries() iter.Seq2[string, requests] {
 }
 
 // kinds returns the requests that are judged apart, by name. The largest tenant's writes are few among
-// all, so a p99 of all could hide them.
+// all, so a p99 of all could hide them. Its queries are many, and could hide the others'.
 func (t traffic) kinds() iter.Seq2[string, requests] {
-	ofLargest := func(largest bool) requests {
-		return slices.DeleteFunc(slices.Clone(t.writes), func(r loadgen.Request) bool { return r.Largest != largest })
+	ofLargest := func(all requests, largest bool) requests {
+		return slices.DeleteFunc(slices.Clone(all), func(r loadgen.Request) bool { return r.Largest != largest })
 	}
 	return func(yield func(string, requests) bool) {
-		_ = yield("largest_write", ofLargest(true)) && yield("other_write", ofLargest(false)) && yield("query", t.queries)
+		for kind, all := range t.writesAndQueries() {
+			if !yield("largest_"+kind, ofLargest(all, true)) || !yield("other_"+kind, ofLargest(all, false)) {
+				return
+			}
+		}
 	}
 }
 
@@ -108,6 +121,7 @@ func (r *Report) addFeltWithin(maxRatio float64, name string, t traffic, w, calm
 		}
 		prefix := name + "_" + kind
 		p99, served := rs.worst(w)
+		r.add(prefix+"_p99_ms", whole.P99)
 		r.add(prefix+"_worst_p99_ms", p99)
 		r.atMost(prefix+"_worst_p99_over_calm", p99/calmP99, maxRatio)
 		r.atLeast(prefix+"_worst_served_share", served, minServedShare)

@@ -69,7 +69,7 @@ func TestAZoneCutIsJudgedByItsWorstTenSeconds(t *testing.T) {
 	r := &Report{}
 	r.addZoneCut(traffic{hurt, sound}, window{at(0), at(20)}, []phase{{"cut", window{at(20), at(140)}}, {"return", window{at(140), at(200)}}})
 	require.Equal(t, []string{
-		"event_largest_write_worst_p99_over_calm is 4, above 3",
+		"event_largest_write_worst_p99_over_calm is 4, above 2.5",
 		"event_largest_write_worst_served_share is 0.99, below 0.999; first failure: refused",
 	}, r.Misses)
 	duringCut, _ := r.Get("cut_largest_write_worst_p99_ms")

@@ -83,7 +83,8 @@ func (d *Driver) ask(ctx context.Context, j job[question]) error {
 		return err
 	})
 	req.Took = time.Since(req.Due)
-	d.Queries.add(req)
+	req.First = req.Took - req.Late
+	d.Queries.Add(req)
 	if req.Err != nil {
 		return nil
 	}

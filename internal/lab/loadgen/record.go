@@ -1,6 +1,8 @@
 package loadgen
 
 import (
+	"errors"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -11,11 +13,19 @@ type Request struct {
 	Due  time.Time     // when it should have left
 	Took time.Duration // from then to the last reply, waiting and retries included
 	Late time.Duration // the part of that before it left
-	URL  string        // of the first attempt
-	Rows int           // saved by a write
+	// First is the time from its leaving to the end of the first attempt.
+	First time.Duration
+	URL   string // of the first attempt
+	Rows  int    // saved by a write
 	// Largest says that it was the largest tenant's.
 	Largest bool
 	Err     error // of the first attempt; nil means served whole
+}
+
+// Refused reports whether the store answered the first attempt by asking for it to be repeated later.
+func (r Request) Refused() bool {
+	status, ok := errors.AsType[*StatusError](r.Err)
+	return ok && (status.Code == http.StatusTooManyRequests || status.Code == http.StatusServiceUnavailable)
 }
 
 // Record collects requests. It is safe for concurrent use.
@@ -24,7 +34,8 @@ type Record struct {
 	requests []Request
 }
 
-func (r *Record) add(req Request) {
+// Add records a request that has finished.
+func (r *Record) Add(req Request) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.requests = append(r.requests, req)
@@ -40,7 +51,8 @@ func (r *Record) All() []Request {
 // Summary describes a set of requests.
 type Summary struct {
 	Requests   int     `json:"requests"`
-	Failed     int     `json:"failed"` // at the first attempt
+	Failed     int     `json:"failed"`            // at the first attempt
+	Refused    int     `json:"refused,omitempty"` // among those
 	Rows       int64   `json:"rows,omitempty"`
 	P50        float64 `json:"p50_ms"`
 	P99        float64 `json:"p99_ms"`
@@ -69,6 +81,9 @@ func Summarize(requests []Request, keep func(Request) bool) Summary {
 		}
 		took = append(took, req.Took)
 		s.Rows += int64(req.Rows)
+		if req.Refused() {
+			s.Refused++
+		}
 		if req.Err != nil {
 			if s.Failed++; s.Failed == 1 {
 				s.FirstError = req.Err.Error()

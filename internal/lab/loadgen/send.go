@@ -136,6 +136,7 @@ func (d *Driver) write(ctx context.Context, j job[Batch]) error {
 		first = d.Client.Writes.of(j.item.Group)
 	}
 	req.URL, req.Err = d.Client.Writes.tryFrom(first, attempt)
+	req.First = time.Since(req.Due) - req.Late
 	if req.Err == nil {
 		defer buffers.Put(buf) // after a failure, net/http may still be reading it
 	}
@@ -149,7 +150,7 @@ func (d *Driver) write(ctx context.Context, j job[Batch]) error {
 		req.Rows = d.Workload.Rows(j.item)
 		d.Ledger.Saved(j.item)
 	}
-	d.Writes.add(req)
+	d.Writes.Add(req)
 	if err != nil && !Retryable(err) {
 		return fmt.Errorf("write for %s rejected: %w", tenant, err)
 	}

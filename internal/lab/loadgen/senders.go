@@ -38,7 +38,7 @@ func (s senders) run(ctx context.Context, tenant string, due time.Time, send fun
 		case busy <- struct{}{}:
 		case <-ctx.Done():
 			if waited := time.Since(due); waited > 0 {
-				s.record.add(Request{Due: due, Took: waited, Late: waited, Largest: tenant == s.largest, Err: errNeverSent})
+				s.record.Add(Request{Due: due, Took: waited, Late: waited, Largest: tenant == s.largest, Err: errNeverSent})
 			}
 			return nil
 		}

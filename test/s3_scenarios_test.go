@@ -6,7 +6,6 @@ import (
 	"flag"
 	"os"
 	"os/exec"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,34 +13,48 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket/s3test"
 )
 
-// TestScenariosOnS3WithTLS runs the fault scenarios again, unchanged, in a copy of
-// this program whose clusters keep their parts on S3 and use TLS and tokens.
-func TestScenariosOnS3WithTLS(t *testing.T) {
-	runOnS3WithTLS(t,
-		"TestNodeHealsUnaidedAndProvesIt",
-		"TestDamagedBlocksOnEveryReplicaHealEachOther",
-		"TestClosureOf4000ClaimsAnswers256Wants",
-		"TestTrimmedCatalogHealsADeepPartBesideItsStaleAncestor",
-		"TestUnreadablePartsDoNotStopMerges",
-		"TestControlIsRebuiltFromTheNodes",
-		"TestSecondFailureStopsNothingOnceStandInsSit",
-	)
+func TestNodeHealsOnS3WithTLS(t *testing.T) {
+	runOnS3WithTLS(t, "TestNodeHealsUnaidedAndProvesIt")
+}
+
+func TestDamagedBlocksOnS3WithTLS(t *testing.T) {
+	runOnS3WithTLS(t, "TestDamagedBlocksOnEveryReplicaHealEachOther")
+}
+
+func TestClosureOf4000ClaimsOnS3WithTLS(t *testing.T) {
+	runOnS3WithTLS(t, "TestClosureOf4000ClaimsAnswers256Wants")
+}
+
+func TestTrimmedCatalogOnS3WithTLS(t *testing.T) {
+	runOnS3WithTLS(t, "TestTrimmedCatalogHealsADeepPartBesideItsStaleAncestor")
 }
 
 func TestWideSplitOnS3WithTLS(t *testing.T) {
 	runOnS3WithTLS(t, "TestWideSplitIsFetchedABlockAtATimeThroughARestart")
 }
 
-func runOnS3WithTLS(t *testing.T, scenarios ...string) {
+func TestUnreadablePartsOnS3WithTLS(t *testing.T) {
+	runOnS3WithTLS(t, "TestUnreadablePartsDoNotStopMerges")
+}
+
+func TestControlIsRebuiltOnS3WithTLS(t *testing.T) {
+	runOnS3WithTLS(t, "TestControlIsRebuiltFromTheNodes")
+}
+
+func TestSecondFailureOnS3WithTLS(t *testing.T) {
+	runOnS3WithTLS(t, "TestSecondFailureStopsNothingOnceStandInsSit")
+}
+
+// runOnS3WithTLS runs a fault scenario again, unchanged, in a copy of this program whose
+// clusters keep their parts on S3 and use TLS and tokens. Each has a test, and so a job, of its own.
+func runOnS3WithTLS(t *testing.T, scenario string) {
 	t.Helper()
 	url := s3test.Start(t)
 	width := flag.Lookup("test.parallel").Value.String()
 	output := succeed(t, exec.CommandContext(t.Context(), os.Args[0], "-tls", "-bucket="+url,
-		"-test.v", "-test.parallel="+width, "-test.run=^("+strings.Join(scenarios, "|")+")$"))
+		"-test.v", "-test.parallel="+width, "-test.run=^"+scenario+"$"))
 	t.Log(output)
-	for _, name := range scenarios {
-		require.Contains(t, output, "--- PASS: "+name)
-	}
+	require.Contains(t, output, "--- PASS: "+scenario)
 }
 
 func TestBenchHealsAFlippedPartOnS3(t *testing.T) {

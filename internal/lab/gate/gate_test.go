@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -68,13 +69,14 @@ func TestAnUntimedJobYieldsAndTakesNoCore(t *testing.T) {
 	require.NoError(t, err)
 	cores, dir := slices.Repeat(allowed[:1], manyCores), t.TempDir()
 	// Neither can end until the other has begun.
-	untimed := script("a/untimed", `touch began; until test -e ended; do sleep 0.01; done; chrt -p $$; exit 1`)
+	untimed := script("a/untimed", `touch began; until test -e ended; do sleep 0.01; done; chrt -p $$; echo "niceness $(nice)"; exit 1`)
 	timed := script("a/timed", `until test -e began; do sleep 0.01; done; touch ended`)
 	untimed.dir, untimed.untimed, timed.dir, timed.cores = dir, true, dir, manyCores
 	var printed strings.Builder
 	err = summarize(&printed, runAll(t.Context(), []job{untimed, timed}, cores, dir, io.Discard), 0)
 	require.EqualError(t, err, "1 of 2 jobs, in 0 s:\n    a/untimed")
 	require.Contains(t, printed.String(), "SCHED_IDLE")
+	require.Regexp(t, `niceness [1-9]`, printed.String())
 }
 
 func TestDealingLosesNoTest(t *testing.T) {
@@ -86,10 +88,38 @@ func TestDealingLosesNoTest(t *testing.T) {
 	}
 }
 
-func TestAJobThatRunsApartEndsBeforeOthersBegin(t *testing.T) {
-	other, busy := script("a/other", "test -e ended"), script("a/busy", "sleep 0.2; touch ended")
-	busy.apart, busy.dir = true, t.TempDir()
-	other.dir = busy.dir
+func TestOnlyUntimedJobsWaitForBusyOnes(t *testing.T) {
+	allowed, err := allowedCores()
+	require.NoError(t, err)
+	cores, dir := slices.Repeat(allowed[:1], manyCores), t.TempDir()
+	jobs := []job{
+		script("a/untimed", "test -e ended"),
+		script("a/timed", "touch began"),
+		script("a/busy", "timeout 60 sh -c 'until test -e began; do sleep 0.01; done' && sleep 0.5 && touch ended"),
+	}
+	jobs[0].untimed, jobs[2].busy = true, true
+	for i := range jobs {
+		jobs[i].dir = dir
+	}
+	require.NoError(t, summarize(io.Discard, runAll(t.Context(), jobs, cores, dir, io.Discard), 0))
+}
+
+func TestABusyJobStartsFirst(t *testing.T) {
+	other, busy := script("a/other", "test -e ended"), script("a/busy", "touch ended")
+	busy.busy, busy.dir = true, t.TempDir()
+	other.dir, other.cores = busy.dir, math.MaxInt
 	_, err := run(t, other, busy)
 	require.NoError(t, err)
+}
+
+func TestATestNearItsLimitIsNamed(t *testing.T) {
+	printed, err := run(t,
+		script("a/near", `echo 'x.go:1: TestA/one used 9% of its patience: 22 s'; echo 'x.go:1: TestA/two used 51% of its patience: 122 s'`),
+		script("a/far", `echo 'x.go:1: TestB used 50% of its patience: 120 s'`),
+	)
+	require.NoError(t, err)
+	require.Contains(t, printed, "a/near (51% of its patience)\n")
+	require.Contains(t, printed, "a/far (50% of its patience)\n")
+	require.Contains(t, printed, "warning: in a/near, TestA/two used 51% of its patience: 122 s\n")
+	require.NotContains(t, printed, "warning: in a/far")
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -27,11 +28,11 @@ type job struct {
 	// untimed says that its result does not depend on its speed. With manyCores it
 	// takes none, and runs at the lowest priority wherever other jobs are waiting.
 	untimed bool
-	// apart says that it keeps its cores busy up to a deadline. Such jobs run first, and only beside each other:
+	// busy says that it needs much of its patience. Such jobs start first, and untimed ones wait for their end:
 	// a node's background work yields its core even to an untimed job.
-	apart bool
-	dir   string
-	args  []string
+	busy bool
+	dir  string
+	args []string
 	// coresPerTest, if set, limits how many of a test program's tests run at once.
 	coresPerTest int
 	// mustRun names the tests that the log must show, since a program that runs none passes.
@@ -66,7 +67,7 @@ func allowedCores() (cores []int, err error) {
 	return cores, nil
 }
 
-// runAll starts the jobs that run apart and then the others, in order, each as soon as enough cores are free, and
+// runAll starts the busy jobs and then the others, in order, each as soon as enough cores are free, and
 // prints a line for each as it ends. Only the end of ctx stops it early.
 func runAll(ctx context.Context, jobs []job, cores []int, logs string, progress io.Writer) (results []result) {
 	began, free, ended, running := time.Now(), slices.Clone(cores), make(chan result), 0
@@ -78,15 +79,17 @@ func runAll(ctx context.Context, jobs []job, cores []int, logs string, progress 
 		}
 		fmt.Fprintf(progress, "at %4.0f s: %v\n", time.Since(began).Seconds(), r)
 	}
-	apart, others := partition(jobs, func(j job) bool { return j.apart })
-	for i, j := range append(apart, others...) {
-		for i == len(apart) && running > 0 {
-			collect()
-		}
+	var busyJobs sync.WaitGroup
+	busy, others := partition(jobs, func(j job) bool { return j.busy })
+	for _, j := range append(busy, others...) {
 		if j.untimed = j.untimed && len(cores) >= manyCores; j.untimed {
-			j.args = append([]string{"chrt", "--idle", "0", "env", fmt.Sprint("GOMAXPROCS=", j.cores)}, j.args...)
+			// Tests do not take a niced program for a sign of a slow host.
+			j.args = append([]string{"nice", "chrt", "--idle", "0", "env", fmt.Sprint("GOMAXPROCS=", j.cores)}, j.args...)
 			running++
-			go func() { ended <- j.run(ctx, cores, logs) }()
+			go func() {
+				busyJobs.Wait()
+				ended <- j.run(ctx, cores, logs)
+			}()
 			continue
 		}
 		n := min(j.cores, len(cores))
@@ -99,7 +102,11 @@ func runAll(ctx context.Context, jobs []job, cores []int, logs string, progress 
 		slices.Sort(free) // neighbours share a cache
 		on := slices.Clone(free[:n])
 		free, running = free[n:], running+1
-		go func() { ended <- j.run(ctx, on, logs) }()
+		if run := func() { ended <- j.run(ctx, on, logs) }; j.busy {
+			busyJobs.Go(run)
+		} else {
+			go run()
+		}
 	}
 	for running > 0 {
 		collect()

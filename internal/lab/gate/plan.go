@@ -35,13 +35,12 @@ const (
 var (
 	raceFlags = []string{"-race", "-tags=integration"}
 
+	// history is a stage of its own, whose tests get wideCores.
 	history = regexp.MustCompile(`^TestHistoryKeeps`)
-	// heavy tests of test/ get wideCores, and start first.
-	heavy = regexp.MustCompile(`^Test(HistoryKeeps|ScenariosOnS3)`)
-	// busy ones need much of their four minutes under the race detector.
-	busy = regexp.MustCompile(`^Test(AFloodOfNewSeries|ScenariosOnS3)`)
+	// busy tests of test/ need much of their patience under the race detector.
+	busy = regexp.MustCompile(`FloodOfNewSeries|ClosureOf|WideSplit`)
 	// long ones start before the rest, so that the run does not end by waiting for them.
-	long = regexp.MustCompile(`WideSplit|NodeHeals|FloodOfNewSeries|RollingUpgrade|Release|ClosureOf|BackupRestoreAndSalvage|ToS3|` +
+	long = regexp.MustCompile(`NodeHeals|RollingUpgrade|Release|BackupRestoreAndSalvage|ToS3|` +
 		`Overloaded|DrawnRules|RandomRestarts|RuleGroupsAreRestored|RulesGiveWhat|BenchRecovers|IsDrained|ShortSoak|VerifyOfLongSeries|HealOfHistograms`)
 	// Likewise among packages.
 	longPackage = regexp.MustCompile(`/(engine|store|api|prom|compact|verify|shelving|query)$`)
@@ -87,15 +86,13 @@ func plan(ctx context.Context, dir string, chosen []string) ([]job, error) {
 
 	var first, clusters, shards []job
 	for _, test := range racing.tests {
-		stage := "race"
 		if history.MatchString(test) {
-			stage = "history"
+			first = append(first, racing.job("history/"+test, wideCores, test))
+			continue
 		}
-		if name := stage + "/" + test; heavy.MatchString(test) {
-			first = append(first, racing.job(name, wideCores, test))
-		} else {
-			clusters = append(clusters, racing.job(name, clusterCores, test))
-		}
+		j := racing.job("race/"+test, clusterCores, test)
+		j.busy = busy.MatchString(test)
+		clusters = append(clusters, j)
 	}
 	for _, test := range known.tests {
 		if knownBug.MatchString(test) {
@@ -167,7 +164,7 @@ func (s *suite) compile(ctx context.Context, flags ...string) error {
 func (s *suite) env() string { return "TESTED_STEMMA=" + s.binary }
 
 func (s *suite) job(name string, cores int, tests ...string) job {
-	j := job{name: name, cores: cores, dir: s.dir, mustRun: tests, apart: slices.ContainsFunc(tests, busy.MatchString), args: []string{
+	j := job{name: name, cores: cores, dir: s.dir, mustRun: tests, args: []string{
 		"env", s.env(), s.program, "-test.v", "-test.paniconexit0", "-test.timeout=" + timeout, "-test.run=^(" + strings.Join(tests, "|") + ")$",
 	}}
 	if s.binary != "" {

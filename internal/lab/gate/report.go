@@ -6,12 +6,15 @@ import (
 	"io"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
 
 const (
 	slowestShown = 15
+	// A test that uses more than warnPercent of its patience is named at the end.
+	warnPercent = 50
 	// A long log is shown by its first headBytes and last tailBytes.
 	headBytes, tailBytes = 12_000, 6_000
 )
@@ -22,6 +25,8 @@ var (
 	// noise finds the lines of a log that tell of no failure.
 	noise  = regexp.MustCompile(`(?m)^(ok  \t|\?   \t|=== (RUN|PAUSE|CONT) |\s*--- PASS: |caught: |    by Test).*\n`)
 	failed = regexp.MustCompile(`(?m)^\s*--- FAIL: (\S+)`)
+	// spent finds the lines of package patience, which a job has if it runs its tests with -v.
+	spent = regexp.MustCompile(`\S+ used (\d+)% of its patience.*`)
 )
 
 func (r result) String() string {
@@ -33,11 +38,25 @@ func (r result) String() string {
 	if r.untimed {
 		cores = "spare"
 	}
-	return fmt.Sprintf("%s in %3.0f s, %4.0f CPU-s, on %s cores: %s", verdict, r.took.Seconds(), r.cpu.Seconds(), cores, r.name)
+	share := ""
+	if percent, line := r.patience(); line != "" {
+		share = fmt.Sprintf(" (%d%% of its patience)", percent)
+	}
+	return fmt.Sprintf("%s in %3.0f s, %4.0f CPU-s, on %s cores: %s%s", verdict, r.took.Seconds(), r.cpu.Seconds(), cores, r.name, share)
 }
 
-// summarize prints the slowest jobs, the packages that passed, and the log of
-// each job that failed. Its error names those jobs and their tests.
+// patience returns the largest share of its patience that one of the job's tests used, and the line that says so.
+func (r result) patience() (percent int, line string) {
+	for _, match := range spent.FindAllStringSubmatch(r.output, -1) {
+		if n, _ := strconv.Atoi(match[1]); n >= percent {
+			percent, line = n, match[0]
+		}
+	}
+	return percent, line
+}
+
+// summarize prints the slowest jobs, the tests that are near their limit, the packages that passed,
+// and the log of each job that failed. Its error names those jobs and their tests.
 func summarize(w io.Writer, results []result, took time.Duration) error {
 	slices.SortFunc(results, func(a, b result) int { return cmp.Compare(b.took, a.took) })
 	fmt.Fprintln(w, "== the slowest jobs")
@@ -45,6 +64,11 @@ func summarize(w io.Writer, results []result, took time.Duration) error {
 		fmt.Fprintln(w, r)
 	}
 	slices.SortFunc(results, func(a, b result) int { return cmp.Compare(a.name, b.name) })
+	for _, r := range results {
+		if percent, line := r.patience(); percent > warnPercent {
+			fmt.Fprintf(w, "== warning: in %s, %s\n", r.name, line)
+		}
+	}
 	var failures []string
 	for _, r := range results {
 		if lines := passed.FindAllString(r.output, -1); lines != nil {

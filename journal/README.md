@@ -116,6 +116,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [A history checker with bounds](history-checker.md) |
 | | [Checking the promises from outside](promises.md) |
 | | [A gate of fifteen minutes](gate.md) |
+| | [A test's patience follows the host's speed](patience.md) |
 | | [Running the new tests on the release](tests-against-the-release.md) |
 | | [Sites that a review named in reads](reviewed-sites-of-reads.md) |
 | | [What slow and failing seeds showed](slow-seeds.md) |

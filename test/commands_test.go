@@ -18,12 +18,14 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/lab/patience"
 	"github.com/corvane-telemetry/stemma/internal/launch"
 	"github.com/corvane-telemetry/stemma/internal/sys/dirlock"
 )
 
 // stemma prepares a command that is asked to stop, and so to clean up, when ctx ends.
 func stemma(ctx context.Context, args ...string) *exec.Cmd {
+	patience.Step(ctx)
 	cmd := exec.CommandContext(ctx, binary, args...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	return cmd

@@ -1,7 +1,6 @@
 package test
 
 import (
-	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/lab/patience"
 )
 
 func TestANodeWorksWithMorePartsThanDescriptors(t *testing.T) {
@@ -24,7 +24,7 @@ func TestANodeWorksWithMorePartsThanDescriptors(t *testing.T) {
 		n.Command = append([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, descriptors), "sh"}, n.Command...)
 		f.must(n.Run(f.ctx))
 	}
-	ctx, cancel := context.WithTimeout(f.ctx, 2*time.Minute)
+	ctx, cancel := patience.Within(f.ctx, 2*time.Minute)
 	defer cancel()
 	for range 2 {
 		f.must(f.Check(ctx, f.d))

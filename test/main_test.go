@@ -21,6 +21,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/lab/patience"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
@@ -30,7 +31,7 @@ var (
 	race   bool
 )
 
-// These flags apply to every cluster that start runs. TestScenariosOnS3WithTLS sets them.
+// These flags apply to every cluster that start runs. runOnS3WithTLS sets them.
 var (
 	everywhereTLS    = flag.Bool("tls", false, "run clusters with TLS and tokens")
 	everywhereBucket = flag.String("bucket", "", "keep clusters' parts under this s3:// URL")
@@ -83,6 +84,10 @@ func TestMain(m *testing.M) {
 	if err := os.Setenv("GORACE", "atexit_sleep_ms=20 "+os.Getenv("GORACE")); err != nil {
 		panic(err)
 	}
+	var err error
+	if hostClock, err = patience.StartClock(); err != nil {
+		panic(err)
+	}
 	if binary = os.Getenv(builtBinary); binary != "" {
 		m.Run()
 		return
@@ -101,17 +106,6 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	m.Run()
-}
-
-// patience bounds one test. It is there to end a hang with a reason, not to time anything.
-const patience = 4 * time.Minute
-
-// parallel makes a test parallel, and returns a context that ends with its patience.
-func parallel(t *testing.T) context.Context {
-	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	t.Cleanup(cancel)
-	return ctx
 }
 
 // fixture is a cluster, and a driver whose ledger has all that was written to it.
@@ -135,6 +129,7 @@ func start(t *testing.T, cfg harness.Config, workload loadgen.Config) *fixture {
 	c, err := harness.Start(ctx, cfg)
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, c.Close()) })
+	t.Cleanup(func() { dumpIfOutOfPatience(ctx, t, c) })
 
 	if workload.Start.IsZero() {
 		workload.Start = time.Now().Add(-48 * time.Hour).Truncate(24 * time.Hour)
@@ -143,6 +138,7 @@ func start(t *testing.T, cfg harness.Config, workload loadgen.Config) *fixture {
 	require.NoError(t, err)
 	f := &fixture{Cluster: c, t: t, ctx: ctx, d: d, victim: c.Nodes[2], peers: c.Without(c.Nodes[2])}
 	d.Client.Use(harness.URLs(f.peers...)...)
+	patience.Follow(ctx, savedAndRepaired(d.Ledger, c.Nodes))
 	return f
 }
 
@@ -163,9 +159,11 @@ func inspectLogs(t *testing.T, dir string) {
 	}
 }
 
+// must ends a step of the test.
 func (f *fixture) must(err error) {
 	f.t.Helper()
 	require.NoError(f.t, err)
+	patience.Step(f.ctx)
 }
 
 // write saves the workload's next steps.

@@ -30,6 +30,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/drawn"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/lab/patience"
 )
 
 func TestDrawnRulesStayRightInAlertmanagerThroughFaults(t *testing.T) {
@@ -52,7 +53,7 @@ func TestDrawnRulesStayRightInAlertmanagerThroughFaults(t *testing.T) {
 	succeed(t, f.operator("rules", "load", "--tenant", "acme", ruleFile(t, groups.File)))
 	begin := time.Now().Add(12 * time.Second)
 	groups.Begin, groups.Changing = begin, changing
-	f.writeInputs(groups.Inputs.In(begin.UnixMilli(), begin.Add(patience).UnixMilli(), nil))
+	f.writeInputs(groups.Inputs.In(begin.UnixMilli(), begin.Add(patience.Whole).UnixMilli(), nil))
 	succeed(t, f.operator("tenants", "limits", "acme", "--active-series", fmt.Sprint(groups.MostSeries())))
 	loadgen.Sleep(f.ctx, time.Until(begin.Add(faultLasts)))
 
@@ -83,7 +84,7 @@ func TestDrawnRulesStayRightInAlertmanagerThroughFaults(t *testing.T) {
 	f.must(reference.CheckAlerts(sent, time.Now()))
 	f.must(reference.CheckRows(".+:.+", recorded, until))
 	f.must(drawn.CheckTotals(totals))
-	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.NoError(t, agrees(told("acme"), asSent(posted()), reference)) }, patience/2, time.Second)
+	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.NoError(t, agrees(told("acme"), asSent(posted()), reference)) }, patience.Whole/2, time.Second)
 }
 
 // agrees requires that Alertmanager has resolved only what it was told to, and has all that Prometheus leaves firing.

@@ -41,7 +41,7 @@ func expect(t *testing.T, m mark, test func(*testing.T)) {
 	}
 	t.Parallel()
 	only := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
-	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", only, "-test.timeout", "10m")
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", only, "-test.timeout", "20m")
 	child.Env = append(os.Environ(), unmarked+"=1")
 	output, err := child.CombinedOutput()
 	report, expected := m.judge(err != nil, string(output))

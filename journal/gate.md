@@ -173,6 +173,20 @@ One long seed of that kind outweighs the other nineteen. These figures are from 
 The mean lies a little nearer to the same floors, so it notices a loss of service in all seeds no later, and fails by chance a tenth as often. The median would
 pass a cluster that served nothing in nine seeds of twenty. Runs of 200 seeds or more, of which the gate has two, check the pool as before.
 
+## The busy jobs
+
+A node's background work yields its core even to an idle-priority job. So the flood of new series and the seven scenarios on S3, which shared one job, used to run first and alone,
+on 12 of 32 cores. [Patience by the host's speed](patience.md) does not help there, since it does not count those jobs.
+
+| Option | Result |
+|---|---|
+| Keep idle-priority jobs off every timed job's cores, and have no list | Not built. A process test uses 1.5 of its four cores, and those jobs live on the rest. The queue in which every job had its own cores was estimated at 880 s against 700 s. |
+| Keep them off a fixed quarter of the cores | Not built. It needs the list too, and takes a quarter of their cycles for the whole run. |
+| **Only idle-priority jobs wait for the busy ones** | Kept. Timed jobs fill the other cores from the start. |
+
+Each scenario on S3 is now a job with four cores and its own SeaweedFS. The busy jobs are the flood, and the closure and the wide split both on disk and on S3.
+The whole gate's time was not measured with this change.
+
 ## The README's command
 
 `go test -short ./...` took 216 s on four cores, once compiled, while the machine's other cores were busy. Within the whole gate it took 293 s.

@@ -15,7 +15,7 @@ import (
 const (
 	// beatGrace is how long after an answer a node may take to beat again and still be live.
 	beatGrace = time.Second
-	// hangUpGrace is the same after it hung up, which it does when it dies. One of release 0.6 also does so to report news.
+	// hangUpGrace is the same after it hung up, which it does when it dies.
 	hangUpGrace = 200 * time.Millisecond
 )
 

@@ -22,4 +22,4 @@ That alone put every shard in doubt, as the restart by hand had. The rebuild loo
 **Tests.** `TestRule16AStartDoesNotBringBackControlMachinesThatWereReplaced`, `TestControlDoesNotYieldToOldMachinesThatRestart` and `TestTwoControlsAtTheSameAddressesDoNotTakeTurns`.
 
 **Going back to 0.7.0.** That release knows only the founding's id, so after a resumption its takeover begins a tenure with the id of the first, and a higher rank. The three lie on one line, so no record or rule of a rival passes for its own.
-`TestAControlThatHasResumedGoesBackToARelease070` plays that. Three real processes also resumed, rolled back to 0.7.0 and forward again with no new founding, and kept every row and command.
+A story played that for as long as 0.7.0 could run beside later releases. Three real processes also resumed, rolled back to 0.7.0 and forward again with no new founding, and kept every row and command.

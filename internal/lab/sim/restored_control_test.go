@@ -57,28 +57,3 @@ func TestARestoredControlRestartsBeforeAnyNodeReachesIt(t *testing.T) {
 		s.NoError(s.QueryAll(s.b, false))
 	})
 }
-
-func TestAControlThatHasResumedGoesBackToARelease070(t *testing.T) {
-	play(t, func(s *story) {
-		old := s.ReplaceTwoControlsInPlace()
-		s.part(old, s.Hosts...)
-		s.Sleep(30 * time.Second)
-		founded := s.b.Node.View.Tenure().ID
-		old.Kill()
-		old.Start()
-		s.startBesideTheOldMachines(old)
-		s.NotEqual(founded, s.b.Node.View.Tenure().ID)
-		s.save(s.b)
-
-		s.Control.TakeOverUnder(founded, s.b.Node.View.Tenure().ID)
-		s.Sleep(30 * time.Second)
-		for _, h := range s.Hosts {
-			s.Equal(founded, h.Node.View.Tenure().ID)
-		}
-		s.c.Kill()
-		s.Await("c has a stand-in", func() bool { return s.recordAt(s.b).Member(s.c.ID) == nil })
-		s.save(s.b)
-		s.NoError(s.QueryAll(s.b, false))
-		s.c.Start()
-	}, nodes(6))
-}

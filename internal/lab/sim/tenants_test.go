@@ -71,7 +71,7 @@ func (s *story) reopen() error {
 	})
 }
 
-// reopenUnsearched is reopen as a node of release 0.6 does it, without waiting for the nodes to erase the tenant.
+// reopenUnsearched is reopen without waiting for the nodes to erase the tenant.
 func (s *story) reopenUnsearched() error {
 	s.NoError(s.a.Do(func(ctx context.Context, n *node.Node) error {
 		change := &wire.TenantChange{Action: wire.ReopenTenant, Names: []string{sim.Doomed}, Basis: math.MaxInt64}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"strconv"
-	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
@@ -20,11 +19,7 @@ func (a *Admin) RepeatPurge(ctx context.Context, name string, as place.Reopening
 		return adminapi.Tenants{}, adminapi.Refuse(http.StatusConflict, "the backups are of the cluster with the identity %.40q, and this one has %s", as.Cluster, own)
 	}
 	change := wire.TenantChange{Action: wire.RepeatPurge, Names: []string{name}, Floor: as.Floor, AnnexFloor: as.AnnexFloor, DryRun: dryRun}
-	reply, err := a.openTenant(ctx, change)
-	if err != nil && strings.Contains(err.Error(), "unknown action") {
-		err = adminapi.Refuse(http.StatusConflict, "control %s", adminapi.LacksRepeatPurge)
-	}
-	return reply, err
+	return a.openTenant(ctx, change)
 }
 
 func (a *Admin) postRepeatPurge(ctx context.Context, f *form) (any, error) {

@@ -59,7 +59,7 @@ func (a *Admin) FinishUpgrade(ctx context.Context) (adminapi.Done, error) {
 	if err == nil && finished.Version < a.cfg.Endpoint.Build.Supports {
 		err = fmt.Errorf("control supports only cluster version %d", finished.Version)
 	}
-	if _, refused := errors.AsType[*adminapi.Error](err); err != nil && !refused { // a control of the previous release cannot say why
+	if _, refused := errors.AsType[*adminapi.Error](err); err != nil && !refused { // control could not say why
 		if reasons := a.Status(ctx).Upgrade.WaitingFor; len(reasons) > 0 {
 			err = adminapi.Refuse(http.StatusConflict, "%v: %s", wire.ErrRefused, strings.Join(reasons, "; "))
 		}

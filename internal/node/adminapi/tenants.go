@@ -3,7 +3,6 @@ package adminapi
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -20,19 +19,12 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
-// LacksRepeatPurge is said of a process that cannot repeat a purge.
-const LacksRepeatPurge = "runs an earlier release; upgrade it first. Do not repeat `delete --now`, which purges the tenant's later rows too"
-
 // RepeatPurge purges and reopens a tenant as a backup records it.
 func (c *Client) RepeatPurge(ctx context.Context, name string, as place.Reopening, dryRun bool) (Tenants, error) {
-	reply, err := command[Tenants](ctx, c, "tenants/repeat-purge", url.Values{
+	return command[Tenants](ctx, c, "tenants/repeat-purge", url.Values{
 		"tenant": {name}, "cluster": {as.Cluster}, "dry_run": {strconv.FormatBool(dryRun)},
 		"floor": {strconv.FormatInt(as.Floor, 10)}, "annex_floor": {strconv.FormatInt(as.AnnexFloor, 10)},
 	})
-	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Code == http.StatusNotFound {
-		err = errors.New("the node " + LacksRepeatPurge)
-	}
-	return reply, err
 }
 
 // Tenants lists tenants, by name.

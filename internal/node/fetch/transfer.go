@@ -33,7 +33,7 @@ type (
 	offerRequest struct {
 		Wants []cellWant
 		Terms store.Terms // for each want
-		// Packed asks for the offers as the reply's payload. Release 0.6 neither asks for nor gives that.
+		// Packed is always set. Without it, release 0.7.1 would not give the offers as the reply's payload.
 		Packed bool `cbor:",omitempty"`
 	}
 	offerReply struct {
@@ -44,9 +44,9 @@ type (
 	blocksRequest struct {
 		Reads   []read
 		Urgency Urgency
-		// Tenants is the Mark of the asker's rules for tenants. Release 0.6 names none.
+		// Tenants is the Mark of the asker's rules for tenants.
 		Tenants *tenant.Rules `cbor:",omitempty"`
-		// AsStored asks for bytes that the source has not verified, with the footers of whole parts. Release 0.6 neither asks for nor gives them.
+		// AsStored asks for bytes that the source has not verified, with the footers of whole parts.
 		AsStored bool `cbor:",omitempty"`
 	}
 	// read is adjacent blocks of an offered part, or the whole of its file.

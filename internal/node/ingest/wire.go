@@ -32,7 +32,7 @@ type shipment struct {
 	Gap bool `cbor:"4,keyasint,omitempty"`
 	// Reshaped has the items whose keys are not their records', since their shards have been split or joined.
 	Reshaped []reshaped `cbor:"5,keyasint,omitempty"`
-	// Line is the tenant in whose line a forwarded shipment waits. Those of release 0.6 name none, and share one.
+	// Line is the tenant in whose line a forwarded shipment waits.
 	Line string `cbor:"6,keyasint,omitempty"`
 	// Lines are the sender's, by which a write may be of a day that the receiver still hides.
 	Lines calendar.Lines `cbor:"20,keyasint"`
@@ -64,7 +64,7 @@ type receipt struct {
 	Tenants *tenant.News `cbor:"2,keyasint,omitempty"`
 }
 
-// tenantNews returns the rules that a sender lacks. One of release 0.6 names none, and would not take them.
+// tenantNews returns the rules that a sender lacks.
 func (t *transit) tenantNews(theirs *tenant.Rules) *tenant.News {
 	if theirs == nil {
 		return nil

@@ -5,7 +5,9 @@ import (
 )
 
 // Version returns the cluster's version, as far as the process has heard. Its messages carry it.
-func (e *Endpoint) Version() compat.Version { return max(compat.Version(e.version.Load()), compat.Unheard) }
+func (e *Endpoint) Version() compat.Version {
+	return max(compat.Version(e.version.Load()), compat.Unheard)
+}
 
 // RaiseVersion notes that the cluster is at version v or later. It must not be called under a mutex.
 func (e *Endpoint) RaiseVersion(v compat.Version) {

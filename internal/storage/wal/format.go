@@ -26,8 +26,8 @@ const IndexMagic Magic = "STIX"
 // The versions of an index, by the cluster version at which they are written.
 const (
 	IndexFormatUnheard = 3
-	IndexFormatV7 = 4
-IndexFormatV8 = 5
+	IndexFormatV7      = 4
+	IndexFormatV8      = 5
 )
 
 // version returns the one that is written unless another is asked for. It covers what the file's records mean, too.

@@ -86,7 +86,7 @@ func (e *eraser) hurried(rules tenant.Rules, p tenant.Purge) bool {
 // logHasRows reports whether the log may have rows of a purge that should not wait for it to age: those
 // of a deleted tenant in a head, and for a hurried deletion any. Rows just found in a part may have come through it.
 func (e *eraser) logHasRows(rules tenant.Rules, p tenant.Purge, found tenant.Purges) bool {
-	if rules.Of(p.Tenant).DeletedForGood() && slices.Contains(e.store.UnflushedTenants(p.Keys), p.Tenant) {
+	if rules.Of(p.Tenant).DeletedForGood() && slices.Contains(e.store.UnflushedTenants(p.Keys()), p.Tenant) {
 		return true
 	}
 	if !e.hurried(rules, p) {
@@ -94,7 +94,7 @@ func (e *eraser) logHasRows(rules tenant.Rules, p tenant.Purge, found tenant.Pur
 	}
 	first := !e.cleared[p]
 	e.cleared[p] = true
-	return slices.Contains(found, p) || (first && slices.Contains(e.store.Tenants(p.Keys), p.Tenant))
+	return slices.Contains(found, p) || (first && slices.Contains(e.store.Tenants(p.Keys()), p.Tenant))
 }
 
 // logHasRowsOfReopened is logHasRows for the tenants that take new rows, whose heads therefore prove nothing.

@@ -69,3 +69,22 @@ func (ps Periods) ShareOf(minT, maxT int64) float64 {
 func (ps Periods) Overlaps(others Periods) bool {
 	return slices.ContainsFunc(ps, func(p Period) bool { return others.ShareOf(p.MinTime, p.MaxTime) > 0 })
 }
+
+// Remove returns the periods less the times of another, which is not empty. It overwrites ps.
+func (ps Periods) Remove(gone Period) Periods {
+	for i := len(ps) - 1; i >= 0; i-- {
+		p := ps[i]
+		if p.MaxTime < gone.MinTime || gone.MaxTime < p.MinTime {
+			continue
+		}
+		left := make(Periods, 0, 2)
+		if p.MinTime < gone.MinTime {
+			left = append(left, Period{p.MinTime, gone.MinTime - 1})
+		}
+		if gone.MaxTime < p.MaxTime {
+			left = append(left, Period{gone.MaxTime + 1, p.MaxTime})
+		}
+		ps = slices.Replace(ps, i, i+1, left...)
+	}
+	return ps
+}

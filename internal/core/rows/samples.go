@@ -161,6 +161,13 @@ func (s *Samples) Trim(minT, maxT int64) {
 	s.keep(from, max(from, to))
 }
 
+// Remove drops the samples from minT to maxT, inclusive. s must be sorted.
+func (s *Samples) Remove(minT, maxT int64) {
+	from, _ := slices.BinarySearch(s.Times, minT)
+	to := sort.Search(len(s.Times), func(i int) bool { return s.Times[i] > maxT })
+	s.remove(from, max(from, to))
+}
+
 // OnePerTime leaves the one sample per time that PromQL sees: the last in
 // normalized order that is not a stale marker, or failing that the last. The
 // choice does not depend on the order of arrival. s must be normalized.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
@@ -17,20 +18,31 @@ import (
 // The stored bytes are those of the parts that can be read. An operator takes a deleted
 // tenant's 0 B for proof that its rows are gone, so for that every other file is looked at too.
 
-var remnantsMethod = rpc.NewMethod[tenant.Purges, []store.Remnant]("usage.remnants")
+var remnantsMethod = rpc.NewMethod[[]sought, []store.Remnant]("usage.remnants")
+
+// sought is a tenant.Purge as that call has it. Release 0.7.1 goes by its Keys.
+type sought struct {
+	Tenant string
+	Keys   extent.Range
+	Before int64
+}
 
 // serveRemnants returns one file for each tenant of which any has rows.
 // They go from the log to the bucket, and their labels from there to label files, so it looks in that order.
-func (c *Counter) serveRemnants(ctx context.Context, purges *tenant.Purges) (*[]store.Remnant, error) {
-	logged, err := c.store.LoggedRemnants(ctx, *purges, true)
+func (c *Counter) serveRemnants(ctx context.Context, req *[]sought) (*[]store.Remnant, error) {
+	var purges tenant.Purges
+	for _, s := range *req {
+		purges = append(purges, tenant.Purge{Tenant: s.Tenant, Before: s.Before})
+	}
+	logged, err := c.store.LoggedRemnants(ctx, purges, true)
 	if err != nil {
 		return nil, err
 	}
-	stored, err := c.store.StoredRemnants(ctx, *purges)
+	stored, err := c.store.StoredRemnants(ctx, purges)
 	if err != nil {
 		return nil, err
 	}
-	labelled, err := c.labels.Remnants(ctx, *purges)
+	labelled, err := c.labels.Remnants(ctx, purges)
 	seen := map[string]bool{}
 	return new(slices.DeleteFunc(slices.Concat(stored, logged, labelled), func(r store.Remnant) (again bool) {
 		again, seen[r.Tenant] = seen[r.Tenant], true
@@ -48,16 +60,16 @@ func (c *Counter) Search(ctx context.Context, rules tenant.Rules, name string) (
 // remnants says where rows may be left of the tenants that are deleted for good, or of those of them that are named.
 // It looks past the purge's line too, where a restore or an earlier release may have put some.
 func (c *Counter) remnants(ctx context.Context, nodes []quorum.NodeID, rules tenant.Rules, names []string) (lines []string) {
-	var purges tenant.Purges
+	var purges []sought
 	for r := range rules.WithAnnexes() {
 		if r.DeletedForGood() && (len(names) == 0 || slices.Contains(names, rows.OwnerOf(r.Name))) {
-			purges = append(purges, tenant.Purge{Tenant: r.Name, Keys: rows.TenantRange(r.Name), Before: math.MaxInt64})
+			purges = append(purges, sought{Tenant: r.Name, Keys: rows.TenantRange(r.Name), Before: math.MaxInt64})
 		}
 	}
 	if len(purges) == 0 {
 		return nil
 	}
-	slices.SortStableFunc(purges, func(a, b tenant.Purge) int { return a.Keys.First.Compare(b.Keys.First) })
+	slices.SortStableFunc(purges, func(a, b sought) int { return a.Keys.First.Compare(b.Keys.First) })
 	replies, errs := ask.All(ctx, c.peers, remnantsMethod, nodes, &purges, countTimeout)
 	for i, err := range errs {
 		if err != nil {

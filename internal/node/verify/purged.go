@@ -1,17 +1,17 @@
 package verify
 
 import (
-	"math"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
 // Replicas erase a tenant's purged rows at different times, and go on claiming their writes. So each
 // leaves out the rows below the floors that it has heard of, and is excused those that another shows.
 
-// floors has the time before which each tenant's rows may be gone.
+// floors is how a reply names purges: by the time before which each tenant's rows may be gone.
 type floors map[string]int64
 
 // floorsIn returns the floors that this node has heard of, for the tenants on some keys.
@@ -25,13 +25,21 @@ func (v *Verifier) floorsIn(keys extent.Ranges) floors {
 	return found
 }
 
+func (f floors) purges() tenant.ByTenant {
+	purges := make(tenant.ByTenant, len(f))
+	for name, floor := range f {
+		purges[name] = tenant.Purges{{Tenant: name, Before: floor}}
+	}
+	return purges
+}
+
 // above returns the rows that no floor excuses.
 func (f floors) above(all []seriesRows) []seriesRows {
-	kept := slices.Clone(all)
+	kept, purgesOf := slices.Clone(all), f.purges()
 	for i, s := range all {
-		if floor, ok := f[s.Series.Tenant]; ok {
+		if purges := purgesOf[s.Series.Tenant]; len(purges) > 0 {
 			kept[i].Samples = s.Samples.Clone()
-			kept[i].Samples.Trim(floor, math.MaxInt64)
+			purges.Drop(&s.Series, &kept[i].Samples)
 		}
 	}
 	return kept

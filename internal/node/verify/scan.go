@@ -16,6 +16,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
@@ -244,7 +245,7 @@ type scan struct {
 	parts    []openPart
 	heads    []store.HeadView
 	claimed  extent.Extent
-	floors   floors
+	purgesOf tenant.ByTenant
 	// runBytes is how much of one series is joined at a time.
 	runBytes int64
 }
@@ -260,7 +261,7 @@ func (v *Verifier) openScan(ctx context.Context, req *scanRequest) (*scan, error
 		return nil, err
 	}
 	s := &scan{store: v.store, snapshot: v.store.Snapshot(req.Keys.Hull(), req.Day, req.Day), keys: req.Keys}
-	s.floors, s.runBytes = v.floorsIn(req.Keys), v.store.MaxSeriesBytes()
+	s.purgesOf, s.runBytes = v.floorsIn(req.Keys).purges(), v.store.MaxSeriesBytes()
 	var extents []extent.Extent
 	for _, day := range s.snapshot.Days {
 		for _, p := range day.Parts {

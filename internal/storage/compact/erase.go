@@ -70,7 +70,7 @@ func (e *Eraser) Erase(ctx context.Context, purges tenant.Purges) (found tenant.
 func (e *Eraser) inspect(ctx context.Context, p *store.Part) (due tenant.Purges, err error) {
 	var likely tenant.Purges
 	for _, purge := range e.purges.In(p.Keys) {
-		if p.MinTime < purge.Before && p.MayHave(purge.Tenant) {
+		if purge.During(p.MinTime, p.MaxTime) && p.MayHave(purge.Tenant) {
 			likely = append(likely, purge)
 		}
 	}
@@ -88,7 +88,7 @@ func (e *Eraser) inspect(ctx context.Context, p *store.Part) (due tenant.Purges,
 	reader, err := pinned[0].Reader(ctx)
 	for i := 0; i < len(likely) && err == nil; i++ {
 		var has bool
-		if has, err = hasPurged(reader, p.Extent.Keys(), likely[i]); has {
+		if has, err = reader.MayHavePurged(likely[i], p.Extent.Keys()); has {
 			due = append(due, likely[i])
 		}
 	}
@@ -96,40 +96,6 @@ func (e *Eraser) inspect(ctx context.Context, p *store.Part) (due tenant.Purges,
 		cfg.Store.Fail(ctx, pinned[0], err)
 	}
 	return due, err
-}
-
-// hasPurged reports whether a file has a row of a purge. Blocks without a live key cannot be read, and count as having one.
-func hasPurged(reader *part.Reader, live extent.Ranges, purge tenant.Purge) (bool, error) {
-	if _, listed := slices.BinarySearch(reader.Footer().Tenants, purge.Tenant); !listed {
-		return false, nil
-	}
-	var names part.Borrower
-	var samples rows.Samples
-	for _, b := range reader.Footer().BlocksIn(purge.Keys) {
-		if !b.During(math.MinInt64, purge.Before-1) {
-			continue
-		}
-		if !live.Overlaps(b.Keys) {
-			return true, nil
-		}
-		contents, err := reader.Block(b)
-		if err != nil {
-			return false, err
-		}
-		for i := contents.Search(purge.Keys.First); i < contents.Len() && purge.Keys.Contains(contents.Key(i)); i++ {
-			series, err := names.Borrow(contents, i)
-			if err != nil {
-				return false, err
-			}
-			if series.Tenant != purge.Tenant {
-				continue
-			}
-			if has, err := contents.HasRows(i, math.MinInt64, purge.Before-1, &samples); has || err != nil {
-				return has, err
-			}
-		}
-	}
-	return false, nil
 }
 
 func (e *Eraser) taskFor(p *store.Part, due tenant.Purges) task {
@@ -165,26 +131,27 @@ func (s *source) keptTenants() []string {
 	if len(s.purges) == 0 {
 		return s.reader.Footer().Tenants
 	}
-	return slices.DeleteFunc(slices.Clone(s.reader.Footer().Tenants), func(name string) bool {
-		_, purged := s.purges.Of(name)
-		return purged
-	})
+	return slices.DeleteFunc(slices.Clone(s.reader.Footer().Tenants), func(name string) bool { return len(s.purgesOf[name]) > 0 })
 }
 
-// eraseSeries is mergeSeries for the one entry of a series that loses its rows before a time.
-func (m *merger) eraseSeries(series *rows.Series, w *part.Writer, e entry, before int64) error {
+// eraseSeries is mergeSeries for the one entry of a series that may lose rows. It reads those too, and judges
+// each row by itself, so that the checks of the output do not rest on the code that drops them.
+func (m *merger) eraseSeries(series *rows.Series, w *part.Writer, e entry, purges tenant.Purges) error {
 	var hash uint64
+	m.kept = purges.Kept(series, extent.Period{MinTime: math.MinInt64, MaxTime: math.MaxInt64}, m.kept)
 	for run, err := range e.runs(math.MinInt64, &m.next) {
 		if err != nil {
 			return e.source.blame(err)
 		}
 		m.rowsIn += int64(run.Len())
-		for i, t := range run.Times {
-			if t >= before {
-				hash += hashRow(run.Row(i))
+		for _, p := range m.kept {
+			for i, t := range run.Times {
+				if p.MinTime <= t && t <= p.MaxTime {
+					hash += hashRow(run.Row(i))
+				}
 			}
 		}
-		run.Trim(before, math.MaxInt64)
+		purges.Drop(series, run)
 		if err := w.Extend(series, run); err != nil {
 			return err
 		}

@@ -34,6 +34,8 @@ type merger struct {
 	names     part.Borrower
 	sum, next rows.Samples
 	inputs    []seriesInput
+	// kept is scratch for an erase.
+	kept extent.Periods
 }
 
 func (m *merger) merge(sources []*source, keys extent.Range, w *part.Writer) error {
@@ -120,10 +122,8 @@ type seriesInput struct {
 // mergeSeries writes the union of the entries' rows, and notes what must have been written.
 // It reads whichever page comes next, and writes the rows that precede all the unread ones, so it never holds a long series whole.
 func (m *merger) mergeSeries(series *rows.Series, entries []entry, w *part.Writer) error {
-	if purges := entries[0].source.purges; len(purges) > 0 {
-		if p, purged := purges.Of(series.Tenant); purged {
-			return m.eraseSeries(series, w, entries[0], p.Before)
-		}
+	if purges := entries[0].source.purgesOf[series.Tenant]; len(purges) > 0 {
+		return m.eraseSeries(series, w, entries[0], purges)
 	}
 	m.inputs = m.inputs[:0]
 	for _, e := range entries {

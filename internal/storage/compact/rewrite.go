@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
@@ -68,7 +69,7 @@ func (c *Compactor) rewritePinned(ctx context.Context, t task, inputs []*store.P
 			return err
 		}
 	}
-	sources[0].purges = t.purges
+	sources[0].purges, sources[0].purgesOf = t.purges, tenant.Group(t.purges)
 	if (t.kind == split && t.policy.fits(sources[0])) || (t.kind == trim && !sources[0].worthTrimming()) {
 		return errIndivisible
 	}

@@ -17,7 +17,8 @@ type source struct {
 	// released, and are never read.
 	keys extent.Ranges
 	// purges are the rows to leave out. Only the one input of an erase has any.
-	purges tenant.Purges
+	purges   tenant.Purges
+	purgesOf tenant.ByTenant
 }
 
 // inputError blames one input for a job's failure.

@@ -62,7 +62,7 @@ func (s *Stored) hasPurged(purges, cleanOf tenant.Purges) (has bool, err error) 
 func hasPurged(file *labelfile.File, from io.ReaderAt, purges, cleanOf tenant.Purges) (has bool, err error) {
 	for _, section := range file.Sections {
 		for _, p := range purges.In(section.Keys) {
-			if p.Before <= section.MinTime {
+			if !p.During(section.MinTime, section.MaxTime) {
 				continue
 			}
 			if earlier, ok := cleanOf.Of(p.Tenant); ok && earlier.Before > section.MinTime {
@@ -81,10 +81,10 @@ var errUnerased = errors.New("a part has purged rows that are yet to be erased")
 // survivors returns the purges that reach into a part's day, and of whose tenants it has later rows. It fails if it has earlier ones.
 func survivors(p *store.Part, reader *part.Reader, purges tenant.Purges) (found tenant.Purges, err error) {
 	for _, purge := range purges.In(p.Extent.Hull()) {
-		if purge.Before <= p.Day.Start() || !slices.Contains(reader.Footer().Tenants, purge.Tenant) {
+		if !purge.During(p.Day.Start(), p.Day.End()) || !slices.Contains(reader.Footer().Tenants, purge.Tenant) {
 			continue
 		}
-		if has, err := reader.HasRows(purge.Tenant, p.Day.Start(), purge.Before-1); has || err != nil {
+		if has, err := reader.HasPurged(purge); has || err != nil {
 			return nil, cmp.Or(err, errUnerased)
 		}
 		found = append(found, purge)

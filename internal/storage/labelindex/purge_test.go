@@ -22,7 +22,7 @@ func TestADeltaThatSpansAPurgeCountsAsHavingItsLabels(t *testing.T) {
 	file, err := labelfile.Open(from, from.Size(), nil)
 	require.NoError(t, err)
 	for before, want := range map[int64]bool{100: false, 200: true, 400: true} {
-		has, err := hasPurged(file, from, tenant.Purges{{Tenant: "gone", Keys: rows.TenantRange("gone"), Before: before}}, nil)
+		has, err := hasPurged(file, from, tenant.Purges{{Tenant: "gone", Before: before}}, nil)
 		require.NoError(t, err)
 		require.Equal(t, want, has, before)
 	}
@@ -36,7 +36,7 @@ func TestNoFileIsMadeFromAPartWithUnerasedRows(t *testing.T) {
 	p := partWith(extent.All, 1, 1, 1)
 	p.Day = parttest.Day
 	purgeAt := func(before int64) tenant.Purges {
-		return tenant.Purges{{Tenant: "gone", Keys: rows.TenantRange("gone"), Before: before}}
+		return tenant.Purges{{Tenant: "gone", Before: before}}
 	}
 	for before, want := range map[int64]tenant.Purges{start: nil, start + 100: purgeAt(start + 100)} {
 		back, err := survivors(p, reader, purgeAt(before))

@@ -146,7 +146,7 @@ func (o *output) addPart(ctx context.Context, p *store.Part) error {
 	}}}
 	for _, purge := range back {
 		choices = append(choices, labelfile.Choice{
-			Keys: p.Extent.Keys().Intersect(extent.Ranges{purge.Keys}), Since: purge.Before, Skip: func(name string) bool { return name != purge.Tenant },
+			Keys: p.Extent.Keys().Intersect(extent.Ranges{purge.Keys()}), Since: purge.Before, Skip: func(name string) bool { return name != purge.Tenant },
 		})
 	}
 	for _, choice := range choices {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
@@ -37,8 +38,8 @@ type provenance struct {
 // storedClaim has the purges among the claim's keys, where a reader that does not know them passes over them.
 type storedClaim struct {
 	lineage.Claim
-	Purges []Purge `cbor:"7,keyasint,omitempty"`
-	Awaits uint32  `cbor:"8,keyasint,omitempty"`
+	Purges []tenant.Purge `cbor:"7,keyasint,omitempty"`
+	Awaits uint32         `cbor:"8,keyasint,omitempty"`
 }
 
 // encodeFooter encodes the footer and the trailer.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
 // Block locates and describes one block of a part.
@@ -66,7 +67,7 @@ type Footer struct {
 	// Claim is the claim that made the part.
 	Claim lineage.Claim
 	// Purges, in a backup's file, are those that may have erased rows of its extent.
-	Purges []Purge
+	Purges []tenant.Purge
 	// Awaits, in a backup's file, numbers the look at the members that must name any further purges. It is 0 if there are none.
 	Awaits uint32
 	// Tenants is sorted, and includes every tenant with a row in the part.
@@ -74,12 +75,6 @@ type Footer struct {
 	// Blocks is never empty. The blocks lie end to end from offset 0, and
 	// their key ranges tile Keys in the same order.
 	Blocks []Block
-}
-
-// Purge is the erasing of a tenant's rows before a time.
-type Purge struct {
-	Tenant string `cbor:"1,keyasint"`
-	Before int64  `cbor:"2,keyasint"`
 }
 
 // BlocksIn returns the blocks whose ranges overlap keys, as a slice of f.Blocks.

@@ -177,7 +177,7 @@ func (d *Draft) MoveHorizon(ctx context.Context, horizon extent.Day) error {
 }
 
 func fileOf(name string, f *part.Footer) File {
-	return File{Name: name, Size: f.Size, Day: f.Day, Extent: f.Extent, MinTime: f.MinTime, MaxTime: f.MaxTime, Awaits: Look(f.Awaits), purges: namedBy(f)}
+	return File{Name: name, Size: f.Size, Day: f.Day, Extent: f.Extent, MinTime: f.MinTime, MaxTime: f.MaxTime, Awaits: Look(f.Awaits), purges: f.Purges}
 }
 
 // NotePurgeLine records the cluster's latest, and drops the files of hidden days that it has passed.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
@@ -70,12 +71,8 @@ type Manifest struct {
 	Eras Eras `json:"eras,omitempty" cbor:"19,keyasint,omitempty"`
 }
 
-// Cut says that the cluster had deleted a tenant's rows before a time. Files may still have them.
-type Cut struct {
-	Tenant string `json:"tenant" cbor:"1,keyasint"`
-	// Before is math.MaxInt64 if the whole tenant was deleted.
-	Before int64 `json:"before" cbor:"2,keyasint"`
-}
+// Cut is rows that the cluster had deleted, whether it only hid them or had purged them. Files may still have them.
+type Cut = tenant.Purge
 
 // File is a part in a place. It has every row of its Extent, and may have others.
 type File struct {

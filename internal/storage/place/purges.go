@@ -7,8 +7,6 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/core/rows"
-	"github.com/corvane-telemetry/stemma/internal/storage/part"
 )
 
 // A file claims its writes whatever has been purged from it. If a whole site is put back to before a purge, the cluster
@@ -25,17 +23,6 @@ type Lines struct {
 	// Tenure is as in a Manifest.
 	Tenure uint64
 }
-
-// From returns the earliest time that a row of the cut's tenant can have. An annex has only its one day.
-func (c Cut) From() int64 {
-	if rows.IsAnnex(c.Tenant) {
-		return extent.LastingDay.Start()
-	}
-	return math.MinInt64
-}
-
-// Reaches reports whether the cut may take rows of a day.
-func (c Cut) Reaches(day extent.Day) bool { return c.From() <= day.End() && day.Start() < c.Before }
 
 // Undone says that a tenant's rows from From to before Before were purged, and that the cluster has no such purge.
 type Undone struct {
@@ -97,31 +84,20 @@ func (d *Draft) NotePurges(purges []Cut) {
 }
 
 // purgesOf returns the purges that a file with the slice must name.
-func (d *Draft) purgesOf(s Slice) (purges []part.Purge) {
+func (d *Draft) purgesOf(s Slice) []Cut {
 	d.mu.Lock()
 	all := d.purges.list()
 	d.mu.Unlock()
-	for _, c := range reaching(all, s.Day, s.Extent) {
-		purges = append(purges, part.Purge(c))
-	}
-	return purges
+	return reaching(all, s.Day, s.Extent)
 }
 
 // reaching returns those of all purges that may take rows of some writes.
 func reaching(all []Cut, day extent.Day, writes extent.Extent) (purges []Cut) {
 	keys := writes.Keys()
 	for _, c := range all {
-		if c.Reaches(day) && keys.Overlaps(rows.TenantRange(c.Tenant)) {
+		if c.Reaches(day) && keys.Overlaps(c.Keys()) {
 			purges = append(purges, c)
 		}
-	}
-	return purges
-}
-
-// namedBy returns the purges in a file's footer.
-func namedBy(footer *part.Footer) (purges []Cut) {
-	for _, p := range footer.Purges {
-		purges = append(purges, Cut(p))
 	}
 	return purges
 }

@@ -34,7 +34,7 @@ func (p Place) Overrun(ctx context.Context, m *Manifest, now Lines) (tenants []s
 	then, purged := tableOf(m.Purges), tableOf(now.Purges)
 	for _, c := range m.Purges {
 		first, deleted := m.Deletions.last(c)
-		last, deletedHere := now.Deletions.last(Cut{c.Tenant, max(purged.of(c.Tenant), 0)})
+		last, deletedHere := now.Deletions.last(Cut{Tenant: c.Tenant, Before: max(purged.of(c.Tenant), 0)})
 		if rows.IsAnnex(c.Tenant) || !deleted || !deletedHere || last <= first || slices.Contains(now.Deletions[c.Tenant], first) {
 			continue
 		}
@@ -124,7 +124,7 @@ func (p Place) Reopening(ctx context.Context, tenant string) (found Reopening, e
 		p.addLaterFiles(ctx, one, m, m) // their footers name purges too
 		purges := tableOf(m.Purges)
 		if floor := purges.of(tenant); floor > found.Floor {
-			if _, ok := m.Deletions.last(Cut{tenant, floor}); ok {
+			if _, ok := m.Deletions.last(Cut{Tenant: tenant, Before: floor}); ok {
 				found = Reopening{m.Cluster.String(), floor, max(purges.of(rows.AnnexOf(tenant)), 0), m.ID.time().UTC()}
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -44,7 +43,7 @@ func (s *Store) LoggedRemnants(ctx context.Context, purges tenant.Purges, unopen
 		}
 	}
 	for _, p := range purges {
-		if len(blind) > 0 && (slices.Contains(s.Tenants(p.Keys), p.Tenant) || slices.Contains(s.UnflushedTenants(p.Keys), p.Tenant)) {
+		if len(blind) > 0 && (slices.Contains(s.Tenants(p.Keys()), p.Tenant) || slices.Contains(s.UnflushedTenants(p.Keys()), p.Tenant)) {
 			remnants = append(remnants, Remnant{p.Tenant, segment.Name(blind[0].Number)})
 		}
 	}
@@ -85,7 +84,7 @@ func (s *Store) StoredRemnants(ctx context.Context, purges tenant.Purges) (remna
 
 // purgedIn returns the purges of which an object has rows. What cannot be read may have any.
 func (s *Store) purgedIn(ctx context.Context, o disk.Entry, day extent.Day, named bool, likely tenant.Purges) tenant.Purges {
-	likely = slices.DeleteFunc(slices.Clone(likely), func(p tenant.Purge) bool { return named && p.Before <= day.Start() })
+	likely = slices.DeleteFunc(slices.Clone(likely), func(p tenant.Purge) bool { return named && !p.During(day.Start(), day.End()) })
 	if len(likely) == 0 || o.Err != nil || !named {
 		return likely
 	}
@@ -98,7 +97,7 @@ func (s *Store) purgedIn(ctx context.Context, o disk.Entry, day extent.Day, name
 	return slices.DeleteFunc(likely, func(p tenant.Purge) bool {
 		has, err := false, err
 		if err == nil {
-			has, err = reader.HasRows(p.Tenant, math.MinInt64, p.Before-1)
+			has, err = reader.HasPurged(p)
 		}
 		return !has && (err == nil || errors.Is(err, fs.ErrNotExist))
 	})

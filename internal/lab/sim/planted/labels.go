@@ -36,10 +36,10 @@ var labelBugs = []bug{
 		{"node/labels.go", "Peers: n.labelPeers,", ""},
 	}},
 	{"labels: deltas keep a purged tenant", "TestAPurgeErasesATenantsLabelsFromTheOpenDay", []edit{
-		{"storage/labelindex/purge.go", "if p.Before <= section.MinTime {", "if p.Before <= section.MinTime || file.Delta != nil {"},
+		{"storage/labelindex/purge.go", "if !p.During(section.MinTime, section.MaxTime) {", "if !p.During(section.MinTime, section.MaxTime) || file.Delta != nil {"},
 	}},
 	{"labels: a section that spans a purge is kept", "TestALabelFileWrittenInIgnoranceOfAPurgeIsReplaced", []edit{
-		{"storage/labelindex/purge.go", "if p.Before <= section.MinTime {", "if p.Before <= section.MaxTime {"},
+		{"storage/labelindex/purge.go", "if !p.During(section.MinTime, section.MaxTime) {", "if p.Before <= section.MaxTime {"},
 	}},
 	{"labels: a reopened tenant's file is written again and again", "TestAReopenedTenantIsIndexedOnceWithoutItsPurgedSeries", []edit{
 		{"storage/labelindex/write.go", "Since: purge.Before,", "Since: p.Day.Start(),"},

@@ -27,13 +27,14 @@ var tenantBugs = []bug{
 		{"control/tenant_changes.go", "if r.DeletedForGood() {", "if false {"},
 	}},
 	{"tenants: heads keep a purged tenant", "TestADeletedTenantIsHiddenAndPurgedOnlyAfterItsGrace", []edit{
-		{"node/eraser.go", "&& slices.Contains(e.store.UnflushedTenants(p.Keys), p.Tenant) {", "&& false {"},
+		{"node/eraser.go", "&& slices.Contains(e.store.UnflushedTenants(p.Keys()), p.Tenant) {", "&& false {"},
 	}},
 	{"tenants: the grace goes by the wall clock", "TestTheGraceDoesNotPassWhileControlIsDown", []edit{
 		{"control/tenant_floors.go", "return d.Waited + t.confirmedFor", "return time.Duration(t.Runtime.Now().UnixNano())"},
 	}},
 	{"tenants: rows are erased by key", "TestDeletingNowClearsPartsLogsAndLabelFilesInAMinute", []edit{
-		{"core/tenant/purges.go", "if p.Tenant == name {", "if true {"},
+		{"core/tenant/purges.go", "s.Tenant == p.Tenant && ", ""},
+		{"storage/compact/merge.go", "purgesOf[series.Tenant]", "purges.In(rows.TenantRange(series.Tenant))"},
 	}},
 	{"tenants: an erase copies blocks", "TestDeletingNowClearsPartsLogsAndLabelFilesInAMinute", []edit{
 		{"storage/compact/cut.go", " || len(s.purges.In(b.Keys)) > 0", ""},
@@ -66,7 +67,7 @@ var tenantBugs = []bug{
 		{"control/calls.go", "	update.Tenants = s.tenants.After(0)\n", ""},
 	}},
 	{"tenants: verify expects purged rows", "TestRowsThatAreFetchedAfterAPurgeAreErasedAgain", []edit{
-		{"node/verify/purged.go", "kept[i].Samples.Trim(floor, math.MaxInt64)", "_, _ = floor, math.MaxInt64"},
+		{"node/verify/purged.go", "purges.Drop(&s.Series, &kept[i].Samples)", ""},
 	}},
 	{"tenants: a poll brings no rules", "TestANodeWithOldNewsNeitherShowsHiddenRowsNorHidesOthers", []edit{
 		{"node/query/poll.go", "p.cfg.View.OverhearTenants(reply.Tenants)", ""},
@@ -125,7 +126,7 @@ var tenantBugs = []bug{
 		{"core/tenant/rule.go", "return w.Line >= line }); i >= 0 {", "return false }); i >= 0 {"},
 	}},
 	{"tenants: an erase takes one row too many", "TestAReopenedNameKeepsItsNewRowsAndNoneOfTheOld", []edit{
-		{"storage/compact/merge.go", "entries[0], p.Before)", "entries[0], p.Before+1)"},
+		{"storage/compact/erase.go", "\tvar hash uint64\n", "\tvar hash uint64\npurges = tenant.Purges{{Tenant: series.Tenant, Before: purges.Floor() + 1}}\n"},
 	}},
 	{"rule 17: the higher version wins a rebuild", "TestACommandOutlivesItsControlAndARivalsChangeOfTheSameRule", []edit{
 		{"control/tenant_rivals.go", "tenant.Join(tables...)", "slices.MaxFunc(tables, func(a, b tenant.Rules) int { return int(a.Version) - int(b.Version) })"},

@@ -102,9 +102,7 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 		}
 	}
 	outline.Deletions, outline.Tenure = deletionsIn(visible.Rules), view.Tenure().ID
-	for _, p := range visible.Rules.Purges() {
-		outline.Purges = append(outline.Purges, place.Cut{Tenant: p.Tenant, Before: p.Before})
-	}
+	outline.Purges = visible.Rules.Purges()
 	for _, n := range view.Roster() {
 		if !n.Forgotten {
 			outline.URLs = append(outline.URLs, n.URL)

@@ -3,7 +3,6 @@ package segment
 import (
 	"slices"
 
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/wal"
 )
@@ -20,7 +19,7 @@ func (s *Segment) Purged(purges tenant.Purges) (found tenant.Purges) {
 	var scratch []byte
 	for _, l := range lanes {
 		open := slices.DeleteFunc(slices.Clone(purges.In(l.keys)), func(p tenant.Purge) bool {
-			return extent.DayOf(p.Before-1) < l.day || slices.Contains(found, p)
+			return !p.During(l.day.Start(), l.day.End()) || slices.Contains(found, p)
 		})
 		for i := 0; i < len(l.writes) && len(open) > 0; i++ {
 			packed, err := s.Read(wal.Place{Offset: l.writes[i].offset, Size: int64(l.writes[i].size)}, &scratch)
@@ -30,7 +29,7 @@ func (s *Segment) Purged(purges tenant.Purges) (found tenant.Purges) {
 			}
 			batch := packed.Unpack()
 			for row, series := range batch.Series {
-				covers := func(p tenant.Purge) bool { return p.Tenant == series.Tenant() && batch.Times[row] < p.Before }
+				covers := func(p tenant.Purge) bool { return p.Takes(series, batch.Times[row]) }
 				if at := slices.IndexFunc(open, covers); at >= 0 {
 					found = append(found, open[at])
 					open = slices.Delete(open, at, at+1)

@@ -28,18 +28,22 @@ func (c *controlCmd) serveHTTP(ctx context.Context, credentials *creds.Credentia
 	if credentials != nil {
 		listener = tls.NewListener(listener, credentials.ServerTLS())
 	}
+	server := &http.Server{Handler: controlRoutes(credentials, metrics, ready), ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 32 << 10}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func controlRoutes(credentials *creds.Credentials, metrics *prometheus.Registry, ready func() error) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", withToken(credentials, false, promhttp.HandlerFor(metrics, promhttp.HandlerOpts{})))
 	mux.Handle("GET /debug/pprof/", withToken(credentials, true, http.HandlerFunc(pprof.Index)))
 	mux.Handle("GET /debug/pprof/profile", withToken(credentials, true, http.HandlerFunc(pprof.Profile)))
 	mux.Handle("GET /-/healthy", api.Probe("healthy", func() error { return nil }))
 	mux.Handle("GET /-/ready", api.Probe("ready", ready))
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 32 << 10}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	return mux
 }
 
 // probeLimit is how long a probe waits to learn whether the process is ready.

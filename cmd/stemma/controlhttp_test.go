@@ -4,8 +4,15 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/routetest"
 )
+
+func TestNoRouteTakesAMethodThatItDoesNotCarryOut(t *testing.T) {
+	require.Zero(t, routetest.Walk(t, controlRoutes(nil, prometheus.NewRegistry(), nil)))
+}
 
 func TestAProbeOfControlIsAnsweredWhileItsDiskHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

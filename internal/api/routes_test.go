@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/api"
+	"github.com/corvane-telemetry/stemma/internal/lab/routetest"
 )
 
 func TestOnlyRoutesThatApplyAFilterTakeOne(t *testing.T) {
@@ -30,4 +31,12 @@ func TestOnlyRoutesThatApplyAFilterTakeOne(t *testing.T) {
 			requireReply(t, f.do(method, path+"?a;extra_label=team=blue", nil), http.StatusBadRequest)
 		}
 	}
+}
+
+// The routers to which the front passes requests on have such a test each.
+func TestNoRouteTakesAMethodThatItDoesNotCarryOut(t *testing.T) {
+	require.Equal(t, routetest.Found{Unnamed: []string{
+		"POST /api/v1/import", "POST /api/v1/import/native", "POST /api/v1/otlp/v1/metrics", "POST /api/v1/push", "POST /api/v1/write",
+		"POST /otlp/v1/metrics", "POST /prometheus/api/v1/import", "POST /prometheus/api/v1/import/native", "POST /prometheus/api/v1/write",
+	}}, routetest.Walk(t, newFront(api.Config{}).handler))
 }

@@ -39,10 +39,10 @@ type API struct {
 func New(queries *engine.Engine, version string, metrics prometheus.Registerer) *API {
 	a := &API{engine: queries, version: version, mux: http.NewServeMux(), observer: newObserver(queries, metrics)}
 	for path, serve := range a.calls() {
-		a.handle(path, serve)
+		a.handle(path, serve, http.MethodGet, http.MethodPost)
 	}
 	for path, data := range emptyAnswers {
-		a.handle(path, func(c *call) error { return c.respond(data) })
+		a.handle(path, func(c *call) error { return c.respond(data) }, http.MethodGet)
 	}
 	a.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		respondError(w, &engine.Error{Status: http.StatusNotFound, Kind: "not_found", Err: fmt.Errorf("%s %s is not served", r.Method, r.URL.Path)})
@@ -76,7 +76,7 @@ func Paths() []string { return slices.Sorted(maps.Keys(new(API).calls())) }
 // ServeHTTP implements http.Handler.
 func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) { a.mux.ServeHTTP(w, r) }
 
-func (a *API) handle(path string, serve func(*call) error) {
+func (a *API) handle(path string, serve func(*call) error, methods ...string) {
 	handler := func(w http.ResponseWriter, r *http.Request) {
 		began := time.Now()
 		var err error
@@ -89,8 +89,9 @@ func (a *API) handle(path string, serve func(*call) error) {
 			respondError(w, err)
 		}
 	}
-	a.mux.HandleFunc("GET /api/v1/"+path, handler)
-	a.mux.HandleFunc("POST /api/v1/"+path, handler)
+	for _, method := range methods {
+		a.mux.HandleFunc(method+" /api/v1/"+path, handler)
+	}
 }
 
 func (a *API) answer(w http.ResponseWriter, r *http.Request, serve func(*call) error) error {

@@ -57,10 +57,10 @@ func New(r *ruler.Ruler, tenants *limits.Registry, shares *pace.Shares) http.Han
 		"POST " + Prefix + "/{namespace}":           s.post,
 		"DELETE " + Prefix + "/{namespace}":         s.delete,
 		"DELETE " + Prefix + "/{namespace}/{group}": s.delete,
-		"/api/v1/rules":                             s.rules,
-		"/api/v1/alerts":                            s.alerts,
-		"/prometheus/api/v1/rules":                  s.rules,
-		"/prometheus/api/v1/alerts":                 s.alerts,
+		"GET /api/v1/rules":                         s.rules,
+		"GET /api/v1/alerts":                        s.alerts,
+		"GET /prometheus/api/v1/rules":              s.rules,
+		"GET /prometheus/api/v1/alerts":             s.alerts,
 	} {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			if err := s.within(s.calls, r, func() error { return serve(w, r) }); err != nil {

@@ -118,7 +118,7 @@ func New(cfg Config) http.Handler {
 	write := func(p protocol) http.Handler { return sameOrigin(s.allow(creds.Write, confining{s.writeHandler(p)})) }
 
 	// After each path come the ones that Mimir's and Prometheus's clients use.
-	mux.routeWrites(write(protocol{"remote_write", s.remoteWrite, replyText}), "/api/v1/write", "/api/v1/push", "/prometheus/api/v1/write")
+	mux.routeWrites(write(protocol{"remote_write", s.remoteWrite, replyText}), "/api/v1/write", mimirPath, "/prometheus/api/v1/write")
 	mux.routeWrites(write(protocol{"otlp", s.otlp, replyOTLP}), "/otlp/v1/metrics", "/api/v1/otlp/v1/metrics")
 	route(denying(fail(http.StatusNotFound, "Stemma takes only metrics")), "/otlp/v1/traces", "/otlp/v1/logs")
 	mux.routeWrites(write(protocol{"import", s.importLines, replyText}), "/api/v1/import", "/prometheus/api/v1/import")

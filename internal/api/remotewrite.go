@@ -16,10 +16,19 @@ const (
 	remoteWrite2 = "io.prometheus.write.v2.Request"
 )
 
+// mimirPath takes what Mimir takes: remote write 1.0 in snappy, under any Content-Type and Content-Encoding.
+const mimirPath = "/api/v1/push"
+
 // remoteWrite serves Prometheus remote write 1.0 and 2.0.
 func (s *server) remoteWrite(q *request) error {
-	read := (*parse.Collector).RemoteWrite1
-	switch contentType := q.Header.Get("Content-Type"); remoteWriteSchema(contentType) {
+	read, contentType, encoding := (*parse.Collector).RemoteWrite1, q.Header.Get("Content-Type"), cmp.Or(q.encoding(), "snappy")
+	schema := remoteWriteSchema(contentType)
+	if q.URL.Path == mimirPath {
+		if schema = cmp.Or(schema, remoteWrite1); encoding != "zstd" {
+			encoding = "snappy"
+		}
+	}
+	switch schema {
 	case remoteWrite1:
 	case remoteWrite2:
 		read = (*parse.Collector).RemoteWrite2
@@ -28,7 +37,6 @@ func (s *server) remoteWrite(q *request) error {
 		return fail(http.StatusUnsupportedMediaType, "Content-Type %.80q is not supported: use %s, with proto=%s or proto=%s",
 			contentType, protobufType, remoteWrite1, remoteWrite2)
 	}
-	encoding := cmp.Or(q.encoding(), "snappy")
 	if encoding != "snappy" && encoding != "zstd" {
 		return fail(http.StatusUnsupportedMediaType, "Content-Encoding %.40q is not supported: use snappy or zstd", encoding)
 	}

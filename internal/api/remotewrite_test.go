@@ -38,6 +38,21 @@ func TestEveryPathAndEncodingSaves(t *testing.T) {
 	}
 }
 
+func TestMimirsPathTakesTheHeadersThatMimirTakes(t *testing.T) {
+	for _, header := range [][]string{
+		{"Content-Type", "text/plain; charset=utf-8"}, {"Content-Type", "application/x-www-form-urlencoded"}, {"Content-Type", "application/octet-stream"},
+		{"Content-Type", "no type at all"}, {"Content-Encoding", "identity"}, {"Content-Encoding", "x-snappy"},
+	} {
+		f := newFront(api.Config{})
+		requireReply(t, f.post("/api/v1/write", v1(t, one(now, "up")), header...), http.StatusUnsupportedMediaType)
+		requireReply(t, f.post("/api/v1/push", v1(t, one(now, "up")), header...), http.StatusNoContent)
+		requireReply(t, f.post("/api/v1/push", []byte("up 1\n"), header...), http.StatusBadRequest, "snappy")
+		requireReply(t, f.post("/api/v1/push", v2Request(t), header...), http.StatusBadRequest, "2.0")
+		require.Equal(t, []rowstest.Row{row(now, "up")}, f.saved)
+	}
+	requireReply(t, newFront(api.Config{}).post("/api/v1/push", nil, "Content-Type", "application/x-protobuf;proto=v3"), http.StatusUnsupportedMediaType)
+}
+
 func TestBadRowsAreNamedAfterTheGoodOnesAreSaved(t *testing.T) {
 	first, last := horizon.Start(), now+600_000
 	body := v1(t, one(first-1, "old"), one(first, "oldest"), one(last, "newest"), one(last+1, "new"), one(now, "", "job", "x"))

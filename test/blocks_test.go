@@ -29,6 +29,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/blocks"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/launch"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
@@ -68,7 +69,7 @@ func (f *fixture) importRecord() string {
 }
 
 func (f *fixture) importCommand(source string, flags ...string) *exec.Cmd {
-	return f.operator(append([]string{"import-blocks", source, "--record", f.importRecord()}, flags...)...)
+	return f.operator(launch.Amend([]string{"import-blocks", source, "--record", f.importRecord()}, flags...)...)
 }
 
 // importBlocks requires that the command fails just when a block does.

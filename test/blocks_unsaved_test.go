@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/launch"
 )
 
 // importBy returns an import through a proxy that sends reads to one tenant and writes to another. Unless it confirms, each write arrives and gets a 503.
@@ -43,7 +44,7 @@ func (f *fixture) importBy(block, reads, writes string, confirms bool) *exec.Cmd
 	}))
 	f.t.Cleanup(server.Close)
 	cmd := f.importCommand(block)
-	cmd.Args = append(cmd.Args, "--addr="+server.URL)
+	cmd.Args = launch.Amend(cmd.Args, "--addr="+server.URL)
 	if !confirms {
 		cmd.Args = append(cmd.Args, "--patience=0s")
 	}
@@ -114,7 +115,7 @@ func TestFailedWritesOfAnotherRunDoNotReviveAnImportsRecord(t *testing.T) {
 			lose()
 
 			other := f.importBy(block, "default", "default", false)
-			other.Args = append(other.Args, "--record="+filepath.Join(t.TempDir(), "other"))
+			other.Args = launch.Amend(other.Args, "--record="+filepath.Join(t.TempDir(), "other"))
 			refuse(t, other, "the cluster has failed a request")
 			_, shown := f.call(http.MethodGet, "/api/v1/export?match[]=m", "")
 			require.Contains(t, shown, `"values":[0,1]`)

@@ -55,6 +55,7 @@ func TestBadFlagsAreNamed(t *testing.T) {
 	node := []string{"node", "--id=n0", "--zone=a", "--cluster=test", "--dir=" + t.TempDir(), "--control=127.0.0.1:1"}
 	for cause, args := range map[string][]string{
 		"--no-such-flag":   append(slices.Clip(node), "--no-such-flag"),
+		"given twice":      append(slices.Clip(node), "--dir="+t.TempDir()),
 		"--max-part-bytes": append(slices.Clip(node), "--max-part-bytes=plenty"),
 		"--flush-interval": append(slices.Clip(node), "--flush-interval=soon"),
 		"--retention":      {"up", "--dir", t.TempDir(), "--retention=long"},

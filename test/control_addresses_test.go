@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,14 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/launch"
 )
 
 // setFlag gives a process a flag for its next start, in place of any that it has.
 func setFlag(p *harness.Process, name, value string) {
-	if i := slices.Index(p.Command, name); i >= 0 {
-		p.Command = slices.Delete(p.Command, i, i+2)
-	}
-	p.Command = append(p.Command, name, value)
+	p.Command = launch.Amend(p.Command, name, value)
 }
 
 func TestNodesFollowControlToThreeNewMachines(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 
 // amended is a process's command with some flags changed.
 func amended(ctx context.Context, p launch.Process, flags ...string) *exec.Cmd {
-	return stemma(ctx, slices.Concat(p.Command[1:], flags)...)
+	return stemma(ctx, launch.Amend(p.Command[1:], flags...)...)
 }
 
 // inDir gives a node another data directory, with the bucket inside it, and no seal.
@@ -66,8 +66,8 @@ func TestAnotherClustersFilesAreRefusedAndUntouched(t *testing.T) {
 	before := []map[string]string{contents(t, foreign.Dir), contents(t, foreign.Seal), contents(t, released)}
 	for cause, flags := range map[string][]string{
 		"the data directory" + stranger:           inDir(foreign.Dir),
-		"the bucket " + foreign.Bucket + stranger: append(inDir(t.TempDir()), "--bucket="+foreign.Bucket),
-		"the seal" + stranger:                     append(inDir(t.TempDir()), "--seal="+foreign.Seal),
+		"the bucket " + foreign.Bucket + stranger: launch.Amend(inDir(t.TempDir()), "--bucket="+foreign.Bucket),
+		"the seal" + stranger:                     launch.Amend(inDir(t.TempDir()), "--seal="+foreign.Seal),
 		"but the data directory to node n2":       {"--bucket=" + foreign.Bucket},
 		"and this is node n9":                     {"--id=n9"},
 		"was written by an earlier release":       inDir(released),
@@ -128,7 +128,7 @@ func TestABucketIsMovedOnlyWhole(t *testing.T) {
 
 	f.must(os.Rename(filepath.Join(f.victim.Bucket, name), filepath.Join(moved, name)))
 	f.must(os.RemoveAll(f.victim.Bucket))
-	f.victim.Bucket, f.victim.Command = moved, append(f.victim.Command, "--bucket="+moved)
+	f.victim.Bucket, f.victim.Command = moved, launch.Amend(f.victim.Command, "--bucket="+moved)
 	f.must(f.victim.Run(f.ctx))
 	after := f.converge()
 	require.Zero(t, f.victim.In(after).RepairBytesIn)

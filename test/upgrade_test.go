@@ -210,7 +210,7 @@ func unpackReleased(t *testing.T, archive, end string) *upgraded {
 	t.Cleanup(func() { assert.NoError(t, u.plan.Stop()) })
 	for i := range u.plan.Nodes {
 		p := &u.plan.Nodes[i]
-		p.Command = append(p.Command, "--seal="+filepath.Join(seals, p.ID))
+		p.Command = launch.Amend(p.Command, "--seal="+filepath.Join(seals, p.ID))
 	}
 	if end == "killed" {
 		u.requireSeals(seals)

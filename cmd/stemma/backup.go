@@ -29,7 +29,7 @@ type backupCmd struct {
 
 // placeArg is the argument of every command that works on backups.
 type placeArg struct {
-	Place string `arg:"" help:"A directory on this machine, or an s3:// URL."`
+	Place string `one:"place" arg:"" help:"A directory on this machine, or an s3:// URL."`
 }
 
 // withPlace runs a command on a place. Only one that creates a backup creates a directory.

@@ -61,7 +61,7 @@ type localFlags struct {
 	Binary   string   `help:"The stemma binary to measure. Default: this one." type:"existingfile"`
 	CPUs     string   `name:"cpus" help:"Run the servers, but not the load, on these CPUs, such as 0-7. Needs taskset."`
 	TLS      bool     `help:"Use TLS and tokens on every connection."`
-	Bucket   string   `help:"Keep parts under this s3:// URL."`
+	Bucket   string   `one:"place" help:"Keep parts under this s3:// URL."`
 	NodeFlag []string `help:"A flag for every node, such as --node-flag=--flush-interval=1m." sep:"none"`
 }
 

@@ -56,14 +56,14 @@ func (f clusterFlags) args() []string {
 type controlCmd struct {
 	ID      string    `help:"This process's name in its log."`
 	Cluster string    `required:"" help:"The cluster's name."`
-	Control addresses `required:"" placeholder:"HOST:PORT,..." help:"All the control processes, this one included: one, three or five."`
+	Control addresses `one:"list" required:"" placeholder:"HOST:PORT,..." help:"All the control processes, this one included: one, three or five."`
 	Dir     string    `required:"" type:"path" help:"Directory for control's data."`
 
-	Listen        string `default:"127.0.0.1:9410" help:"Address for nodes and the other control processes."`
-	Advertise     string `placeholder:"HOST:PORT" help:"This process's entry in --control (default: --listen)."`
-	EtcdListen    string `default:"127.0.0.1:9411" help:"Address for the embedded etcd's own traffic."`
-	EtcdAdvertise string `placeholder:"HOST:PORT" help:"Where the others reach that (default: the advertised host, at the port of --etcd-listen)."`
-	MetricsListen string `placeholder:"HOST:PORT" help:"Serve /metrics, /-/healthy and /-/ready here. With credentials, /metrics takes any token."`
+	Listen        string `one:"address" default:"127.0.0.1:9410" help:"Address for nodes and the other control processes."`
+	Advertise     string `one:"address" placeholder:"HOST:PORT" help:"This process's entry in --control (default: --listen)."`
+	EtcdListen    string `one:"address" default:"127.0.0.1:9411" help:"Address for the embedded etcd's own traffic."`
+	EtcdAdvertise string `one:"address" placeholder:"HOST:PORT" help:"Where the others reach that (default: the advertised host, at the port of --etcd-listen)."`
+	MetricsListen string `one:"address" placeholder:"HOST:PORT" help:"Serve /metrics, /-/healthy and /-/ready here. With credentials, /metrics takes any token."`
 	secureFlags
 
 	RehearsalDate string `hidden:"" type:"path" help:"For 'stemma bench soak': a file with the date to which a new cluster's days have passed."`

@@ -23,7 +23,7 @@ type credentialsCmd struct {
 }
 
 type authorityArg struct {
-	Dir creds.Authority `arg:"" help:"The directory that holds the cluster's secrets."`
+	Dir creds.Authority `one:"place" arg:"" help:"The directory that holds the cluster's secrets."`
 }
 
 // done says what is left to the operator. It goes to standard error, so that a token is alone on standard output.
@@ -47,7 +47,7 @@ func (c *credentialsInitCmd) Run() error {
 type credentialsTokenCmd struct {
 	authorityArg
 	Access     creds.Access `help:"What it allows: read, write, read-write, rules, admin, backup, restore or salvage. With --all-tenants the default is read-write."`
-	Tenant     string       `help:"The one tenant whose rows it reads or writes, or whose rules it changes."`
+	Tenant     string       `one:"name" help:"The one tenant whose rows it reads or writes, or whose rules it changes."`
 	AllTenants bool         `help:"For a gateway: it is for whichever tenant the X-Scope-OrgID header names."`
 }
 

@@ -15,8 +15,8 @@ import (
 
 type importBlocksCmd struct {
 	operator
-	Source      string        `arg:"" env:"-" help:"A directory or s3://BUCKET/PREFIX, with blocks at ULID/ as Prometheus and Thanos keep them, or at TENANT/ULID/ as Mimir does."`
-	Tenant      string        `help:"The tenant that gets blocks at ULID/ (default: the token's, or 'default'). Of those at TENANT/ULID/, import only this one's."`
+	Source      string        `one:"place" arg:"" env:"-" help:"A directory or s3://BUCKET/PREFIX, with blocks at ULID/ as Prometheus and Thanos keep them, or at TENANT/ULID/ as Mimir does."`
+	Tenant      string        `one:"name" help:"The tenant that gets blocks at ULID/ (default: the token's, or 'default'). Of those at TENANT/ULID/, import only this one's."`
 	From        startFlag     `help:"Import no rows before this UTC day or time (default: as far back as the retention)." placeholder:"TIME"`
 	To          endFlag       `help:"Import no rows after this UTC day or time." placeholder:"TIME"`
 	Label       []string      `help:"Set this label on every series, such as an external label of Prometheus. An empty value removes it." placeholder:"NAME=VALUE" sep:"none"`

@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"os/signal"
@@ -62,7 +63,7 @@ func main() {
 	parser := newParser(grammarFor(args[0]))
 	command, err := parser.Parse(args)
 	if err == nil {
-		err = checkVariables(ourVariables(), command.Selected(), os.Stderr)
+		err = cmp.Or(checkVariables(ourVariables(), command.Selected(), os.Stderr), checkPlaces(command))
 	}
 	if err == nil {
 		command.BindTo(ctx, (*context.Context)(nil))

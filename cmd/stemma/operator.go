@@ -28,7 +28,7 @@ const forever time.Duration = math.MaxInt64
 
 // operator is the flags that every operator command has.
 type operator struct {
-	Addr      string `default:"127.0.0.1:9400" help:"Any node's HTTP address, as host:port or a URL."`
+	Addr      string `one:"address" default:"127.0.0.1:9400" help:"Any node's HTTP address, as host:port or a URL."`
 	JSON      bool   `help:"Print the reply as JSON."`
 	Token     string `help:"An admin token, or for backup, restore, salvage and rules one with that access. import-blocks needs one that reads and writes each tenant. Prefer the environment or --token-file: other users can read a command line." xor:"token"`
 	TokenFile string `help:"A file that holds the token." type:"existingfile" xor:"token"`

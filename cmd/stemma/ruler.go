@@ -28,7 +28,7 @@ const noLabel = "none"
 type rulerFlags struct {
 	AlertmanagerURL  []webURL    `group:"Alerts" placeholder:"URL" help:"The Alertmanagers that get every tenant's alerts, each all of them. Give every node the same."`
 	AlertTenantLabel tenantLabel `group:"Alerts" default:"tenant" help:"The label that names an alert's tenant, or none for an Alertmanager that reads X-Scope-OrgID."`
-	ExternalURL      webURL      `group:"Alerts" placeholder:"URL" help:"What alerts link to, and templates see as their external URL."`
+	ExternalURL      webURL      `one:"address" group:"Alerts" placeholder:"URL" help:"What alerts link to, and templates see as their external URL."`
 
 	rulerBytes int64
 }

@@ -18,7 +18,7 @@ import (
 
 type rulesCmd struct {
 	operator
-	Tenant string `help:"Whose rules (default: the token's tenant, or 'default')."`
+	Tenant string `one:"name" help:"Whose rules (default: the token's tenant, or 'default')."`
 
 	List   listRulesCmd   `cmd:"" default:"1" help:"List a tenant's rule groups, with their health and alerts (the default)."`
 	Load   loadRulesCmd   `cmd:"" help:"Create or replace the groups in some of Prometheus's rule files."`

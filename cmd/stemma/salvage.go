@@ -22,7 +22,7 @@ import (
 type salvageCmd struct {
 	operator
 	Dir     string `arg:"" type:"existingdir" help:"What was a node's --dir. It is only read. Its index and log are copied to TMPDIR."`
-	Bucket  string `help:"The node's --bucket, if its parts are not in DIR/bucket. It is only read."`
+	Bucket  string `one:"place" help:"The node's --bucket, if its parts are not in DIR/bucket. It is only read."`
 	Cluster string `help:"The node's --cluster. Needed for a bucket on S3."`
 	ID      string `help:"The node's --id. Needed for a bucket on S3."`
 	Force   bool   `help:"Take a disk that does not say which cluster it belongs to."`

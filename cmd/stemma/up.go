@@ -19,7 +19,7 @@ type upCmd struct {
 	Dir         string `default:"stemma-cluster" type:"path" help:"Directory for everything. Run again on it to resume, with the same flags unless others are given."`
 	Port        *int   `placeholder:"9400" help:"First port. Node i serves HTTP on this plus i."`
 	Credentials string `type:"path" help:"Use TLS and tokens, from this directory. It is created if needed."`
-	Bucket      string `placeholder:"s3://BUCKET/PREFIX" help:"Keep every node's parts here instead of in its directory."`
+	Bucket      string `one:"place" placeholder:"s3://BUCKET/PREFIX" help:"Keep every node's parts here instead of in its directory."`
 	clusterFlags
 
 	NodeFlags []string `arg:"" optional:"" help:"Flags for every node, after --."`

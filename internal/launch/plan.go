@@ -210,13 +210,32 @@ func (c *Cluster) process(id string, peerPort int) Process {
 	return Process{ID: id, Dir: filepath.Join(c.Config.Dir, id), Peer: loopback(peerPort), Log: filepath.Join(c.Config.Dir, "logs", id+".log")}
 }
 
-// command puts the user's flags last, where they win.
+// command lets the user's flags win.
 func (c *Cluster) command(kind string, p *Process, users []string, own ...string) []string {
 	command := []string{c.Config.Binary, kind, "--id", p.ID, "--cluster", c.ID, "--dir", p.Dir, "--control", strings.Join(c.controlAddrs(), ",")}
 	if c.Config.Credentials != "" {
 		command = append(command, "--credentials", creds.Authority(c.Config.Credentials).NodeDir())
 	}
-	return slices.Concat(command, own, users)
+	return Amend(slices.Concat(command, own), users...)
+}
+
+// Amend returns a command with some flags in the place of those of the same names, since one that takes a place cannot be repeated.
+func Amend(command []string, flags ...string) (amended []string) {
+	nameOf := func(word string) string {
+		if name, _, _ := strings.Cut(word, "="); strings.HasPrefix(name, "--") {
+			return name
+		}
+		return ""
+	}
+	for i := 0; i < len(command); i++ {
+		switch name := nameOf(command[i]); {
+		case name == "" || !slices.ContainsFunc(flags, func(word string) bool { return nameOf(word) == name }):
+			amended = append(amended, command[i])
+		case name == command[i] && i+1 < len(command) && nameOf(command[i+1]) == "":
+			i++ // its value
+		}
+	}
+	return append(amended, flags...)
 }
 
 func (c *Cluster) controlAddrs() []string {

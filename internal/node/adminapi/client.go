@@ -43,7 +43,9 @@ func NewClient(addr, token string, tlsConfig *tls.Config) *Client {
 	default:
 		addr = "http://" + addr
 	}
-	transport := &http.Transport{TLSClientConfig: tlsConfig, IdleConnTimeout: 30 * time.Second, MaxIdleConnsPerHost: 64}
+	transport := &http.Transport{TLSClientConfig: tlsConfig, IdleConnTimeout: 30 * time.Second, MaxIdleConnsPerHost: 64, Protocols: new(http.Protocols)}
+	// A call that is given up then takes its connection with it. outbound.Watched would also end an upload that waits for its turn.
+	transport.Protocols.SetHTTP1(true)
 	return &Client{base: strings.TrimSuffix(addr, "/"), token: token, http: &http.Client{Transport: transport, CheckRedirect: redirect.KeepMethod}}
 }
 

@@ -38,6 +38,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Four hundred nodes](fleet-at-400.md) |
 | | [A lost zone and a lost disk on many machines](fleet-on-many-machines.md) |
 | | [Dense nodes on many machines](dense-fleet.md) |
+| | [Where the time of a heal goes](where-the-time-goes.md) |
 | | [Keepers on 405 nodes](keepers-at-400.md) |
 | | [A backfill that is copied once](backfill.md) |
 | | [Importing blocks as an ordinary client](importing-blocks.md) |

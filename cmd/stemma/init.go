@@ -20,7 +20,7 @@ type initCmd struct {
 	Cluster     string        `required:"" help:"The cluster's name."`
 	Control     addresses     `one:"list" required:"" placeholder:"HOST:PORT,..." help:"The control processes."`
 	Nodes       int           `required:"" xor:"task" placeholder:"N" help:"How many nodes to wait for. Later ones get their shards by rebalancing."`
-	Identity    string        `required:"" xor:"task" placeholder:"HEX" help:"Form nothing, and have an empty control rebuild the cluster with this identity, which only one disk remembers."`
+	Identity    string        `xor:"task" placeholder:"HEX" help:"In place of --nodes: form nothing, and have an empty control rebuild the cluster with this identity, which only one disk remembers."`
 	Credentials string        `type:"path" help:"The directory from 'stemma credentials' that nodes have."`
 	Wait        time.Duration `default:"5m" help:"How long to wait for control and the nodes."`
 

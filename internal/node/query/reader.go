@@ -78,8 +78,8 @@ type Reader struct {
 	Scanner *scan.Scanner
 	// toAnswer is how long another node takes to answer a poll.
 	toAnswer latency.Estimate
-	// short has those of keepers, and lagging those of members that were read in turn.
-	short, lagging shortfalls
+	// short has the keepers that have lately lacked rows or been overtaken, and lagging the same of members that were read in turn.
+	short, lagging rpc.Laggards
 	// borrowers is held while a page of borrowed rows is.
 	borrowers *pace.Places
 	// large is the room for pages on their way here, and long that for one with a long series.

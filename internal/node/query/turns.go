@@ -39,7 +39,7 @@ func (s *shardRead) askInTurn(ctx context.Context) {
 	f.start(node, func() (*scan.Page, error) {
 		page, err := p.askAndRead(f.ctx, reader, f.req)
 		if len(known) > 0 && (err != nil || len(known.Clip(extent.UpTo(page.Last)).Subtract(page.Read)) > 0) {
-			s.lagging.note(node, s.rt.Uptime())
+			s.lagging.Note(node, s.rt.Uptime()+shortFor)
 		}
 		return page, err
 	})
@@ -54,14 +54,14 @@ func (s *shardRead) askInTurn(ctx context.Context) {
 // checkLagging now and then asks a member that has lagged whether it holds what another knows. No query waits for that.
 func (s *shardRead) checkLagging(ctx context.Context, known extent.ByDay) {
 	for _, n := range s.rec.Voters() {
-		if end := s.lagging.end(n); end == 0 || s.rt.Uptime() < end || len(known) == 0 {
+		if end := s.lagging.Until(n); end == 0 || s.rt.Uptime() < end || len(known) == 0 {
 			continue
 		}
-		s.lagging.note(n, s.rt.Uptime())
+		s.lagging.Note(n, s.rt.Uptime()+shortFor)
 		p := s.newPoll(s.rec, s.poll.req, []quorum.NodeID{n})
 		s.rt.Go(func() {
 			if p.hearSome(context.WithoutCancel(ctx), n); len(known.Subtract(p.answers().held())) == 0 {
-				s.lagging.forget(n)
+				s.lagging.Forget(n)
 			}
 		})
 	}
@@ -118,7 +118,7 @@ func (s *shardRead) turns() (reader, witness int) {
 		if !s.alone {
 			return 0
 		}
-		return s.lagging.end(n)
+		return s.lagging.Until(n)
 	}
 	lacksHistory := func(n quorum.NodeID) bool { return s.rec.Member(n).For != "" || s.rec.Member(n).Partial }
 	order := slices.SortedStableFunc(slices.Values(readersOf(s.rec)), func(a, b quorum.NodeID) int {

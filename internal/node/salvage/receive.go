@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -24,6 +25,10 @@ var (
 	install = rpc.NewMethod[Rows, Shortfall]("salvage.install").On(rpc.Bulk)
 )
 
+// An owner whose disk has hung still answers pings. One that is lagLimit behind enough others is
+// given up, and for lagMemory is asked only if they do not suffice. Repair brings it the rows.
+const lagLimit, lagMemory = 10 * time.Second, time.Minute
+
 // Receiver is a node's end of a salvage, both as the node that the operator calls and as an owner.
 type Receiver struct {
 	peers    ask.Peers
@@ -32,7 +37,7 @@ type Receiver struct {
 	store    *store.Store
 	budget   *pace.Budget
 	turns    turns
-	laggards laggards
+	laggards rpc.Laggards
 	arrivals arrivals
 }
 
@@ -102,7 +107,7 @@ func askEach[Req, Reply any](ctx context.Context, r *Receiver, m call[Req, Reply
 	var overdue atomic.Bool
 	r.peers.Each(len(nodes), len(nodes), func(i int) {
 		if replies[i], errs[i] = m(ctx, nodes[i], req); errs[i] != nil && overdue.Load() {
-			r.laggards.note(nodes[i], rt.Uptime())
+			r.laggards.Note(nodes[i], rt.Uptime()+lagMemory)
 		}
 		if ended.Add(1) == int64(len(nodes)) {
 			cancel()
@@ -122,7 +127,7 @@ func askEach[Req, Reply any](ctx context.Context, r *Receiver, m call[Req, Reply
 // isAway is stricter than suspicion, which an owner earns merely by being busy with other rows.
 func (r *Receiver) isAway(n quorum.NodeID) bool {
 	_, failed := r.peers.Endpoint.Silence(n)
-	return failed || r.peers.Endpoint.Unreachable(n) || r.laggards.has(n, r.peers.Runtime.Uptime())
+	return failed || r.peers.Endpoint.Unreachable(n) || r.laggards.Has(n, r.peers.Runtime.Uptime())
 }
 
 // ownersNeeded is how many owners must have rows. Repair brings the others up to them.

@@ -49,6 +49,14 @@ type readRequest struct {
 	LongBytes int64 `cbor:",omitempty"`
 }
 
+// A holder whose disk hangs only on reads answers pings, and is not found unwell.
+const (
+	// holderPatience is how long a read waits for a holder before it tries the others.
+	holderPatience = 15 * time.Second
+	// laggardFor is how long that holder is then asked last, and waited for in full.
+	laggardFor = 5 * time.Minute
+)
+
 // Server is a node's end of a backup and of a restore, both as the node that the operator calls and as a holder.
 type Server struct {
 	*salvage.Receiver
@@ -58,14 +66,13 @@ type Server struct {
 	budget *pace.Budget
 	// reading bounds the slices in memory.
 	reading  *sched.Semaphore
-	laggards laggards
+	laggards rpc.Laggards
 }
 
 // NewServer returns a Server that already answers those of other nodes.
 func NewServer(peers ask.Peers, receiver *salvage.Receiver, reader *query.Reader, st *store.Store, budget *pace.Budget) *Server {
 	s := &Server{Receiver: receiver, peers: peers, reader: reader, store: st, budget: budget}
 	s.reading = sched.NewSemaphore(peers.Runtime, readsAtOnce)
-	s.laggards.until = map[quorum.NodeID]time.Duration{}
 	read.Handle(peers.Endpoint, s.serveRead)
 	readPiece.Handle(peers.Endpoint, s.servePiece)
 	return s
@@ -148,7 +155,7 @@ func (s *Server) read(ctx context.Context, need *Reading) (*Slices, error) {
 	}
 	var likely, unlikely []quorum.NodeID
 	for _, n := range need.Holders {
-		if e := s.peers.Endpoint; e.Suspect(n) || e.Slow(n) || s.laggards.has(n, s.peers.Runtime.Uptime()) {
+		if e := s.peers.Endpoint; e.Suspect(n) || e.Slow(n) || s.laggards.Has(n, s.peers.Runtime.Uptime()) {
 			unlikely = append(unlikely, n)
 		} else {
 			likely = append(likely, n)
@@ -182,7 +189,7 @@ func (s *Server) readWhileWell(ctx context.Context, holder quorum.NodeID, need *
 		for began := rt.Uptime(); !unwell && sched.Sleep(ctx, rt, checkHolderEvery); {
 			unwell = s.peers.Endpoint.Slow(holder)
 			if now := rt.Uptime(); now-began >= holderPatience {
-				s.laggards.add(holder, now)
+				s.laggards.Note(holder, now+laggardFor)
 				unwell = true
 			}
 		}

@@ -138,6 +138,26 @@ func TestAnEmptyControlIsNotRebuiltFromNodesThatRunAtVersion6(t *testing.T) {
 	u.requireVersion6()
 }
 
+// The nodes start after the control processes with disks have looked for them, and the empty one knows of none.
+func TestControlDoesNotTakeOverFromNodesThatRunAtVersion6(t *testing.T) {
+	u := runningAtVersion6(t)
+	for _, p := range slices.Concat(u.plan.Nodes, u.plan.Control) {
+		u.stop(p)
+		require.NoError(t, os.Truncate(p.Log, 0))
+	}
+	for _, p := range u.plan.Control[1:] {
+		u.restartAs(binary, p)
+		u.awaitLogged([]launch.Process{p}, "waiting for a quorum")
+	}
+	u.restartAs(previousRelease(t), u.plan.Nodes...)
+	u.awaitLogged(u.plan.Nodes[:1], "still trying to register")
+	require.NoError(t, os.RemoveAll(u.plan.Control[0].Dir))
+	u.restartAs(binary, u.plan.Control[0])
+	u.awaitLogged(u.plan.Control, "an earlier release runs on")
+	u.restartAs(previousRelease(t), u.plan.Control...)
+	u.requireVersion6()
+}
+
 // awaitLogged waits until one of the processes has logged a text.
 func (u *upgraded) awaitLogged(processes []launch.Process, text string) {
 	u.t.Helper()

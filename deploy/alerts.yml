@@ -269,13 +269,11 @@ groups:
           summary: Some rule groups, or their state, cannot be read. They are not evaluated, or run as they were before a change.
           description: Run `stemma status` and `stemma holes`.
       - alert: StemmaRulerBehind
-        expr: |
-          rate(stemma_ruler_iterations_skipped_total[5m]) > 0.01 * rate(stemma_ruler_iterations_total[5m])
-            or increase(stemma_ruler_iterations_given_up_total[30m]) > 0
+        expr: rate(stemma_ruler_iterations_skipped_total[5m]) > 0.01 * rate(stemma_ruler_iterations_total[5m])
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} skips evaluations of rule groups, or could not make up their recordings in time."
+          summary: "{{ $labels.instance }} skips evaluations of rule groups, which leaves gaps in their recordings."
           description: Look for slow queries with call=rule in its log, and lengthen their intervals or add nodes.
       - alert: StemmaRulerCannotNotify
         expr: |

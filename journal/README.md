@@ -109,6 +109,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [A cut export must not look whole](cut-exports.md) |
 | Rules | [Rule groups are rows on a day that never ends](rule-groups-as-rows.md) |
 | | [Evaluating rules on the members of their shard](evaluating-rules.md) |
+| | [The ruler never writes for the past](rules-never-write-for-the-past.md) |
 | Design | [Four mechanisms that looked spare](what-could-go.md) |
 | Testing | [Ordinary blocking code under a deterministic simulator](blocking-code-under-a-simulator.md) |
 | | [A simulator that runs the real node](simulator.md) |

@@ -27,7 +27,7 @@ Two evaluators were first taken to be harmless, since they write at the same ins
 | A *lease*: a node's own vote and a partner's, for 5 s. Claims ride on the question for offers | A cut link, and a hand-over during an evaluation |
 | A *pledge*: the hash of each answer, given to a partner before its write. The first stands | A write that is stored after its lease has ended, as from a paused or killed node |
 
-Pledging the rows themselves would leave no gap, but would send every recording twice. Both guards are in memory, so they survive one member's restart and not two at once.
+Pledging the rows themselves would leave no gap, but would send every recording twice. Both guards are in memory. A member that has restarted since a slot [does not count for its pledges](rules-never-write-for-the-past.md#one-answer-after-two-restarts).
 
 ## Where the state is
 
@@ -49,6 +49,8 @@ An outage of a group's shard shows in the offers, since even the oldest is young
 The wait is twice the outage, up to a minute, so that a brief refusal does not hold alerts back for long.
 
 ### Slots that were given up
+
+Up to 0.7.1, missed slots were made up. [That has ended](rules-never-write-for-the-past.md), and this section tells of the time before.
 
 A rule that is due waits for the slots that its group still owes, and not for those that were given up. That is sound: no row will ever fill them, so its answer is the one that any later query gives for that time, and the one
 that Prometheus gives after a missed evaluation. Waiting would turn one lost slot into a month's gap in a rule over `[30d]`.

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -31,10 +30,12 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 	"github.com/corvane-telemetry/stemma/internal/lab/patience"
+	"github.com/corvane-telemetry/stemma/internal/lab/rulegaps"
 )
 
 func TestDrawnRulesStayRightInAlertmanagerThroughFaults(t *testing.T) {
 	const faultLasts, changing = 12 * time.Second, 90 * time.Second
+	const limitsSpread = 3 * time.Second // for a change to reach every node
 	groupCount := 200
 	if race {
 		groupCount = 80
@@ -57,33 +58,49 @@ func TestDrawnRulesStayRightInAlertmanagerThroughFaults(t *testing.T) {
 	succeed(t, f.operator("tenants", "limits", "acme", "--active-series", fmt.Sprint(groups.MostSeries())))
 	loadgen.Sleep(f.ctx, time.Until(begin.Add(faultLasts)))
 
+	var (
+		faults  rulegaps.Faults
+		counted float64
+	)
 	suffer := func(mend func() error) {
 		loadgen.Sleep(f.ctx, faultLasts)
 		f.must(mend())
 		f.converge()
 		loadgen.Sleep(f.ctx, faultLasts*2/3)
 	}
-	f.must(f.peers[0].Kill(f.ctx))
+	// strike begins a fault of one node, whose groups may miss slots until they are taken over.
+	strike := func(fault func() error) {
+		began := time.Now()
+		f.must(fault())
+		faults.Add(began, time.Now().Add(rulegaps.Takeover))
+	}
+	kill := func(n *harness.Node) {
+		strike(func() error { counted += f.givenUp(n); return n.Kill(f.ctx) })
+	}
+	kill(f.peers[0])
 	suffer(f.peers[0].Start)
-	f.must(f.peers[1].Pause())
+	strike(f.peers[1].Pause)
 	suffer(f.peers[1].Resume)
 	if cuts {
-		reconnect, err := f.CutOff(f.ctx, island)
-		f.must(err)
+		var reconnect func() error
+		strike(func() (err error) { reconnect, err = f.CutOff(f.ctx, island); return err })
 		suffer(reconnect)
 	}
+	limited := time.Now()
 	succeed(t, f.operator("tenants", "limits", "acme", "--rows-per-second", "10", "--burst-rows", "10"))
-	f.must(f.peers[1].Kill(f.ctx))
+	kill(f.peers[1])
 	suffer(f.peers[1].Start)
 	succeed(t, f.operator("tenants", "limits", "acme", "--rows-per-second", "default", "--burst-rows", "default"))
+	faults.Add(limited, time.Now().Add(limitsSpread))
 
-	until := time.Now()
-	f.awaitNoDebts(until)
-	sent, recorded, totals := asSent(posted()), f.exported(`{__name__=~".+:.+"}`), f.exported("total")
-	reference := groups.RunPrometheus(t, begin.Add(max(time.Since(begin), changing+time.Minute)))
+	until := time.Now().Add(2 * limitsSpread)
+	f.awaitEvaluations(until)
+	sent, recorded := asSent(posted()), f.exported(`{__name__=~".+", __name__!="load"}`)
+	reference, missed, err := groups.Follow(t, drawn.Outcome{Rows: recorded, Until: until, Sent: sent, Faults: faults}, begin.Add(max(time.Since(begin), changing+time.Minute)))
+	f.must(err)
 	f.must(reference.CheckAlerts(sent, time.Now()))
-	f.must(reference.CheckRows(".+:.+", recorded, until))
-	f.must(drawn.CheckTotals(totals))
+	t.Logf("%d slots were missed, and %v counted", missed, counted+f.givenUp(f.Nodes...))
+	require.GreaterOrEqual(t, counted+f.givenUp(f.Nodes...), float64(missed), "a missing slot is not counted")
 	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.NoError(t, agrees(told("acme"), asSent(posted()), reference)) }, patience.Whole/2, time.Second)
 }
 
@@ -131,9 +148,9 @@ func (f *fixture) writeInputs(inputs []promql.Series) {
 	f.must(f.d.Client.WriteSeries(f.ctx, f.victim.URL, "acme", series))
 }
 
-// awaitNoDebts waits until acme's groups have saved their rows up to a time, or have given them up.
-func (f *fixture) awaitNoDebts(until time.Time) {
-	f.must(harness.Await(f.ctx, "the missed recordings", time.Second, func(ctx context.Context) error {
+// awaitEvaluations waits until acme's groups have saved their rows up to a time, or have missed them.
+func (f *fixture) awaitEvaluations(until time.Time) {
+	f.must(harness.Await(f.ctx, "the groups to be evaluated", time.Second, func(ctx context.Context) error {
 		state, err := rulesapi.Client{Node: f.victim.Admin, Tenant: "acme"}.State(ctx)
 		if err != nil {
 			return err
@@ -141,11 +158,6 @@ func (f *fixture) awaitNoDebts(until time.Time) {
 		for _, g := range state.Data.Groups {
 			if g.Name != "anchors" && g.LastEvaluation.Before(until.Add(5*time.Second)) { // that one records nothing
 				return fmt.Errorf("%s was last evaluated at %v", g.Name, g.LastEvaluation)
-			}
-		}
-		for _, n := range f.Nodes {
-			if owed, err := n.Counter(ctx, "stemma_ruler_iterations_owed"); err != nil || owed > 0 {
-				return errors.Join(err, fmt.Errorf("%s owes %v slots", n.ID, owed))
 			}
 		}
 		return nil

@@ -20,6 +20,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/lab/rulegaps"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
 
@@ -46,6 +47,16 @@ func (f *fixture) awaitGroup(name string, via *harness.Node, what string, reache
 		return nil
 	}))
 	return g
+}
+
+// givenUp adds up the slots that some nodes have counted as missed.
+func (f *fixture) givenUp(nodes ...*harness.Node) (sum float64) {
+	for _, n := range nodes {
+		missed, err := n.Counter(f.ctx, "stemma_ruler_iterations_given_up_total")
+		f.must(err)
+		sum += missed
+	}
+	return sum
 }
 
 func evaluated(g rulesapi.Group) bool { return !g.LastEvaluation.IsZero() }
@@ -256,20 +267,24 @@ func TestAGroupMovesWithItsAlertsWhenItsNodeIsKilled(t *testing.T) {
 
 	lost := f.Nodes[slices.IndexFunc(f.Nodes, func(n *harness.Node) bool { return n.ID == before.Evaluator })]
 	via := f.Without(lost)[0]
+	killed := time.Now()
 	f.must(lost.Kill(f.ctx))
 	after := f.awaitGroup("acme", via, "a takeover", func(g rulesapi.Group) bool { return evaluated(g) && g.Evaluator != before.Evaluator })
 	require.Equal(t, before.Rules[2].Alerts[0].ActiveAt, after.Rules[2].Alerts[0].ActiveAt)
 
-	f.must(harness.Await(f.ctx, "the missed recordings", 200*time.Millisecond, func(ctx context.Context) error {
-		return f.d.Client.Export(ctx, via.URL, "acme", "clock", 0, time.Now().UnixMilli(), func(s *loadgen.Series) error {
-			for i, at := range s.Times {
-				if want := s.Times[0] + int64(i)*1000; at != want || s.Values[i] != float64(want)/1000 {
-					return fmt.Errorf("row %d is %v at %d", i, s.Values[i], at)
-				}
+	var slots []int64
+	f.must(f.d.Client.Export(f.ctx, via.URL, "acme", "clock", 0, time.Now().UnixMilli(), func(s *loadgen.Series) error {
+		for i, at := range s.Times {
+			if slots = append(slots, at); s.Values[i] != float64(at)/1000 {
+				return fmt.Errorf("row %d is %v at %d", i, s.Values[i], at)
 			}
-			return nil
-		})
+		}
+		return nil
 	}))
+	missing, err := rulegaps.Faults{{killed, after.LastEvaluation}}.CheckSlots(slots, time.Second)
+	f.must(err)
+	require.Greater(t, slots[len(slots)-1], killed.UnixMilli())
+	require.GreaterOrEqual(t, f.givenUp(f.Without(lost)...), float64(missing), "a missing slot is not counted")
 	awaitSent("the next evaluator to send it", 2)
 	for _, a := range sent() {
 		require.Equal(t, "acme", a.Tenant)

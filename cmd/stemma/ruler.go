@@ -79,7 +79,8 @@ func (c *rulerFlags) newRuler(f front, reads *engine.Engine, writes api.Config) 
 		RecordState: func(ctx context.Context, tenant string, samples promql.Vector) error {
 			return refusedIf(recorder.RecordState(ctx, tenant, samples), api.MayPass, api.OverLimit)
 		},
-		Notify: notifier.Notify, ExternalURL: &c.ExternalURL.url, Memory: n.Memory, MemoryBytes: c.rulerBytes, Log: f.log, Metrics: f.metrics,
+		OutageWait: func(tenant string) time.Duration { return time.Duration(writes.Limits.Of(tenant).RuleOutageWait) },
+		Notify:     notifier.Notify, ExternalURL: &c.ExternalURL.url, Memory: n.Memory, MemoryBytes: c.rulerBytes, Log: f.log, Metrics: f.metrics,
 	})
 	return rulesapi.New(r, writes.Limits, n.Budget.Shares), func(ctx context.Context) {
 		var sending sync.WaitGroup

@@ -1,4 +1,4 @@
-# A backlog that comes over four minutes after an outage is not in the recordings (open)
+# A backlog that comes over four minutes after an outage is not in the recordings
 
 **Found** by a review of [the wait for slow senders](slow-sender-short-recordings.md).
 
@@ -10,4 +10,4 @@ If it records before *T*, the row is short in the second history, and cannot be 
 The sender's other series do not tell the two apart, since a sender spreads its series over queues that retry separately. So only the bound can be chosen. A longer one lengthens [the delay of alerts](silent-series-delays-alerts.md) by as much.
 A fix needs rows that can be replaced, which would be a new storage format.
 
-**Test.** `TestKnownRecordingsHaveTheBacklogOfASenderThatWasSilentForFiveMinutes` is expected to fail.
+**Outcome.** This is a [stated limit](../../docs/guarantees.md#limits). Since [the ruler never writes for the past](../rules-never-write-for-the-past.md), the bound is the tenant's `rule_outage_wait`. `TestRecordingsAreWholeIfASilentSenderReturnsWithinTheTenantsLimit` shows where it lies.

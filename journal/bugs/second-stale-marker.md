@@ -1,4 +1,4 @@
-# A series that ends in a gap gets a second stale marker (open)
+# A series that ends in a gap gets a second stale marker
 
 **Found** in a recorded run under faults, and by an independent test of the fixes to rules.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The slot that is due is evaluated before the gap is made up. It ends the series that the rule last recorded and no longer has. Making up then finds the true end.
 
-**Why it is open.** When the later marker is written, it is needed: without it the series would stay current until the gap is filled, and for five minutes if the gap is given up. To avoid it, every recording would have to wait for its whole gap.
+**Why it stayed open.** When the later marker is written, it is needed: without it the series would stay current until the gap is filled, and for five minutes if the gap is given up. To avoid it, every recording would have to wait for its whole gap.
 
-**Test.** `TestKnownASeriesThatEndsInAGapHasOneMarker` is expected to fail.
+**Fix.** Since [the ruler never writes for the past](../rules-never-write-for-the-past.md), the series ends once, where its rule resumes. `TestASeriesThatEndsInAGapHasOneMarker` shows it.

@@ -1,4 +1,4 @@
-# After an outage, a silent series delays the alerts on its recordings (open)
+# After an outage, a silent series delays the alerts on its recordings
 
 **Found** by a review of [the wait for slow senders](slow-sender-short-recordings.md), and in a recorded run under faults.
 
@@ -17,4 +17,6 @@
 **Why the first cannot be fixed.** Take the alert `seen == 0` on a recording, and two histories with the same outage. In one, the series has ended. In the other, its sender retries two minutes after the outage, with every row. For those two minutes the cluster has received the same requests in both.
 So whatever fires the alert sooner in the first fires it falsely in the second. Only the bound can be chosen, and a shorter one makes [short recordings](late-backlog-short-recordings.md) more common.
 
-**Tests.** `TestSeriesWithNoSteadyPaceDoNotPassForASlowSenders`. `TestKnownAnAlertOnARecordingResumesAMinuteAfterAnOutageThatEndsASeries` is expected to fail.
+**Tests.** `TestSeriesWithNoSteadyPaceDoNotPassForASlowSenders`.
+
+**Fix.** Since [the ruler never writes for the past](../rules-never-write-for-the-past.md), only rows that arrive prolong a wait. The judging of a series' pace is gone. `TestAnAlertOnARecordingResumesAMinuteAfterAnOutageThatEndsASeries` shows it.

@@ -35,6 +35,7 @@ type Limits struct {
 	RuleGroups      uint32         `yaml:"rule_groups" json:"rule_groups"`
 	RulesPerGroup   uint32         `yaml:"rules_per_group" json:"rules_per_group"`
 	MinRuleInterval model.Duration `yaml:"min_rule_interval" json:"min_rule_interval"`
+	RuleOutageWait  model.Duration `yaml:"rule_outage_wait" json:"rule_outage_wait"`
 
 	// ReplicaLabel names the agent of a pair, if __replica__ does not. SeparateReplicas shows each agent's own series.
 	ReplicaLabel     LabelName `yaml:"replica_label" json:"replica_label"`

@@ -37,7 +37,7 @@ const (
 	tenantsAtOnce = 64
 
 	rulesPerTenant = 5
-	// tenantRules is each tenant's group, less its name and interval. Alerts are never made up, so the rows
+	// tenantRules is each tenant's group, less its name and interval. The rows
 	// of the last one, which stays pending, show each evaluation that was made when it was due.
 	tenantRules = `
   rules:

@@ -28,30 +28,33 @@ func Same(theirs, ours map[string]string) error {
 	return nil
 }
 
-// CheckRows compares the rows of some metrics before a time. A marker that follows no value means nothing.
-func (r *Reference) CheckRows(metrics string, ours []promql.Series, until time.Time) error {
+// pointsOf returns each series' rows before a time. A marker that follows no value means nothing.
+func pointsOf(all []promql.Series, until time.Time) map[string][]promql.FPoint {
+	points := map[string][]promql.FPoint{}
+	for _, s := range all {
+		for i, p := range s.Floats {
+			if idle := value.IsStaleNaN(p.F) && (i == 0 || value.IsStaleNaN(s.Floats[i-1].F)); !idle && p.T < until.UnixMilli() {
+				points[s.Metric.String()] = append(points[s.Metric.String()], p)
+			}
+		}
+	}
+	return points
+}
+
+// CheckRows compares all rows before a time.
+func (r *Reference) CheckRows(ours []promql.Series, until time.Time) error {
 	describe := func(all []promql.Series) map[string]string {
 		texts := map[string]string{}
-		for _, s := range all {
-			for i, p := range s.Floats {
-				if idle := value.IsStaleNaN(p.F) && (i == 0 || value.IsStaleNaN(s.Floats[i-1].F)); !idle && p.T < until.UnixMilli() {
-					texts[s.Metric.String()] += p.String() + ", "
-				}
-			}
+		for series, points := range pointsOf(all, until) {
+			texts[series] = fmt.Sprint(points)
 		}
 		return texts
 	}
-	return Same(describe(r.recorded(metrics)), describe(ours))
-}
-
-// CheckTotals requires that those of the rules that read themselves never fall. Missed slots keep them below Prometheus's.
-func CheckTotals(totals []promql.Series) error {
-	for _, total := range totals {
-		if !slices.IsSortedFunc(total.Floats, func(a, b promql.FPoint) int { return cmp.Compare(a.F, b.F) }) {
-			return fmt.Errorf("a total has fallen: %v", total)
-		}
+	var theirs []promql.Series
+	for _, run := range r.runs {
+		theirs = append(theirs, run.all()...)
 	}
-	return nil
+	return Same(describe(theirs), describe(ours))
 }
 
 // Sent is what Alertmanager is told of an alert. ResolvedAt is zero while it fires.
@@ -61,7 +64,7 @@ type Sent struct {
 }
 
 func (r *Reference) ruleOf(alert labels.Labels) (*rules.Group, *rules.AlertingRule) {
-	g := r.groups[alert.Get("service")]
+	g := r.runs[alert.Get("service")].group
 	all := g.AlertingRules()
 	return g, all[slices.IndexFunc(all, func(rule *rules.AlertingRule) bool { return rule.Name() == alert.Get(labels.AlertName) })]
 }
@@ -69,7 +72,7 @@ func (r *Reference) ruleOf(alert labels.Labels) (*rules.Group, *rules.AlertingRu
 // Cause returns the value that its rule's query gives an alert at a slot, if it gives any.
 func (r *Reference) Cause(alert labels.Labels, slot time.Time) (_ float64, holds bool) {
 	g, rule := r.ruleOf(alert)
-	samples, _ := r.query(g.Name(), rule.Query().String(), slot.Add(-g.QueryOffset())) // the manager has run it before
+	samples, _ := r.runs[g.Name()].query(rule.Query().String(), slot.Add(-g.QueryOffset())) // the manager has run it before
 	for _, s := range samples {
 		if s.Metric.Get("pod") == alert.Get("pod") {
 			return s.F, true

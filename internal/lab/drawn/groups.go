@@ -65,6 +65,10 @@ groups:
 // drawnIntervals all divide the last.
 var drawnIntervals = []time.Duration{3 * time.Second, 4 * time.Second, 6 * time.Second, 12 * time.Second}
 
+// ReadersWait is how long after an outage's wait the last rule may resume. It reads a recording of a recording, which may be
+// any group's. Each of those steps takes up to an interval and an offset.
+const ReadersWait = 2 * (12 + 3) * time.Second
+
 // Place is where groups are loaded, which decides when they are due.
 type Place struct{ Tenant, Namespace string }
 
@@ -93,11 +97,13 @@ type Groups struct {
 	Begin    time.Time
 	Changing time.Duration
 	place    Place
+	// texts has each group's part of the file, by its name.
+	texts map[string]string
 }
 
 // Draw returns groups of which half are due at the same instants.
 func Draw(random *rand.Rand, place Place, n int) *Groups {
-	g := &Groups{place: place}
+	g := &Groups{place: place, texts: map[string]string{}}
 	var file strings.Builder
 	file.WriteString(drawnHeader)
 	names := place.InStep(n/2, drawnIntervals[len(drawnIntervals)-1])
@@ -115,6 +121,7 @@ func Draw(random *rand.Rand, place Place, n int) *Groups {
 				return math.NaN()
 			}})
 		}
+		begins := file.Len()
 		fmt.Fprintf(&file, "  - name: %s\n    interval: %v\n%s    rules:", name, drawnIntervals[random.IntN(len(drawnIntervals))],
 			oneOf("", "", "    query_offset: 3s\n", "    labels: {team: payments}\n", "    limit: 2\n"))
 		fill := strings.NewReplacer("SERVICE", fmt.Sprintf("service=%q", name), "WAIT", oneOf("0s", "5s", "12s"), "KEEP", oneOf("0s", "0s", "15s"))
@@ -122,6 +129,7 @@ func Draw(random *rand.Rand, place Place, n int) *Groups {
 			file.WriteString(fill.Replace(drawnRules[i]))
 		}
 		file.WriteString("\n")
+		g.texts[name] = file.String()[begins:]
 	}
 	g.File = file.String()
 	return g

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/rulegaps"
 )
 
 // Event is one line of a record. Exactly one of its pointers is set.
@@ -129,6 +131,8 @@ type recorder struct {
 	file   *os.File
 	packer *zstd.Encoder
 	err    error
+	// episodes are the times in which rules may miss slots.
+	episodes rulegaps.Faults
 }
 
 func newRecorder(path string, run Run) (*recorder, error) {
@@ -153,6 +157,9 @@ func (r *recorder) add(e Event) {
 	line, err := json.Marshal(e)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if e.Fault != nil && e.Fault.Episode {
+		r.episodes.AddOutage(r.began.Add(e.Start), r.began.Add(e.End))
+	}
 	if err == nil {
 		_, err = r.packer.Write(append(line, '\n'))
 	}

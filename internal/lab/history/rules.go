@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/rulegaps"
 )
 
 // Beside the load of a local run, one tenant has rules. Steady groups count rows that were all saved before they were loaded,
@@ -111,10 +113,10 @@ func (e Event) failure() error {
 	return fmt.Errorf("HTTP %d: %s", e.Code, e.Error)
 }
 
-// auditRules exports what the steady groups have recorded, once each has a row for each interval up to now.
+// auditRules exports what the steady groups have recorded, once each has a row for now. Only the slots of an episode and its wait may be missing.
 func (s *session) auditRules(ctx context.Context, tokens Tokens) {
 	until, path := time.Now().UnixMilli(), "/api/v1/export?match[]="+url.QueryEscape(`{__name__=~"seen|ALERTS_FOR_STATE"}`)
-	_ = s.record.step("make up the missed recordings", RulesAreRight, func() error {
+	_ = s.record.step("record each slot outside the faults", RulesAreRight, func() error {
 		return s.persist(ctx, func(ctx context.Context) error {
 			e := Event{Ruled: &Ruled{Deed: ExportAll}}
 			body := s.call(ctx, &e, request{method: http.MethodGet, path: path, tenant: ruledTenant, token: tokens.Read}).body
@@ -133,25 +135,23 @@ func (s *session) auditRules(ctx context.Context, tokens Tokens) {
 			}
 			s.record.add(e)
 			var gaps error
+			s.record.mu.Lock()
+			defer s.record.mu.Unlock()
 			for i := range steadyGroups {
-				gaps = errors.Join(gaps, gapIn(times[strconv.Itoa(i)], until))
+				gaps = errors.Join(gaps, gapIn(times[strconv.Itoa(i)], until, s.record.episodes))
 			}
 			return gaps
 		})
 	})
 }
 
-// gapIn returns why times are not one for each interval, from the first of them until another.
-func gapIn(times []int64, until int64) error {
+// gapIn returns why times are not one for each interval outside some faults, from the first of them until another.
+func gapIn(times []int64, until int64, faults rulegaps.Faults) error {
 	if len(times) == 0 || times[len(times)-1] < until {
 		return errors.New("the group is not being evaluated")
 	}
-	for i := 1; i < len(times); i++ {
-		if times[i]-times[i-1] != ruleInterval.Milliseconds() {
-			return fmt.Errorf("the recording at %d follows that at %d", times[i], times[i-1])
-		}
-	}
-	return nil
+	_, err := faults.CheckSlots(times, ruleInterval)
+	return err
 }
 
 // ruling is what the record has shown of the changed group so far.

@@ -5,8 +5,11 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/rulegaps"
 )
 
 func TestTheCheckerNamesWhatARulerGetsWrong(t *testing.T) {
@@ -39,7 +42,11 @@ func TestTheCheckerNamesWhatARulerGetsWrong(t *testing.T) {
 		}
 		require.Equal(t, test.broken, slices.Collect(maps.Keys(c.report.Broken)), name)
 	}
-	require.NoError(t, gapIn([]int64{0, 2000, 4000}, 3000))
-	require.Error(t, gapIn([]int64{0, 4000}, 3000))
-	require.Error(t, gapIn([]int64{0, 2000}, 3000))
+	require.NoError(t, gapIn([]int64{0, 2000, 4000}, 3000, nil))
+	require.Error(t, gapIn([]int64{0, 4000}, 3000, nil))
+	fault := rulegaps.Faults{{time.UnixMilli(3000), time.UnixMilli(3500)}}
+	require.NoError(t, gapIn([]int64{0, 4000}, 3000, fault))
+	require.Error(t, gapIn([]int64{0, 6000}, 3000, fault))
+	require.Error(t, gapIn([]int64{0, 0, 4000}, 3000, fault))
+	require.Error(t, gapIn([]int64{0, 2000}, 3000, nil))
 }

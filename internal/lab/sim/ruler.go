@@ -73,8 +73,6 @@ type Rulers struct {
 	Running int
 	// AnnexWrites counts the writes that changes of groups have begun.
 	AnnexWrites int
-	// Counts has the answers to each query of a range, which is the number of its rows.
-	Counts []int
 }
 
 // A groupChange is a revision of a group, or with revision 0 its deletion.
@@ -181,7 +179,7 @@ func (r *Rulers) isOn(at time.Time) bool {
 }
 
 func (r *Rulers) query(ctx context.Context, rt sched.Runtime, n *node.Node, text string, at time.Time) (promql.Vector, []string, error) {
-	if strings.HasPrefix(text, "min((timestamp(") { // no series has a sender
+	if strings.HasPrefix(text, "count_values(") { // no series has a sender
 		return nil, nil, nil
 	}
 	r.Running++
@@ -215,7 +213,7 @@ func (r *Rulers) count(ctx context.Context, n *node.Node, metric string, at time
 		return nil, nil, &ruler.RefusedError{Err: err}
 	}
 	for _, s := range answer.Series {
-		r.Counts, samples = append(r.Counts, len(s.Times)), append(samples, promql.Sample{T: at.UnixMilli(), F: float64(len(s.Times))})
+		samples = append(samples, promql.Sample{T: at.UnixMilli(), F: float64(len(s.Times))})
 	}
 	return samples, nil, nil
 }
@@ -266,6 +264,19 @@ func (r *Rulers) Held() (groups int) {
 		}
 	}
 	return groups
+}
+
+// Counted adds up one of the rulers' counters, over all starts of all nodes.
+func (r *Rulers) Counted(name string) (sum float64) {
+	for _, registry := range r.metrics {
+		families, _ := registry.Gather() // the ruler's metrics cannot fail
+		for _, f := range families {
+			if f.GetName() == "stemma_ruler_"+name+"_total" {
+				sum += f.GetMetric()[0].GetCounter().GetValue()
+			}
+		}
+	}
+	return sum
 }
 
 // Do calls a node's ruler.

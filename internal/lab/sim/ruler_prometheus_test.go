@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/drawn"
+	"github.com/corvane-telemetry/stemma/internal/lab/rulegaps"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
 )
@@ -29,11 +30,11 @@ func changesOf(notices []drawn.Notice, until time.Time) map[string]string {
 	return changes
 }
 
-// compared is a story in which the cluster has evaluated drawn groups, and Prometheus too.
+// compared is a story in which the cluster has evaluated drawn groups.
 type compared struct {
 	*queried
-	reference *drawn.Reference
-	// Both are compared up to until.
+	groups *drawn.Groups
+	// It is compared with Prometheus up to until.
 	until time.Time
 }
 
@@ -47,30 +48,31 @@ func playDrawn(t *testing.T, n int, meanwhile func(*queried, *rand.Rand), check 
 			q.load("%s", groups.File)
 			q.Sleep(begin.Sub(q.World.Now()))
 			meanwhile(q, random)
-			check(compared{q, groups.RunPrometheus(t, q.World.Now()), q.World.Now().Add(-5 * time.Second)})
+			check(compared{q, groups, q.World.Now().Add(-5 * time.Second)})
 		})
 	}, patientControl)
 }
 
-func (d compared) sameRows(metrics string) {
-	d.NoError(d.reference.CheckRows(metrics, d.rowsOf(fmt.Sprintf("{__name__=~%q}", metrics)), d.until))
-}
-
 func TestDrawnRulesRecordAndSendWhatPrometheusDoes(t *testing.T) {
 	playDrawn(t, 200, func(q *queried, _ *rand.Rand) { q.Sleep(time.Minute) }, func(d compared) {
-		d.sameRows(".+")
-		d.NoError(drawn.Same(changesOf(d.reference.Notices, d.until), changesOf(d.notices, d.until)))
+		reference := d.groups.RunPrometheus(t, d.World.Now())
+		d.NoError(reference.CheckRows(d.rowsOf(`{__name__=~".+"}`), d.until))
+		d.Zero(d.Counted("iterations_given_up"))
+		d.NoError(drawn.Same(changesOf(reference.Notices, d.until), changesOf(d.notices, d.until)))
 	})
 }
 
 // disturb has one thing go wrong for a while.
 func (q *queried) disturb(random *rand.Rand, kind int) {
 	h, length := q.Hosts[random.IntN(len(q.Hosts))], time.Duration(3000+random.IntN(22_000))*time.Millisecond
+	q.mayMiss(rulegaps.Takeover)
 	switch kind {
 	case 0:
 		q.down(length, h)
 	case 1:
 		q.down(length, q.Hosts[random.IntN(2):]...)
+		waited := q.faults[len(q.faults)-1][1]
+		q.faults.Add(waited, waited.Add(drawn.ReadersWait))
 	case 2:
 		h.Process.Pause()
 		defer h.Process.Resume()
@@ -86,8 +88,10 @@ func (q *queried) disturb(random *rand.Rand, kind int) {
 			}
 			return &ruler.RefusedError{Err: errStoryRefuses, Limit: true}
 		}
+		began := q.World.Now()
 		q.down(length, h)
 		q.onRecord = nil
+		q.faults.Add(began, q.World.Now())
 	}
 }
 
@@ -103,15 +107,16 @@ func TestDrawnRulesStayRightThroughFaults(t *testing.T) {
 		for _, n := range d.notices {
 			sent = append(sent, drawn.Sent{Labels: n.Labels, Annotations: n.Annotations, FiredAt: n.FiredAt, ResolvedAt: n.ResolvedAt})
 		}
-		d.NoError(d.reference.CheckAlerts(sent, d.World.Now()))
-		d.checkHighAlerts()
-		d.sameRows(".+:.+")
-		d.NoError(drawn.CheckTotals(d.rowsOf("total")))
+		reference, missed, err := d.groups.Follow(t, drawn.Outcome{Rows: d.rowsOf(`{__name__=~".+"}`), Until: d.until, Sent: sent, Faults: d.faults}, d.World.Now())
+		d.NoError(err)
+		d.areCounted(missed)
+		d.NoError(reference.CheckAlerts(sent, d.World.Now()))
+		d.checkHighAlerts(reference)
 	})
 }
 
 // checkHighAlerts checks what Alertmanager is not told: each alert's rule, its value, and since when it has been pending.
-func (d compared) checkHighAlerts() {
+func (d compared) checkHighAlerts(reference *drawn.Reference) {
 	starts := map[string]time.Time{}
 	for _, n := range d.notices {
 		service := n.Labels.Get("service")
@@ -119,7 +124,7 @@ func (d compared) checkHighAlerts() {
 			continue
 		}
 		high := func(at time.Time) bool {
-			_, holds := d.reference.Cause(n.Labels, at)
+			_, holds := reference.Cause(n.Labels, at)
 			return holds
 		}
 		d.Equal(fmt.Sprint(strings.ToUpper(service), " is at ", n.Value), n.Annotations.Get("summary"))

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/drawn"
+	"github.com/corvane-telemetry/stemma/internal/lab/rulegaps"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
@@ -34,11 +34,12 @@ type queried struct {
 	// onAnswer and onRecord, if set, may delay or fail a query once it has its answer, and a write before it begins.
 	onAnswer func(ctx context.Context, h *sim.Host, text string) error
 	onRecord func(ctx context.Context, h *sim.Host, samples promql.Vector) error
-	// old passes for a node of 0.7.0 from its next start on.
-	old *sim.Host
 	// notices has all that was sent to Alertmanager.
-	notices    []drawn.Notice
-	registries []*prometheus.Registry
+	notices []drawn.Notice
+	// faults are the times in which slots may be missed.
+	faults rulegaps.Faults
+	// outageWait is the tenant's limit.
+	outageWait time.Duration
 }
 
 func playQueried(t *testing.T, tell func(*queried), changes ...setting) {
@@ -54,11 +55,7 @@ func tellQueried(s *story, tell func(*queried)) {
 }
 
 func (q *queried) adapt(h *sim.Host, cfg *ruler.Config) {
-	if h == q.old {
-		cfg.Runtime = &unnumbered{Runtime: cfg.Runtime}
-	}
-	registry := prometheus.NewRegistry()
-	cfg.Metrics, q.registries = registry, append(q.registries, registry)
+	cfg.OutageWait = func(string) time.Duration { return q.outageWait }
 	cfg.Query = func(ctx context.Context, _, text string, at time.Time) (promql.Vector, []string, error) {
 		var refusal error
 		samples, err := drawn.Evaluate(text, at, func(from, to int64, matchers []*labels.Matcher) []promql.Series {
@@ -177,10 +174,22 @@ func (q *queried) besides(h *sim.Host) []*sim.Host {
 	return slices.DeleteFunc(slices.Clone(q.Hosts), func(other *sim.Host) bool { return other == h })
 }
 
+// mayMiss lets slots be missed from now on, for some time.
+func (q *queried) mayMiss(length time.Duration) {
+	q.faults.Add(q.World.Now(), q.World.Now().Add(length))
+}
+
+// kill kills one host, whose groups may miss slots until they are taken over.
+func (q *queried) kill(h *sim.Host) {
+	q.mayMiss(rulegaps.Takeover)
+	h.Kill()
+}
+
 // down kills some hosts, and starts them again after a while.
 func (q *queried) down(length time.Duration, hosts ...*sim.Host) {
+	began := q.World.Now()
 	for _, h := range hosts {
-		h.Kill()
+		q.kill(h)
 	}
 	q.Sleep(length)
 	for _, h := range hosts {
@@ -188,6 +197,9 @@ func (q *queried) down(length time.Duration, hosts ...*sim.Host) {
 	}
 	for _, h := range hosts {
 		h.AwaitServing()
+	}
+	if len(hosts) > 1 {
+		q.faults.AddOutage(began, q.World.Now())
 	}
 }
 
@@ -231,12 +243,42 @@ func current(all []promql.Series, at int64) (n int) {
 }
 
 // oneAtEverySlot requires that some series together have one value at each slot up to the present, and that no other is current then.
-func (q *queried) oneAtEverySlot(selector string, interval time.Duration) {
+// A slot may lack it only during a fault, and must then be counted. It returns how many do.
+func (q *queried) oneAtEverySlot(selector string, interval time.Duration) (missing int) {
 	values, all := q.valuesOf(selector), q.rowsOf(selector)
 	q.WithinDuration(q.World.Now(), time.UnixMilli(values[len(values)-1].T), interval+time.Second, selector)
 	for i, v := range values {
-		q.Equal(values[0].T+int64(i)*interval.Milliseconds(), v.T, "row %d of %s", i, selector)
 		q.Equal(1, current(all, v.T), "current series at row %d of %s", i, selector)
+	}
+	return q.missingOf(values, interval, 0)
+}
+
+// missingOf returns how many slots some values lack. Each must lie in a fault, and be counted.
+func (q *queried) missingOf(values []promql.FPoint, interval, offset time.Duration) int {
+	var slots []int64
+	for _, v := range values {
+		slots = append(slots, v.T+offset.Milliseconds())
+	}
+	missing, err := q.faults.CheckSlots(slots, interval)
+	q.NoError(err)
+	q.areCounted(missing)
+	return missing
+}
+
+func (q *queried) areCounted(missing int) {
+	q.GreaterOrEqual(q.Counted("iterations_given_up"), float64(missing), "a missing slot is not counted")
+}
+
+// isPrometheuss requires that each of a recording's values is the answer of a query over the rows that there are now.
+func (q *queried) isPrometheuss(selector, text string) {
+	recorded := q.rowsOf(`{__name__=~".+"}`)
+	for _, v := range q.valuesOf(selector) {
+		samples, err := drawn.Evaluate(text, time.UnixMilli(v.T), func(from, to int64, matchers []*labels.Matcher) []promql.Series {
+			return append(q.inputs.In(from, to, matchers), slices.DeleteFunc(slices.Clone(recorded), func(s promql.Series) bool { return !drawn.MatchesAll(s.Metric, matchers) })...)
+		})
+		q.NoError(err)
+		q.Len(samples, 1)
+		q.InDelta(samples[0].F, v.F, 0, "%s at %d", selector, v.T)
 	}
 }
 
@@ -249,18 +291,4 @@ func (q *queried) sentAs(state promrules.AlertState) []string {
 		}
 	}
 	return slices.Sorted(maps.Keys(found))
-}
-
-// counted adds up one of the rulers' counters, over all starts of all nodes.
-func (q *queried) counted(name string) (sum float64) {
-	for _, registry := range q.registries {
-		families, err := registry.Gather()
-		q.NoError(err)
-		for _, f := range families {
-			if f.GetName() == "stemma_ruler_"+name+"_total" {
-				sum += f.GetMetric()[0].GetCounter().GetValue()
-			}
-		}
-	}
-	return sum
 }

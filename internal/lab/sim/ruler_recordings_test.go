@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/lab/rulegaps"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -28,9 +29,11 @@ func (q *queried) loadBusiest(groups int) {
 }
 
 func (q *queried) oneBusiestAtEverySlot(groups int) {
+	missing := 0
 	for i := range groups {
-		q.oneAtEverySlot(fmt.Sprint("r", i), 2*time.Second)
+		missing += q.oneAtEverySlot(fmt.Sprint("r", i), 2*time.Second)
 	}
+	q.areCounted(missing)
 }
 
 // deliverLate has rows arrive late, so that a slot's answer depends on when it is evaluated.
@@ -64,6 +67,7 @@ func TestAnOutagesRecordingsWaitForItsRows(t *testing.T) {
 			for _, h := range q.Hosts {
 				q.drop(calls(h, "query."))
 			}
+			q.faults.AddOutage(q.World.Now(), q.World.Now().Add(time.Minute))
 			q.Sleep(time.Minute)
 			q.heal()
 		},
@@ -78,6 +82,7 @@ func TestAnOutagesRecordingsWaitForItsRows(t *testing.T) {
 				outage(q)
 				q.Sleep(30 * time.Second)
 				q.delivered = q.World.Now
+				q.mayMiss(lookEvery + 45*time.Second) // late rows begin the wait again
 				q.Sleep(time.Minute)
 				q.oneAtEverySlot("rate", 2*time.Second)
 				for _, v := range q.valuesOf("rate") {
@@ -88,13 +93,13 @@ func TestAnOutagesRecordingsWaitForItsRows(t *testing.T) {
 	}
 }
 
-func TestARuleThatReadsItselfOrALaterRuleIsNotMadeUp(t *testing.T) {
+func TestARuleThatReadsItselfOrALaterRuleGoesOnFromItsLastRow(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		q.gauge(`work{pod="a"}`, 1)
 		q.load(`{name: g, interval: 2s, rules: [{record: total, expr: '(sum(total) or vector(0)) + 10'}, {record: twice, expr: 2 * total},
 			{record: ping, expr: '(sum(pong) or vector(0)) + 1'}, {record: pong, expr: ping}, {record: work, expr: 'sum(work{pod!=""})'}]}`)
 		q.Sleep(20 * time.Second)
-		q.evaluatorOf("g").Kill()
+		q.kill(q.evaluatorOf("g"))
 		q.Sleep(takeover)
 		for _, metric := range []string{"total", "twice", "ping", "pong"} {
 			values := q.valuesOf(metric)
@@ -103,18 +108,18 @@ func TestARuleThatReadsItselfOrALaterRuleIsNotMadeUp(t *testing.T) {
 				q.InDelta(values[0].F*float64(i+1), v.F, 0, metric)
 			}
 		}
-		q.oneAtEverySlot("work", 2*time.Second)
-		q.Positive(q.counted("iterations_given_up"))
+		q.Positive(q.oneAtEverySlot("work", 2*time.Second))
 	})
 }
 
-func TestMadeUpRecordingsHaveTheirStaleMarkers(t *testing.T) {
+func TestRecordingsAroundGapsHaveTheirStaleMarkers(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		q.loadBusiest(3)
+		began := q.World.Now()
 		q.refuseQueries("load")
 		q.Sleep(time.Minute)
 		asked := 0
-		q.onAnswer = func(ctx context.Context, h *sim.Host, _ string) error { // so slots are made up out of order, and by several nodes
+		q.onAnswer = func(ctx context.Context, h *sim.Host, _ string) error { // so single slots are missed, on several nodes
 			if asked++; asked%5 == 0 || !sched.Sleep(ctx, h.Process, 500*time.Millisecond) {
 				return errStoryRefuses
 			}
@@ -122,6 +127,7 @@ func TestMadeUpRecordingsHaveTheirStaleMarkers(t *testing.T) {
 		}
 		q.downInTurn()
 		q.onAnswer = nil
+		q.faults.Add(began, q.World.Now())
 		q.Sleep(takeover)
 		q.oneBusiestAtEverySlot(3)
 	})
@@ -132,6 +138,7 @@ func TestWithOneLinkCutEachSlotHasOneAnswer(t *testing.T) {
 		q.deliverLate()
 		q.loadBusiest(12)
 		q.delay(400*time.Millisecond, calls(q.a, "query."))
+		q.mayMiss(rulegaps.Takeover)
 		q.cut(q.a, q.b)
 		q.Sleep(takeover)
 		q.heal()
@@ -140,7 +147,7 @@ func TestWithOneLinkCutEachSlotHasOneAnswer(t *testing.T) {
 	})
 }
 
-func TestWhatAQuietRuleMissesInATakeoverIsMadeUp(t *testing.T) {
+func TestWhatAQuietRuleMissesInATakeoverIsCounted(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		set := q.gauge("up", 1)
 		q.load(`{name: g, interval: 1s, rules: [{record: down, expr: up == 0}]}`)
@@ -150,23 +157,25 @@ func TestWhatAQuietRuleMissesInATakeoverIsMadeUp(t *testing.T) {
 		q.Sleep(2 * time.Second)
 		set(1)
 		q.Sleep(takeover)
-		q.Len(q.valuesOf("down"), 2)
+		q.Empty(q.valuesOf("down"))
+		q.areCounted(2)
+		q.Less(q.Counted("iterations_given_up"), rulegaps.Takeover.Seconds()+2)
 	})
 }
 
-func TestARuleThatSharesItsNameIsMadeUpAfterATakeover(t *testing.T) {
+func TestWhatARuleThatSharesItsNameMissesIsCounted(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		q.gauge(`reads{verb="read"}`, 1)
 		q.gauge(`writes{verb="write"}`, 1)
 		q.load(`{name: g, interval: 2s, rules: [{record: requests, expr: reads}, {record: requests, expr: writes}]}`)
 		q.Sleep(20 * time.Second)
 		q.refuseQueries("writes")
+		q.mayMiss(10 * time.Second)
 		q.Sleep(10 * time.Second)
-		q.evaluatorOf("g").Kill()
+		q.kill(q.evaluatorOf("g"))
 		q.onAnswer = nil
 		q.Sleep(takeover)
-		q.oneAtEverySlot(`requests{verb="read"}`, 2*time.Second)
-		q.oneAtEverySlot(`requests{verb="write"}`, 2*time.Second)
+		q.InDelta(q.oneAtEverySlot(`requests{verb="read"}`, 2*time.Second)+5, q.oneAtEverySlot(`requests{verb="write"}`, 2*time.Second), 1)
 	})
 }
 
@@ -246,6 +255,7 @@ func TestAWriteThatIsStoredLongAfterATakeoverIsTheSlotsOnlyAnswer(t *testing.T) 
 		q.loadBusiest(1)
 		q.onRecord = func(_ context.Context, h *sim.Host, _ promql.Vector) error { // its node is paused just before it
 			q.onRecord = nil
+			q.mayMiss(rulegaps.Takeover)
 			q.cut(h, q.besides(h)...)
 			sched.Sleep(context.Background(), h.Process, takeover)
 			q.heal()
@@ -256,7 +266,7 @@ func TestAWriteThatIsStoredLongAfterATakeoverIsTheSlotsOnlyAnswer(t *testing.T) 
 	})
 }
 
-func TestAMadeUpRecordingWaitsForThoseOfAnotherGroupThatItReads(t *testing.T) {
+func TestNoRecordingIsMadeFromAnotherGroupsGapAfterwards(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		q.input("clock", func(at time.Time) float64 { return float64(at.Unix()) })
 		q.load(`{name: first, interval: 2s, rules: [{record: copied, expr: clock}]}`)
@@ -264,6 +274,7 @@ func TestAMadeUpRecordingWaitsForThoseOfAnotherGroupThatItReads(t *testing.T) {
 		q.load(`{name: second, interval: 2s, rules: [{record: age, expr: time() - copied}]}`)
 		q.Sleep(15 * time.Second)
 		q.refuseQueries("")
+		q.mayMiss(time.Minute)
 		began := q.World.Now().UnixMilli()
 		q.Sleep(time.Minute)
 		ended := q.World.Now().Add(-2 * time.Second).UnixMilli()
@@ -271,7 +282,7 @@ func TestAMadeUpRecordingWaitsForThoseOfAnotherGroupThatItReads(t *testing.T) {
 		q.Sleep(time.Minute)
 		q.oneAtEverySlot("age", 2*time.Second)
 		for _, v := range q.valuesOf("age") {
-			q.True(v.T < began || v.T > ended || v.F <= 3, "it has read a row that was %v s old", v.F)
+			q.True(v.T < began || v.T > ended, "it has read a row that was %v s old", v.F)
 		}
 	})
 }
@@ -300,12 +311,13 @@ func TestAnAlertThatBeginsInASlowEvaluationKeepsItsStartThroughAHandOver(t *test
 	})
 }
 
-func TestAWriteThatIsStoredInPartIsCompletedAfterATakeover(t *testing.T) {
+func TestAWriteThatIsStoredInPartIsCountedAfterATakeover(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		q.loadBusiest(1)
 		var lost *sim.Host
 		q.onRecord = func(_ context.Context, h *sim.Host, samples promql.Vector) error { // only the old series' marker arrives
 			q.onRecord, lost, samples[0] = nil, h, samples[1]
+			q.mayMiss(rulegaps.Takeover + 3*time.Second)
 			q.drop(func(p simnet.Packet) bool { return p.To == h.Addr })
 			return nil
 		}
@@ -316,12 +328,14 @@ func TestAWriteThatIsStoredInPartIsCompletedAfterATakeover(t *testing.T) {
 	})
 }
 
-func TestARefusedRuleThatWasQuietIsMadeUpAfterATakeover(t *testing.T) {
+func TestWhatARefusedRuleThatWasQuietMissesIsCounted(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		set := q.gauge("up", 1)
 		q.load(`{name: g, interval: 2s, rules: [{record: steady, expr: vector(1)}, {record: down, expr: up == 0}]}`)
 		q.Sleep(20 * time.Second)
-		for round, lost := range [][]*sim.Host{{q.evaluatorOf("g")}, q.Hosts} {
+		for _, lost := range [][]*sim.Host{{q.evaluatorOf("g")}, q.Hosts} {
+			before := int(q.Counted("iterations_given_up"))
+			missing := q.oneAtEverySlot("steady", 2*time.Second)
 			q.refuseQueries("up")
 			set(0)
 			q.Sleep(10 * time.Second)
@@ -330,33 +344,114 @@ func TestARefusedRuleThatWasQuietIsMadeUpAfterATakeover(t *testing.T) {
 			q.onAnswer = nil
 			q.down(10*time.Second, lost...)
 			q.Sleep(90 * time.Second)
-			q.Len(q.valuesOf("down"), 5*(round+1))
+			q.Empty(q.valuesOf("down"))
+			q.areCounted(before + 10 + q.oneAtEverySlot("steady", 2*time.Second) - missing)
 		}
 	})
+}
+
+// beforeAWrite runs a function once the first write of a recording is about to begin, and returns that write's time. It waits until release is called.
+func (q *queried) beforeAWrite(meanwhile func(*sim.Host)) (slot int64, release func()) {
+	var writer *sim.Host
+	released := sched.NewSignal()
+	q.onRecord = func(_ context.Context, h *sim.Host, samples promql.Vector) error {
+		q.onRecord, writer, slot = nil, h, samples[0].T
+		h.Process.Wait(context.Background(), released, sched.Forever)
+		return nil
+	}
+	for writer == nil {
+		q.Sleep(time.Second)
+	}
+	meanwhile(writer)
+	return slot, released.Notify
 }
 
 func TestAKillBeforeAWriteCostsOnlyItsSlotAndOnlyIfTheAnswerHasChanged(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		q.deliverLate()
 		q.busyPods()
-		q.load(`{name: g, interval: 2s, rules: [{record: changed, expr: max(timestamp(load))}, {record: same, expr: count(load)}]}`)
+		q.load(`{name: g, interval: 20s, rules: [{record: changed, expr: max(timestamp(load))}, {record: same, expr: count(load)}]}`)
+		q.Sleep(time.Minute)
+		slot, _ := q.beforeAWrite(q.kill)
+		q.Sleep(time.Minute)
+		q.Zero(q.oneAtEverySlot("same", 20*time.Second))
+		q.Equal(1, q.oneAtEverySlot("changed", 20*time.Second))
+		q.False(slices.ContainsFunc(q.valuesOf("changed"), func(v promql.FPoint) bool { return v.T == slot }))
+		q.InDelta(1, q.Counted("iterations_given_up"), 0)
+	})
+}
+
+func TestTwoMembersThatRestartTogetherGiveNoSlotASecondAnswer(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.deliverLate()
+		q.busyPods()
+		q.load(`{name: g, interval: 2m, rules: [{record: busiest, expr: 'topk(1, load)'}]}`)
+		_, release := q.beforeAWrite(func(h *sim.Host) {
+			q.drop(calls(h, "ruler."))
+			for _, other := range q.besides(h) {
+				q.drop(func(p simnet.Packet) bool { return p.To == h.Addr && calls(other, "ruler.")(p) })
+			}
+			q.down(0, q.besides(h)...)
+		})
+		q.Sleep(80 * time.Second)
+		release()
+		q.heal()
+		q.Sleep(2 * time.Minute)
+		q.oneAtEverySlot("busiest", 2*time.Minute)
+	})
+}
+
+func TestASeriesThatALateWriteBeginsIsEnded(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		set := q.gauge("up", 1)
+		q.load(`{name: g, interval: 2s, rules: [{record: down, expr: up == 0}]}`)
+		q.Sleep(20 * time.Second)
+		set(0)
+		var writer *sim.Host
+		_, release := q.beforeAWrite(func(h *sim.Host) { writer = h })
+		q.cut(writer, q.besides(writer)...)
+		set(1)
 		q.Sleep(takeover)
-		var lost *sim.Host
-		var slot int64
-		q.onRecord = func(ctx context.Context, h *sim.Host, samples promql.Vector) error {
-			q.onRecord, lost, slot = nil, h, samples[0].T
-			sched.Sleep(ctx, h.Process, takeover)
-			return errStoryRefuses
-		}
-		for lost == nil {
-			q.Sleep(time.Second)
-		}
-		lost.Kill()
+		q.heal()
+		release()
+		q.Sleep(time.Second)
+		writer.Kill() // before it can end the series itself
+		q.Len(q.valuesOf("down"), 1)
+		q.Zero(current(q.rowsOf("down"), q.World.Now().UnixMilli()), "the series is still current")
+	})
+}
+
+func TestASeriesThatEndsInAGapHasOneMarker(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		set := q.gauge("up", 0)
+		q.load(`{name: g, interval: 2s, rules: [{record: down, expr: up == 0}]}`)
 		q.Sleep(takeover)
-		q.oneAtEverySlot("same", 2*time.Second)
-		values := q.valuesOf("changed")
-		q.Len(values, int(values[len(values)-1].T-values[0].T)/2000)
-		q.False(slices.ContainsFunc(values, func(v promql.FPoint) bool { return v.T == slot }))
-		q.InDelta(1, q.counted("iterations_given_up"), 0)
+		q.refuseQueries("up")
+		set(1)
+		q.Sleep(10 * time.Second)
+		q.onAnswer = nil
+		resumed := q.World.Now().UnixMilli()
+		q.Sleep(10 * time.Second)
+		rows := q.rowsOf("down")
+		q.Zero(current(rows, resumed+2000), "the series has not ended in time")
+		q.Len(rows[0].Floats, len(q.valuesOf("down"))+1, "a marker follows a marker")
+	})
+}
+
+func TestARuleThatIsRefusedIsTriedAgainWhileItsSlotIsDue(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.gauge("up", 1)
+		q.load(`{name: g, interval: 1m, rules: [{record: all, expr: sum(up)}, {record: twice, expr: 2 * all}]}`)
+		q.Sleep(2 * time.Minute)
+		refusals := 0
+		q.onAnswer = func(context.Context, *sim.Host, string) error {
+			if refusals++; refusals <= 2 {
+				return errStoryRefuses
+			}
+			return nil
+		}
+		q.Sleep(3 * time.Minute)
+		q.oneAtEverySlot("twice", time.Minute)
+		q.Zero(q.Counted("iterations_given_up"))
 	})
 }

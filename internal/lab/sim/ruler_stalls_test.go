@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,6 +33,7 @@ func TestRulesWaitWhileQueriesWorkAndNothingIsSaved(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			playQueried(t, func(q *queried) {
 				q.loadWatchersOfUp()
+				began := q.World.Now()
 				q.a.Disk.SetFaults(faults)
 				q.b.Disk.SetFaults(faults)
 				q.Error(q.Write(q.c, q.Scrape()))
@@ -41,12 +43,13 @@ func TestRulesWaitWhileQueriesWorkAndNothingIsSaved(t *testing.T) {
 				q.Sleep(20 * time.Second)
 				q.save(q.c)
 				q.delivered = q.World.Now
+				q.faults.Add(began, q.World.Now().Add(lookEvery+45*time.Second)) // late rows begin the wait again
 				q.Sleep(90 * time.Second)
 				q.Equal([]string{`{alertname="There"}`}, q.sentAs(promrules.StateFiring))
 				q.Empty(q.sentAs(promrules.StateInactive))
 				q.Empty(q.stateOf("gone0").Rules[0].Error)
 				values := q.valuesOf("seen")
-				q.InDelta((q.World.Now().UnixMilli()-6000-values[0].T)/5000, len(values), 1)
+				q.InDelta((q.World.Now().UnixMilli()-6000-values[0].T)/5000, len(values)+q.missingOf(values, 5*time.Second, 6*time.Second), 1)
 				for _, v := range values {
 					q.InDelta(10, v.F, 0, "a recording is short")
 				}
@@ -85,7 +88,7 @@ func TestARuleThatFailsIsNotHealthyAfterATakeover(t *testing.T) {
 	})
 }
 
-func TestAfterALimitARecordingResumesNoSoonerThanItsSource(t *testing.T) {
+func TestAfterALimitARecordingReadsWhatThereIsOfItsSource(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		q.input("clock", func(at time.Time) float64 { return float64(at.Unix()) })
 		q.load(`{name: source, interval: 5s, rules: [{record: copied, expr: clock}]}`)
@@ -97,12 +100,15 @@ func TestAfterALimitARecordingResumesNoSoonerThanItsSource(t *testing.T) {
 		q.onRecord = func(context.Context, *sim.Host, promql.Vector) error {
 			return &ruler.RefusedError{Err: errStoryRefuses, Limit: true}
 		}
+		q.mayMiss(40 * time.Second)
 		q.Sleep(40 * time.Second)
 		q.onRecord = nil
 		q.Sleep(takeover)
-		q.oneAtEverySlot(`age{of="0"}`, 5*time.Second)
-		for _, v := range q.valuesOf("age") {
-			q.LessOrEqual(v.F, 6.0)
+		for i := range 8 {
+			own := fmt.Sprintf(`age{of="%d"}`, i)
+			q.oneAtEverySlot(own, 5*time.Second)
+			old := slices.DeleteFunc(q.valuesOf(own), func(v promql.FPoint) bool { return v.F <= 6 })
+			q.LessOrEqual(len(old), 1, "only its first slot may come before its source's")
 		}
 	})
 }

@@ -3,9 +3,14 @@ package sim_test
 import (
 	"context"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	promrules "github.com/prometheus/prometheus/rules"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
@@ -27,7 +32,7 @@ func TestATakeoverDoesNotRepeatARuleThatReadsALaterOne(t *testing.T) {
 func TestAHandOverWaitsForTheEvaluationThatIsUnderWay(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		for i := range 12 {
-			q.load(`{name: g%d, interval: 5s, rules: [{alert: Never, expr: vector(%[1]d) < 0}]}`, i) // none is made up
+			q.load(`{name: g%d, interval: 5s, rules: [{alert: Never, expr: vector(%[1]d) < 0}]}`, i)
 		}
 		q.Sleep(20 * time.Second)
 		returning := q.evaluatorOf("g0")
@@ -133,7 +138,7 @@ func TestAnAlertLooksBackOnTheRecordingsOfASlowGroup(t *testing.T) {
 	})
 }
 
-func TestAMadeUpRecordingWaitsForANamesakeThatIsOverALimit(t *testing.T) {
+func TestARecordingReadsWhatThereIsOfANamesakeThatIsOverALimit(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		q.input("clock", func(at time.Time) float64 { return float64(at.Unix()) })
 		q.load(`{name: first, interval: 2s, rules: [{record: a, expr: clock, labels: {level: pod}}]}`)
@@ -141,6 +146,7 @@ func TestAMadeUpRecordingWaitsForANamesakeThatIsOverALimit(t *testing.T) {
 		q.load(`{name: second, interval: 2s, rules: [{record: a, expr: 'sum(a{level="pod"})', labels: {level: all}}]}`)
 		q.Sleep(takeover)
 		began := q.World.Now().UnixMilli()
+		q.mayMiss(20 * time.Second)
 		for _, word := range []string{"", "clock"} {
 			q.onAnswer = func(_ context.Context, _ *sim.Host, text string) error {
 				if strings.Contains(text, word) {
@@ -154,10 +160,9 @@ func TestAMadeUpRecordingWaitsForANamesakeThatIsOverALimit(t *testing.T) {
 		q.Sleep(takeover)
 		q.oneAtEverySlot(`a{level="all"}`, 2*time.Second)
 		for _, v := range q.valuesOf(`a{level="all"}`) {
-			if v.T > began && v.T < began+18_000 {
-				q.InDelta(v.T/1000, v.F, 3)
-			}
+			q.False(v.T > began && v.T < began+18_000, "a slot has been filled in")
 		}
+		q.isPrometheuss(`a{level="all"}`, `sum(a{level="pod"})`)
 	})
 }
 
@@ -172,5 +177,51 @@ func TestATakeoverEndsASeriesThatIsOneOfTwoNamesakes(t *testing.T) {
 		q.Sleep(takeover)
 		q.Len(q.rowsOf("leader"), 1)
 		q.Zero(current(q.rowsOf("leader"), q.World.Now().UnixMilli()))
+	})
+}
+
+func TestWithNoNotesAnAlertThatTheLastAnswerLacksHasTheTextWithWhichItFired(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		ended := q.World.Now().Add(time.Hour)
+		q.input("errors", func(at time.Time) float64 { return 7 * float64(max(ended.Compare(at), 0)) })
+		q.loseNotes()
+		q.load(`{name: other, rules: [{record: one, expr: vector(1)}]}`)
+		q.Sleep(20 * time.Second)
+		q.load(`{name: g, interval: 5s, rules: [{alert: Errors, expr: errors > 0, annotations: {count: '{{ $value }}'}}]}`)
+		q.Sleep(takeover)
+		q.evaluatorOf("g").Kill()
+		ended = q.World.Now().Add(-10 * time.Second)
+		q.Sleep(takeover)
+		q.NotEmpty(q.sentAs(promrules.StateInactive))
+		for _, n := range q.notices {
+			q.Equal("7", n.Annotations.Get("count"))
+		}
+	})
+}
+
+func TestARivalsMarkerResolvesNoAlertWhoseCauseLasts(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.gauge(`errors{of="0"}`, 1)
+		groups := queriedPlace.InStep(2, 5*time.Second)
+		for i, g := range groups {
+			q.load(`{name: %s, interval: 5s, rules: [{alert: Errors, expr: 'errors{of="%d"}'}]}`, g, i)
+		}
+		q.Sleep(takeover)
+		lost := q.evaluatorOf(groups[0])
+		q.loseNotes()
+		q.onRecord = func(_ context.Context, _ *sim.Host, samples promql.Vector) error {
+			for i := range samples {
+				samples[i].F = math.Float64frombits(value.StaleNaN)
+			}
+			return nil
+		}
+		q.Sleep(6 * time.Second)
+		lost.Kill()
+		q.onRecord = nil
+		q.Sleep(takeover)
+		for _, n := range q.notices {
+			q.Equal(q.notices[0].FiredAt, n.FiredAt)
+			q.Zero(n.ResolvedAt)
+		}
 	})
 }

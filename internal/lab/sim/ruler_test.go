@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/lab/rulegaps"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
@@ -24,6 +25,8 @@ type ruled struct {
 	*story
 	*sim.Rulers
 	groups []string
+	// faults are the times in which slots may be missed.
+	faults rulegaps.Faults
 }
 
 func playRuled(t *testing.T, tell func(*ruled), changes ...setting) {
@@ -69,15 +72,24 @@ func (r *ruled) firing() {
 	}
 }
 
-// recordedWithoutGaps requires one row for each slot of every group, up to the last that is due.
-func (r *ruled) recordedWithoutGaps(via *sim.Host) {
+// mayMiss lets slots be missed from now on, for some time.
+func (r *ruled) mayMiss(length time.Duration) { r.faults.Add(r.World.Now(), r.World.Now().Add(length)) }
+
+// recordedOutsideFaults requires one row for each slot of every group, up to the last that is due. One that a fault touches may be counted instead.
+func (r *ruled) recordedOutsideFaults(via *sim.Host) {
+	all := 0
 	for _, group := range r.groups {
 		times, _ := r.Recorded(via, group)
-		for i := 1; i < len(times); i++ {
-			r.Equal(sim.RuleInterval, times[i].Sub(times[i-1]), "%s after %v", group, times[i-1])
-		}
 		r.WithinDuration(r.World.Now(), times[len(times)-1], sim.RuleInterval+time.Second)
+		var slots []int64
+		for _, at := range times {
+			slots = append(slots, at.UnixMilli())
+		}
+		missing, err := r.faults.CheckSlots(slots, sim.RuleInterval)
+		r.NoError(err, group)
+		all += missing
 	}
+	r.GreaterOrEqual(r.Counted("iterations_given_up"), float64(all), "a missing slot is not counted")
 }
 
 func TestAnotherNodeTakesOverAGroupAndItsPendingAlert(t *testing.T) {
@@ -85,6 +97,7 @@ func TestAnotherNodeTakesOverAGroupAndItsPendingAlert(t *testing.T) {
 		began, lost := r.World.Now(), r.evaluator()
 		r.Flip()
 		r.Sleep(20 * time.Second)
+		r.mayMiss(rulegaps.Takeover)
 		lost.Kill()
 		r.Sleep(takeover - 4*sim.RuleInterval)
 		r.CheckCalm(r.groups)
@@ -97,7 +110,7 @@ func TestAnotherNodeTakesOverAGroupAndItsPendingAlert(t *testing.T) {
 		r.CheckCalm(r.groups)
 		r.Equal(lost, r.evaluator())
 		r.firing()
-		r.recordedWithoutGaps(lost)
+		r.recordedOutsideFaults(lost)
 	})
 }
 
@@ -182,23 +195,27 @@ func TestAReportDuringTheTakeoverOfAnEditedGroupHasItsAlertOrIsRefused(t *testin
 	})
 }
 
-func TestNoSlotIsLeftOutWhenGroupsChangeHandsAgainAndAgain(t *testing.T) {
+func TestEachSlotIsRecordedOrCountedWhenGroupsChangeHandsAgainAndAgain(t *testing.T) {
 	playRuled(t, func(r *ruled) {
 		for i := range 12 {
 			h := r.Hosts[i%len(r.Hosts)]
 			lift := r.delay(time.Second, calls(r.Hosts[(i+1)%len(r.Hosts)], "query."))
+			r.mayMiss(rulegaps.Takeover + 3*time.Second) // a takeover makes three of those calls
 			h.Kill()
 			r.Sleep(time.Duration(i) * 700 * time.Millisecond)
 			h.AwaitServing()
 			for _, group := range r.groups[:i%2*len(r.groups)] {
 				r.Refused = append(r.Refused, "signal:"+group)
 			}
+			if len(r.Refused) > 0 {
+				r.mayMiss(10 * time.Second)
+			}
 			r.Sleep(10 * time.Second)
 			r.Refused = nil
 			lift()
 		}
 		r.Sleep(takeover)
-		r.recordedWithoutGaps(r.a)
+		r.recordedOutsideFaults(r.a)
 	})
 }
 
@@ -260,52 +277,51 @@ func TestGroupsWaitForEachOtherWhileQueriesAreSlow(t *testing.T) {
 			r.NoError(r.Load(r.a, r.groups[len(r.groups)-1]))
 		}
 		r.Slow = 3 * sim.RuleInterval
+		r.mayMiss(2 * r.Slow) // the last slow query may begin at its end
 		r.Sleep(r.Slow)
 		r.Less(r.Running, 100)
 		r.Slow = 0
 		r.Sleep(takeover)
 		r.CheckCalm(r.groups)
-		r.recordedWithoutGaps(r.a)
+		r.recordedOutsideFaults(r.a)
 	})
 }
 
-func TestARuleWaitsForTheRecordingsThatItLooksBackOn(t *testing.T) {
-	playRuled(t, func(r *ruled) {
-		r.NoError(r.LoadRules(r.a, "counting", rulefile.Rule{Record: "beat", Expr: "signal"}, rulefile.Rule{Record: "copy:counting", Expr: "count_over_time(beat[1m])"}))
-		r.Sleep(2 * time.Minute)
-		r.Counts, r.groups = nil, append(r.groups, "counting")
-		for _, away := range [][]*sim.Host{{r.a}, {r.b}, {r.c}, {r.a, r.b}} {
-			for _, h := range away {
-				h.Kill()
-			}
-			r.Sleep(takeover)
-			for _, h := range away {
-				h.AwaitServing()
-			}
-			r.Sleep(takeover)
+func TestARuleCountsTheRecordingsThatThereAre(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		const counting = "count_over_time(beat[1m])"
+		q.gauge("signal", 1)
+		q.load(`{name: g, interval: 5s, rules: [{record: beat, expr: signal}, {record: beats, expr: '%s'}]}`, counting)
+		q.Sleep(2 * time.Minute)
+		for _, away := range [][]*sim.Host{{q.a}, {q.b}, {q.c}, {q.a, q.b}} {
+			q.down(takeover, away...)
+			q.Sleep(takeover)
 		}
-		r.Refused = []string{"signal"}
-		r.Sleep(takeover)
-		r.Refused = nil
-		r.Sleep(takeover)
-		r.Equal([]int{int(time.Minute / sim.RuleInterval)}, slices.Compact(r.Counts))
-		r.recordedWithoutGaps(r.a)
+		q.refuseQueries("signal")
+		q.mayMiss(takeover)
+		q.Sleep(takeover)
+		q.onAnswer = nil
+		q.Sleep(takeover)
+		q.Equal(q.oneAtEverySlot("beat", 5*time.Second), q.oneAtEverySlot("beats", 5*time.Second))
+		q.isPrometheuss("beats", counting)
 	})
 }
 
-func TestWhatOneRuleHasMissedIsMadeUpAfterATakeover(t *testing.T) {
+func TestWhatOneRuleMissesIsCountedThroughTakeovers(t *testing.T) {
 	playRuled(t, func(r *ruled) {
 		r.NoError(r.LoadRules(r.a, "two", rulefile.Rule{Record: "beat", Expr: "signal"}, rulefile.Rule{Record: "copy:two", Expr: "past"}))
 		r.Sleep(takeover)
 		r.Refused, r.groups = []string{"past"}, append(r.groups, "two")
+		began := r.World.Now()
 		for _, h := range r.Hosts {
 			r.Sleep(takeover)
 			h.Kill()
 			h.AwaitServing()
 		}
+		r.faults.Add(began, r.World.Now().Add(rulegaps.Takeover))
 		r.Refused = nil
 		r.Sleep(takeover)
-		r.recordedWithoutGaps(r.a)
+		r.recordedOutsideFaults(r.a)
 	})
 }
 
@@ -366,10 +382,11 @@ func TestAnAlertThatEndsDuringATakeoverIsResolved(t *testing.T) {
 	})
 }
 
-func TestAlertsStayAsTheyAreWhileQueriesAreRefusedAndRecordingsAreMadeUp(t *testing.T) {
+func TestAlertsStayAsTheyAreWhileQueriesAreRefusedAndMissedSlotsAreCounted(t *testing.T) {
 	playRuled(t, func(r *ruled) {
 		r.Flip()
 		r.Sleep(sim.RuleFor + 2*sim.RuleInterval)
+		began := r.World.Now()
 		r.b.Kill()
 		r.c.Kill()
 		r.Sleep(8 * time.Minute)
@@ -386,9 +403,10 @@ func TestAlertsStayAsTheyAreWhileQueriesAreRefusedAndRecordingsAreMadeUp(t *test
 		}))
 		r.b.AwaitServing()
 		r.c.AwaitServing()
+		r.faults.AddOutage(began, r.World.Now())
 		r.Sleep(2 * time.Minute)
 		r.firing()
-		r.recordedWithoutGaps(r.a)
+		r.recordedOutsideFaults(r.a)
 	})
 }
 
@@ -399,12 +417,13 @@ func TestARefusedQueryResolvesNoAlert(t *testing.T) {
 		for _, h := range r.Hosts {
 			r.drop(calls(h, "query."))
 		}
+		r.faults.AddOutage(r.World.Now(), r.World.Now().Add(6*time.Minute))
 		r.Sleep(6 * time.Minute)
 		r.firing()
 		r.heal()
 		r.Sleep(2 * time.Minute)
 		r.firing()
-		r.recordedWithoutGaps(r.a)
+		r.recordedOutsideFaults(r.a)
 	}, patientControl)
 }
 
@@ -413,6 +432,7 @@ func TestTwoEvaluatorsAtOnceRecordEachSlotOnce(t *testing.T) {
 		first := r.evaluator()
 		second := r.othersThan(first)[0]
 		r.Flip()
+		r.mayMiss(rulegaps.Takeover)
 		r.cut(first, second) // each still has a quorum with the third
 		r.Sleep(sim.RuleFor + takeover)
 		slots := map[sim.Evaluation]bool{}
@@ -425,7 +445,7 @@ func TestTwoEvaluatorsAtOnceRecordEachSlotOnce(t *testing.T) {
 		r.Sleep(takeover)
 		r.CheckCalm(r.groups)
 		r.firing()
-		r.recordedWithoutGaps(first)
+		r.recordedOutsideFaults(first)
 	}, patientControl)
 }
 

@@ -63,11 +63,12 @@ func TestATakeoverSparesTheSeriesOfARivalThatFails(t *testing.T) {
 	}
 }
 
-func TestASeriesFirstSlotIsMadeUpAfterATakeoverThoughARivalHasRowsInIt(t *testing.T) {
+func TestASeriesFirstSlotsAreCountedThoughARivalHasRowsInThem(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		set, groups := q.gauge(`leads{cluster="1"}`, 0), q.loadRivals(new(1.0))
 		q.refuseQueries(`"1"`)
 		set(1)
+		began := q.World.Now().UnixMilli()
 		q.Sleep(15 * time.Second)
 		missed := q.World.Now().UnixMilli()
 		q.onAnswer, q.onRecord = nil, func(_ context.Context, _ *sim.Host, samples promql.Vector) error {
@@ -86,7 +87,9 @@ func TestASeriesFirstSlotIsMadeUpAfterATakeoverThoughARivalHasRowsInIt(t *testin
 		lost.Kill()
 		q.onAnswer, q.onRecord = nil, nil
 		q.Sleep(2 * takeover)
-		q.Less(q.valuesOf(`leader{cluster="1"}`)[0].T, missed)
+		values := q.valuesOf(`leader{cluster="1"}`)
+		q.Less(values[0].T, missed+10_000)
+		q.areCounted(int((values[len(values)-1].T-began)/10_000) + 1 - len(values))
 	})
 }
 
@@ -111,137 +114,6 @@ func TestATakeoverDoesNotRunTheReadersOfARefusedRule(t *testing.T) {
 	})
 }
 
-const seenGroup = `{name: g, interval: 5s, rules: [{record: seen, expr: 'sum(count_over_time(up[10s])) or vector(0)'}]}`
-
-func TestAnOutagesRecordingsWaitForASlowSender(t *testing.T) {
-	// Each returns how much of its backlog it has delivered, some time after the outage.
-	for name, sender := range map[string]func(time.Duration) time.Duration{
-		"that retries late": func(after time.Duration) time.Duration { return 30 * after.Truncate(2*time.Minute) },
-		"that gains slowly": func(after time.Duration) time.Duration { return after * 7 / 5 },
-	} {
-		t.Run(name, func(t *testing.T) {
-			playQueried(t, func(q *queried) {
-				q.gauge("up", 1)
-				q.load(seenGroup)
-				q.Sleep(20 * time.Second)
-				stopped := q.World.Now()
-				q.delivered = func() time.Time { return stopped }
-				q.down(time.Minute, q.Hosts...)
-				ended := q.World.Now()
-				q.delivered = func() time.Time {
-					return stopped.Add(min(sender(q.World.Now().Sub(ended)), q.World.Now().Sub(stopped)))
-				}
-				q.Sleep(3 * time.Minute)
-				q.oneAtEverySlot("seen", 5*time.Second)
-				for _, v := range q.valuesOf("seen") {
-					q.InDelta(10, v.F, 0, "a recording is short")
-				}
-			})
-		})
-	}
-}
-
-func TestRecordingsWaitForAsLongAsASenderGains(t *testing.T) {
-	playQueried(t, func(q *queried) {
-		q.gauge("up", 1)
-		q.load(seenGroup)
-		q.Sleep(20 * time.Second)
-		q.load(`{name: alerts, interval: 5s, rules: [{alert: Unrecorded, expr: absent(seen)}]}`)
-		stopped := q.World.Now()
-		q.delivered = func() time.Time { return stopped }
-		q.down(time.Minute, q.Hosts...)
-		q.Sleep(90 * time.Second)
-		retried := q.World.Now()
-		q.delivered = func() time.Time { return stopped.Add(min(q.World.Now().Sub(retried)*7/5, q.World.Now().Sub(stopped))) }
-		q.Sleep(7 * time.Minute)
-		q.Empty(q.notices)
-		q.oneAtEverySlot("seen", 5*time.Second)
-		for _, v := range q.valuesOf("seen") {
-			q.InDelta(10, v.F, 0, "a recording is short")
-		}
-	})
-}
-
-func TestASelectorOfSeveralMetricsWaitsForASlowSender(t *testing.T) {
-	playQueried(t, func(q *queried) {
-		for _, name := range []string{"rx", "tx"} {
-			q.input(name+`{job="j"}`, func(at time.Time) float64 { return float64(at.Unix()) })
-		}
-		q.load(`{name: g, interval: 5s, rules: [{record: named, expr: 'time() - max({__name__=~"rx|tx"})'}, {record: unnamed, expr: 'time() - max({job="j"})'}]}`)
-		q.Sleep(20 * time.Second)
-		stopped := q.World.Now()
-		q.delivered = func() time.Time { return stopped }
-		q.down(takeover, q.Hosts...)
-		q.Sleep(2 * time.Minute)
-		q.delivered = q.World.Now
-		q.Sleep(takeover)
-		for _, name := range []string{"named", "unnamed"} {
-			q.oneAtEverySlot(name, 5*time.Second)
-			for _, v := range q.valuesOf(name) {
-				q.Less(v.F, 1.0, name)
-			}
-		}
-	})
-}
-
-func TestASeriesThatEndedBeforeAnOutageIsNotWaitedFor(t *testing.T) {
-	playQueried(t, func(q *queried) {
-		q.gauge(`up{pod="live"}`, 1)
-		q.load(`{name: sender, interval: 2s, rules: [{record: up, expr: vector(1), labels: {pod: gone}}]}`)
-		q.load(`{name: g, interval: 2s, rules: [{record: any, expr: max(up)}]}`)
-		q.Sleep(time.Minute)
-		q.onAnswer = func(_ context.Context, _ *sim.Host, text string) error {
-			if text == "vector(1)" {
-				return errors.New("it ends with no marker")
-			}
-			return nil
-		}
-		q.Sleep(50 * time.Second)
-		q.down(10*time.Second, q.Hosts...)
-		q.Sleep(50 * time.Second)
-		q.Empty(q.stateOf("g").Rules[0].Error)
-	})
-}
-
-func TestAlertsWaitForAHeldRecordingThroughItsTakeover(t *testing.T) {
-	playQueried(t, func(q *queried) {
-		q.gauge("up", 1)
-		q.load(seenGroup)
-		q.Sleep(20 * time.Second)
-		for i := range 6 {
-			q.load(`{name: a%d, interval: 2s, rules: [{alert: Unrecorded, expr: 'absent_over_time(seen[20s])'}]}`, i)
-		}
-		q.Sleep(10 * time.Second)
-		stopped := q.World.Now()
-		q.delivered = func() time.Time { return stopped }
-		q.down(takeover, q.Hosts...)
-		q.Sleep(90 * time.Second)
-		q.downInTurn()
-		q.Sleep(90 * time.Second)
-		q.Empty(q.notices)
-		q.Empty(q.stateOf("a0").Rules[0].Error)
-	})
-}
-
-func TestASenderThatNeverReturnsDelaysOnlyRecordingsAndTheirReaders(t *testing.T) {
-	playQueried(t, func(q *queried) {
-		q.gauge("up", 1)
-		q.load(seenGroup)
-		q.Sleep(20 * time.Second)
-		q.load(`{name: alerts, interval: 5s, rules: [{alert: Gone, expr: absent(up)}, {alert: Unrecorded, expr: absent(seen)}]}`)
-		q.Sleep(20 * time.Second)
-		stopped := q.World.Now()
-		q.delivered = func() time.Time { return stopped }
-		q.down(6*time.Minute, q.Hosts...)
-		for _, wait := range []time.Duration{80 * time.Second, 200 * time.Second} {
-			q.Sleep(wait)
-			q.Equal([]string{`{alertname="Gone"}`}, q.sentAs(promrules.StateFiring))
-		}
-		q.oneAtEverySlot("seen", 5*time.Second)
-		q.Empty(q.stateOf("alerts").Rules[1].Error)
-	})
-}
-
 func TestAnAlertThatHasWaitedForSendersDoesNotWaitForItsNextSlotToo(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		set := q.gauge("errors", 0)
@@ -260,19 +132,19 @@ func TestAnAlertThatHasWaitedForSendersDoesNotWaitForItsNextSlotToo(t *testing.T
 	})
 }
 
-func TestARuleThatTakesMostOfItsIntervalIsMadeUp(t *testing.T) {
+func TestARuleThatTakesMostOfItsIntervalMissesOnlyItsRefusedSlots(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		q.gauge("up", 1)
 		q.slowQueries("sum", 4*time.Second)
 		q.load(`{name: g, interval: 5s, rules: [{record: all, expr: sum(up)}]}`)
 		q.Sleep(takeover)
 		q.refuseWrites()
+		q.faults.AddOutage(q.World.Now(), q.World.Now().Add(15*time.Second))
 		q.Sleep(15 * time.Second)
 		q.onRecord = nil
 		q.Sleep(2 * time.Minute)
-		values := q.valuesOf("all")
-		q.Len(values, 1+int(values[len(values)-1].T-values[0].T)/5000)
-		q.Zero(q.counted("iterations_skipped"))
+		q.Positive(q.missingOf(q.valuesOf("all"), 5*time.Second, 0))
+		q.Zero(q.Counted("iterations_skipped"))
 	})
 }
 
@@ -288,7 +160,7 @@ func TestARecordingLooksBackOnTheRecordingsOfASlowGroup(t *testing.T) {
 	})
 }
 
-func TestASlowSpellDoesNotLetARecordingReadAGapThatWillBeFilled(t *testing.T) {
+func TestAfterASlowSpellARecordingHasCountedTheRowsThatThereAre(t *testing.T) {
 	for outage, spell := range map[time.Duration]time.Duration{0: 40 * time.Second, 20 * time.Second: 2 * time.Minute} {
 		t.Run(spell.String(), func(t *testing.T) {
 			playQueried(t, func(q *queried) {
@@ -299,6 +171,7 @@ func TestASlowSpellDoesNotLetARecordingReadAGapThatWillBeFilled(t *testing.T) {
 					q.Sleep(15 * time.Second)
 				}
 				q.slowQueries("sum", 5*time.Second)
+				q.mayMiss(spell + 5*time.Second)
 				q.Sleep(spell)
 				q.onAnswer = nil
 				q.Sleep(takeover)
@@ -324,7 +197,7 @@ func TestASourcesOffsetDoesNotHoldUpItsReaders(t *testing.T) {
 		set := q.gauge("errors", 0)
 		q.load(`{name: source, interval: 2s, query_offset: 4m, rules: [{record: total, expr: vector(10)}]}`)
 		q.loadReader()
-		q.evaluatorOf("reader").Kill()
+		q.kill(q.evaluatorOf("reader"))
 		set(1)
 		q.Sleep(takeover)
 		q.NotEmpty(q.notices)
@@ -332,7 +205,7 @@ func TestASourcesOffsetDoesNotHoldUpItsReaders(t *testing.T) {
 	})
 }
 
-func TestASourceThatIsAlwaysRefusedHoldsUpItsReadersForFiveMinutes(t *testing.T) {
+func TestASourceThatIsAlwaysRefusedHoldsUpNoReader(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		set := q.gauge("errors", 0)
 		q.load(`{name: source, interval: 10s, rules: [{record: total, expr: vector(10)}]}`)
@@ -341,13 +214,13 @@ func TestASourceThatIsAlwaysRefusedHoldsUpItsReadersForFiveMinutes(t *testing.T)
 		q.Sleep(15 * time.Second)
 		q.evaluatorOf("reader").Kill()
 		set(1)
-		q.Sleep(5*time.Minute + takeover)
+		q.Sleep(takeover)
 		q.NotEmpty(q.notices)
-		q.Positive(q.counted("iterations_given_up"))
+		q.Positive(q.Counted("iterations_given_up"))
 	})
 }
 
-func TestASlowSpellCountsNeitherAnOutageNorTheTimeBeforeATakeover(t *testing.T) {
+func TestASlowSpellAfterAFaultLeavesNoSlotUncounted(t *testing.T) {
 	for name, befall := range map[string]func(*queried){
 		"a takeover": func(q *queried) {
 			q.refuseQueries("sum")
@@ -363,21 +236,21 @@ func TestASlowSpellCountsNeitherAnOutageNorTheTimeBeforeATakeover(t *testing.T) 
 			playQueried(t, func(q *queried) {
 				q.load(`{name: g, interval: 5s, rules: [{record: all, expr: sum(vector(1))}, {record: rows, expr: 'count_over_time(all[1h])'}]}`)
 				q.Sleep(takeover)
+				began := q.World.Now()
 				befall(q)
 				q.slowQueries("sum", 11*time.Second)
 				q.Sleep(90 * time.Second)
 				q.onAnswer = nil
+				q.faults.Add(began, q.World.Now().Add(11*time.Second))
 				q.Sleep(takeover)
 				q.oneAtEverySlot("rows", 5*time.Second)
-				for i, v := range q.valuesOf("rows") {
-					q.InDelta(i+1, v.F, 0)
-				}
+				q.isPrometheuss("rows", "count_over_time(all[1h])")
 			})
 		})
 	}
 }
 
-func TestAnAlertWaitsForTheMissedSlotsOfARuleThatTakesMostOfItsInterval(t *testing.T) {
+func TestAnAlertThatCountsARecordingsRowsFiresOnlyWhileItsGapIsInRange(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		q.slowQueries("sum", 2*time.Second)
 		q.load(`{name: g, interval: 3s, rules: [{record: all, expr: sum(vector(1))}, {alert: Few, expr: 'count_over_time(all[30s]) < 6'}]}`)
@@ -385,9 +258,12 @@ func TestAnAlertWaitsForTheMissedSlotsOfARuleThatTakesMostOfItsInterval(t *testi
 		q.notices = nil
 		q.refuseQueries("sum")
 		q.Sleep(20 * time.Second)
+		q.Empty(q.notices, "it has not waited for the refused rule")
 		q.slowQueries("sum", 2*time.Second)
 		q.Sleep(90 * time.Second)
-		q.Empty(q.sentAs(promrules.StateFiring))
+		q.NotEmpty(q.valuesOf("ALERTS"))
+		q.isPrometheuss("ALERTS", "count(count_over_time(all[30s]) < 6)")
+		q.Empty(q.stateOf("g").Rules[1].Alerts)
 		q.Empty(q.stateOf("g").Rules[1].Error)
 	})
 }

@@ -3,7 +3,6 @@ package ruler
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/url"
@@ -25,11 +24,11 @@ const (
 	maxRuleCost = 64 << 20
 	// maxRuleQueries bounds their different queries.
 	maxRuleQueries = 1024
+	// maxRefusedQueries is how many of those may be refused before annotations ask no more, since each may take seconds.
+	maxRefusedQueries = 3
 	// alertBytes is the memory of an alert and its two series, beside their labels and its annotations.
 	alertBytes = 512
 )
-
-var errHeld = &RefusedError{Err: errors.New("after an outage, a recording that the template reads waits for senders"), waits: true}
 
 // alerting is an alerting rule. Its templates are expanded here, within bounds, and Prometheus's rule gets the
 // finished labels. That also lets it be given the alerts that another node has left.
@@ -110,36 +109,44 @@ type expansion struct {
 	unable error
 	// awaits, if set, returns why a query would be short of what the group's earlier rules record.
 	awaits func(ctx context.Context, text string) error
-	// held has the queries for which it has returned errHeld, and incomplete says that one of the last annotations has asked such a query.
-	held       map[string]bool
-	incomplete bool
+	// refusals has those of queries, and lastRefusal is the last of the clusterRefusals that came from no wait.
+	refusals        map[string]error
+	lastRefusal     error
+	clusterRefusals int
+	// annotating says that the template is an annotation's, and incomplete that one of the last annotations has met a refusal.
+	annotating, incomplete bool
 	// err fails the rule. Any other mistake shows in the text, as in Prometheus.
 	err error
 }
 
 func (g *group) expansionAt(slot int64) *expansion {
-	return &expansion{group: g, at: time.UnixMilli(slot), held: map[string]bool{}}
+	return &expansion{group: g, at: time.UnixMilli(slot), refusals: map[string]error{}}
 }
 
 func (e *expansion) query(ctx context.Context, text string, at time.Time) (promql.Vector, error) {
 	if samples, asked := e.answers[text]; asked || e.unable != nil {
 		return samples, e.unable
 	}
-	if e.held[text] {
-		e.err = errHeld
-		return nil, errHeld
+	refusal := e.refusals[text]
+	if refusal == nil && e.annotating && e.clusterRefusals >= maxRefusedQueries {
+		refusal = e.lastRefusal
+	}
+	if refusal != nil {
+		e.err = refusal
+		return nil, refusal
 	}
 	if len(e.answers) == maxRuleQueries {
 		e.err = fmt.Errorf("the rule's templates are over the limit of %d queries for all its alerts", maxRuleQueries)
 		return nil, e.err
 	}
 	samples, _, err := e.group.query(ctx, text, at)
-	if err == nil && e.awaits != nil {
+	if isRefusal(err) {
+		e.lastRefusal, e.clusterRefusals = err, e.clusterRefusals+1
+	} else if err == nil && e.awaits != nil {
 		err = e.awaits(ctx, text)
-		e.held[text] = errors.Is(err, errHeld)
 	}
 	if isRefusal(err) {
-		e.err = err // in a label, the error would resolve the alert and fire another
+		e.err, e.refusals[text] = err, err // in a label, the error would resolve the alert and fire another
 	}
 	if e.answers == nil {
 		e.answers = map[string]promql.Vector{}
@@ -172,12 +179,13 @@ func (e *expansion) expand(ctx context.Context, fields []field, s promql.Sample,
 	}
 }
 
-// annotations expands an alert's. One that reads a held recording has the error as its text, since the alert must not wait for it.
+// annotations expands an alert's. One whose query is refused has the error as its text, since the alert must not wait for it.
 func (e *expansion) annotations(ctx context.Context, a *alerting, s promql.Sample) labels.Labels {
 	built := labels.NewScratchBuilder(len(a.annotations))
-	e.incomplete = false
+	e.annotating, e.incomplete = true, false
+	defer func() { e.annotating = false }()
 	for k := 0; k < len(a.annotations) && e.err == nil; k++ {
-		if e.expand(ctx, a.annotations[k:k+1], s, built.Add); errors.Is(e.err, errHeld) {
+		if e.expand(ctx, a.annotations[k:k+1], s, built.Add); isRefusal(e.err) {
 			e.err, e.incomplete = nil, true
 		}
 	}
@@ -222,7 +230,7 @@ func (p *pass) evaluateAlerts(ctx context.Context, i int, samples promql.Vector)
 
 // templateAwaits is awaits for the earlier rules that a query of a rule's template reads. The engine has taken its text.
 func (p *pass) templateAwaits(ctx context.Context, i int, text string) error {
-	if len(p.debts) == 0 && !slices.ContainsFunc(p.results[:i], func(r result) bool { return isRefusal(r.err) }) {
+	if !slices.ContainsFunc(p.results[:i], func(r result) bool { return r.lack() != nil }) {
 		return nil
 	}
 	var err error
@@ -233,12 +241,8 @@ func (p *pass) templateAwaits(ctx context.Context, i int, text string) error {
 		}
 		selectors := selectorsOf(expr)
 		for j, earlier := range p.rules[:i] {
-			if reach, reads := m.reach(selectors, earlier.output); !reads {
-				continue
-			} else if wait := p.awaits(i, j, reach); wait != nil && earlier.held {
-				err = errHeld
-			} else {
-				err = cmp.Or(err, wait)
+			if m.reads(selectors, earlier.output) {
+				err = cmp.Or(err, p.awaits(j))
 			}
 		}
 	})

@@ -17,22 +17,17 @@ import (
 // saveEvery is how often a slow evaluation saves its rows and sends its alerts, between two rules.
 const saveEvery = time.Second
 
-// maxBlocked is how long alerts wait for missed recordings. They then go by the gap, as in Prometheus, and at once if it is from a slow group.
-const maxBlocked = 5 * time.Minute
-
-// slowSpell is how long recordings wait for the slots that a group misses by becoming slow.
-const slowSpell = time.Minute
-
 var errInterrupted = &RefusedError{Err: errors.New("the group has changed, or has passed to another node"), waits: true}
 
-var errFailedElsewhere = errors.New("the rule's last evaluation failed, before its group passed to this node")
+var (
+	errFailedElsewhere = &RefusedError{Err: errors.New("the rule's last evaluation failed, before its group passed to this node"), Limit: true, waits: true, lasts: true}
+	errUntold          = &RefusedError{Err: errors.New("nothing shows how the rule's last evaluation ended"), waits: true, lasts: true}
+)
 
 // pass is the evaluation of a group's rules for one slot, in order. Their rows are saved together, and sooner for a rule that reads them.
 type pass struct {
 	*group
 	slot int64
-	// resumes says that it is the slot's second, for alerts whose wait is over.
-	resumes bool
 	// reading is the context of its queries. It is nil until the first, and again once it has saved rows.
 	reading context.Context //nolint:containedctx // it lasts no longer than the pass
 	results []result
@@ -40,22 +35,24 @@ type pass struct {
 	waiting []int
 	// unnoted has the rules whose alerts have moved on since their last note.
 	unnoted []*rule
+	// others are the tenant's groups, and standings those of their rules. Each is read when it is first needed.
+	others    []outline
+	standings map[source]standing
 }
 
 // result is what a pass has made of one rule.
 type result struct {
 	outcome
-	// answered says that its query worked, and lacked that it looks back on missed recordings.
-	answered, lacked bool
-	// inherited says that the group's last evaluator has come to it.
-	inherited bool
+	// evaluated says that the pass has come to it, and answered that its query worked.
+	evaluated, answered bool
+	// lacks is why it has no answer for the slot, in this pass or an earlier one.
+	lacks *RefusedError
 	// rows are its values and markers. series are those that are current, once saved says that the rows are stored.
 	rows   promql.Vector
 	series seriesSet
 	saved  bool
-	// pledge is a recording's, if it needs one, and pledged says that it is made.
-	pledge  *pledge
-	pledged bool
+	// pledge is a recording's, if it needs one.
+	pledge *pledge
 	// unconfirmed says that a recording's write has failed, and may be stored all the same.
 	unconfirmed bool
 }
@@ -64,106 +61,114 @@ func answer(samples promql.Vector) rules.QueryFunc {
 	return func(context.Context, string, time.Time) (promql.Vector, error) { return samples, nil }
 }
 
-func (g *group) newPass(slot int64) *pass {
-	return &pass{group: g, slot: slot, results: make([]result, len(g.rules))}
-}
-
-// evaluate evaluates every rule for the slot that is due.
+// evaluate evaluates every rule for the slot that is due. If it has done so before, it evaluates those that are to be tried again.
 func (g *group) evaluate(ctx context.Context, slot int64) {
-	p, began, uptime := g.newPass(slot), g.r.wallTime(), g.r.rt.Uptime()
-	g.evaluated, g.hasState = slot, true
+	p, began, uptime := &pass{group: g, slot: slot, results: make([]result, len(g.rules))}, g.r.wallTime(), g.r.rt.Uptime()
+	again := slot == g.done
+	g.done, g.evaluated, g.hasState = slot, slot, true
 	g.ran.Store(true)
 	saved := uptime
 	for i, r := range g.rules {
-		if r.done == slot { // by the group's last evaluator
-			p.results[i] = result{outcome: outcome{began: began}, series: r.series, saved: true, inherited: true}
-			if r.failedThen {
-				p.results[i].err = errFailedElsewhere
-			} else if r.untold {
-				p.results[i].began = time.Time{} // so its health is unknown
+		switch {
+		case again && !p.retries(r, began.UnixMilli()):
+			p.results[i].lacks = r.lacks
+		case !again && r.done == slot:
+			p.inherit(i, began)
+		default:
+			if g.r.rt.Uptime()+r.took-saved >= saveEvery {
+				p.save()
+				saved = g.r.rt.Uptime()
 			}
-			g.notify(r, false)
-			continue
+			p.evaluate(ctx, i)
 		}
-		if g.r.rt.Uptime()+r.took-saved >= saveEvery {
-			p.save()
-			saved = g.r.rt.Uptime()
-		}
-		p.evaluate(ctx, i)
 	}
-	p.save()
-	p.markRemoved()
+	if p.save(); !again {
+		p.markRemoved()
+	}
 	for i := range g.rules {
-		p.conclude(i)
+		if p.results[i].evaluated {
+			p.conclude(i, again)
+		}
 	}
-	g.dropOldDebts(slot)
 	if slices.ContainsFunc(p.results, func(r result) bool { return errors.Is(r.err, errInterrupted) }) {
 		g.r.metrics.skipped.Inc()
 		return
 	}
-	wasQuick := g.quick != 0 && g.quick >= g.finished
+	if g.finished == slot {
+		return
+	}
 	g.finished = slot
 	g.locked(func() { g.began, g.took = began, g.r.rt.Uptime()-uptime })
-	inTime := g.leavesTime(g.took)
-	whole := !slices.ContainsFunc(p.results, func(r result) bool { return r.inherited || (isRefusal(r.err) && !isWait(r.err)) })
-	inOutage := slices.ContainsFunc(p.results, func(r result) bool { return isOutage(r.err) })
-	if (inTime && whole) || (wasQuick && inOutage) {
-		g.quick = slot
-	}
-	if g.overruns++; inTime || inOutage {
-		g.overruns = 0
-	}
 	g.r.metrics.iterations.Inc()
 	g.r.metrics.delay.Observe(began.Add(g.took).Sub(time.UnixMilli(slot)).Seconds())
 }
 
-// leavesTime reports whether evaluations of some length leave time for making up.
-func (g *group) leavesTime(took time.Duration) bool { return took < g.stored.Every()*9/10 }
+// retries reports whether a slot's later pass evaluates a rule: at its time, or with a rule that it has waited for.
+func (p *pass) retries(r *rule, now int64) bool {
+	at := p.retryAt(r)
+	return at != 0 && (at <= now || (now >= p.resumesAt(r) && slices.ContainsFunc(r.reads, func(j int) bool { return p.results[j].evaluated })))
+}
+
+// inherit takes the result of a rule that the group's last evaluator has come to.
+func (p *pass) inherit(i int, began time.Time) {
+	r, result := p.rules[i], &p.results[i]
+	result.began, result.series, result.evaluated, result.saved = began, r.series, true, true
+	if r.failedThen {
+		result.err = errFailedElsewhere
+	} else if r.untold {
+		result.began, result.lacks = time.Time{}, errUntold // so its health is unknown
+	}
+	p.notify(r, false)
+}
+
+func (r *result) lack() *RefusedError { return cmp.Or(refusalOf(r.err), r.lacks) }
 
 // conclude gives a rule its result.
-func (p *pass) conclude(i int) {
-	r, result := p.rules[i], &p.results[i]
+func (p *pass) conclude(i int, again bool) {
+	r, result, now := p.rules[i], &p.results[i], p.r.wallTime().UnixMilli()
 	switch {
 	case result.saved:
-		r.series = result.series
-	case r.recording != nil && isRefusal(result.err):
-		p.owe(p.slot, i, r.series)
-	case len(result.rows) > 0: // they may be stored, and then need their markers
-		r.series = r.series.with(result.series)
+		r.series, r.wrote = result.series, p.slot
+		r.unconfirmed = r.unconfirmed && p.slot == r.done
+	case result.unconfirmed || (r.alerting != nil && len(result.rows) > 0): // they may be stored, and then need their markers
+		r.series, r.wrote, r.unconfirmed = r.series.with(result.series), p.slot, true
 	}
-	if !errors.Is(result.err, errInterrupted) {
-		r.outage.note(p.slot, p.r.wallTime().UnixMilli(), result)
-		if !result.lacked {
-			r.blocked = 0
-		}
-		r.lastRefusal = cmp.Or(refusalOf(result.err), r.lastRefusal)
-		if refusal := refusalOf(result.err); refusal != nil && refusal.Limit && !refusal.waits && result.answered {
-			r.limited = p.slot
-		}
+	r.lacks, r.tried = result.lack(), now
+	// Alerts that have moved on must not do so twice.
+	r.mayRetry = r.lacks != nil && !r.lacks.Limit && !r.lacks.lasts && (r.recording != nil || result.series == nil)
+	if errors.Is(result.err, errInterrupted) {
+		return
+	}
+	if r.outage.note(now, result); !again {
 		p.r.metrics.count(result.err)
-		p.locked(func() { r.outcome = result.outcome })
 	}
+	held := r.recording != nil && r.lacks != nil && (r.lacks.holds || r.lacks.lasts || r.outage.away || now < p.resumesAt(r))
+	p.locked(func() {
+		if r.held && result.saved && !held {
+			r.resumed = p.rowTime(p.slot)
+		}
+		r.outcome, r.held = result.outcome, held
+	})
 }
 
 func (p *pass) evaluate(ctx context.Context, i int) {
 	r, result, uptime := p.rules[i], &p.results[i], p.r.rt.Uptime()
-	result.began = p.r.wallTime()
+	result.began, result.evaluated = p.r.wallTime(), true
 	defer func() { result.took = p.r.rt.Uptime() - uptime }()
+	// Sources are asked first, since one may resume just after the query.
+	sourceGap := p.awaitsSources(ctx, i, result.began.UnixMilli())
 	samples, err := p.ask(ctx, i)
-	now := p.r.wallTime().UnixMilli()
 	if result.answered = err == nil; result.answered {
-		r.outage.end(p.slot, now, p.interval())
+		p.noteAnswer(r, p.r.wallTime().UnixMilli())
 	}
 	switch {
 	case err != nil:
-	case !p.resumes && p.waits(r, p.slot, now):
+	case result.began.UnixMilli() < p.resumesAt(r):
 		err = errResuming
-	case p.holdsBack(ctx, i, p.slot):
-		err = errBacklog
-	case p.outrunsSources(ctx, i, p.slot):
-		err = errSourceLimited
+	case sourceGap != nil:
+		err = sourceGap
 	case r.recording != nil:
-		samples, err = p.record(ctx, r, samples)
+		samples, err = p.relabel(ctx, r, samples, p.rowTime(p.slot), p.stored.Limit)
 	default:
 		samples, err = p.evaluateAlerts(ctx, i, samples)
 	}
@@ -177,7 +182,7 @@ func (p *pass) evaluate(ctx context.Context, i int) {
 		return
 	}
 	result.rows, p.waiting = r.series.without(result.series).mark(samples, p.rowTime(p.slot)), append(p.waiting, i)
-	if r.recording != nil && (len(result.rows) > 0 || p.slot <= p.inherited) {
+	if r.recording != nil && len(result.rows) > 0 {
 		result.pledge = new(newPledge(r, p.slot, samples, result.series.without(r.series)))
 	}
 }
@@ -198,7 +203,7 @@ func (p *pass) ask(ctx context.Context, i int) (promql.Vector, error) {
 	}
 	err := p.interrupted(ctx)
 	for _, j := range r.reads {
-		err = cmp.Or(err, p.awaits(i, j, r.reach[j]))
+		err = cmp.Or(err, p.awaits(j))
 	}
 	if err != nil {
 		return nil, err
@@ -215,36 +220,20 @@ func (p *pass) reads(ctx context.Context) context.Context {
 	return p.reading
 }
 
-// awaits returns why one rule's answer would be short that reads another's series, back by some milliseconds.
-func (p *pass) awaits(i, j int, reach int64) error {
-	wait := func(cause *RefusedError, why string) error {
-		return &RefusedError{Err: fmt.Errorf("it reads the rule %.100q, %s", p.rules[j].name, why), Limit: cause != nil && cause.Limit, waits: true}
-	}
-	if cause := refusalOf(p.results[j].err); cause != nil || (p.results[j].inherited && p.owes(j, p.slot)) {
-		return wait(cause, "which could not be evaluated")
-	}
-	// The gaps of a group that stays slow would never be filled, and Prometheus has them too.
-	slowFor := func(d time.Duration) bool {
-		return p.overruns > 1 && p.slot == p.evaluated && p.slot-p.quick > d.Milliseconds()
-	}
-	if slowFor(maxBlocked) {
+// awaits returns why an answer would be short that reads the series of an earlier rule.
+func (p *pass) awaits(j int) error {
+	cause := p.results[j].lack()
+	if cause == nil {
 		return nil
 	}
-	r := p.rules[i]
-	if p.lacks(j, p.slot, reach, r.recording != nil && !slowFor(slowSpell)) {
-		p.results[i].lacked, r.blocked = true, cmp.Or(r.blocked, p.slot)
-		took := min(p.rules[j].took, p.results[j].took)
-		neverPays := 2*took >= p.stored.Every() && !p.leavesTime(max(took, p.took))
-		if r.alerting != nil && (neverPays || p.slot-r.blocked >= maxBlocked.Milliseconds()) {
-			return nil
-		}
-		return wait(p.rules[j].lastRefusal, "whose missed recordings have yet to be made up")
+	why := "could not be evaluated"
+	if cause.holds {
+		why = "waits for senders"
 	}
-	return nil
-}
-
-func (p *pass) record(ctx context.Context, r *rule, samples promql.Vector) (promql.Vector, error) {
-	return p.relabel(ctx, r, samples, p.rowTime(p.slot), p.stored.Limit)
+	return &RefusedError{
+		Err:   fmt.Errorf("it reads the rule %.100q, which %s", p.rules[j].name, why),
+		Limit: cause.Limit, waits: true, holds: cause.holds, lasts: cause.lasts,
+	}
 }
 
 // relabel gives an answer a recording rule's name and labels, unless those alone would be too much to remember.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,29 +49,22 @@ type group struct {
 	// recalledAt is the uptime of the last attempt at that, and hasState says that it has any, if only from a short reading.
 	recalledAt time.Duration
 	hasState   bool
-	// done is the latest slot that is evaluated or owed. A slot is an instant at which the group is due, in Unix milliseconds.
+	// done is the latest slot that is evaluated or missed. A slot is an instant at which the group is due, in Unix milliseconds.
 	done int64
 	// evaluated is the last that this task has evaluated, or 0.
 	evaluated int64
 	// finished is the last of those that was not interrupted.
 	finished int64
-	// overruns counts the last evaluations that, with no refusal, have left no time for making up.
-	overruns int
-	// quick is the last slot whose evaluation, with no refusal, has left time for that. A takeover counts as one, and so does an outage that follows one.
-	quick int64
 	// written is the time up to which a version with a shorter query_offset has dated rows. Its recordings are not saved for those times again.
 	written int64
-	// debts are in order. refusedSlot is that of the one at which refusals have ended the last making up, or 0.
-	debts       []*debt
-	refusedSlot int64
-	// endedPledges have yet to be told to the other members. inherited is the slot that was due when it took the group over.
-	endedPledges []pledge
-	inherited    int64
-	// wait is that of all its rules after an outage of its shard. No debt is paid during fills.
-	wait, fills catchUp
+	// inherited is the slot that was due when it took the group over.
+	inherited int64
+	// wait is that of all its rules after an outage, and sourcesWait the end of the last that has held a recording which they read.
+	wait        catchUp
+	sourcesWait int64
+	replay      replay
 	// stall is the last that its wait has allowed for.
 	stall stall
-	haste haste
 	// ended has the series of rules that are gone, which have yet to be marked stale.
 	ended   []seriesSet
 	orphans []*orphans
@@ -89,6 +81,8 @@ type group struct {
 	// trouble is why it cannot be evaluated, and warnings are those of reading it.
 	trouble  error
 	warnings []string
+	// reportedWait is its waitEnd.
+	reportedWait int64
 	// began and took are of its last evaluation.
 	began time.Time
 	took  time.Duration
@@ -173,7 +167,7 @@ func (g *group) step(ctx context.Context) time.Duration {
 	defer stopWaiting()
 	g.interruption.Store(new(func() { stopWaiting(); stopEvaluating() }))
 
-	chosen := g.r.isEvaluator(g.key, g.r.wallTime().UnixMilli()) && !g.passesToOldNode()
+	chosen := g.r.isEvaluator(g.key, g.r.wallTime().UnixMilli())
 	if !chosen {
 		g.release()
 	}
@@ -195,42 +189,46 @@ func (g *group) step(ctx context.Context) time.Duration {
 	}
 	defer g.noteProgress()
 	g.noteStall(now.UnixMilli())
-	g.noteHaste(unchanged, now.UnixMilli())
-	slot := g.slotAt(now.UnixMilli())
-	if g.done > slot+max(g.interval(), time.Minute.Milliseconds()) { // the time has been set back
-		g.done, g.written = slot, 0
+	g.watchSenders(unchanged, now.UnixMilli())
+	g.evaluateDue(unchanged, evaluating)
+	g.noteProgress()
+	g.endOrphans(unchanged, g.untilNext())
+	if err != nil || g.confirmed != version(g.listed.Load()) {
+		return min(g.untilNext(), retryEvery)
 	}
-	if wait := g.postpones(unchanged, slot, now.UnixMilli()); wait > 0 {
-		return wait
-	}
-	// The slot that is due goes with the group, so it is evaluated however often the group has moved since.
-	if slot > g.done {
-		g.skipTo(slot - g.interval())
-		g.evaluateInTurn(unchanged, evaluating, slot)
-		g.noteProgress()
-	}
-	untilNext := func() time.Duration {
-		now, _ := g.r.View.Clock.Now()
-		return min(time.UnixMilli(g.done+g.interval()).Add(wakeEvery).Truncate(wakeEvery).Sub(now), rereadEvery)
-	}
-	g.makeUp(unchanged, g.spellFor(untilNext()))
-	g.endOrphans(unchanged, untilNext())
-	if g.resumeAlerts(unchanged) || err != nil || g.confirmed != version(g.listed.Load()) {
-		return max(min(untilNext(), retryEvery), 0)
-	}
-	return max(g.untilPayable(untilNext()), 0)
+	return g.untilNext()
 }
 
-func (g *group) evaluateInTurn(ctx, evaluating context.Context, slot int64) {
+// untilNext returns how long it is until the next slot, retry or look.
+func (g *group) untilNext() time.Duration {
+	now := g.r.wallTime()
+	next := g.done + g.interval()
+	next = min(next, cmp.Or(g.nextRetry(), next), cmp.Or(g.nextLook(now.UnixMilli()), next))
+	return max(min(time.UnixMilli(next).Add(wakeEvery).Truncate(wakeEvery).Sub(now), rereadEvery), 0)
+}
+
+// evaluateDue evaluates the slot that is due, or those of its rules that are to be tried again.
+// That slot goes with the group, so it is evaluated however often the group has moved since.
+func (g *group) evaluateDue(ctx, evaluating context.Context) {
+	now := g.r.wallTime().UnixMilli()
+	slot := g.slotAt(now)
+	if g.done > slot+max(g.interval(), time.Minute.Milliseconds()) { // the time has been set back
+		g.skipTo(slot)
+		g.done, g.written, g.sourcesWait = slot, 0, 0
+		g.extendWait(now, catchUp{})
+	}
+	if slot > g.done {
+		g.skipTo(slot - g.interval())
+	} else if retry := g.nextRetry(); retry == 0 || retry > now {
+		return
+	}
 	place, err := g.r.evaluating.Take(ctx, g.Tenant)
 	if err != nil {
 		return // the group has changed or moved, with this slot
 	}
 	defer place.Leave()
-	g.makeUpFirst(ctx, slot)
 	if ctx.Err() == nil && g.leased() {
-		g.evaluate(evaluating, slot)
-		g.done = slot
+		g.evaluate(evaluating, max(slot, g.done))
 	}
 }
 
@@ -314,7 +312,6 @@ func (g *group) adopt(ctx context.Context, stored Stored) error {
 	if running {
 		g.skipTo(g.slotAt(changed))
 	}
-	sameSlots := running && g.schedule() == scheduleOf(g.key, stored.Group)
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -322,19 +319,11 @@ func (g *group) adopt(ctx context.Context, stored Stored) error {
 	for j, r := range g.rules {
 		old[r.identity] = append(old[r.identity], j)
 	}
-	// Earlier slots were the old rules'. One still owes them if it gives the same rows, as do those that it reads.
 	var staying []*rule
-	kept, differs := map[int]int{}, make([]bool, len(rules))
-	for i, r := range rules {
-		same := old[r.identity]
-		if differs[i] = true; len(same) == 0 {
-			continue
-		}
-		before := g.rules[same[0]]
-		r.inherit(before)
-		old[r.identity], staying = same[1:], append(staying, r)
-		if sameSlots && r.expr == before.expr && len(r.reads) == len(before.reads) && !slices.ContainsFunc(r.reads, func(j int) bool { return differs[j] }) {
-			kept[same[0]], differs[i] = i, false
+	for _, r := range rules {
+		if same := old[r.identity]; len(same) > 0 {
+			r.inherit(g.rules[same[0]])
+			old[r.identity], staying = same[1:], append(staying, r)
 		}
 	}
 	for _, r := range g.rules {
@@ -344,7 +333,7 @@ func (g *group) adopt(ctx context.Context, stored Stored) error {
 		g.r.memory.release(g.Tenant, &r.heldBytes)
 	}
 	g.stored, g.rules = stored, rules
-	if g.renumberDebts(kept); running {
+	if g.replay = (replay{}); running {
 		g.noteOffset(g.done, was.Offset().Milliseconds(), staying)
 		g.done = g.slotAt(max(g.done, changed))
 	}
@@ -353,7 +342,6 @@ func (g *group) adopt(ctx context.Context, stored Stored) error {
 
 // forget releases the group's memory, and leaves it with no state.
 func (g *group) forget() {
-	g.forgetDebts()
 	for _, r := range g.rules {
 		g.r.memory.release(g.Tenant, &r.heldBytes)
 	}

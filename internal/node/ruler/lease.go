@@ -33,18 +33,19 @@ type claim struct {
 
 // progress is what a group's rows cannot tell its next evaluator, in Unix milliseconds. It may be old, or zero if nobody remembers.
 type progress struct {
-	// Evaluated is the last slot that was, and no recording is owed for a slot before Settled.
+	// Evaluated is the last slot that was. Each slot before Settled has all its answers, or has been counted as missed.
 	Evaluated int64 `cbor:"1,keyasint,omitempty"`
 	Settled   int64 `cbor:"2,keyasint,omitempty"`
-	// Wait is the group's after an outage, and Fills that of its missed recordings.
-	Wait  catchUp `cbor:"3,keyasint,omitzero"`
-	Fills catchUp `cbor:"7,keyasint,omitzero"`
-	// Finished is the last slot whose evaluation came to every rule.
-	Finished int64 `cbor:"5,keyasint,omitempty"`
-	// Failed has a bit for each rule that failed in it, and has not been made up since.
-	Failed []byte `cbor:"9,keyasint,omitempty"`
-	// Owed tells of missed recordings that a rival's rows would hide.
-	Owed []owedRun `cbor:"8,keyasint,omitempty"`
+	// Wait and SourcesWait are the group's.
+	Wait        catchUp `cbor:"3,keyasint,omitzero"`
+	SourcesWait int64   `cbor:"10,keyasint,omitempty"`
+	// SourcesResumed is that of its rules, if none waits for its sources.
+	SourcesResumed int64 `cbor:"12,keyasint,omitempty"`
+	// Finished is the last slot whose evaluation came to every rule, and Failed has a bit for each rule that failed in it.
+	Finished int64  `cbor:"5,keyasint,omitempty"`
+	Failed   []byte `cbor:"9,keyasint,omitempty"`
+	// Unconfirmed has the hashes of the rules whose last write may yet be stored.
+	Unconfirmed []uint64 `cbor:"11,keyasint,omitempty"`
 }
 
 // votes are those that a node has given one partner, at an uptime.
@@ -119,7 +120,7 @@ func (r *Ruler) vote(n quorum.NodeID, asked *claims) (refused []extent.Key) {
 // takeProgress notes a group's. The caller holds r.mu.
 func (r *Ruler) takeProgress(key extent.Key, p progress) {
 	r.leases.progress[key] = notedProgress{p, r.rt.Uptime()}
-	r.dropPledges(key, p.Settled)
+	r.dropPledges(key, p)
 }
 
 // claimsFor returns what to ask of a partner, and the groups of those claims. The caller holds r.mu.
@@ -228,28 +229,33 @@ func (g *group) progress() progress {
 	return g.r.leases.progress[g.key].progress
 }
 
-func (g *group) failedRules() []byte {
-	var failed big.Int
-	for i, r := range g.rules {
-		if r.err != nil && (r.alerting != nil || !isRefusal(r.err) || g.owes(i, g.finished)) {
-			failed.SetBit(&failed, i, 1)
-		}
-	}
-	return failed.Bytes()
-}
-
 // noteProgress leaves the group's for its next claim, and for reports.
 func (g *group) noteProgress() {
-	p := progress{Evaluated: g.evaluated, Settled: g.done + g.interval(), Wait: g.wait, Finished: g.finished, Failed: g.failedRules()}
-	if len(g.debts) > 0 {
-		now := g.r.wallTime().UnixMilli()
-		p.Settled, p.Fills, p.Owed = g.debts[0].slot, g.fills, g.owedRuns()
-		for _, r := range g.rules {
-			p.Fills = latestWait(now, p.Fills, r.outage.fillsBy(now, g.interval()))
+	if !g.leased() {
+		return
+	}
+	p := progress{Evaluated: g.evaluated, Settled: g.done + g.interval(), Wait: g.wait, SourcesWait: g.sourcesWait, Finished: g.finished}
+	if g.isIncomplete() {
+		p.Settled = g.done
+	}
+	if !slices.ContainsFunc(g.rules, func(r *rule) bool { return r.sourcesResumed != g.wait.outageEnded() }) {
+		p.SourcesResumed = g.wait.outageEnded()
+	}
+	var failed big.Int
+	g.locked(func() {
+		g.reportedWait = g.waitEnd()
+		for i, r := range g.rules {
+			if r.next = g.rowTime(g.done + g.interval()); r.mayRetry {
+				r.next = g.rowTime(g.done)
+			}
+			if r.err != nil || r.lacks != nil {
+				failed.SetBit(&failed, i, 1)
+			}
+			if r.unconfirmed && r.recording != nil {
+				p.Unconfirmed = append(p.Unconfirmed, r.hash())
+			}
 		}
-	}
-	if g.leased() {
-		g.noteOwed()
-		g.r.locked(func() { g.r.takeProgress(g.key, p) })
-	}
+	})
+	p.Failed = failed.Bytes()
+	g.r.locked(func() { g.r.takeProgress(g.key, p) })
 }

@@ -281,7 +281,7 @@ func headsRequest(id ID) query.Request {
 
 // headsOf returns the heads of a tenant, or just those of a namespace or a group if the ID names one.
 func (r *Ruler) headsOf(ctx context.Context, id ID, doubts *Doubts) ([]head, error) {
-	if err := r.Enabled(); err != nil {
+	if err := r.View.Unready(); err != nil {
 		return nil, err
 	}
 	heads, err := r.readHeads(ctx, headsRequest(id), doubts)

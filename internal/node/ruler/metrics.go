@@ -6,10 +6,9 @@ import (
 )
 
 type metrics struct {
-	evaluations, refused, failed         prometheus.Counter
-	iterations, skipped, madeUp, givenUp prometheus.Counter
-	owed                                 prometheus.Gauge
-	delay                                prometheus.Histogram
+	evaluations, refused, failed prometheus.Counter
+	iterations, skipped, givenUp prometheus.Counter
+	delay                        prometheus.Histogram
 }
 
 func newMetrics(r *Ruler) metrics {
@@ -55,9 +54,7 @@ func newMetrics(r *Ruler) metrics {
 		failed:      counter("evaluations_failed", "Those that failed for another reason, such as the tenant's limits or its PromQL."),
 		iterations:  counter("iterations", "Evaluations of a group when it was due."),
 		skipped:     counter("iterations_skipped", "Times that one of this node's groups was due, and not evaluated then."),
-		madeUp:      counter("iterations_made_up", "Times for which a group's recordings were made up afterwards."),
-		givenUp:     counter("iterations_given_up", "Times for which they cannot all be made up."),
-		owed:        factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "iterations_owed", Help: "Times for which they have yet to be made up."}),
+		givenUp:     counter("iterations_given_up", "Times that a group was due, for which some rule has no answer and never will."),
 		delay: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "iteration_delay_seconds", Help: "Time from when a group was due until it was evaluated and its rows saved.",
 			Buckets: prometheus.ExponentialBuckets(0.125, 2, 11),

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/prometheus/rules"
 	"github.com/zeebo/xxh3"
 
-	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/alertnote"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -123,10 +122,7 @@ func (g *group) fetchNotes(ctx context.Context) {
 }
 
 func (g *group) exchangeNotes(ctx context.Context, req *noting) {
-	var partners []quorum.NodeID
-	g.r.locked(func() {
-		partners = slices.DeleteFunc(slices.Clone(g.lease.voters), func(n quorum.NodeID) bool { return !g.r.answers(g.r.peers[n]) })
-	})
+	partners := g.partners()
 	ctx, cancel := g.r.rt.WithTimeout(ctx, tick)
 	defer cancel()
 	_ = sched.Each(g.r.rt, len(partners), len(partners), func(i int) error {

@@ -1,11 +1,15 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
@@ -77,8 +81,8 @@ func (g *group) endOrphans(ctx context.Context, within time.Duration) {
 // settle reports whether nothing is left to do for some orphans. Most are another group's, and soon have its next row.
 func (g *group) settle(ctx context.Context, o *orphans) bool {
 	dropContinued := func() error {
-		later, err := g.storedIn(query.AsOfNow(ctx), o.rule, o.last+1, g.r.wallTime().UnixMilli())
-		o.series = o.series.without(later.valued, later.marked)
+		later, err := g.continuedIn(query.AsOfNow(ctx), o.rule, o.last+1, g.r.wallTime().UnixMilli())
+		o.series = o.series.without(later)
 		return err
 	}
 	if g.r.wallTime().UnixMilli() < o.next || dropContinued() != nil || len(o.series) == 0 {
@@ -90,11 +94,31 @@ func (g *group) settle(ctx context.Context, o *orphans) bool {
 	}
 	standings, err := g.r.standingsOf(ctx, g.Tenant, others)
 	if err != nil || slices.ContainsFunc(o.writers, func(r rival) bool {
-		return standings[r.source].owedFrom <= o.last+r.interval || standings[r.source].worked < o.last+r.interval+r.offset
+		return standings[r.source].next <= o.last+r.interval || standings[r.source].worked < o.last+r.interval+r.offset
 	}) {
 		return false
 	}
 	return dropContinued() == nil && (len(o.series) == 0 || !isRefusal(g.whileVisible(func() error {
 		return g.r.RecordState(ctx, g.Tenant, o.series.mark(nil, o.next))
 	})))
+}
+
+// continuedIn returns the series that may be a recording rule's, and have a value or a marker between two times.
+func (g *group) continuedIn(ctx context.Context, r *rule, from, to int64) (seriesSet, error) {
+	found, req := seriesSet{}, query.Request{Tenant: g.Tenant, MinTime: from, MaxTime: to}
+	labels.NewBuilder(r.labels).Set(rows.MetricName, r.name).Labels().Range(func(l labels.Label) {
+		req.Matchers = append(req.Matchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
+	})
+	err := g.whileVisible(func() error {
+		gaps, err := g.r.Reader.Stream(ctx, req, func(s query.Series) error {
+			if len(s.Times) > 0 {
+				found.add(rows.DecodeLabels(s.Labels))
+			}
+			return nil
+		})
+		var doubts Doubts
+		doubts.add("recorded rows", gaps)
+		return refused(cmp.Or(err, doubts.Refusal))
+	})
+	return found, err
 }

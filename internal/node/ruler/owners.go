@@ -74,7 +74,6 @@ const (
 )
 
 func (r *Ruler) serveOffer(ctx context.Context, asked *claims) (*[]offer, error) {
-	now, doubt := r.View.Clock.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var offers []offer
@@ -89,9 +88,6 @@ func (r *Ruler) serveOffer(ctx context.Context, asked *claims) (*[]offer, error)
 	}
 	if refused, cannot := r.vote(rpc.Caller(ctx), asked), r.cannotCommit(); len(refused) > 0 || cannot {
 		offers = append(offers, offer{Refused: refused, Abstains: r.abstains(), CannotCommit: cannot})
-	}
-	if asked.Run == 0 && r.goesFirst(rpc.Caller(ctx), now.UnixMilli(), doubt) {
-		return nil, errNotBegun
 	}
 	return &offers, nil
 }

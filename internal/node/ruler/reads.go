@@ -2,7 +2,6 @@ package ruler
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -18,33 +17,18 @@ type selector struct {
 	matchers []labels.Matcher
 	// query is the same for all the selectors of one query.
 	query *byte
-	// reach is how far back from the query's time it looks, in milliseconds, beside the lookback.
-	reach int64
 }
 
 func selectorsOf(expr parser.Expr) (selectors []selector) {
-	const always = math.MaxInt64 / 2
 	query := new(byte)
-	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 		vector, ok := node.(*parser.VectorSelector)
 		if !ok {
 			return nil
 		}
-		back, unknown := vector.OriginalOffset, vector.Timestamp != nil || vector.OriginalOffsetExpr != nil
-		for _, outer := range path {
-			switch n := outer.(type) {
-			case *parser.MatrixSelector:
-				back, unknown = back+n.Range, unknown || n.RangeExpr != nil
-			case *parser.SubqueryExpr:
-				back, unknown = back+n.Range+n.OriginalOffset, unknown || n.Timestamp != nil || n.RangeExpr != nil || n.OriginalOffsetExpr != nil
-			}
-		}
-		s := selector{query: query, reach: back.Milliseconds()}
+		s := selector{query: query}
 		for _, m := range vector.LabelMatchers {
 			s.matchers = append(s.matchers, labels.Matcher{Type: m.Type, Name: m.Name, Value: m.Value})
-		}
-		if unknown {
-			s.reach = always
 		}
 		selectors = append(selectors, s)
 		return nil
@@ -56,10 +40,6 @@ func (s selector) hasName() bool {
 	return slices.ContainsFunc(s.matchers, func(m labels.Matcher) bool {
 		return m.Name == rows.MetricName && (m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp)
 	})
-}
-
-func (s selector) hasOneName() bool {
-	return slices.ContainsFunc(s.matchers, func(m labels.Matcher) bool { return m.Name == rows.MetricName && m.Type == labels.MatchEqual })
 }
 
 // text returns the selector in PromQL.
@@ -113,15 +93,6 @@ func (m matching) holds(s selector, i int, value string) bool {
 	return matches || err != nil
 }
 
-func (m matching) allHold(s selector, set labels.Labels) bool {
-	for i := range slices.Backward(s.matchers) { // the parser puts the metric's name last
-		if !m.holds(s, i, set.Get(s.matchers[i].Name)) {
-			return false
-		}
-	}
-	return true
-}
-
 // mayRead reports whether a selector may match a series that a rule writes.
 func (m matching) mayRead(s selector, o output) bool {
 	for i, matcher := range slices.Backward(s.matchers) {
@@ -139,49 +110,45 @@ func (m matching) mayRead(s selector, o output) bool {
 	return true
 }
 
-// reach returns how far back some selectors may read what a rule writes, and whether they may at all.
-func (m matching) reach(selectors []selector, o output) (reach int64, reads bool) {
-	for _, s := range selectors {
-		if m.mayRead(s, o) {
-			reach, reads = max(reach, s.reach), true
-		}
-	}
-	return reach, reads
-}
-
-// selects reports whether a rule's query selects any of some series.
-func (m matching) selects(r *rule, sets ...seriesSet) bool {
-	for _, set := range sets {
-		for _, key := range set.keys() {
-			if slices.ContainsFunc(r.selectors, func(s selector) bool { return m.allHold(s, set[key]) }) {
-				return true
-			}
-		}
-	}
-	return false
+// reads reports whether some selectors may read what a rule writes.
+func (m matching) reads(selectors []selector, o output) bool {
+	return slices.ContainsFunc(selectors, func(s selector) bool { return m.mayRead(s, o) })
 }
 
 // link notes which of a group's rules each may read.
 func (m matching) link(rules []*rule) {
 	for i, r := range rules {
-		r.reach = map[int]int64{}
-		r.readsAlerts = slices.ContainsFunc(r.selectors, func(s selector) bool { return s.hasName() && m.mayRead(s, output{metrics: alertMetrics}) })
-		r.inputs = slices.DeleteFunc(slices.Clone(r.selectors), func(s selector) bool {
-			if r.recording == nil || !s.hasOneName() {
-				return r.recording == nil
-			}
-			return m.mayRead(s, output{metrics: alertMetrics}) || slices.ContainsFunc(rules, func(other *rule) bool { return m.mayRead(s, other.output) })
-		})
 		for j, other := range rules {
-			switch reach, reads := m.reach(r.selectors, other.output); {
-			case !reads:
+			switch {
+			case !m.reads(r.selectors, other.output):
 			case j >= i:
 				r.readsAhead = append(r.readsAhead, j)
 			default:
-				if r.reads = append(r.reads, j); reach > 0 {
-					r.reach[j] = reach
-				}
+				r.reads = append(r.reads, j)
 			}
 		}
 	}
+	for i, r := range rules {
+		named := r.named()
+		for _, j := range r.readsAhead {
+			if j > i && rules[j].recording != nil && m.reads(named, rules[j].output) && !dependsOn(rules, j, i, make([]bool, len(rules))) {
+				r.laterSources = append(r.laterSources, j)
+			}
+		}
+	}
+}
+
+// named returns those of the rule's selectors that name their metrics.
+func (r *rule) named() []selector {
+	return slices.DeleteFunc(slices.Clone(r.selectors), func(s selector) bool { return !s.hasName() })
+}
+
+// dependsOn reports whether one rule waits for another, perhaps through more. It skips the rules that it has seen.
+func dependsOn(rules []*rule, i, on int, seen []bool) bool {
+	if i == on || seen[i] {
+		return i == on
+	}
+	seen[i] = true
+	through := func(j int) bool { return dependsOn(rules, j, on, seen) }
+	return slices.ContainsFunc(rules[i].reads, through) || slices.ContainsFunc(rules[i].laterSources, through)
 }

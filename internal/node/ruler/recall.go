@@ -31,8 +31,7 @@ func (g *group) recall(ctx context.Context) error {
 		return err
 	}
 	changed := min(g.stored.version.time(), now)
-	first := g.firstUnsettled(now, changed, known)
-	t.unsettled, t.endless = g.rowTime(first), doubt != nil
+	t.endless = doubt != nil
 	if err := g.readTrace(ctx, t, slices.Concat(g.rules, t.removed)); err != nil {
 		return err
 	}
@@ -40,8 +39,10 @@ func (g *group) recall(ctx context.Context) error {
 	if unsure == nil || !g.hasState {
 		g.fetchNotes(ctx)
 	}
+	open := g.openPledges(ctx)
 	// Memory is better than rows if no other node has had the group. A hole or a doubt then does not stop it.
 	if g.evaluated != 0 && g.evaluated <= now && max(known.Evaluated, g.lastNoted(t)) <= g.evaluated && t.latest <= g.rowTime(g.evaluated) && doubt == nil && !t.away && (unsure == nil || g.leased()) {
+		g.takeOn(slices.DeleteFunc(open, func(p pledge) bool { return p.Slot <= g.evaluated }))
 		g.noteOutage(now, g.evaluated, changed, known)
 		return nil
 	}
@@ -53,29 +54,36 @@ func (g *group) recall(ctx context.Context) error {
 	// The slot that is due is evaluated at once, by the rules that its last evaluator did not come to.
 	g.done, g.ended = max(g.slotAt(changed), g.slotAt(now)-g.interval()), nil
 	g.inherited, g.orphans = g.slotAt(now), nil
-	g.forgetDebts()
-	ran := max(g.evaluated, known.Evaluated)
+	ran, due := max(g.evaluated, known.Evaluated), g.rowTime(g.inherited)
 	// An empty answer leaves no row. It must not be asked for again once later rules have theirs, which it may read.
 	passed, unclaimed := known.Finished == g.inherited, seriesSet{}
 	failed := new(big.Int).SetBytes(known.Failed)
+	// wholeAt has the last slot of each rule's rows, if it has them all.
+	var wholeAt []int64
 	for i, r := range slices.Backward(g.rules) {
 		own := c.of(r)
 		own.addUnclaimed(unclaimed)
 		own.noteOrphans(i)
-		passed = passed || own.wroteAt(g.rowTime(g.slotAt(now)))
-		if r.series, r.done = own.live(), 0; passed {
+		last := own.lastWrite()
+		open = slices.DeleteFunc(open, func(p pledge) bool { return p.Rule == r.hash() && g.rowTime(p.Slot) < last })
+		r.series, r.done, r.lacks, r.mayRetry, r.wrote = own.live(), 0, nil, false, 0
+		if passed = passed || last == due; passed {
 			r.done = g.inherited
 		}
-		if r.failedThen = known.Finished == g.inherited && failed.Bit(i) == 1; r.failedThen && len(r.readsAhead) == 0 && !own.wroteAt(g.rowTime(g.inherited)) {
+		whole := own.isWholeAt(last, open)
+		if wholeAt = append(wholeAt, 0); whole {
+			wholeAt[len(wholeAt)-1] = c.slotOf(last)
+		}
+		shown := whole && last == due
+		r.failedThen, r.untold = !shown && known.Finished == g.inherited && failed.Bit(i) == 1, !shown && known.Finished != g.inherited
+		if r.failedThen && len(r.readsAhead) == 0 && last != due {
 			r.done = 0
 		}
-		r.untold = known.Finished != g.inherited && !own.wroteAt(g.rowTime(g.inherited))
 		if ran = max(ran, own.slot()); r.alerting != nil {
 			own.restoreAlerts(ctx)
-		} else {
-			g.oweGaps(i, own, first)
 		}
 	}
+	g.takeOn(open)
 	for _, r := range g.rules {
 		unclaimed = unclaimed.without(r.series)
 	}
@@ -89,11 +97,8 @@ func (g *group) recall(ctx context.Context) error {
 			g.ended = append(g.ended, live)
 		}
 	}
-	if g.hasState = g.hasState || t.latest != 0; ran != 0 && unsure == nil && g.leased() {
-		g.giveUpBetween(cmp.Or(known.Settled, ran+g.interval()), first)
-	}
-	if ran > g.slotAt(changed)+g.interval() { // it may have been quick, unless it is new
-		g.quick = g.inherited
+	if g.hasState = g.hasState || t.latest != 0; unsure == nil && g.leased() {
+		g.countTakeover(t, known, ran, !slices.ContainsFunc(wholeAt, func(slot int64) bool { return slot < ran }))
 	}
 	g.noteOutage(now, ran, changed, known)
 	return unsure
@@ -168,7 +173,7 @@ func (c *recollection) of(r *rule) *ownRows {
 		}
 		if own {
 			o.ends = append(o.ends, e)
-		} else if e.next == 0 {
+		} else {
 			o.doubted = append(o.doubted, e)
 		}
 	}
@@ -200,7 +205,9 @@ func (o *ownRows) answerAt(at int64) *pastAnswer {
 	case o.rule.recording != nil:
 		samples, err = o.relabel(o.ctx, o.rule, samples, at, 0)
 	default:
-		_, err = o.expansionAt(o.slotOf(at)).label(o.ctx, o.rule.alerting, samples, found.annotations)
+		e := o.expansionAt(o.slotOf(at))
+		_, err = e.label(o.ctx, o.rule.alerting, samples, found.annotations)
+		err = cmp.Or(err, e.lastRefusal)
 	}
 	if err != nil {
 		return nil
@@ -230,6 +237,23 @@ func (o *ownRows) wroteAt(at int64) bool {
 	return o.trace.byRule[o.rule].times[at] && ((len(o.ends) > 0 && at <= o.ends[0].T) || !o.rivals.writeAt(at))
 }
 
+// lastWrite returns the last time of the rule's rows, or 0.
+func (o *ownRows) lastWrite() (last int64) {
+	for at := range o.trace.byRule[o.rule].times {
+		if at > last && o.wroteAt(at) {
+			last = at
+		}
+	}
+	return last
+}
+
+// isWholeAt reports whether the rule has all the rows of its last write. One that has failed, or whose node has, may be stored in part.
+func (o *ownRows) isWholeAt(last int64, open []pledge) bool {
+	return last != 0 && !slices.ContainsFunc(o.ends, func(e end) bool { return e.T < last }) && !slices.ContainsFunc(open, func(p pledge) bool {
+		return p.Rule == o.rule.hash() && o.rowTime(p.Slot) == last && len(p.added().without(o.rule.series)) > 0
+	})
+}
+
 // addUnclaimed adds the doubted series that are the group's all the same, since their only rivals are its own rules.
 func (o *ownRows) addUnclaimed(set seriesSet) {
 	outside := slices.DeleteFunc(slices.Clone(o.rivals), func(r rival) bool { return o.listed && r.schedule == always })
@@ -241,15 +265,9 @@ func (o *ownRows) addUnclaimed(set seriesSet) {
 }
 
 func (o *ownRows) live() seriesSet {
-	return o.series(func(e end) bool { return e.next == 0 })
-}
-
-func (o *ownRows) series(where func(end) bool) seriesSet {
 	set := seriesSet{}
 	for _, e := range o.ends {
-		if where(e) {
-			set.add(e.Metric)
-		}
+		set.add(e.Metric)
 	}
 	return set
 }

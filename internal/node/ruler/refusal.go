@@ -15,6 +15,8 @@ type RefusedError struct {
 	Limit bool
 	// waits says that the rule only waits, for senders or for another rule.
 	waits bool
+	// holds says that the wait is one after an outage, and lasts that no retry for the same slot can end it.
+	holds, lasts bool
 }
 
 func (e *RefusedError) Error() string { return e.Err.Error() }
@@ -34,14 +36,6 @@ func refusalOf(err error) *RefusedError {
 }
 
 func isRefusal(err error) bool { return refusalOf(err) != nil }
-
-func isWait(err error) bool { return isRefusal(err) && refusalOf(err).waits }
-
-// isOutage reports whether an error is the cluster's refusal, or the wait after one.
-func isOutage(err error) bool {
-	refusal := refusalOf(err)
-	return refusal == errResuming || refusal == errBacklog || (refusal != nil && !refusal.Limit && !refusal.waits)
-}
 
 var (
 	errHidden        = &RefusedError{Err: ErrTenantDeleted, Limit: true}

@@ -42,8 +42,10 @@ type GroupState struct {
 	Evaluated int64
 	Took      time.Duration
 	Version   uint64
-	// Waits says that its node waits for senders after an outage, as 0.7.0 does not.
+	// Waits is always set. A node of cluster version 7 ends its own waits beside one that lacks it.
 	Waits bool `cbor:",omitempty"`
+	// WaitEnd is the end of its last wait for senders, or that of a group which it depends on. It is 1 if there was none.
+	WaitEnd int64 `cbor:",omitempty"`
 }
 
 // RuleState is a rule with the outcome of its last evaluation.
@@ -57,10 +59,10 @@ type RuleState struct {
 	Took                time.Duration
 	Error               string
 	Warnings            []string
-	// OwedFrom is the time of the first rows that it has yet to record.
+	// OwedFrom, Held and Resumed are next, held and resumed of its standing.
 	OwedFrom int64 `cbor:",omitempty"`
-	// Held says that it has yet to record its last slot, since its group waits for senders.
-	Held bool `cbor:",omitempty"`
+	Held     bool  `cbor:",omitempty"`
+	Resumed  int64 `cbor:",omitempty"`
 }
 
 // AlertState is an alert that is pending or firing.
@@ -96,11 +98,12 @@ func (r *Ruler) serveReport(_ context.Context, tenant *string) (*[]GroupState, e
 // state describes the group. The caller holds g.mu.
 func (g *group) state() GroupState {
 	s := describe(g.stored, g.rules)
-	s.Node, s.Known, s.Evaluated, s.Took, s.Waits = g.r.View.Self(), g.known, millis(g.began), g.took, true
+	s.Node, s.Known, s.Evaluated, s.Took, s.WaitEnd = g.r.View.Self(), g.known, millis(g.began), g.took, max(g.reportedWait, 1)
+	s.Waits = true
 	for i, r := range g.rules {
 		state := &s.Rules[i]
 		state.Evaluated, state.Took, state.Warnings = millis(r.began), r.took, slices.Concat(g.warnings, r.warnings)
-		state.OwedFrom, state.Held = r.owedFrom, r.held
+		state.OwedFrom, state.Held, state.Resumed = r.next, r.held, r.resumed
 		if err := cmp.Or(r.err, g.trouble); err != nil {
 			state.Error = err.Error()
 		}

@@ -102,7 +102,7 @@ func (o *ownRows) carryOver(noted map[uint64]*rules.Alert) (alerts []*rules.Aler
 			ended = dating{o.ends[0].slot, o.ends[0].T}
 		}
 		if o.isAfterNote(ended) && a.ResolvedAt.IsZero() && o.rivals.writeAt(ended.at) && o.answerAt(ended.at).has(o.rule.hashOf(a.Labels)) {
-			ended = dating{} // on 0.7.0, a rival may have marked it
+			ended = dating{} // a rival has marked it
 		}
 		if o.isAfterNote(ended) && a.State == rules.StateFiring {
 			a.State, a.ResolvedAt = rules.StateInactive, time.UnixMilli(ended.slot).UTC()

@@ -61,11 +61,9 @@ type outline struct {
 	head
 	schedule
 	outputs []output
-	// reads has the metrics that its rules may select.
-	reads map[string]bool
 }
 
-// directory has the outlines of a tenant's groups, for those that a node recalls or makes up at about the same time.
+// directory has the outlines of a tenant's groups, for those that a node recalls or resumes at about the same time.
 type directory struct {
 	reading *sched.Semaphore
 	// asked counts the calls for it, and used is the uptime of the last. Ruler.mu guards both.
@@ -134,7 +132,7 @@ func (r *Ruler) readOutlines(ctx context.Context, tenant string, known []outline
 		}
 		for _, g := range groups {
 			h := some[slices.IndexFunc(some, func(h head) bool { return h.ID == g.ID })]
-			o := outline{head: h, schedule: scheduleOf(h.key, g.Group), reads: metricsReadBy(g.Group)}
+			o := outline{head: h, schedule: scheduleOf(h.key, g.Group)}
 			for i := range g.Rules {
 				o.outputs = append(o.outputs, outputOf(g.Group, &g.Rules[i]))
 			}

@@ -26,13 +26,11 @@ type rule struct {
 	// noteID names it in notes.
 	noteID uint64
 	output
-	// inputs are the selectors of a recording rule, less those that name alerts or what its group records.
-	selectors, inputs []selector
-	// reads has the earlier rules whose series it may select, and readsAhead the others, itself included. readsAlerts says that it names their metrics.
+	selectors []selector
+	// reads has the earlier rules whose series it may select, and readsAhead the others, itself included.
 	reads, readsAhead []int
-	readsAlerts       bool
-	// reach has, for the earlier rules whose earlier slots it may select, how far back in milliseconds.
-	reach map[int]int64
+	// laterSources has those of readsAhead whose recordings it names, and that do not depend on it.
+	laterSources []int
 	// One of these two is set.
 	recording *rules.RecordingRule
 	alerting  *alerting
@@ -41,23 +39,25 @@ type rule struct {
 	series    seriesSet
 	heldBytes int64
 	// done is a slot that the group's last evaluator has evaluated it for, or 0.
-	done    int64
-	outage  outage
-	backlog backlog
-	// untold says that nothing shows whether it failed at that slot, or had an empty answer.
-	untold bool
-	// failedThen says that it failed at that slot, and limited is the last at which one of its tenant's limits has refused it.
-	failedThen bool
-	limited    int64
-	// lastRefusal is the last that an evaluation of it has met, or nil.
-	lastRefusal *RefusedError
+	done int64
+	// failedThen says that it failed at that slot, and untold that nothing shows whether it did.
+	failedThen, untold bool
+	// lacks is why it has no answer for the group's last slot, or nil. It was last tried at a time, and mayRetry says that it can be again.
+	lacks    *RefusedError
+	tried    int64
+	mayRetry bool
+	// wrote is the last slot for which it may have rows, and unconfirmed says that its last write may yet be stored.
+	wrote       int64
+	unconfirmed bool
 	// written is group.written, if that version had this recording rule.
 	written int64
-	// blocked is the slot since which it has waited for recordings to be made up, or 0.
-	blocked int64
-	// owedFrom and held are those of its standing.
-	owedFrom int64
-	held     bool
+
+	outage outage
+	// sourcesResumed is the end of the last outage after which it has found that its sources have.
+	sourcesResumed int64
+	// next, held and resumed are those of its standing.
+	next, resumed int64
+	held          bool
 	outcome
 }
 
@@ -104,8 +104,10 @@ func compiledBytes(g *rulefile.Group) (bytes int64) {
 
 // inherit takes the state of the rule that it replaces.
 func (r *rule) inherit(old *rule) {
-	r.series, r.heldBytes, r.done, r.outage, r.lastRefusal, r.outcome = old.series, old.heldBytes, old.done, old.outage, old.lastRefusal, old.outcome
-	r.owedFrom, r.written, old.series, old.heldBytes = old.owedFrom, old.written, nil, 0
+	r.series, r.heldBytes, r.done, r.outage, r.outcome = old.series, old.heldBytes, old.done, old.outage, old.outcome
+	r.next, r.resumed, r.held, r.written = old.next, old.resumed, old.held, old.written
+	r.sourcesResumed = old.sourcesResumed
+	old.series, old.heldBytes = nil, 0
 	if r.alerting != nil {
 		r.alerting.restore(old.alerting.all())
 		r.alerting.doubted = old.alerting.doubted

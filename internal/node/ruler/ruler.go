@@ -3,7 +3,8 @@
 // A group is rows of its tenant's annex (library.go). The members of the shard that has those rows each read them (watch.go), and
 // choose which of them evaluates it (owners.go, lease.go). That node runs a task for the group (group.go), which first recalls from the
 // tenant's rows and from notes what earlier evaluators have done (recall.go, notes.go). It then evaluates the rules (evaluate.go, alerts.go), saves their rows
-// (save.go, pledge.go), and makes up recordings that were missed (debts.go, makeup.go). Any node reports the outcome (report.go).
+// (save.go, pledge.go), and counts the slots that it misses (slots.go). It never writes for the past. After an outage it first waits for senders
+// (outage.go, replay.go) and for the recordings that it reads (sources.go). Any node reports the outcome (report.go).
 package ruler
 
 import (
@@ -18,7 +19,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/rules"
 
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -40,8 +40,6 @@ const (
 	maxLoading = 16
 	// maxEvaluating is how many it evaluates at once. The rest wait here, where that costs nothing, and not in the queues of replicas.
 	maxEvaluating = 64
-	// maxMakingUp is how many missed evaluations it makes up at once.
-	maxMakingUp = 4
 )
 
 // Config is what a Ruler is made of.
@@ -66,6 +64,8 @@ type Config struct {
 	RecordState func(ctx context.Context, tenant string, samples promql.Vector) error
 	// Notify passes on alerts that fire or have resolved. It must not wait for their receiver.
 	Notify func(tenant, expr string, alerts []*rules.Alert)
+	// OutageWait returns how long a tenant's groups wait for silent senders after an outage, at most. Zero is the default.
+	OutageWait func(tenant string) time.Duration
 	// ExternalURL is for templates.
 	ExternalURL *url.URL
 	// MemoryBytes bounds the rules, alerts and recorded series that the node remembers between evaluations.
@@ -79,13 +79,13 @@ type Config struct {
 // Ruler is one node's share of the rules.
 type Ruler struct {
 	Config
-	rt                sched.Runtime
-	tasks             *sched.Group
-	loading, makingUp *pace.Places
-	evaluating        *pace.Places
-	memory            *holdings
-	notes             *notebook
-	metrics           metrics
+	rt         sched.Runtime
+	tasks      *sched.Group
+	loading    *pace.Places
+	evaluating *pace.Places
+	memory     *holdings
+	notes      *notebook
+	metrics    metrics
 	// replan asks for the groups to be dealt again without waiting for the next tick.
 	replan sched.Signal
 	// resumed says that the node has started with groups on its disk, or has had to withdraw an offer.
@@ -103,6 +103,8 @@ type Ruler struct {
 	ended       map[ID]version
 	leases      leases
 	directories map[string]*directory
+	// seats are all the shards in which the node counts.
+	seats []seat
 	// stalls has each tenant's last.
 	stalls map[string]stall
 }
@@ -112,9 +114,12 @@ func New(cfg Config) *Ruler {
 	if cfg.ExternalURL == nil {
 		cfg.ExternalURL = new(url.URL)
 	}
+	if cfg.OutageWait == nil {
+		cfg.OutageWait = func(string) time.Duration { return 0 }
+	}
 	r := &Ruler{
 		Config: cfg, rt: cfg.Runtime, tasks: sched.NewGroup(cfg.Runtime), replan: sched.NewSignal(),
-		loading: cfg.Shares.NewHalves(maxLoading), makingUp: cfg.Shares.NewHalves(maxMakingUp), memory: newHoldings(cfg.Memory, cfg.MemoryBytes),
+		loading: cfg.Shares.NewHalves(maxLoading), memory: newHoldings(cfg.Memory, cfg.MemoryBytes),
 		peers: map[quorum.NodeID]*peer{}, groups: map[string]map[ID]*group{}, directories: map[string]*directory{},
 		stalls: map[string]stall{},
 		leases: leases{
@@ -132,14 +137,6 @@ func New(cfg Config) *Ruler {
 	notesMethod.Handle(cfg.Endpoint, r.serveNotes)
 	reportMethod.Handle(cfg.Endpoint, r.serveReport)
 	return r
-}
-
-// Enabled returns why the cluster cannot have rule groups yet, or nil.
-func (r *Ruler) Enabled() error {
-	if err := r.View.Unready(); err != nil {
-		return err
-	}
-	return r.View.ClusterVersion().Require(compat.V7, "the ruler")
 }
 
 // Run evaluates the node's groups until ctx ends. While its shards have none, it only looks at the store once a second.

@@ -13,24 +13,23 @@ import (
 func (p *pass) makePledges() {
 	var made []pledge
 	for _, i := range p.waiting {
-		if result := &p.results[i]; result.pledge != nil && !result.pledged {
+		if result := &p.results[i]; result.pledge != nil {
 			made = append(made, *result.pledge)
 		}
 	}
 	if made == nil {
 		return
 	}
-	contrary, err := p.pledge(made...)
+	contrary, err := p.pledge(made)
 	p.waiting = slices.DeleteFunc(p.waiting, func(i int) bool {
 		result := &p.results[i]
-		if result.pledge == nil || result.pledged {
+		if result.pledge == nil {
 			return false
 		}
 		if result.err = err; slices.ContainsFunc(contrary, func(other pledge) bool { return other.id() == result.pledge.id() }) {
 			result.err = errPledged
 		}
-		result.pledged = result.err == nil
-		return !result.pledged
+		return result.err != nil
 	})
 }
 
@@ -59,9 +58,6 @@ func (p *pass) save() {
 		p.reading = nil
 	}
 	for _, i := range p.waiting {
-		if result := &p.results[i]; result.pledged && !result.unconfirmed {
-			p.endPledges(*result.pledge)
-		}
 		if p.leased() {
 			p.notify(p.rules[i], p.results[i].saved)
 		}

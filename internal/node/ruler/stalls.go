@@ -89,6 +89,7 @@ func (g *group) noteStall(now int64) {
 	var s stall
 	g.r.locked(func() { s = g.r.stalls[g.Tenant] })
 	if s != g.stall {
-		g.stall, g.wait = s, latestWait(now, g.wait, catchUpAfter(s.first-noticedWithin.Milliseconds(), s.last, s.last-s.first+silenceLimit.Milliseconds()))
+		g.stall = s
+		g.extendWait(now, g.waitAfter(s.first-noticedWithin.Milliseconds(), s.last, s.last-s.first+silenceLimit.Milliseconds()))
 	}
 }

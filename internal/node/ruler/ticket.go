@@ -109,7 +109,7 @@ func (r *Ruler) FinishDelete(ctx context.Context, id ID, t Ticket) error {
 // finish makes versions of the intents in a namespace that have one of the ticket's times, and are of the change.
 func (r *Ruler) finish(ctx context.Context, id ID, t Ticket, ofChange func(group string, v version) bool) error {
 	found, err := r.Reader.Select(ctx, headsRequest(id))
-	if err = cmp.Or(r.Enabled(), err); err != nil {
+	if err = cmp.Or(r.View.Unready(), err); err != nil {
 		return err
 	}
 	rule := r.View.Tenant(rows.AnnexOf(id.Tenant))

@@ -40,15 +40,13 @@ type trace struct {
 	removed []*rule
 	// Up to deletedUntil, a marker between its slots may be from the group's deletion. Any other such marker is another group's.
 	deletedUntil int64
-	// Breaks in a series before unsettled are of no interest.
-	unsettled int64
 
 	byRule map[*rule]*ruleTrace
 	// times has those with any row, and latest the last of them.
 	times  map[int64]bool
 	latest int64
-	// bytes is the memory of the live series, and breakBytes that of the other ends.
-	bytes, breakBytes int64
+	// bytes is the memory of the live series.
+	bytes int64
 	// Doubts are of the last slots only, since a gap before those leaves the present known. away says that nodes are.
 	Doubts
 	away bool
@@ -64,12 +62,10 @@ type ruleTrace struct {
 // dating is the slot of a row, and its time.
 type dating struct{ slot, at int64 }
 
-// end is a row after which its series has none at the next slot, not even a marker.
+// end is the last row of a live series: one that has no marker after it.
 type end struct {
 	promql.Sample
 	slot int64
-	// next is the time of the series' next row at a slot. With 0 it is live.
-	next int64
 	// irregular says that the series has a value between the slots just before the row, and continued that it has one after it.
 	irregular, continued bool
 }
@@ -86,7 +82,7 @@ func oneOf(name string, values []string) *labels.Matcher {
 // newTrace reads the group's former versions, whose rows may still be its latest.
 func (g *group) newTrace(ctx context.Context, now int64) (*trace, error) {
 	replaced := g.stored.version.time()
-	t := &trace{epochs: []epoch{{g.schedule(), replaced}}, now: now, unsettled: math.MaxInt64, byRule: map[*rule]*ruleTrace{}, times: map[int64]bool{}}
+	t := &trace{epochs: []epoch{{g.schedule(), replaced}}, now: now, byRule: map[*rule]*ruleTrace{}, times: map[int64]bool{}}
 	for _, v := range g.stored.former {
 		if v == 0 || replaced < g.schedule().recalledFrom(now) {
 			break
@@ -168,7 +164,7 @@ func (g *group) stream(ctx context.Context, t *tracing, matchers ...*labels.Matc
 		}
 		return nil
 	})
-	t.noteEnd(0)
+	t.noteEnd()
 	recent := g.rowTime(g.slotAt(t.now)) - 2*g.interval() - 2*silenceLimit.Milliseconds()
 	gaps.List = slices.DeleteFunc(gaps.List, func(gap query.Gap) bool { return gap.MaxTime < recent && gaps.Omitted == 0 })
 	t.add("the rows that hold the group's state", gaps)
@@ -192,7 +188,7 @@ type tracing struct {
 
 func (t *tracing) take(s query.Series) {
 	if s.Labels != t.encoded {
-		t.noteEnd(0)
+		t.noteEnd()
 		t.encoded, t.owners, t.last = strings.Clone(s.Labels), nil, end{}
 		t.last.Metric = rows.DecodeLabels(t.encoded)
 		for _, r := range t.byName[t.last.Metric.Get(t.nameLabel)] {
@@ -211,9 +207,6 @@ func (t *tracing) take(s query.Series) {
 		case atSlot && at+on.offset < t.last.slot && t.nameLabel == labels.AlertName: // a longer query_offset has dated later rows before it
 		case atSlot:
 			t.last.slot = at + on.offset
-			if at-t.last.T > on.interval && at > t.unsettled && t.nameLabel == rows.MetricName {
-				t.noteEnd(at)
-			}
 			t.last.T, t.last.F, t.live = at, math.Float64frombits(s.Values[i]), !stale
 			t.last.irregular, t.last.continued = t.last.continued, false
 			t.times[at], t.latest = true, max(t.latest, at)
@@ -230,18 +223,14 @@ func (t *tracing) take(s query.Series) {
 	}
 }
 
-// noteEnd notes the series' last row as an end, unless it is a marker. Breaks are left out once they would crowd out the live series.
-func (t *tracing) noteEnd(next int64) {
-	const endBytes, maxBreakBytes = 64, 4 << 20
-	if t.last.next = next; t.live && (next == 0 || t.breakBytes < maxBreakBytes) {
+// noteEnd notes the series' last row as an end, unless it is a marker.
+func (t *tracing) noteEnd() {
+	const endBytes = 64
+	if t.live {
 		for _, owner := range t.owners {
 			owner.ends = append(owner.ends, t.last)
 		}
-		if bytes := int64(len(t.encoded) + endBytes); next == 0 {
-			t.bytes += bytes
-		} else {
-			t.breakBytes += bytes
-		}
+		t.bytes += int64(len(t.encoded) + endBytes)
 	}
 	t.live = false
 }

@@ -57,11 +57,11 @@ func (r *Ruler) watch(ctx context.Context) {
 	for sched.Sleep(ctx, r.rt, watchEvery) {
 		known := r.Store.Known(extent.All, extent.LastingDay, extent.LastingDay).On(extent.LastingDay)
 		var records []*quorum.Record
-		if !known.IsEmpty() && r.View.Active() {
-			records = slices.DeleteFunc(r.View.Mine(), func(rec *quorum.Record) bool {
-				return !rec.Counts(r.View.Self()) || known.Clip(rec.Keys).IsEmpty()
-			})
+		if r.View.Active() {
+			records = slices.DeleteFunc(r.View.Mine(), func(rec *quorum.Record) bool { return !rec.Counts(r.View.Self()) })
+			r.noteSeats(records)
 		}
+		records = slices.DeleteFunc(records, func(rec *quorum.Record) bool { return known.Clip(rec.Keys).IsEmpty() })
 		shards := r.follow(records)
 		_ = sched.Each(r.rt, len(shards), shardsAtOnce, func(i int) error {
 			rec := records[i]

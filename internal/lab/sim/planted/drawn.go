@@ -6,7 +6,7 @@ import "regexp"
 const drawnStory, drawnTest = "TestDrawnRulesStayRightThroughFaults", "TestDrawnRulesStayRightInAlertmanagerThroughFaults"
 
 // drawnVerdict finds the complaints of their checks. Real processes may also fail for want of time, which catches nothing.
-var drawnVerdict = regexp.MustCompile(`(an alert has [a-z ]+)|(\{__name__=.* differs)`)
+var drawnVerdict = regexp.MustCompile(`(an alert has [a-z ]+)|(\{__name__=.* differs)|(a slot is missing outside any fault)`)
 
 // drawnBugs has one of each kind that those must catch.
 var drawnBugs = []bug{
@@ -25,13 +25,13 @@ var drawnBugs = []bug{
 			}
 			o.locked(func() {`},
 	}},
-	{"drawn: a made-up row has a later value", drawnStory, []edit{
-		{"node/ruler/evaluate.go", "r.expr, time.UnixMilli(p.rowTime(p.slot)))", "r.expr, time.UnixMilli(p.rowTime(max(p.slot, p.done))))"},
+	{"drawn: a row has a later value", drawnStory, []edit{
+		{"node/ruler/evaluate.go", "r.expr, time.UnixMilli(p.rowTime(p.slot)))", "r.expr, time.UnixMilli(p.rowTime(max(p.slot, p.r.wallTime().UnixMilli()-1000))))"},
 	}},
-	{"drawn: a recorded series is not ended", drawnStory, []edit{
-		{"node/ruler/makeup.go", "rows := before.without(series, stored.marked).mark(values, at)", "rows := values"},
+	{"drawn: a takeover does not end a series", drawnStory, []edit{
+		{"node/ruler/recall.go", "= own.live(), 0, nil, false, 0", "= seriesSet{}, 0, nil, false, 0"},
 	}},
-	{"drawn: a recording stays missing", drawnStory, []edit{
-		{"node/ruler/recall.go", "g.oweGaps(i, own, first)", ""},
+	{"drawn: a slot is missed with no fault", drawnStory, []edit{
+		{"node/ruler/group.go", "if slot > g.done {", "if slot/g.interval()%40 == 0 {\ng.skipTo(slot)\nreturn\n} else if slot > g.done {"},
 	}},
 }

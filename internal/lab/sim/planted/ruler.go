@@ -27,27 +27,38 @@ var rulerBugs = []bug{
 	{"ruler: each node has its own instants", "TestAnotherNodeTakesOverAGroupAndItsPendingAlert", []edit{
 		{"node/ruler/group.go", "return scheduleOf(g.key, g.stored.Group)", "return scheduleOf(extent.Key{Lo: g.key.Lo + uint64(g.r.View.Self()[1])}, g.stored.Group)"},
 	}},
-	{"ruler: missed recordings are not made up", "TestAlertsStayAsTheyAreWhileQueriesAreRefusedAndRecordingsAreMadeUp", []edit{
-		{"node/ruler/group.go", "g.makeUp(unchanged, g.spellFor(untilNext()))", ""},
+	{"ruler: a refused slot is not counted", "TestARefusedQueryResolvesNoAlert", []edit{
+		{"node/ruler/slots.go", "if g.isIncomplete() {", "if false {"},
+	}},
+	{"ruler: a skipped slot is not counted", "TestGroupsWaitForEachOtherWhileQueriesAreSlow", []edit{
+		{"node/ruler/slots.go", "g.r.metrics.givenUp.Add(float64(skipped))", ""},
+	}},
+	{"ruler: a refused rule is not tried again", "TestARuleThatIsRefusedIsTriedAgainWhileItsSlotIsDue", []edit{
+		{"node/ruler/slots.go", "if !r.mayRetry ||", "if true ||"},
 	}},
 	{"ruler: a slot that is handed over counts as evaluated", "TestAGroupMovesOnceEachWayAndMissesNoSlotWhenAStandInComesAndGoes", []edit{
 		{"node/ruler/recall.go", "g.slotAt(now)-g.interval()), nil", "g.slotAt(now)), nil"},
 	}},
-	{"ruler: a slot that fell to another node counts as recorded", "TestNoSlotIsLeftOutWhenGroupsChangeHandsAgainAndAgain", []edit{
-		{"node/ruler/recall.go", "r.done = own.live(), 0; passed", "r.done = own.live(), 0; true"},
-		{"node/ruler/debts.go", "own.rule.done != due", "!wrote"},
+	{"ruler: a slot that fell to another node counts as recorded", "TestAKillBeforeAWriteCostsOnlyItsSlotAndOnlyIfTheAnswerHasChanged", []edit{
+		{"node/ruler/recall.go", "passed || last == due; passed", "passed || last == due; true"},
 	}},
 	{"ruler: all groups are evaluated at once", "TestGroupsWaitForEachOtherWhileQueriesAreSlow", []edit{
-		{"node/ruler/group.go", "g.makeUpFirst(ctx, slot)", "place.Leave()\ng.makeUpFirst(ctx, slot)"},
+		{"node/ruler/group.go", "if ctx.Err() == nil && g.leased() {", "if place.Leave(); ctx.Err() == nil && g.leased() {"},
 	}},
 	{"ruler: a stand-in takes groups", "TestAGroupMovesOnceEachWayAndMissesNoSlotWhenAStandInComesAndGoes", []edit{
 		{"node/ruler/owners.go", "willing = standsIn", "willing = evaluates"},
 	}},
 	{"ruler: an evaluation is dropped when its group moves", "TestAHandOverWaitsForTheEvaluationThatIsUnderWay", []edit{
-		{"node/ruler/group.go", "g.evaluate(evaluating, slot)", "g.evaluate(ctx, slot)"},
+		{"node/ruler/group.go", "g.evaluate(evaluating, ", "g.evaluate(ctx, "},
 	}},
-	{"ruler: a rule looks back on recordings that are owed", "TestARuleWaitsForTheRecordingsThatItLooksBackOn", []edit{
-		{"node/ruler/evaluate.go", "if p.lacks(j, p.slot, reach, r.recording != nil && !slowFor(slowSpell)) {", "if false {"},
+	{"ruler: a rule takes a refused one for an absence", "TestARefusedRuleHoldsUpOnlyTheRulesThatReadIt", []edit{
+		{"node/ruler/evaluate.go", "if cause == nil {", "if cause == nil || j >= 0 {"},
+	}},
+	{"ruler: a takeover runs the readers of a refused rule", "TestATakeoverDoesNotRunTheReadersOfARefusedRule", []edit{
+		{"node/ruler/evaluate.go", "} else if r.untold {", "} else if false {"},
+	}},
+	{"ruler: an annotation holds its alert", "TestAnAlertFiresThoughItsAnnotationReadsARefusedRecording", []edit{
+		{"node/ruler/alerts.go", "built.Add); isRefusal(e.err)", "built.Add); false"},
 	}},
 	{"ruler: a deleted group ends another's series", "TestADeletedGroupsSeriesEndUnlessAnotherGroupGoesOnWithThem", []edit{
 		{"node/ruler/ending.go", "if !e.continued && e.T", "if e.T"},
@@ -58,8 +69,8 @@ var rulerBugs = []bug{
 	{"ruler: an unfinished restore counts as an accepted loss", "TestRuleGroupsAreRefusedWhileARestoreMayYetChangeThem", []edit{
 		{"node/ruler/library.go", "if !gap.Final() {", "if !gap.Accepted {"},
 	}},
-	{"ruler: a takeover forgets what one rule owes", "TestWhatOneRuleHasMissedIsMadeUpAfterATakeover", []edit{
-		{"node/ruler/debts.go", "; !owed || (slot", "; !owed || t.times[at] || (slot"},
+	{"ruler: a takeover counts no slot", "TestWhatAQuietRuleMissesInATakeoverIsCounted", []edit{
+		{"node/ruler/recall.go", "unsure == nil && g.leased() {\n\t\tg.countTakeover", "false {\n\t\tg.countTakeover"},
 	}},
 	{"ruler: a group resolves a rival's alert", "TestAGroupResolvesOnlyItsOwnAlerts", []edit{
 		{"node/ruler/recall.go", " && !o.rivals.mayWrite(e.Metric, e.T)", ""},
@@ -70,13 +81,31 @@ var rulerBugs = []bug{
 	{"ruler: a takeover asks nobody for notes", "TestAMemberThatWasWipedGetsTheTextsOfManyKeptAlerts", []edit{
 		{"node/ruler/recall.go", "g.fetchNotes(ctx)", ""},
 	}},
-	{"ruler: a made-up series does not end with the gap", "TestMadeUpRecordingsHaveTheirStaleMarkers", []edit{
-		{"node/ruler/makeup.go", "len(unknown) > 0 && next <=", "false && next <="},
+	{"ruler: a series that a late write begins is not ended", "TestASeriesThatALateWriteBeginsIsEnded", []edit{
+		{"node/ruler/recall.go", "g.takeOn(open)", ""},
 	}},
-	{"ruler: a reader waits out its source's offset", "TestASourcesOffsetDoesNotHoldUpItsReaders", []edit{
-		{"node/ruler/upstream.go", "slot-m.others[k].offset", "slot+m.others[k].offset"},
+	{"ruler: a replay does not prolong the wait", "TestRecordingsWaitForAsLongAsASenderGains", []edit{
+		{"node/ruler/replay.go", "g.wait = g.wait.again(w.looked)", ""},
 	}},
-	{"ruler: a pledge binds nobody", "TestAWriteThatIsStoredLongAfterATakeoverIsTheSlotsOnlyAnswer", []edit{
+	{"ruler: a replay is seen only within the lookback", "TestRecordingsWaitForAsLongAsASenderGains", []edit{
+		{"node/ruler/replay.go", "backlog > step {", "backlog < 0 {"},
+	}},
+	{"ruler: a sender that stays late is waited for", "TestTheWaitForASenderThatNeverCatchesUpIsBounded", []edit{
+		{"node/ruler/replay.go", "return w.looked-w.gained <=", "return 0 <="},
+	}},
+	{"ruler: a reader does not wait for another group's recording", "TestNoRuleTakesAnothersWaitForAnAbsence", []edit{
+		{"node/ruler/sources.go", "(s.held || s.next == 0)", "false"},
+	}},
+	{"ruler: a reader does not wait for a later rule's recording", "TestNoRuleTakesAnothersWaitForAnAbsence", []edit{
+		{"node/ruler/sources.go", "return p.rules[j].held", "return j < 0"},
+	}},
+	{"ruler: a reader with an offset reads its source's gap", "TestNoRuleTakesAnothersWaitForAnAbsence", []edit{
+		{"node/ruler/sources.go", "s.resumed > p.rowTime(p.slot)", "false"},
+	}},
+	{"ruler: a member that has restarted counts for a pledge", "TestTwoMembersThatRestartTogetherGiveNoSlotASecondAnswer", []edit{
+		{"node/ruler/pledge.go", "if req.Slot != 0 &&", "if false &&"},
+	}},
+	{"ruler: a pledge binds nobody", "TestAKillBeforeAWriteCostsOnlyItsSlotAndOnlyIfTheAnswerHasChanged", []edit{
 		{"node/ruler/pledge.go", "if first.Answer != p.Answer {", "if false {"},
 	}},
 	{"ruler: a change is not announced", "TestAConfirmedChangeOutranksOneThatFailedBeforeIt", []edit{

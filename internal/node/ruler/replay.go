@@ -1,0 +1,210 @@
+package ruler
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+)
+
+// A sender may need longer than the wait to replay its backlog. So while a group waits, it asks the same question about the
+// past again and again: how far have the series come that it records from? If the answer changes, late rows have arrived,
+// and the wait begins again. Silence changes no answer, and so is never taken for a slow sender.
+
+const (
+	// maxReplay is how long after an outage its wait may begin again.
+	maxReplay = time.Hour
+	// lookEvery is how often a waiting group asks, and lookFor how long it goes on from one selector to the next.
+	lookEvery, lookFor = 5 * time.Second, 10 * time.Second
+	// lateBy is the age from which a row counts as late, beyond the group's query_offset.
+	lateBy = 10 * time.Second
+	// maxBacklog is how far back it looks. Prometheus keeps no more.
+	maxBacklog = 2 * time.Hour
+	// maxWatchedMetrics bounds those of one selector that it asks about.
+	maxWatchedMetrics = 64
+	// Past the outage's rows, senders must gain leastGain in one of every two rounds. One that is always late does not.
+	round, leastGain = time.Minute, lookEvery + time.Second
+)
+
+// replay is what a group has seen of its senders since an outage. Times are Unix milliseconds.
+type replay struct {
+	// ended is the outage's end, and looked the end of the last look.
+	ended, looked int64
+	// inputs are listed at the first look that works. The next begins with the first of them.
+	inputs []input
+	listed bool
+	// lag is the longest of the round that began at roundFrom, least is the shortest of those, and gained is when that last fell.
+	roundFrom, lag, least, gained int64
+}
+
+// input is the series of one metric that a recording rule selects.
+type input struct {
+	selector string
+	// newest has how many of them had their newest row in each second, as of the time at. It is nil until that is known.
+	at     int64
+	newest map[int64]float64
+}
+
+// nextLook returns when the group looks for late rows, or 0 if it has ceased to.
+func (g *group) nextLook(now int64) int64 {
+	switch {
+	case !slices.ContainsFunc(g.rules, func(r *rule) bool { return r.recording != nil && len(r.selectors) > 0 }):
+		return 0
+	case g.replay.ended == g.wait.outageEnded() && g.replay.looked != 0 && g.replay.looked < g.wait.end():
+		return g.replay.looked + min(lookEvery.Milliseconds(), g.wait.For/4)
+	case now < g.wait.end():
+		return now
+	}
+	return 0
+}
+
+// watchSenders begins the group's wait again if late rows have arrived since it last looked.
+func (g *group) watchSenders(ctx context.Context, now int64) {
+	if next := g.nextLook(now); next == 0 || now < next {
+		if next == 0 {
+			g.replay = replay{}
+		}
+		return
+	}
+	place, err := g.r.evaluating.Take(ctx, g.Tenant)
+	if err != nil {
+		return
+	}
+	defer place.Leave()
+	w := &g.replay
+	if w.ended != g.wait.outageEnded() {
+		*w = replay{ended: g.wait.outageEnded(), roundFrom: now, least: math.MaxInt64, gained: now}
+	}
+	if !w.listed {
+		w.inputs, err = g.listInputs(ctx, now)
+		w.listed = err == nil
+	}
+	reached, began := int64(math.MaxInt64), g.r.rt.Uptime()
+	for range w.inputs {
+		if g.r.rt.Uptime()-began < lookFor {
+			reached = min(reached, g.look(ctx, &w.inputs[0]))
+			w.inputs = append(w.inputs[1:], w.inputs[0])
+		}
+	}
+	if w.looked = g.r.wallTime().UnixMilli(); reached != math.MaxInt64 && w.isWorthWaitingFor(reached) {
+		g.wait = g.wait.again(w.looked)
+	}
+}
+
+// isWorthWaitingFor notes that late rows have come up to some time, and reports whether they are the outage's or their senders gain.
+func (w *replay) isWorthWaitingFor(reached int64) bool {
+	if w.looked-w.roundFrom >= round.Milliseconds() {
+		if w.lag != 0 && w.lag <= w.least-leastGain.Milliseconds() {
+			w.least, w.gained = w.lag, w.looked
+		}
+		w.roundFrom, w.lag = w.looked, 0
+	}
+	if w.lag = max(w.lag, w.looked-reached); reached <= w.ended {
+		w.least, w.gained = w.looked-reached, w.looked
+	}
+	return w.looked-w.gained <= (2*round + lookEvery).Milliseconds()
+}
+
+// look returns the time up to which the slowest of an input's series has come that has had late rows. With none, or no answer, that is the highest.
+func (g *group) look(ctx context.Context, in *input) (reached int64) {
+	reached = math.MaxInt64
+	if in.newest != nil {
+		for second, series := range g.newestRows(ctx, in.selector, in.at) {
+			if series > in.newest[second] {
+				reached = min(reached, second*1000)
+			}
+		}
+	}
+	if in.newest == nil || reached != math.MaxInt64 {
+		in.at = g.rowTime(g.r.wallTime().Add(-lateBy).UnixMilli())
+		in.newest = g.newestRows(ctx, in.selector, in.at)
+	}
+	return reached
+}
+
+// backlogAt returns how long before a time the outage began.
+func (g *group) backlogAt(at int64) time.Duration {
+	return min(time.Duration(max(at-g.wait.Began, 0))*time.Millisecond, maxBacklog)
+}
+
+// newestRows counts some series by the second of their newest row up to a time. It returns nil if that cannot be read.
+func (g *group) newestRows(ctx context.Context, selector string, at int64) map[int64]float64 {
+	const step = lookback - time.Minute
+	times := "timestamp(" + selector + ")"
+	if backlog := g.backlogAt(at); backlog > step {
+		times = fmt.Sprintf("%s or max_over_time(%[1]s[%dms:%dms])", times, backlog.Milliseconds(), step.Milliseconds())
+	}
+	samples, _, err := g.query(ctx, `count_values("second", floor(`+times+`))`, time.UnixMilli(at))
+	if err != nil {
+		return nil
+	}
+	counts := make(map[int64]float64, len(samples))
+	for _, s := range samples {
+		second, _ := strconv.ParseInt(s.Metric.Get("second"), 10, 64) // it is a whole number
+		counts[second] = s.F
+	}
+	return counts
+}
+
+// listInputs returns what the group's recording rules read from senders. Each has one metric, since timestamp refuses series that differ only in their names.
+func (g *group) listInputs(ctx context.Context, now int64) (inputs []input, _ error) {
+	others, err := g.r.outlinesOf(ctx, g.Tenant)
+	if err != nil {
+		return nil, err
+	}
+	written, selectors := map[string]bool{}, map[string]bool{}
+	for _, o := range others {
+		for _, output := range o.outputs {
+			for _, metric := range output.metrics {
+				written[metric] = true
+			}
+		}
+	}
+	for _, r := range g.rules {
+		for _, s := range r.selectors {
+			if r.recording == nil {
+				break
+			}
+			for _, metric := range g.metricsOf(ctx, s, now) {
+				if !written[metric] {
+					selectors[s.narrowedTo(metric).text()] = true
+				}
+			}
+		}
+	}
+	for _, text := range slices.Sorted(maps.Keys(selectors)) {
+		inputs = append(inputs, input{selector: text})
+	}
+	return inputs, ctx.Err()
+}
+
+// metricsOf returns those that a selector has had since just before the outage, or none if that cannot be read.
+func (g *group) metricsOf(ctx context.Context, s selector, now int64) (metrics []string) {
+	if i := slices.IndexFunc(s.matchers, namesOneMetric); i >= 0 {
+		return []string{s.matchers[i].Value}
+	}
+	text := fmt.Sprintf("group by (%s) (last_over_time(%s[%dms]))", rows.MetricName, s.text(), (g.backlogAt(now) + lookback).Milliseconds())
+	found, _, _ := g.query(ctx, text, time.UnixMilli(now))
+	for _, metric := range found {
+		metrics = append(metrics, metric.Metric.Get(rows.MetricName))
+	}
+	slices.Sort(metrics)
+	return metrics[:min(len(metrics), maxWatchedMetrics)]
+}
+
+func namesOneMetric(m labels.Matcher) bool {
+	return m.Name == rows.MetricName && m.Type == labels.MatchEqual
+}
+
+// narrowedTo returns the selector for one of its metrics.
+func (s selector) narrowedTo(metric string) selector {
+	rest := slices.DeleteFunc(slices.Clone(s.matchers), func(m labels.Matcher) bool { return m.Name == rows.MetricName })
+	return selector{matchers: append(rest, labels.Matcher{Name: rows.MetricName, Value: metric})}
+}

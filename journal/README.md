@@ -96,6 +96,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [A merge barrier, and no write id on rows](barrier-or-row-ids.md) |
 | | [Backups by extent, restores by block](backups.md) |
 | | [A place's backups form histories](backup-histories.md) |
+| | [A mark ends only on evidence](marks-end-on-evidence.md) |
 | Querying | [Reading one replica, vouched for by two](reading-one-replica.md) |
 | | [Reading closed days from keepers](reading-keepers.md) |
 | | [The label index](label-index.md) |

@@ -23,6 +23,7 @@ type restoreCmd struct {
 
 	IncludeDeleted bool `help:"Into another cluster, also restore the rows of tenants that were deleted."`
 	Abandon        bool `help:"Restore nothing, and end the restores that were interrupted: answers are no longer marked for the rows that never came."`
+	Gaps           bool `help:"With --abandon, also end the marks of rows that the backups lack, on your word that answers need not say so."`
 }
 
 func (c *restoreCmd) Run(ctx context.Context) error {
@@ -32,6 +33,8 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	}
 	if c.Abandon {
 		return c.abandon(ctx, req)
+	} else if c.Gaps {
+		return errors.New("--gaps goes only with --abandon")
 	}
 	restored, err := operate(c.operator, func(client *adminapi.Client) (backup.Restored, error) {
 		return withPlace(placeArg{c.Place}, false, func(p place.Place) (backup.Restored, error) {
@@ -68,9 +71,11 @@ func (c *restoreCmd) abandon(ctx context.Context, req backup.Request) error {
 		return errors.New("--abandon takes no place, and selects only by --tenant")
 	}
 	ended, err := operate(c.operator, func(client *adminapi.Client) (backup.Abandoned, error) {
-		return backup.Abandon(ctx, client.Backups(), req.Tenant)
+		return backup.Abandon(ctx, client.Backups(), req.Tenant, c.Gaps)
 	})
-	if err == nil && ended.Shards == 0 {
+	if err == nil && ended.Shards == 0 && c.Gaps {
+		return errors.New("no such mark was ended; see `stemma holes`. With --gaps, control and the node must run 0.8.0 or later")
+	} else if err == nil && ended.Shards == 0 {
 		return errors.New("no such restore is under way; see `stemma holes`")
 	}
 	return err

@@ -127,6 +127,10 @@ func (d *draft) take(step placement.Step) bool {
 
 // addLoss records the share of a loss that falls in r, unless r has it.
 func addLoss(r *quorum.Record, loss quorum.Loss) bool {
+	if loss.IsMark() {
+		r.Mark(loss)
+		return true
+	}
 	if !loss.Extent.IsEmpty() {
 		if loss.Extent = loss.Extent.Clip(r.Keys).Subtract(r.Accepted(loss.Day)); loss.Extent.IsEmpty() {
 			return false

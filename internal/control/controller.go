@@ -95,6 +95,7 @@ func New(cfg Config) *Controller {
 	serve(c, wire.Dismiss, (*term).dismiss)
 	serve(c, wire.Salvaged, (*term).salvaged)
 	serve(c, wire.Mark, (*term).mark)
+	serve(c, wire.EndGaps, (*term).endGaps)
 	serve(c, wire.Throttle, (*term).throttle)
 	serve(c, wire.ChangeTenants, (*term).changeTenants)
 	serve(c, wire.GetTenantSpread, (*term).tenantSpread)

@@ -44,6 +44,7 @@ func (d *draft) markRestores(req *wire.MarkRequest) (records []*quorum.Record, e
 	if err := d.checkConfirmed(before...); err != nil {
 		return nil, err
 	}
+	d.Ended = d.Ended.With(req.Waived(before, d.Cluster), wire.MaxEndings)
 	for i, r := range after {
 		r.Epoch = d.nextEpoch()
 		d.replace(before[i], r)
@@ -52,4 +53,17 @@ func (d *draft) markRestores(req *wire.MarkRequest) (records []*quorum.Record, e
 		d.Lifted = d.Epoch
 	}
 	return append(records, after...), nil
+}
+
+func (t *term) endGaps(ctx context.Context, req *wire.EndedGaps) (*wire.EndedGaps, error) {
+	reply := new(wire.EndedGaps)
+	_, err := t.amend(ctx, func(d *draft) error {
+		if len(d.table) == 0 {
+			return wire.ErrBehind
+		}
+		*reply = req.ApplyTo(wire.EndedGaps{Tenure: d.Tenure.ID, Endings: d.Ended})
+		d.Ended = reply.Endings
+		return nil
+	})
+	return reply, err
 }

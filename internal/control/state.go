@@ -65,6 +65,8 @@ type head struct {
 	UndoneAfter *quorum.Epoch `cbor:"33,keyasint,omitempty"`
 	// Lifted is the epoch at which marks of a restore were last lifted or abandoned.
 	Lifted quorum.Epoch `cbor:"63,keyasint,omitempty"`
+	// Ended has the gaps of the cluster's backups for which its own records answer. A rollback takes these back along with those.
+	Ended quorum.Endings `cbor:"70,keyasint,omitempty"`
 	// Digest covers every other entry. See checksums.
 	Digest uint64 `cbor:"40,keyasint,omitempty"`
 }

@@ -12,5 +12,6 @@
 
 **Tests.** `TestARestoreThatIsResumedThroughTheLastReleaseEndsItsMarks` and `TestARestoreThroughTheLastReleaseLiftsNoLossThatItCouldNotHandOn`.
 
-**Left.** Release 0.7.0 refuses a survey to a `restore` token, and no step that it allows shows the marks. To lift blindly would also end the marks of rows that are lost.
-`TestKnownARestoreWithATokenEndsItsMarksThroughTheLastRelease` is expected to fail.
+**Left in 0.7.1.** Release 0.7.0 refuses a survey to a `restore` token, and no step that it allows shows the marks. To lift blindly would also end the marks of rows that are lost.
+
+- **Ended by** [marks that end on evidence](../marks-end-on-evidence.md): `TestTheLastReleaseEndsOnlyTheMarksOfWritesThatHaveCome`.

@@ -6,4 +6,5 @@
 - **Fix.** The report names it, unless it is purged. Like every day outside the retention it is still not restored, so its holes stay until the purge, or a restore under a longer retention.
 - **Cost.** None.
 - **Test.** `TestARestoreNamesTheHiddenDaysThatItLeavesOut`.
-- **Left.** The holes stay: `TestKnownARestoreFillsTheHolesOfAHiddenDay` is expected to fail.
+- **Left in 0.7.1.** The holes stay.
+- **Ended by** [marks that end on evidence](../marks-end-on-evidence.md): `TestARestoreFillsTheHolesOfAHiddenDay`.

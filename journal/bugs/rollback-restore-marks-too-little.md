@@ -12,7 +12,8 @@
 - **A site that lacks no write.** If it had all of a partial backup's writes, it looked like one whose doubt was dismissed, and was not marked.
   A manifest now has control's eras and epoch, and a site is behind too if its control went on from an earlier epoch: `TestASiteThatWasPutBackIsMarkedThoughItLacksNoWrite`.
   The cost is that a control which alone was put back counts too, so an earlier partial backup's gaps are then marked.
-- **Left.** Backups of 0.7.0 and earlier have no eras, so nothing tells the two apart: `TestKnownADoubtIsMarkedInASiteThatHasAllOfItsBackupsWrites` is expected to fail.
+- **Left in 0.7.1.** Backups of 0.7.0 and earlier have no eras, so nothing tells the two apart.
   Nor do the eras tell once control has been rebuilt, or all of it has restarted eight times.
 - **Tests.** `TestASiteThatWasPutBackIsMarkedForWhatItsRestoreHasNotGiven` and `TestASiteThatWasPutBackGetsItsMarksAgain`.
-- **Also left.** If the whole backup is restored, and then a new one is made and restored, the gaps of the partial one between them are not handed on.
+- **Also left then.** If the whole backup is restored, and then a new one is made and restored, the gaps of the partial one between them are not handed on.
+- **Ended by** [marks that end on evidence](../marks-end-on-evidence.md): `TestADoubtIsMarkedInASiteThatHasAllOfItsBackupsWrites`.

@@ -9,6 +9,6 @@ Reviews of the manual and the code raised these. In each, two histories leave th
 | Between a rollback and `repeat-purge`, the purged tenant's rule groups run, and their recordings lie above the floor. | The tenant was never purged. | The groups end with `repeat-purge`. What they recorded stays. |
 | A site that was put back lacks the rows of a backup's damaged block, and its answers are not marked. | Until a restore, those rows were never written. | A rollback of everything is outside the model. The restore names the damage, and exits 1. |
 
-`TestKnownAnEarlierReleasesBackupThatLacksATenantDoesNotCountAsWhole` is expected to fail. It builds the first case's file by hand, and does not run 0.6.0.
+`TestAnEarlierReleasesBackupIsOnlyIntact` shows where that limit lies. It builds the first case's file by hand, and does not run 0.6.0.
 
 A backup that is made while a deletion is unconfirmed has no cut for it, so a restore into another cluster gives that tenant. That is meant: the last command may have been an undo, and the backup is partial.

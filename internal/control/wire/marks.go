@@ -2,24 +2,52 @@ package wire
 
 import (
 	"slices"
+	"strings"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
-// MaxShardLosses bounds the marks of one record, which messages about its shard carry.
-const MaxShardLosses = 4096
+const (
+	// MaxShardLosses bounds the marks of one record, which messages about its shard carry.
+	MaxShardLosses = 4096
+	// MaxEndings bounds those that control keeps, since each transaction stores them.
+	MaxEndings = 256
+)
 
-// Mark changes the marks of restores, in one transaction. It may be repeated.
-var Mark = rpc.NewMethod[MarkRequest, Marked]("control.mark", ErrRefused, ErrLate)
+var (
+	// Mark changes the marks of restores, in one transaction. It may be repeated.
+	Mark = rpc.NewMethod[MarkRequest, Marked]("control.mark", ErrRefused, ErrLate)
+	// EndGaps notes that the cluster's records answer for some gaps of its own backups, and returns all for which they do.
+	EndGaps = rpc.NewMethod[EndedGaps, EndedGaps]("control.endGaps", ErrBehind)
+)
+
+// EndedGaps are true in one tenure. Control notes none from another, since a site that is put back begins a new one.
+type EndedGaps struct {
+	Tenure  uint64
+	Endings quorum.Endings
+}
+
+// ApplyTo returns what control keeps after the request.
+func (req *EndedGaps) ApplyTo(old EndedGaps) EndedGaps {
+	if req.Tenure == old.Tenure && req.Tenure != 0 {
+		old.Endings = old.Endings.With(req.Endings, MaxEndings)
+	}
+	return old
+}
 
 // MarkRequest lifts marks, and then adds some. Control sets each Loss.At.
 type MarkRequest struct {
 	Lift []quorum.Restored
 	Add  []quorum.Loss
+	// Within, if set, has all the keys that those are about. It only spares control the other records.
+	Within extent.Ranges `cbor:",omitempty"`
 	// Abandon lifts the marks of all rows that are still to come, or with Tenant those of restores of just that tenant.
 	Abandon bool
 	Tenant  string
+	// Gaps has Abandon also lift the marks of rows that the backups lack.
+	Gaps bool `cbor:",omitempty"`
 	// Settle ends the marks that losses leave on rule groups and limits.
 	Settle bool `cbor:",omitempty"`
 	// Basis is the Epoch of an Overview.
@@ -41,12 +69,13 @@ func (req *MarkRequest) Contested(r *quorum.Record, lifted quorum.Epoch) quorum.
 	return min(r.Epoch, lifted)
 }
 
-// ApplyTo returns a copy of a record with the changes made, at the time now.
+// ApplyTo returns a record with the changes made, at the time now.
 func (req *MarkRequest) ApplyTo(old *quorum.Record, now int64) *quorum.Record {
+	if len(req.Within) > 0 && !req.Within.Overlaps(old.Keys) {
+		return old
+	}
 	r := old.Clone()
-	r.Losses = slices.DeleteFunc(r.Losses, func(l quorum.Loss) bool {
-		return req.Abandon && l.IsMark() && l.Unrestored.Pending && (req.Tenant == "" || req.Tenant == l.Unrestored.Restore.Tenant)
-	})
+	r.Losses = slices.DeleteFunc(r.Losses, req.abandons)
 	for i, l := range r.Losses {
 		r.Losses[i].Settled = l.Settled || req.Settle && l.Unsettled()
 	}
@@ -61,4 +90,26 @@ func (req *MarkRequest) ApplyTo(old *quorum.Record, now int64) *quorum.Record {
 		r.Coarsen()
 	}
 	return r
+}
+
+func (req *MarkRequest) abandons(l quorum.Loss) bool {
+	return req.Abandon && l.IsMark() && (l.Unrestored.Pending || req.Gaps) && (req.Tenant == "" || req.Tenant == l.Unrestored.Restore.Tenant)
+}
+
+// Waived returns the gaps of a cluster's own backups that the request gives up for good, so that later backups do not hand them on.
+func (req *MarkRequest) Waived(table quorum.Table, own quorum.ClusterID) (endings quorum.Endings) {
+	if !req.Gaps || req.Tenant != "" {
+		return nil
+	}
+	for _, r := range table {
+		for _, l := range r.Losses {
+			if !req.abandons(l) {
+				continue
+			}
+			if of := l.Unrestored.Restore; of.Source == own && strings.HasSuffix(of.Backup, quorum.GapsSuffix) {
+				endings = append(endings, quorum.Ending{Gaps: of.Backup, From: extent.MinDay})
+			}
+		}
+	}
+	return endings
 }

@@ -1,13 +1,14 @@
 package quorum
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 )
 
-// Unrestored makes a Loss a mark: of rows of another cluster that a restore was asked for, and that this one may lack.
-// Unlike a loss that an operator has accepted, a mark is lifted when the rows come.
+// Unrestored makes a Loss a mark: of rows that a restore was asked for, and that the cluster may lack.
+// A mark names what is missing, by its writes or by the id of a backup's gaps, and ends only on evidence about that very thing.
 type Unrestored struct {
 	Restore Restore `cbor:"1,keyasint"`
 	// Pending says that the rows are still to come. Otherwise the backup lacks them.
@@ -22,7 +23,7 @@ type Unrestored struct {
 // Restore is whose rows a restore gives.
 type Restore struct {
 	Source ClusterID `cbor:"1,keyasint"`
-	// Backup is an id. Those of later backups sort after it.
+	// Backup, in a mark, names the backup whose files have the writes, or the gaps that hide them. Names are never compared for order.
 	Backup string `cbor:"2,keyasint"`
 	// Tenant is empty for all.
 	Tenant string `cbor:"3,keyasint,omitempty"`
@@ -35,12 +36,16 @@ func (r Restore) includes(o Restore) bool {
 	return r.Source == o.Source && (r.Tenant == "" || r.Tenant == o.Tenant) && (r.Deleted || !o.Deleted)
 }
 
-// Restored says that a restore has given all that it can between two times.
+// Restored is evidence about the rows between two times, of the tenants that its Restore is of.
 type Restored struct {
+	// Restore names no backup: a control of release 0.7.1 would end the marks of all earlier ones. That release's commands name theirs.
 	Restore          Restore
 	MinTime, MaxTime int64
-	// Held is the writes that have come, under the source's ids.
+	// Held is the writes that have come, under the ids by which marks name them.
 	Held extent.ByDay
+	// Ended has the sorted names of the marks that others replace on Keys.
+	Ended []string      `cbor:",omitempty"`
+	Keys  extent.Ranges `cbor:",omitempty"`
 }
 
 // Touches reports whether the mark is about any of a tenant's rows on some keys. An empty tenant stands for all.
@@ -51,25 +56,34 @@ func (u *Unrestored) Touches(tenant string, keys extent.Ranges) bool {
 // IsMark reports whether a restore has recorded the loss.
 func (l Loss) IsMark() bool { return l.Unrestored != nil }
 
-// ShownLosses returns the losses, less the marks that no answer has unless the horizon moves back, and what is left of settled doubts.
+// ShownLosses returns the losses as an operator sees them. It leaves out the marks that no answer has unless the horizon
+// moves back, and what is left of settled doubts. The days that a restore has yet to give are joined, and given their reason.
 func (r *Record) ShownLosses(horizon extent.Day) []Loss {
-	return slices.DeleteFunc(slices.Clone(r.Losses), func(l Loss) bool {
-		return l.IsMark() && extent.DayOf(l.MaxTime) < horizon || l.Extent.IsEmpty() && len(l.Warns()) == 0
-	})
+	shown := Record{Keys: r.Keys}
+	for _, l := range r.Losses {
+		switch {
+		case l.IsMark() && extent.DayOf(l.MaxTime) < horizon, l.Extent.IsEmpty() && len(l.Warns()) == 0:
+		case l.IsMark() && l.Reason == "" && l.Unrestored.Pending:
+			u := Unrestored{Restore: l.Unrestored.Restore, Pending: true, Keys: extent.Ranges{r.Keys}}
+			l.Unrestored = &u
+			l.Reason = fmt.Sprintf("the restore of backup %s has not ended; run it again, or end it with `stemma restore --abandon`", u.Restore.Backup)
+			shown.Mark(l)
+		default:
+			shown.Losses = append(shown.Losses, l)
+		}
+	}
+	return shown.Losses
 }
 
-// Lift takes out of the marks what a restore has settled. A backup that is no older than a mark's has the mark's rows, or
-// else a gap that gets a mark of its own. An older one must have the very writes.
+// Lift takes out of the marks what some evidence settles, and nothing else.
 func (r *Record) Lift(done Restored) {
 	var left []Loss
 	for _, l := range r.Losses {
-		u := l.Unrestored
-		settled := u != nil && done.Restore.includes(u.Restore) && l.MinTime <= done.MaxTime && done.MinTime <= l.MaxTime
-		if settled && u.Restore.Deleted {
-			settled = done.Restore.Backup == u.Restore.Backup // any other may be from after their purge
-		} else if settled && done.Restore.Backup < u.Restore.Backup {
-			settled = !u.Writes.IsEmpty() && done.Held.On(extent.DayOf(l.MinTime)).Contains(u.Writes.Clip(r.Keys))
+		if !l.IsMark() || !done.Restore.includes(l.Unrestored.Restore) || l.MaxTime < done.MinTime || done.MaxTime < l.MinTime {
+			left = append(left, l)
+			continue
 		}
+		rest, settled := done.leaves(l, r.Keys)
 		if !settled {
 			left = append(left, l)
 			continue
@@ -78,12 +92,36 @@ func (r *Record) Lift(done Restored) {
 			before.MaxTime = done.MinTime - 1
 			left = append(left, before)
 		}
+		if during := l; len(rest.Keys) > 0 {
+			during.MinTime, during.MaxTime, during.Unrestored = max(l.MinTime, done.MinTime), min(l.MaxTime, done.MaxTime), &rest
+			left = append(left, during)
+		}
 		if after := l; done.MaxTime < l.MaxTime {
 			after.MinTime = done.MaxTime + 1
 			left = append(left, after)
 		}
 	}
 	r.Losses = left
+}
+
+// leaves returns what remains of a mark on a shard's keys, and reports whether that is less than all of it.
+func (done Restored) leaves(mark Loss, shard extent.Range) (rest Unrestored, settled bool) {
+	rest = *mark.Unrestored
+	if done.Restore.Backup != "" && done.Restore.Backup == rest.Restore.Backup {
+		return Unrestored{}, true
+	}
+	if _, ended := slices.BinarySearch(done.Ended, rest.Restore.Backup); ended && len(rest.Keys.Intersect(done.Keys)) > 0 {
+		rest.Keys = rest.Keys.Intersect(extent.Ranges{shard}).Subtract(done.Keys)
+		rest.Writes = rest.Writes.ClipTo(rest.Keys)
+		return rest, true
+	}
+	held := done.Held.On(extent.DayOf(mark.MinTime))
+	if !rest.Writes.Overlaps(held) {
+		return rest, false
+	}
+	rest.Writes = rest.Writes.Clip(shard).Subtract(held)
+	rest.Keys = rest.Writes.Keys()
+	return rest, true
 }
 
 // Mark adds the share of a mark that falls on the record's keys. It joins those that differ only in their times, and meet.
@@ -94,7 +132,8 @@ func (r *Record) Mark(mark Loss) {
 	}
 	mark.Unrestored = &u
 	meets := func(l Loss) bool {
-		return l.IsMark() && l.Unrestored.equal(&u) && l.Reason == mark.Reason && l.MinTime-1 <= mark.MaxTime && mark.MinTime-1 <= l.MaxTime
+		return l.IsMark() && l.MinTime-1 <= mark.MaxTime && mark.MinTime-1 <= l.MaxTime && l.Reason == mark.Reason && l.Unrestored.equal(&u) &&
+			(u.Writes.IsEmpty() || extent.DayOf(l.MinTime) == extent.DayOf(mark.MinTime))
 	}
 	first := slices.IndexFunc(r.Losses, meets)
 	if first < 0 {
@@ -164,9 +203,12 @@ func (r *Record) SameMarks(o *Record) bool {
 	within := func(a, b *Record) bool {
 		return !slices.ContainsFunc(a.Losses, func(l Loss) bool {
 			return l.IsMark() && !slices.ContainsFunc(b.Losses, func(m Loss) bool {
-				return m.IsMark() && m.Unrestored.equal(l.Unrestored) && m.MinTime == l.MinTime && m.MaxTime == l.MaxTime
+				return m.IsMark() && m.MinTime == l.MinTime && m.MaxTime == l.MaxTime && m.Unrestored.equal(l.Unrestored)
 			})
 		})
 	}
-	return within(r, o) && within(o, r) && slices.ContainsFunc(r.Losses, Loss.Unsettled) == slices.ContainsFunc(o.Losses, Loss.Unsettled)
+	untouched := slices.EqualFunc(r.Losses, o.Losses, func(a, b Loss) bool {
+		return a.Unrestored == b.Unrestored && a.MinTime == b.MinTime && a.MaxTime == b.MaxTime
+	})
+	return (untouched || within(r, o) && within(o, r)) && slices.ContainsFunc(r.Losses, Loss.Unsettled) == slices.ContainsFunc(o.Losses, Loss.Unsettled)
 }

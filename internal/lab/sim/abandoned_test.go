@@ -212,7 +212,7 @@ func TestAnAbandonedEndOfARestoreLiftsNoLaterMarks(t *testing.T) {
 		late := &wire.MarkRequest{Abandon: true, Basis: new(quorum.Epoch(basis))}
 		s.ErrorIs(errorOf(s.a.Backups().Mark(context.Background(), late)), wire.ErrLate)
 		s.True(s.isMarked(s.b, sim.Doomed))
-		s.NoError(errorOf(backup.Abandon(context.Background(), s.a.Backups(), "")))
+		s.NoError(errorOf(backup.Abandon(context.Background(), s.a.Backups(), "", false)))
 	})
 }
 

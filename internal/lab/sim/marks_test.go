@@ -45,7 +45,7 @@ func TestAMarkReachesEveryQueryBeforeARestoreGoesOn(t *testing.T) {
 		s.True(s.isMarked(s.a, sim.Doomed))
 		s.False(s.isMarked(s.a, sim.Namesake))
 		s.heal()
-		_, err := backup.Abandon(context.Background(), via.Backups(), "")
+		_, err := backup.Abandon(context.Background(), via.Backups(), "", false)
 		s.NoError(err)
 	}, nodes(4), patientControl)
 }
@@ -58,7 +58,7 @@ func TestAMarkOutlivesControlsDataUntilItsRestoreIsAbandoned(t *testing.T) {
 		s.awaitRebuilt(s.a)
 		s.Converge()
 		s.True(s.isMarked(s.b, sim.Doomed))
-		ended, err := backup.Abandon(context.Background(), s.a.Backups(), sim.Doomed)
+		ended, err := backup.Abandon(context.Background(), s.a.Backups(), sim.Doomed, false)
 		s.NoError(err)
 		s.Positive(ended.Shards)
 		s.False(s.isMarked(s.b, sim.Doomed))
@@ -87,4 +87,39 @@ func TestAMarkOfHiddenDaysWaitsForALongerRetention(t *testing.T) {
 		s.NoError(err)
 		s.False(s.isMarked(s.a, sim.Doomed))
 	}, oneControl, hastyPurge)
+}
+
+func TestABackupsGapsAreMarkedInASiteThatHasForgottenThem(t *testing.T) {
+	play(t, func(s *story) { s.restoreAfterAGap(true) })
+}
+
+func TestABackupsGapsAreNotMarkedInASiteThatHasOnlyRestarted(t *testing.T) {
+	play(t, func(s *story) { s.restoreAfterAGap(false) })
+}
+
+func (s *story) restoreAfterAGap(forgets bool) {
+	ctx, at := context.Background(), s.NewPlace()
+	s.save(s.a)
+	s.backUp(s.a, at, place.Whole)
+	putBack := s.CopySite()
+	s.Sleep(time.Minute)
+	s.cut(s.c, s.a, s.b)
+	partial := s.backUp(s.c, at, place.Partial)
+	s.heal()
+	if forgets {
+		putBack()
+	} else {
+		s.CopySite() // all of control restarts
+	}
+	s.Sleep(time.Minute)
+	s.Equal(forgets, len(s.backUp(s.a, at, place.Whole).Earlier) > 0)
+	everything := backup.Request{Backup: string(partial.ID), MinTime: math.MinInt64, MaxTime: math.MaxInt64}
+	_, err := backup.Restore(ctx, at, s.a.Backups(), everything, func(int64) {})
+	s.NoError(err)
+	s.Equal(forgets, s.Table().At(s.Series[0].Key).MarksAnswers())
+
+	_, err = backup.Abandon(ctx, s.a.Backups(), "", true)
+	s.NoError(err)
+	s.False(s.Table().At(s.Series[0].Key).MarksAnswers())
+	s.Empty(s.backUp(s.a, at, place.Whole).Earlier)
 }

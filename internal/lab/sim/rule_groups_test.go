@@ -127,7 +127,7 @@ func TestRuleGroupsAreRefusedWhileARestoreMayYetChangeThem(t *testing.T) {
 		r.Error(r.Load(r.a, "late"))
 		r.CheckCalm(r.groups)
 
-		_, err = backup.Abandon(context.Background(), r.a.Backups(), "")
+		_, err = backup.Abandon(context.Background(), r.a.Backups(), "", false)
 		r.NoError(err)
 		r.Sleep(5 * time.Second)
 		r.Equal(r.groups, r.listed(r.a))

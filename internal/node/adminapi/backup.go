@@ -2,9 +2,6 @@ package adminapi
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"net/http"
 
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
@@ -38,7 +35,7 @@ type remoteServer struct {
 }
 
 func (r remoteServer) Outline(ctx context.Context, req *backup.Inquiry) (*backup.Outline, error) {
-	outline, err := stepAround[backup.Outline](ctx, r.detour, OutlinePath, &backup.Inquiry{Confirm: req.Confirm, Release: compat.Release})
+	outline, err := stepAround[backup.Outline](ctx, r.detour, OutlinePath, &backup.Inquiry{Confirm: req.Confirm, Ended: req.Ended, Release: compat.Release})
 	if err == nil {
 		r.first.CompareAndSwap(nil, outline)
 	}
@@ -46,11 +43,7 @@ func (r remoteServer) Outline(ctx context.Context, req *backup.Inquiry) (*backup
 }
 
 func (r remoteServer) Survey(ctx context.Context, h *backup.Holdings) (*query.Needs, error) {
-	needs, err := stepAround[query.Needs](ctx, r.detour, SurveyPath, h)
-	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Code == http.StatusForbidden {
-		err = fmt.Errorf("%w: %w", backup.ErrForbidden, err)
-	}
-	return needs, err
+	return stepAround[query.Needs](ctx, r.detour, SurveyPath, h)
 }
 
 func (r remoteServer) Read(ctx context.Context, need *query.Need) (*backup.Slices, error) {

@@ -27,8 +27,6 @@ type Lack struct {
 	// Settled and RecordedAt are those of the quorum.Loss.
 	Settled    bool  `cbor:",omitempty"`
 	RecordedAt int64 `cbor:",omitempty"`
-	// Awaits is the backup that is being restored, if it is the cluster's own.
-	Awaits string `cbor:",omitempty"`
 }
 
 // Need is some writes of one day, on the keys of one shard and, if the day is closed, one shelf.
@@ -111,9 +109,6 @@ func (s *shardRead) recordedLacks() (lacks []Lack) {
 				lack.Settled, lack.RecordedAt = loss.Settled, loss.RecordedAt()
 				if loss.IsMark() && loss.Unrestored.Restore.Source == s.cfg.Endpoint.Cluster() {
 					lack.Writes = loss.Unrestored.Writes.ClipTo(s.keys)
-					if loss.Unrestored.Pending {
-						lack.Awaits = loss.Unrestored.Restore.Backup
-					}
 				}
 			}
 			lacks = append(lacks, lack)

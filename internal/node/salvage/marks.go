@@ -28,3 +28,8 @@ func (r *Receiver) Mark(ctx context.Context, req *wire.MarkRequest) (*Marked, er
 		return r.tellMembers(ctx, &inheritance{Record: records[i]})
 	})
 }
+
+// EndGaps has control note some ended gaps, and returns all that it has.
+func (r *Receiver) EndGaps(ctx context.Context, req *wire.EndedGaps) (*wire.EndedGaps, error) {
+	return member.CallControl(ctx, r.session, wire.EndGaps, req)
+}

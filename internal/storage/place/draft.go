@@ -31,10 +31,12 @@ type Draft struct {
 	supersedes string
 	// unread has the last copies that could not be read.
 	unread []File
-	// last is the newest backup of any history. It hands on its losses and the passing gaps, unless they are among the lost (forgotten.go).
-	last    *Manifest
-	passing []Gap
-	lost    []Region
+	// last is the newest backup of any history. It hands on the gaps that are neither ended nor among the lost (gaps.go).
+	last  *Manifest
+	ended quorum.Endings
+	lost  []Region
+	// base is the backup whose files the draft began with.
+	base ID
 	// faulty has the writes of its files that cannot be used (stranded.go).
 	faulty []Gap
 	// untold names a file that has just become so (untold.go). It fails a backup with no gap, which would pass for whole.
@@ -151,7 +153,7 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 	for _, f := range files {
 		err = cmp.Or(err, d.admit(f.purges))
 	}
-	d.listing = l
+	d.listing, d.base = l, base.ID
 	d.floor, d.manifest.Files = l.floor, slices.DeleteFunc(files, func(f File) bool { return f.Extent.IsEmpty() })
 	return cmp.Or(err, d.checkOverrun(ctx, base))
 }
@@ -299,7 +301,8 @@ func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum
 	p, m := d.place, &d.manifest
 	m.Gaps, m.Cuts, m.Rules, m.Files = gaps, cuts, rules, append(withoutRedundant(m.Files), d.unread...)
 	m.Purges = d.purges.list()
-	m.Forgotten = slices.Concat(m.forgotten(append(d.last.handedOn(), d.passing...), d.lost), m.stranded(d.faulty))
+	m.Ended = d.endings()
+	m.Forgotten = slices.Concat(d.handedOn(), m.stranded(d.faulty))
 	ByDay(m.Files) // sorts them
 	encoded, err := m.encode()
 	if err == nil {

@@ -22,9 +22,9 @@ func (m *Manifest) NewestRow() int64 {
 	return newest
 }
 
-// TimesOf returns the times at which the rows of one of the backup's gaps may lie, given that of its newest row.
+// timesOf returns the times at which the rows of one of the backup's gaps may lie, given that of its newest row.
 // The releases that recorded no purge line could put writes at the wrong time of their day.
-func (m *Manifest) TimesOf(gap Gap, newest int64) extent.Periods {
+func (m *Manifest) timesOf(gap Gap, newest int64) extent.Periods {
 	latest, day := max(m.Began+maxLead.Milliseconds(), newest), extent.DayOf(gap.MinTime)
 	switch endless := gap.MaxTime > quorum.Lasting.MaxTime; {
 	case endless && m.ID.MayHaveLasting():

@@ -59,16 +59,16 @@ type Manifest struct {
 
 	// Deletions are the cluster's when the backup began.
 	Deletions Deletions `json:"deletions,omitempty" cbor:"14,keyasint,omitempty"`
-	// Forgotten has the gaps that earlier backups list, and that the cluster has no record of (forgotten.go).
+	// Forgotten has the gaps of earlier backups that nothing has ended (gaps.go), and the writes that are stranded (stranded.go).
 	Forgotten []Gap `json:"forgotten,omitempty" cbor:"15,keyasint,omitempty"`
 	// Tenure is that of the cluster's control, if it is known.
 	Tenure uint64 `json:"tenure,omitempty" cbor:"16,keyasint,omitempty"`
-	// Ahead says that the site had been put back, and did not know of some writes that the place has.
-	Ahead bool `json:"ahead,omitempty" cbor:"17,keyasint,omitempty"`
+	// Keys 17 and 19 are taken: release 0.7.1 wrote them.
+
 	// Untold has the sorted names of files whose writes are unknown, and which may be last copies (untold.go).
 	Untold []string `json:"untold,omitempty" cbor:"18,keyasint,omitempty"`
-	// Eras are the cluster's when the backup ended.
-	Eras Eras `json:"eras,omitempty" cbor:"19,keyasint,omitempty"`
+	// Ended has the gaps, of any place's backups, that this one's files and gaps replace.
+	Ended quorum.Endings `json:"ended,omitempty" cbor:"20,keyasint,omitempty"`
 }
 
 // Cut is rows that the cluster had deleted, whether it only hid them or had purged them. Files may still have them.
@@ -105,8 +105,10 @@ type Gap struct {
 	Settled bool `json:"settled,omitempty" cbor:"7,keyasint,omitempty"`
 	// At is when the cluster recorded the loss, in Unix milliseconds, or 0 if that is not known.
 	At int64 `json:"recorded_at,omitempty" cbor:"8,keyasint,omitempty"`
-	// Awaits is the cluster's own backup whose restore had yet to give the rows, as its marks name it, if that is known.
-	Awaits string `json:"awaits,omitempty" cbor:"9,keyasint,omitempty"`
+	// Key 9 is taken: release 0.7.1 wrote it.
+
+	// ID is shared by the gaps that one backup was the first to list. That backup does not store it.
+	ID string `json:"id,omitempty" cbor:"10,keyasint,omitempty"`
 }
 
 func (m *Manifest) began() time.Time { return time.UnixMilli(m.Began).UTC() }

@@ -60,14 +60,16 @@ func (p Place) list(ctx context.Context) (*listing, error) {
 		return nil, err
 	}
 	l := &listing{sizes: make(map[string]int64, len(entries)), unknown: map[string]error{}, floors: map[History]ID{}}
-	var lastDone ID
+	var lastDone, lastWriter ID
 	for _, e := range entries {
 		l.names, l.sizes[e.Name] = append(l.names, e.Name), e.Size
 		if e.Err != nil {
 			l.unknown[e.Name] = e.Err
 		}
-		if _, _, isRows := parseRowsName(e.Name); isRows && e.Cold {
-			l.cold = append(l.cold, e.Name)
+		if writer, _, isRows := parseRowsName(e.Name); isRows {
+			if lastWriter = max(lastWriter, writer); e.Cold {
+				l.cold = append(l.cold, e.Name)
+			}
 		}
 		if cluster, ok := strings.CutSuffix(e.Name, clusterSuffix); ok {
 			l.clusters = append(l.clusters, cluster)
@@ -86,6 +88,10 @@ func (p Place) list(ctx context.Context) (*listing, error) {
 		if id, ok := idIn(e.Name, doneSuffix); ok {
 			lastDone = id
 		}
+	}
+	// Release 0.7.0 and earlier did not say that a backup was done. One that has files, and is no longer begun, was.
+	if lastDone == "" && !l.has(string(lastWriter)+begunSuffix) {
+		lastDone = lastWriter
 	}
 	if lastDone != "" && !slices.ContainsFunc(l.backups, func(id ID) bool { return id >= lastDone && l.finished(id) }) {
 		l.headless, l.backups = lastDone, append(l.backups, lastDone)

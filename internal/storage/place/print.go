@@ -17,7 +17,7 @@ const maxPrinted = 10
 func (s Summary) Print(w io.Writer) {
 	fmt.Fprintf(w, "Backup %s is %s. It copied %s, and has %s in all.\n", s.ID, s.State, size(s.Copied), size(s.Bytes))
 	but := ""
-	if len(s.Gaps)+len(s.Damage) > 0 {
+	if len(s.Gaps)+len(s.Earlier)+len(s.Damage) > 0 {
 		but = ", except as follows"
 	}
 	fmt.Fprintf(w, "It has every row saved before %s, for the days from %v on%s.\n", clock(s.Began), s.Horizon, but)
@@ -35,6 +35,9 @@ func (s Summary) PrintFaults(w io.Writer) {
 	var gaps []string
 	for _, g := range s.Gaps {
 		gaps = append(gaps, g.String())
+	}
+	for _, g := range s.Earlier {
+		gaps = append(gaps, "from an earlier backup, "+g.String())
 	}
 	for _, lines := range [][]string{gaps, s.Damage} {
 		for _, line := range lines[:min(len(lines), maxPrinted)] {

@@ -30,7 +30,11 @@ var errUnreadable = errors.New("it cannot be read")
 func (p Place) manifest(ctx context.Context, l *listing, id ID) (*Manifest, error) {
 	name := string(id) + manifestSuffix
 	if id == l.headless {
-		return nil, fmt.Errorf("%s: %w: it is missing; to give that backup up, delete %s too", name, ErrDamaged, string(id)+doneSuffix)
+		remedy := "create an empty " + string(id) + begunSuffix
+		if l.has(string(id) + doneSuffix) {
+			remedy = "rename " + string(id) + doneSuffix + " to " + string(id) + begunSuffix
+		}
+		return nil, fmt.Errorf("%s: %w: it is missing; to give that backup up, %s", name, ErrDamaged, remedy)
 	}
 	m, err := p.readManifest(ctx, l, name)
 	for attempt := 1; attempt < readAttempts && err != nil && !errors.Is(err, fs.ErrNotExist); attempt++ {

@@ -36,13 +36,13 @@ func (m *Manifest) stranded(gaps []Gap) (left []Gap) {
 		for _, o := range m.Gaps {
 			switch {
 			case !o.IsAcceptedLoss() || o.MaxTime < day.Start() || day.End() < o.MinTime:
-			case o.Writes.IsEmpty():
-				g.Writes = g.Writes.Without(o.Keys)
-			default:
+			case !o.Writes.IsEmpty():
 				g.Writes = g.Writes.Subtract(o.Writes)
+			case day >= m.Horizon && o.MinTime <= g.MinTime && g.MaxTime <= o.MaxTime:
+				g.Writes = g.Writes.Without(o.Keys)
 			}
 		}
-		if !g.Writes.IsEmpty() && day >= m.Horizon {
+		if !g.Writes.IsEmpty() && !m.isPurged(File{Day: day}) {
 			g.Keys = g.Writes.Hull()
 			left = append(left, g)
 		}

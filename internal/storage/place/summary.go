@@ -41,6 +41,8 @@ type Summary struct {
 	Began   time.Time  `json:"began"`
 	Horizon extent.Day `json:"horizon,omitempty"`
 	Gaps    []Gap      `json:"gaps,omitempty"`
+	// Earlier has the gaps of earlier backups that nothing is known to have ended. A restore marks them too.
+	Earlier []Gap `json:"earlier_gaps,omitempty"`
 	// From and To bound the times of its rows.
 	From time.Time `json:"from,omitzero"`
 	To   time.Time `json:"to,omitzero"`
@@ -58,6 +60,7 @@ type Summary struct {
 // summarize describes a finished backup.
 func (l *listing) summarize(m *Manifest) Summary {
 	s := Summary{ID: m.ID, State: Whole, Cluster: m.Cluster.String(), Began: m.began(), Horizon: m.Horizon, Gaps: m.Gaps}
+	s.Earlier = slices.DeleteFunc(slices.Clone(m.Forgotten), func(g Gap) bool { return g.MaxTime < m.Horizon.Start() })
 	for _, f := range m.Files {
 		if s.Bytes += f.Size; strings.HasPrefix(f.Name, string(m.ID)) {
 			s.Copied += f.Size
@@ -154,7 +157,8 @@ func (l *listing) find(typed string) (ID, error) {
 	return "", fmt.Errorf("the place has no backup %q; see `stemma backup list`", typed)
 }
 
-// Choose returns the backup to restore. With no name that is the newest finished one, which must be complete.
+// Choose returns the backup to restore. With no name that is the newest finished one, which must be complete, or lack only
+// rows that a restore had yet to give: the place's other histories may have those.
 func (p Place) Choose(ctx context.Context, named string) (Summary, *Manifest, error) {
 	l, err := p.list(ctx)
 	if err != nil {
@@ -176,7 +180,7 @@ func (p Place) Choose(ctx context.Context, named string) (Summary, *Manifest, er
 		return s, nil, err
 	case m == nil:
 		return s, nil, fmt.Errorf("backup %s is %s and cannot be restored; name another of `stemma backup list` with --backup", id, s.State)
-	case named == "" && !s.State.Complete():
+	case named == "" && (s.State == Damaged || IsPartial(slices.DeleteFunc(slices.Clone(m.Gaps), Gap.IsPending))):
 		return s, nil, fmt.Errorf("the newest backup, %s, is %s; name it or another of `stemma backup list` with --backup", id, s.State)
 	}
 	return s, m, nil

@@ -1,5 +1,7 @@
 package main
 
+const markSeeds = "node/admin/backup.TestMarkSeeds"
+
 // backupBugs each remove one safeguard of a backup or a restore.
 var backupBugs = []bug{
 	{"backup: one member's word is enough", "TestABackupThatTwoMembersCannotVouchForIsPartial", []edit{
@@ -53,6 +55,24 @@ var backupBugs = []bug{
 	}},
 	{"retention: a write does not tell of a reopened day", "TestARowOfAReopenedDayIsReadAtOnce", []edit{
 		{"node/ingest/senders.go", "r.view.OverhearLines(msg.Lines)", ""},
+	}},
+	{"marks: a later backup lifts them", markSeeds, []edit{
+		{"core/quorum/unrestored.go", "_, ended := slices.BinarySearch(done.Ended, rest.Restore.Backup); ended &&", "len(done.Ended) > 0 && done.Ended[0] >= rest.Restore.Backup &&"},
+	}},
+	{"marks: a backup's own site needs none for its gaps", markSeeds, []edit{
+		{"node/admin/backup/missing.go", "g.Without(held); missing {", "g.Without(held); missing && !r.sameCluster() {"},
+	}},
+	{"marks: a backup hands on no gap", markSeeds, []edit{
+		{"storage/place/gaps.go", "missing && !faulty", "missing && !faulty && false"},
+	}},
+	{"marks: endings cross histories", markSeeds, []edit{
+		{"storage/place/gaps.go", "if d.base == d.last.ID {", "if d.last.ID != \"\" {"},
+	}},
+	{"marks: an erased file lifts those of a whole one", markSeeds, []edit{
+		{"node/admin/backup/missing.go", "undone := r.undone[m.ID];", "undone := r.undone[m.ID][:0];"},
+	}},
+	{"marks: rows that the members were not told of need none", markSeeds, []edit{
+		{"node/admin/backup/missing.go", "!held.IsEmpty() {", "held.IsEmpty() {"},
 	}},
 	{"restore: a former owner takes rows", "TestARestoreThroughANodeWithOldShelvesReachesThePresentKeepers", []edit{
 		{"node/salvage/placement.go", "return !slices.Contains(s.owners, r.view.Self())", "return false"},

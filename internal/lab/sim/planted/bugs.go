@@ -1,13 +1,26 @@
 package main
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // A bug is a few edits that each replace one piece of text in a file under internal/.
 type bug struct {
 	name     string
-	caughtBy string // a test of package sim
+	caughtBy string // a test of package sim, or of another after its path under internal/ and a dot
 	edits    []edit
 }
+
+// test returns the package and the name of the test that catches the bug.
+func (b bug) test() (dir, name string) {
+	if dir, name, elsewhere := strings.Cut(b.caughtBy, "."); elsewhere {
+		return dir, name
+	}
+	return simDir, b.caughtBy
+}
+
+const simDir = "lab/sim"
 
 type edit struct{ file, from, to string }
 

@@ -17,15 +17,18 @@ func TestEveryBugStillFitsTheSource(t *testing.T) {
 }
 
 func TestEveryBugHasItsStory(t *testing.T) {
-	files, err := filepath.Glob("../*_test.go")
-	require.NoError(t, err)
-	var stories []byte
-	for _, file := range files {
-		text, err := os.ReadFile(file)
-		require.NoError(t, err)
-		stories = append(stories, text...)
-	}
+	stories := map[string][]byte{}
 	for _, b := range bugs {
-		require.True(t, bytes.Contains(stories, []byte("func "+b.caughtBy+"(")), "%s: there is no %s", b.name, b.caughtBy)
+		dir, name := b.test()
+		if stories[dir] == nil {
+			files, err := filepath.Glob(filepath.Join("../../..", dir, "*_test.go"))
+			require.NoError(t, err)
+			for _, file := range files {
+				text, err := os.ReadFile(file)
+				require.NoError(t, err)
+				stories[dir] = append(stories[dir], text...)
+			}
+		}
+		require.True(t, bytes.Contains(stories[dir], []byte("func "+name+"(")), "%s: there is no %s", b.name, b.caughtBy)
 	}
 }

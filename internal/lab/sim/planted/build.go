@@ -31,9 +31,9 @@ func (b bug) plant(root string) (map[string]string, error) {
 	return texts, nil
 }
 
-// build compiles the simulator's tests, or with -processes the server, with texts in place of the files that
+// build compiles one package's tests, or with -processes the server, with texts in place of the files that
 // they are keyed by. It returns the program's path, in a new directory under work.
-func build(ctx context.Context, work string, texts map[string]string) (string, error) {
+func build(ctx context.Context, work, tested string, texts map[string]string) (string, error) {
 	dir, err := os.MkdirTemp(work, "")
 	if err != nil {
 		return "", err
@@ -48,7 +48,7 @@ func build(ctx context.Context, work string, texts map[string]string) (string, e
 	if err := errors.Join(err, encodeErr, os.WriteFile(overlay, encoded, 0o600)); err != nil {
 		return "", err
 	}
-	args := []string{"test", "-c", "-vet=off", "-overlay", overlay, "-o", tests, "./internal/lab/sim"}
+	args := []string{"test", "-c", "-vet=off", "-overlay", overlay, "-o", tests, "./internal/" + tested}
 	if *onProcesses {
 		args = []string{"build", "-buildvcs=false", "-overlay", overlay, "-o", tests, "./cmd/stemma"}
 	}

@@ -77,7 +77,8 @@ func huntAll(ctx context.Context, chosen []bug, seeds int) error {
 
 	variants := map[int][]variant{}
 	for i, b := range chosen {
-		if vs, err := b.variants(".", i); err == nil {
+		dir, _ := b.test()
+		if vs, err := b.variants(".", i); err == nil && dir == simDir {
 			variants[i] = vs
 		}
 	}
@@ -97,7 +98,8 @@ func huntAll(ctx context.Context, chosen []bug, seeds int) error {
 		if err != nil {
 			return "", err
 		}
-		return build(ctx, work, texts)
+		dir, _ := chosen[i].test()
+		return build(ctx, work, dir, texts)
 	}
 
 	failures := make([]error, len(chosen))
@@ -132,6 +134,9 @@ func huntAll(ctx context.Context, chosen []bug, seeds int) error {
 func (b bug) hunt(ctx context.Context, tests string, number, seeds int) error {
 	command, env := []string{tests}, append(os.Environ(), fmt.Sprint(switchVariable, "=", number))
 	verbose := "-story"
+	if dir, name := b.test(); dir != simDir {
+		b.caughtBy, verbose = name, "-test.v=false"
+	}
 	if *onProcesses {
 		command, env = []string{"go", "test", "-tags=integration", "./test"}, append(env, "TESTED_STEMMA="+tests)
 		b.caughtBy, verbose = drawnTest, "-v"

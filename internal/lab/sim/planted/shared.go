@@ -44,7 +44,7 @@ func buildShared(ctx context.Context, work string, variants map[int][]variant) (
 		if err != nil {
 			return "", err
 		}
-		tests, err := build(ctx, work, texts)
+		tests, err := build(ctx, work, simDir, texts)
 		if err == nil {
 			return tests, nil
 		}

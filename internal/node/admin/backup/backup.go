@@ -3,12 +3,13 @@
 // The operator's process does the work, through any one node. [Create] asks what a query of everything
 // would have to cover, less what the place has, and reads those writes as blocks (create.go, purge.go, looks.go, serve.go).
 // [Restore] gives blocks to their owners as a salvage does, and then tells the members (restore.go, plan.go,
-// selection.go). What has not come is marked meanwhile (marks.go).
+// selection.go). What has not come is marked meanwhile (marks.go, missing.go).
 package backup
 
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
@@ -32,9 +33,6 @@ const (
 	pause    = 500 * time.Millisecond
 )
 
-// ErrForbidden says that the caller's token does not allow a step.
-var ErrForbidden = errors.New("the token does not allow that")
-
 // Cluster is the steps of a backup and of a restore. A Server takes them, and an admin client sends them to one.
 // All may be repeated.
 type Cluster interface {
@@ -55,6 +53,8 @@ type Inquiry struct {
 	Confirm bool
 	// Release is the command's. Those of 0.6.0 and earlier do not say.
 	Release string
+	// Ended, if set, is passed to control.
+	Ended *wire.EndedGaps `cbor:",omitempty"`
 }
 
 // Outline is which cluster this is, and what it keeps.
@@ -80,19 +80,17 @@ type Outline struct {
 	Deletions place.Deletions
 	// Tenure is that of control which the node follows. A site that is put back begins another.
 	Tenure uint64
-	// Eras show that too, even if the site lacks no write.
-	Eras place.Eras `cbor:",omitempty"`
-	// Lost is what the shards' accepted losses cover. It is nil from release 0.7.0.
-	Lost *[]place.Region `cbor:",omitempty"`
-	// Restoring says that a restore of one of its own backups has marked rows, and has not ended.
-	Restoring bool `cbor:",omitempty"`
-	// Awaits is the latest such backup, as the marks name it, if that is known.
-	Awaits string `cbor:",omitempty"`
+	// Ended has the gaps for which the site's records answer, if control was asked and has said.
+	Ended quorum.Endings `cbor:",omitempty"`
+	// Lost is what the shards' accepted losses cover.
+	Lost []place.Region
+	// Unmarked says that the node knows of no mark.
+	Unmarked bool `cbor:",omitempty"`
 	// Shards tile all keys.
 	Shards []extent.Range
 	// URLs are those at which clients reach the nodes.
 	URLs []string
-	// Version is the cluster version.
+	// Version is the cluster version, without which the commands of release 0.7.1 restore no rule groups.
 	Version compat.Version
 }
 
@@ -120,19 +118,28 @@ type Progress func(bytes int64)
 
 // firstOutline refuses a node of a release that neither tells the time nor confirms anything.
 func firstOutline(ctx context.Context, of Cluster) (*Outline, error) {
-	outline, err := of.Outline(ctx, &Inquiry{Confirm: true})
+	outline, err := of.Outline(ctx, &Inquiry{Confirm: true, Ended: new(wire.EndedGaps)})
 	if err == nil && outline.Now == 0 && !outline.InDoubt {
 		return nil, errors.New("the node runs an earlier release; use that release's command until the cluster is upgraded")
 	}
 	return outline, err
 }
 
-// insist takes a step until it succeeds, is forbidden, or has failed for patience.
+// noteEnded has control note that the site's records answer for some gaps, as long as it is in an outline's tenure.
+// If control is away, those gaps are only marked when they need not be.
+func noteEnded(ctx context.Context, in Cluster, as *Outline, ended quorum.Endings) {
+	ended = slices.DeleteFunc(slices.Clone(ended), func(e quorum.Ending) bool { return slices.Contains(as.Ended, e) })
+	if len(ended) > 0 {
+		_, _ = in.Outline(ctx, &Inquiry{Ended: &wire.EndedGaps{Tenure: as.Tenure, Endings: ended}})
+	}
+}
+
+// insist takes a step until it succeeds, or has failed for patience.
 func insist[Req, Reply any](
 	ctx context.Context, rt sched.Runtime, step func(context.Context, *Req) (*Reply, error), req *Req,
 ) (*Reply, error) {
 	reply, err := step(ctx, req)
-	for deadline := rt.Uptime() + patience; err != nil && !errors.Is(err, ErrForbidden) && rt.Uptime() < deadline && sched.Sleep(ctx, rt, pause); {
+	for deadline := rt.Uptime() + patience; err != nil && rt.Uptime() < deadline && sched.Sleep(ctx, rt, pause); {
 		reply, err = step(ctx, req)
 	}
 	return reply, err

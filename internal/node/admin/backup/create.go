@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
@@ -66,7 +67,7 @@ type shard struct {
 
 // Create backs a cluster up. If the cluster cannot supply every saved row, the backup is partial and names its gaps.
 func Create(ctx context.Context, from Cluster, to place.Place, progress Progress) (place.Summary, error) {
-	learnt := &lessons{tenures: map[uint64]bool{0: true}} // a node of 0.7.0 or earlier names none
+	learnt := &lessons{tenures: map[uint64]bool{}}
 	for attempt := 1; ; attempt++ {
 		summary, err := create(ctx, from, to, learnt, progress, attempt < purgeAttempts)
 		if errors.Is(err, errNewTenure) && len(learnt.tenures) <= maxTenures {
@@ -109,12 +110,8 @@ func create(ctx context.Context, from Cluster, to place.Place, learnt *lessons, 
 	}
 	c := &creation{rt: rt, from: from, to: to, outline: outline, draft: draft, progress: progress, turns: sched.NewSemaphore(rt, slicesAtOnce)}
 	c.learnt = learnt
-	err = draft.FindIfAhead(ctx, func(files []place.File) (bool, error) {
-		return isBehind(ctx, rt, from, outline, files)
-	})
-	if err != nil {
-		return place.Summary{}, err
-	}
+	ended := draft.EndedByTenure()
+	draft.NoteEnded(slices.Concat(outline.Ended, ended))
 	for {
 		gaps, last, err := c.copyAndConfirm(ctx)
 		if err == nil {
@@ -130,10 +127,11 @@ func create(ctx context.Context, from Cluster, to place.Place, learnt *lessons, 
 		gaps = append(gaps, purged...)
 		draft.NotePurgeLine(last.PurgeLine)
 		draft.NotePurges(last.decidedPurges())
-		draft.NoteEras(last.Eras)
-		if last.Lost != nil {
-			draft.NoteLosses(*last.Lost)
+		draft.NoteLosses(last.Lost)
+		if len(gaps) > 0 {
+			ended = append(ended, quorum.Ending{Gaps: draft.ID().Gaps(), From: extent.MinDay})
 		}
+		noteEnded(ctx, from, outline, ended)
 		if summary, err := draft.Finish(ctx, gaps, last.Cuts, last.Rules); !errors.Is(err, place.ErrOvertaken) {
 			summary.Unerased = c.unread
 			return summary, err
@@ -207,8 +205,16 @@ func (c *creation) copyAll(ctx context.Context) (gaps []place.Gap, err error) {
 			break
 		}
 	}
+	held := c.draft.Held()
 	for _, s := range all {
-		gaps = append(gaps, s.gaps...)
+		for _, g := range s.gaps {
+			// The place may have what a restore has yet to give.
+			if rest, missing := g.Without(held); !g.IsPending() {
+				gaps = append(gaps, g)
+			} else if missing {
+				gaps = append(gaps, rest)
+			}
+		}
 	}
 	return gaps, ctx.Err()
 }
@@ -249,7 +255,7 @@ func (c *creation) copyShard(ctx context.Context, s *shard, held extent.ByDay) e
 func gapOf(l query.Lack) place.Gap {
 	return place.Gap{
 		Keys: l.Shard, MinTime: l.MinTime, MaxTime: l.MaxTime, Cause: l.Cause, Accepted: l.Accepted,
-		Writes: l.Writes, Settled: l.Settled, At: l.RecordedAt, Awaits: l.Awaits,
+		Writes: l.Writes, Settled: l.Settled, At: l.RecordedAt,
 	}
 }
 

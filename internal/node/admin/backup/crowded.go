@@ -8,11 +8,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
-// A shard's record takes 4,096 marks. These are the most that a restore gives it for gaps, and for the days to come.
-const (
-	maxGapMarks     = 2048
-	maxPendingMarks = 1024
-)
+// maxGapMarks is the most that a shard is given for the gaps with one id. Its record takes 4,096 marks in all.
+const maxGapMarks = 2048
 
 // fewer returns marks of at least the same rows, of which no shard has more than some number. They must differ only in what they cover.
 func fewer(marks []quorum.Loss, shards []extent.Range, most int) []quorum.Loss {

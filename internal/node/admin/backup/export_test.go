@@ -1,5 +1,3 @@
 package backup
 
 var LostIn = lostIn
-
-var AwaitedIn = awaitedIn

@@ -53,7 +53,7 @@ type cluster struct {
 // scene is a place on a simulated disk, on virtual time.
 type scene struct {
 	*require.Assertions
-	t     *testing.T
+	t     testing.TB
 	rt    sched.Runtime
 	disk  *simdisk.Disk
 	place place.Place
@@ -62,7 +62,7 @@ type scene struct {
 	blockBytes int64
 }
 
-func play(t *testing.T, tell func(*scene)) {
+func play(t testing.TB, tell func(*scene)) {
 	require.NoError(t, simsched.New(1).Run(func(p *simsched.Process) {
 		s := &scene{Assertions: require.New(t), t: t, rt: p, disk: simdisk.New(1)}
 		s.place = place.Place{Runtime: p, Bucket: bucket.InDir(s.disk.Dir(p, placeDir))}
@@ -72,7 +72,7 @@ func play(t *testing.T, tell func(*scene)) {
 
 func (s *scene) newCluster(saved ...extent.Day) *cluster {
 	s.made++
-	outline := backup.Outline{Cluster: s.made, Horizon: firstDay, PurgeLine: firstDay, Shards: []extent.Range{extent.All}}
+	outline := backup.Outline{Cluster: s.made, Horizon: firstDay, PurgeLine: firstDay, Shards: []extent.Range{extent.All}, Tenure: 1}
 	return &cluster{scene: s, outline: outline, saved: saved, rows: map[string][]extent.Day{}, record: quorum.Record{Keys: extent.All}}
 }
 
@@ -113,7 +113,10 @@ func writeOf(day extent.Day) extent.Extent {
 	return extent.OfWrite(extent.All, extent.WriteID{Stream: extent.StreamID(day), Seq: 1})
 }
 
-func (c *cluster) Outline(context.Context, *backup.Inquiry) (*backup.Outline, error) {
+func (c *cluster) Outline(_ context.Context, req *backup.Inquiry) (*backup.Outline, error) {
+	if req.Ended != nil {
+		c.outline.Ended = req.Ended.ApplyTo(wire.EndedGaps{Tenure: c.outline.Tenure, Endings: c.outline.Ended}).Endings
+	}
 	c.outline.Now = c.rt.Now().UnixMilli()
 	return new(c.outline), nil
 }
@@ -182,6 +185,7 @@ func (c *cluster) Announce(context.Context, *salvage.Inventory) (*salvage.Empty,
 }
 
 func (c *cluster) Mark(_ context.Context, req *wire.MarkRequest) (*salvage.Marked, error) {
+	c.outline.Ended = c.outline.Ended.With(req.Waived(quorum.Table{&c.record}, c.outline.Cluster), wire.MaxEndings)
 	marked := req.ApplyTo(&c.record, 0)
 	if len(marked.Losses) > 4096 {
 		return nil, wire.ErrRefused

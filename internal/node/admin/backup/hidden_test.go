@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -19,7 +20,7 @@ func TestASupersededHistoryStaysForTheRowsOfAHiddenDay(t *testing.T) {
 
 		site.showMarks()
 		site.mustRestore("")
-		s.Equal(threeDays[:1], site.marked("other"))
+		s.Equal(threeDays, site.rows["other"])
 
 		site.outline.PurgeLine++
 		site.mustBackUp()
@@ -40,12 +41,9 @@ func TestASiteThatWasPutBackIsMarkedOnAHiddenDay(t *testing.T) {
 				for range backups {
 					site.mustBackUp()
 				}
-				site.showMarks()
-				site.mustRestore("")
+				site.beginRestore("")
 				s.Equal(putBack, len(site.marked("acme")) == 1)
 
-				site.outline.Horizon = firstDay
-				site.showMarks()
 				site.mustRestore("")
 				s.Equal(threeDays, site.rows["acme"])
 				s.Empty(site.record.Losses)
@@ -82,6 +80,7 @@ func TestAForgottenLossOfAHiddenDayIsMarked(t *testing.T) {
 		gap := query.Gap{Shard: extent.All, MinTime: firstDay.Start(), MaxTime: firstDay.End(), Cause: "an operator accepted their loss", Accepted: true}
 		site.doubts = []query.Lack{{Gap: gap}}
 		site.mustBackUp()
+		site.putBack()
 		site.doubts, site.outline.Horizon = nil, firstDay+1
 		id := site.mustBackUp()
 		site.saved, site.outline.Horizon = nil, firstDay
@@ -89,4 +88,55 @@ func TestAForgottenLossOfAHiddenDayIsMarked(t *testing.T) {
 		site.mustRestore(id)
 		s.Equal(threeDays[:1], site.marked("acme"))
 	})
+}
+
+func TestARestoreFillsTheHolesOfAHiddenDay(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newCluster(threeDays...)
+		site.mustBackUp()
+		site.outline.Horizon++
+		id := site.mustBackUp()
+		site.lost = threeDays
+		site.mustRestore(id)
+		s.Equal(threeDays, site.rows["acme"])
+	})
+}
+
+func TestALaterBackupEndsTheMarkOfADayThatWasHiddenMeanwhile(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newCluster(threeDays...)
+		id := site.mustBackUp()
+		site.putBack()
+		site.saved = threeDays[:2]
+		site.beginRestore(id)
+		site.outline.Horizon++
+		site.mustRestore(id)
+		site.saved = threeDays
+		later := site.mustBackUp()
+		site.outline.Horizon = firstDay
+		site.showMarks()
+		site.mustRestore(later)
+		s.Empty(site.record.Losses)
+	})
+}
+
+func TestAWholeBackupHandsOnNoMarkOfARestoreThatHasEnded(t *testing.T) {
+	for _, kept := range [][]extent.Day{threeDays[:2], threeDays[1:2]} {
+		play(t, func(s *scene) {
+			site, day := s.newCluster(threeDays...), threeDays[2]
+			first := site.mustBackUp()
+			site.putBack()
+			site.saved, site.outline.Horizon = kept, firstDay+1
+			site.beginRestore(first)
+			site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MinTime: day.Start(), MaxTime: day.End(), Cause: "they are being restored"}}}
+			site.mustBackUp()
+			site.outline.Tenure++ // control restarts
+			site.mustRestore(first)
+			site.saved, site.doubts = append(slices.Clone(kept), day), nil
+			site.showMarks()
+			target := s.newCluster()
+			target.mustRestore(site.mustBackUp())
+			s.Empty(target.record.Losses)
+		})
+	}
 }

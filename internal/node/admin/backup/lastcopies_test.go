@@ -295,7 +295,7 @@ func TestAnUnsoundFileOfTheNewestBackupStandsForNoHiddenDay(t *testing.T) {
 	})
 }
 
-func TestARestoreNamesTheHiddenDaysThatItLeavesOut(t *testing.T) {
+func TestARestoreGivesItsOwnSiteTheHiddenDaysThatAreNotPurged(t *testing.T) {
 	play(t, func(s *scene) {
 		source := s.newCluster(threeDays...)
 		source.mustBackUp()
@@ -304,7 +304,7 @@ func TestARestoreNamesTheHiddenDaysThatItLeavesOut(t *testing.T) {
 		source.outline.PurgeLine++
 		report, err := source.restore(id, "")
 		s.NoError(err)
-		s.Equal(threeDays[1:2], report.Expired)
-		s.Equal(threeDays[2:], source.rows["acme"])
+		s.ElementsMatch(threeDays[1:], report.Days)
+		s.Equal(threeDays[1:], source.rows["acme"])
 	})
 }

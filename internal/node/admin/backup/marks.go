@@ -3,7 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
-	"io"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -12,282 +12,359 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
-	"github.com/corvane-telemetry/stemma/internal/node/salvage"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
-// A cluster knows which of its own writes it lacks, and nothing of another's. So before a restore into another cluster gives a
-// row, it has control mark the backup's gaps, and the days that are to come. It lifts a day's marks once the day is there.
-// So does a restore into a site that was put back (forgotten.go).
+// Before a restore gives a row, it has control mark the backup's gaps, and the writes that the cluster neither holds nor knows.
+// A mark names what is missing, and ends only on evidence about that very thing: its writes have come, or the backup has ended its gaps.
+// Nothing asks which backup is later, or whether the site has been put back.
 
-// liftEvery is the least time between two liftings while a restore runs. Each gives the shards a new epoch.
-const liftEvery = time.Minute
-
-// andOthers follows the id of a backup that is restored with other histories. That has more rows than it alone, and so sorts after it.
-const andOthers = "+"
+const (
+	// liftEvery is the least time between two liftings while a restore runs. Each gives the shards a new epoch.
+	liftEvery = time.Minute
+	// cellsAtOnce bounds the shards times the days of one request, since control stores all the records that it changes at once.
+	cellsAtOnce = 16384
+)
 
 // marker keeps the marks of one restore.
 type marker struct {
-	restore quorum.Restore
-	// ownID, if set, is the backup that its lasting marks name, though it lifts under a lower rank.
-	ownID string
-	// minTime and maxTime bound the rows that the restore answers for. It leaves out those before shown, since the cluster hides their days.
-	minTime, shown, maxTime int64
-	// filesFrom is minTime, or earlier in the backup's own cluster, which also takes the files of days that were hidden then.
-	filesFrom int64
-	// early has those days, if they are to be restored.
-	early []quorum.Restored
-	// lacking has the marks that outlast the restore.
-	lacking []quorum.Loss
-	// done has the days whose marks have yet to be lifted, and liftedAt is the uptime of the last lifting.
-	done     []quorum.Restored
-	liftedAt time.Duration
+	// untold is what control has yet to hear, beside the writes that have come. toldAt is the uptime when it last did.
+	untold wire.MarkRequest
+	held   extent.ByDay
+	toldAt time.Duration
+	// come has all the writes that have come in full.
+	come extent.ByDay
+	// undoable has the marks of deleted tenants. The writes that come without their rows would lift them, so each lifting adds them again.
+	undoable []quorum.Loss
+	// needless says that there is no mark to add, and none known to lift. The restore can then do without control.
+	needless bool
 }
 
-func (r *restoration) newMarker() *marker {
-	m := &marker{
-		restore: quorum.Restore{Source: r.manifest.Cluster, Backup: r.rank(), Tenant: r.req.Tenant, Deleted: r.req.IncludeDeleted},
-		minTime: max(r.req.MinTime, max(r.manifest.Horizon, r.target.PurgeLine).Start()), maxTime: r.req.MaxTime, liftedAt: r.rt.Uptime(),
-	}
-	var suffix string
-	if len(r.sources) > 1 && (r.behind || !r.sameCluster()) {
-		suffix = andOthers
-	}
-	if m.restore.Backup += suffix; r.behind {
-		m.ownID = string(r.manifest.ID) + suffix
-	}
-	m.shown, m.filesFrom = max(m.minTime, r.target.Horizon.Start()), m.minTime
-	if r.sameCluster() {
-		m.filesFrom = max(r.req.MinTime, r.target.PurgeLine.Start())
-	}
-	return m
-}
-
-// markAll marks what the cluster lacks of the selected rows.
+// markAll marks what the cluster lacks of the selected rows. In the same step it ends the marks that those replace.
 func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
-	m, newest := r.newMarker(), r.manifest.NewestRow()
-	if r.sameCluster() {
-		m.lacking = r.forgottenMarks()
+	m := &r.marker
+	all := slices.Concat(days, r.leftOut)
+	for _, files := range place.ByDay(r.withheld) {
+		all = append(all, dayPlan{day: files[0].Day, sel: r.selection(files[0].Day), files: files})
 	}
-	for _, gap := range r.manifest.Gaps {
-		if r.sameCluster() && (r.mayHaveForgotten(gap) || gap.IsPending()) {
-			continue
+	marks := make([][]quorum.Loss, len(all))
+	err := r.failure.Each(r.rt, len(all), slicesAtOnce, func(i int) (err error) {
+		u, why := quorum.Unrestored{Restore: r.scope()}, ""
+		switch {
+		case i < len(days):
+			u.Pending = true // its record is spared the reason
+		case i < len(days)+len(r.leftOut):
+			why = r.leftOutSince("the retention was shorter; run it again")
+		default:
+			why = r.leftOutSince("their tenant was not reopened; run it again once it is")
 		}
-		for _, p := range r.manifest.TimesOf(gap, newest) {
-			gap.MinTime, gap.MaxTime = p.MinTime, p.MaxTime
-			if err := r.markGap(ctx, m, gap); err != nil {
-				return err
-			}
-		}
-	}
-	if err := r.markLeftOut(ctx, m); err != nil {
-		return err
-	}
-	m.lacking = fewer(m.lacking, r.target.Shards, maxGapMarks)
-	r.markUnended(m)
-	if err := r.markUndoable(ctx, m, days, newest); err != nil {
-		return err
-	}
-	for _, d := range days {
-		if d.day < r.manifest.Horizon {
-			m.early = append(m.early, quorum.Restored{Restore: m.restore, MinTime: d.sel.minTime, MaxTime: d.sel.maxTime})
-		}
-	}
-	pending := make([][]quorum.Loss, len(days))
-	err := r.failure.Each(r.rt, len(days), slicesAtOnce, func(i int) error {
-		d := days[i]
-		last := min(d.day.End(), newest)
-		if d.day == extent.LastingDay && (r.report.RuleGroups || r.report.Limits) {
-			last = d.day.End()
-		} else if !slices.Contains(r.report.Days, d.day) && !slices.Contains(r.report.Hidden, d.day) {
-			return nil
-		}
-		keys, err := r.lackingKeys(ctx, d.day, place.ExtentOf(d.files))
-		why := fmt.Sprintf("the restore of backup %s has not ended; run it again, or end it with `stemma restore --abandon`", r.manifest.ID)
-		pending[i] = m.markFiles(quorum.Unrestored{Pending: true, Keys: keys}, d.day.Start(), last, why)
+		marks[i], err = r.markFiles(ctx, r.lessEmpty(ctx, all[i]), r.cuts, u, why)
 		return err
 	})
-	if add := append(fewer(slices.Concat(pending...), r.target.Shards, maxPendingMarks), m.lacking...); err == nil && len(add) > 0 {
-		_, err = insist(ctx, r.rt, r.to.Mark, &wire.MarkRequest{Add: add})
+	if err == nil {
+		m.undoable, err = r.markUndoable(ctx, days)
 	}
-	r.marker = m
-	return err
-}
-
-// markLeftOut notes the days that the cluster hides, since a longer retention would show them without their rows.
-func (r *restoration) markLeftOut(ctx context.Context, m *marker) error {
-	marks := make([][]quorum.Loss, len(r.leftOut))
-	err := r.failure.Each(r.rt, len(marks), slicesAtOnce, func(i int) error {
-		d := r.leftOut[i]
-		keys, err := r.lackingKeys(ctx, d.day, place.ExtentOf(d.files))
-		why := fmt.Sprintf("the restore of backup %s left them out, since the retention was shorter; run it again", r.manifest.ID)
-		u := quorum.Unrestored{Keys: keys}
-		if r.sameCluster() { // so any backup that gives them lifts the mark
-			u.Writes = place.ExtentOf(d.files).ClipTo(keys)
-		}
-		marks[i] = m.markFiles(u, d.day.Start(), d.day.End(), why)
+	if err == nil {
+		m.untold.Add, err = r.markGaps(ctx)
+	}
+	if err != nil {
 		return err
-	})
-	m.lacking = append(m.lacking, slices.Concat(marks...)...)
-	return err
-}
-
-// markUndoable notes the rows that are left out because the cluster has deleted their tenant, as long as an undo can show it again.
-func (r *restoration) markUndoable(ctx context.Context, m *marker, days []dayPlan, newest int64) error {
-	for _, tenant := range r.report.Deleted {
-		if cutOf(r.target.Closed, tenant) != math.MinInt64 {
-			continue
-		}
-		req, own := r.req, *m
-		req.Tenant, own.restore.Tenant = tenant, tenant
-		for _, d := range days {
-			sel := newSelection(req, d.day, false, r.sourceCuts, r.manifest)
-			files, last := sel.among(d.files), d.day.End()
-			if !r.anyHasRows(ctx, files, func(name string) bool { return rows.OwnerOf(name) == tenant }, sel.from, sel.maxTime) {
-				continue
-			}
-			keys, err := r.lackingUnder(ctx, req, r.sourceCuts, d.day, place.ExtentOf(files))
-			if err != nil {
-				return err
-			}
-			if d.day != extent.LastingDay {
-				last = min(last, newest)
-			}
-			why := fmt.Sprintf("the restore of backup %s left them out, since their tenant was deleted; after an undo, restore it with --tenant", r.manifest.ID)
-			m.lacking = append(m.lacking, own.mark(quorum.Unrestored{Keys: keys}, d.day.Start(), last, why)...)
-		}
 	}
+	m.untold.Add = append(m.untold.Add, slices.Concat(marks...)...)
+	r.noteUnplanned(all)
+	ended := r.endReplaced()
+	m.toldAt = r.rt.Uptime()
+	if marking := len(m.untold.Add)+len(m.undoable) > 0; !marking {
+		m.needless = r.target.Unmarked
+	} else if err := r.tellControl(ctx); err != nil {
+		return err
+	}
+	noteEnded(ctx, r.to, r.target, ended)
 	return nil
 }
 
-// mark returns a mark of the selected share of some times, if there is any.
-func (m *marker) mark(u quorum.Unrestored, minTime, maxTime int64, why string) []quorum.Loss {
-	return m.markFiles(u, max(minTime, m.minTime), maxTime, why)
+// markOnlyGaps is markAll for a restore that gives nothing.
+func (r *restoration) markOnlyGaps(ctx context.Context) (err error) {
+	if r.marker.untold.Add, err = r.markGaps(ctx); err != nil {
+		return err
+	}
+	return r.tellControl(ctx)
 }
 
-// markFiles is mark for what the backup knows of hidden days too: its files, and the losses that it hands on.
-func (m *marker) markFiles(u quorum.Unrestored, minTime, maxTime int64, why string) []quorum.Loss {
-	u.Restore, minTime, maxTime = m.restore, max(minTime, m.filesFrom), min(maxTime, m.maxTime)
+// scope returns whose rows the restore gives.
+func (r *restoration) scope() quorum.Restore {
+	return quorum.Restore{Source: r.manifest.Cluster, Tenant: r.req.Tenant}
+}
+
+// nameOf returns that of the marks of a source's files.
+func (r *restoration) nameOf(source *place.Manifest) string {
+	if r.req.IncludeDeleted {
+		return string(source.ID) + " --include-deleted"
+	}
+	return string(source.ID)
+}
+
+func (r *restoration) leftOutSince(why string) string {
+	return fmt.Sprintf("the restore of backup %s left them out, since %s", r.manifest.ID, why)
+}
+
+// mark returns a mark of the selected share of some times, if there is any.
+func (r *restoration) mark(u quorum.Unrestored, minTime, maxTime int64, why string) []quorum.Loss {
+	minTime, maxTime = max(minTime, r.minTime()), min(maxTime, r.req.MaxTime)
 	if len(u.Keys) == 0 || minTime > maxTime {
 		return nil
-	}
-	if m.ownID != "" && !u.Pending {
-		u.Restore.Backup = m.ownID
 	}
 	return []quorum.Loss{{MinTime: minTime, MaxTime: maxTime, Reason: why, Unrestored: &u}}
 }
 
-// markGap notes a gap of the backup, unless its writes are known to be in the backup's files or in the cluster.
-func (r *restoration) markGap(ctx context.Context, m *marker, gap place.Gap) (err error) {
-	if gap.MaxTime < m.minTime || m.maxTime < gap.MinTime {
+// markFiles returns marks like u for the writes that the cluster lacks of a day's files.
+func (r *restoration) markFiles(ctx context.Context, d dayPlan, cuts []place.Cut, u quorum.Unrestored, why string) (marks []quorum.Loss, err error) {
+	if d.day.End() < r.minTime() {
+		return nil, nil
+	}
+	missing, err := r.missing(ctx, d.day, d.sel, cuts, place.ExtentOf(d.files))
+	if err != nil {
+		return nil, err
+	}
+	// Whole days join in what an operator sees. Rows that are saved after the backup's newest must not be marked.
+	first, last := d.day.Start(), d.day.End()
+	if d.day != extent.LastingDay {
+		last = min(last, r.manifest.NewestRow())
+	}
+	if u.Unaccepted {
+		first, last = d.day.End(), d.day.Start()
+		for _, f := range d.files {
+			first, last = min(first, f.MinTime), max(last, f.MaxTime)
+		}
+	}
+	for _, source := range r.sources {
+		files := narrowed(filesOf(source, d.files), missing.Intersect)
+		shares := r.sharesOf(source, d.day, files)
+		if r.req.IncludeDeleted {
+			shares = []share{{salted(place.ExtentOf(files), deletedIn(source)), extent.Period{MinTime: first, MaxTime: last}}}
+		}
+		for _, s := range shares {
+			u.Restore.Backup, u.Keys, u.Writes = r.nameOf(source), s.writes.Keys(), s.writes
+			marks = append(marks, r.mark(u, max(first, s.times.MinTime), min(last, s.times.MaxTime), why)...)
+		}
+	}
+	return marks, nil
+}
+
+// lessEmpty leaves out the files of other histories that have no selected row. An expiry does not keep those, and nothing would end their marks.
+func (r *restoration) lessEmpty(ctx context.Context, d dayPlan) dayPlan {
+	from := func(tenant string) int64 {
+		if purged, has := r.purges[tenant]; has && purged != math.MaxInt64 {
+			return max(d.sel.from(tenant), purged)
+		}
+		return d.sel.from(tenant)
+	}
+	d.files = slices.DeleteFunc(slices.Clone(d.files), func(f place.File) bool {
+		return f.History() != r.manifest.ID.History() && !r.anyHasRows(ctx, []place.File{f}, func(string) bool { return true }, from, d.sel.maxTime)
+	})
+	return d
+}
+
+// markUndoable marks the rows that are left out because another cluster has deleted their tenant, as long as an undo can show it again.
+func (r *restoration) markUndoable(ctx context.Context, days []dayPlan) (all []quorum.Loss, err error) {
+	for _, tenant := range r.report.Deleted {
+		if cutOf(r.target.Closed, tenant) != math.MinInt64 {
+			continue
+		}
+		req, u := r.req, quorum.Unrestored{Restore: r.scope()}
+		req.Tenant, u.Restore.Tenant = tenant, tenant
+		for _, d := range slices.Concat(days, r.leftOut) {
+			d.sel = newSelection(req, d.day, false, r.sourceCuts, r.manifest)
+			d.files = d.sel.among(d.files)
+			if !r.anyHasRows(ctx, d.files, func(name string) bool { return rows.OwnerOf(name) == tenant }, d.sel.from, d.sel.maxTime) {
+				continue
+			}
+			marks, err := r.markFiles(ctx, d, r.sourceCuts, u, r.leftOutSince("their tenant was deleted; after an undo, restore it with --tenant"))
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, marks...)
+		}
+	}
+	return all, nil
+}
+
+// markGaps marks the backup's gaps under their ids, less the writes that the cluster is known to have.
+func (r *restoration) markGaps(ctx context.Context) (all []quorum.Loss, err error) {
+	marks := make([][]quorum.Loss, len(r.gaps))
+	err = r.failure.Each(r.rt, len(r.gaps), slicesAtOnce, func(i int) (err error) {
+		gap := r.gaps[i]
+		if !r.isSelected(gap) {
+			return nil
+		}
+		u := quorum.Unrestored{Restore: r.scope(), Unaccepted: !gap.Accepted}
+		u.Restore.Backup, u.Restore.Deleted = gap.ID, r.req.IncludeDeleted
+		u.Keys = extent.Ranges{gap.Keys}.Intersect(extent.Ranges{selection{tenant: r.req.Tenant}.keys()})
+		if day := extent.DayOf(gap.MinTime); !gap.Writes.IsEmpty() {
+			u.Writes, err = r.missing(ctx, day, r.selection(day), r.cuts, gap.Writes)
+			u.Keys = u.Writes.Keys()
+		}
+		why := fmt.Sprintf("backup %s lacks them", gap.Lister())
+		if u.Pending = r.sameCluster() && gap.IsPending(); u.Pending {
+			why = fmt.Sprintf("backup %s was made during another restore; run that again, or end it with `stemma restore --abandon`", gap.Lister())
+		}
+		marks[i] = r.mark(u, gap.MinTime, gap.MaxTime, why)
+		return err
+	})
+	alike := map[string][]quorum.Loss{}
+	for _, mark := range slices.Concat(marks...) {
+		kind := mark.Unrestored.Restore.Backup + mark.Reason
+		alike[kind] = append(alike[kind], mark)
+	}
+	for _, kind := range slices.Sorted(maps.Keys(alike)) {
+		all = append(all, fewer(alike[kind], r.target.Shards, maxGapMarks)...)
+	}
+	return all, err
+}
+
+// evidence returns some about the selected share of some times.
+func (r *restoration) evidence(minTime, maxTime int64) quorum.Restored {
+	done := quorum.Restored{Restore: r.scope(), MinTime: max(minTime, r.minTime()), MaxTime: min(maxTime, r.req.MaxTime)}
+	done.Restore.Deleted = r.req.IncludeDeleted
+	return done
+}
+
+// endReplaced ends the marks that the restore's own replace: those of the backup itself, and of the gaps that it has ended.
+// It returns the gaps for which the backup's own site answers from then on.
+func (r *restoration) endReplaced() (ended quorum.Endings) {
+	backup, end := r.sources[0], func(from extent.Day, keys extent.Ranges, names ...string) {
+		done := r.evidence(from.Start(), math.MaxInt64)
+		done.Ended, done.Keys = slices.Sorted(slices.Values(names)), keys
+		r.marker.untold.Lift = append(r.marker.untold.Lift, done)
+	}
+	own := []string{string(backup.ID), r.nameOf(backup)}
+	if r.req.Backup == "" {
+		own = append(own, string(backup.ID)+"+") // as release 0.7.1 named a restore of several histories
+	}
+	end(extent.MinDay, extent.Ranges{extent.All}, own...)
+	// A file that a purge may have erased is no evidence about a gap on its keys.
+	var erased []extent.Range
+	for _, f := range backup.Files {
+		if f.Unchecked() && f.Day >= backup.Horizon {
+			erased = append(erased, f.Extent.Hull())
+		}
+	}
+	for _, u := range r.undone[backup.ID] {
+		erased = append(erased, rows.TenantRange(u.Tenant))
+	}
+	since := map[extent.Day][]string{}
+	for _, e := range backup.Ended {
+		since[e.From] = append(since[e.From], e.Gaps)
+	}
+	for _, from := range slices.Sorted(maps.Keys(since)) {
+		end(from, extent.Ranges{extent.All}.Subtract(extent.RangesOf(erased...)), since[from]...)
+	}
+	if selects := r.req.Tenant != "" || r.req.MinTime != math.MinInt64 || r.req.MaxTime != math.MaxInt64; selects || len(erased) > 0 || !r.sameCluster() {
 		return nil
 	}
-	day := extent.DayOf(gap.MinTime)
-	u := quorum.Unrestored{Keys: extent.Ranges{gap.Keys}.Intersect(extent.Ranges{r.selection(day).keys()}), Unaccepted: !gap.Accepted}
-	if !gap.Writes.IsEmpty() {
-		ofDay := slices.DeleteFunc(slices.Clone(r.manifest.Files), func(f place.File) bool { return f.Day != day })
-		missing := gap.Writes.Subtract(place.ExtentOf(ofDay))
-		u.Keys, err = r.lackingKeys(ctx, day, missing)
-		u.Writes = missing.ClipTo(u.Keys)
+	return backup.Ended
+}
+
+// noteUnplanned notes the writes that no plan has. They have no selected row, so nothing of them is to come.
+func (r *restoration) noteUnplanned(plans []dayPlan) {
+	planned := map[extent.Day]extent.Extent{}
+	for _, d := range plans {
+		planned[d.day] = planned[d.day].Union(place.ExtentOf(d.files))
 	}
-	m.lacking = append(m.lacking, m.mark(u, gap.MinTime, gap.MaxTime, fmt.Sprintf("backup %s lacks them", r.manifest.ID))...)
-	return err
-}
-
-// lackingKeys returns where the cluster lacks selected rows of some of the source's writes. It may have them from a restore of everything.
-func (r *restoration) lackingKeys(ctx context.Context, day extent.Day, writes extent.Extent) (extent.Ranges, error) {
-	return r.lackingUnder(ctx, r.req, r.cuts, day, writes)
-}
-
-// lackingUnder is lackingKeys for any request and cuts.
-func (r *restoration) lackingUnder(ctx context.Context, req Request, cuts []place.Cut, day extent.Day, writes extent.Extent) (extent.Ranges, error) {
-	sel := newSelection(req, day, r.sameCluster(), cuts, r.manifest)
-	everything := newSelection(Request{MinTime: math.MinInt64, MaxTime: math.MaxInt64, IncludeDeleted: r.req.IncludeDeleted}, day, false, cuts, r.manifest)
-	keys := writes.Clip(sel.keys()).Keys()
-	for i, under := range []selection{sel, everything} {
-		if len(keys) == 0 || (i > 0 && under.salt == sel.salt) {
-			break
-		}
-		shortfall, err := insist(ctx, r.rt, r.to.Compare, &salvage.Inventory{Day: day, Known: under.writes(writes.ClipTo(keys)), Restoring: true})
-		if err != nil {
-			return nil, err
-		}
-		keys = shortfall.Lacking.Keys()
+	for _, files := range place.ByDay(r.manifest.Files) {
+		day := files[0].Day
+		r.noteHeld(day, narrowed(files, func(writes extent.Extent) extent.Extent { return writes.Subtract(planned[day]) }))
 	}
-	return keys, nil
 }
 
-// endDay notes that a day is there, but for some of the source's writes that are damaged. It may lift marks.
+// noteHeld notes that the selected rows of some files need no mark, under every name that theirs may have.
+func (r *restoration) noteHeld(day extent.Day, files []place.File) {
+	m, keys := &r.marker, selection{tenant: r.req.Tenant}.keys()
+	if day.End() < r.minTime() || r.req.MaxTime < day.Start() {
+		return
+	}
+	files = narrowed(files, func(writes extent.Extent) extent.Extent { return writes.Clip(keys) })
+	held := []extent.Extent{salted(place.ExtentOf(files), leftByPurge)}
+	for _, source := range r.sources {
+		own := filesOf(source, files)
+		if r.req.IncludeDeleted {
+			held = append(held, salted(place.ExtentOf(own), deletedIn(source)))
+		}
+		for _, s := range r.sharesOf(source, day, own) {
+			if s.times.MinTime == day.Start() {
+				held = append(held, s.writes)
+				continue
+			}
+			done := r.evidence(s.times.MinTime, s.times.MaxTime)
+			done.Held = done.Held.With(day, s.writes)
+			m.untold.Lift = append(m.untold.Lift, done)
+		}
+	}
+	added := extent.ByDay{}.With(day, extent.UnionAll(held...))
+	m.held, m.come = extent.UnionByDay(m.held, added), extent.UnionByDay(m.come, added)
+}
+
+// endDay notes that a day is there, but for some files' writes that are damaged. Those get marks of their own. It may lift marks.
 func (r *restoration) endDay(ctx context.Context, d dayPlan, damaged []place.File) error {
-	m, lost := r.marker, place.ExtentOf(damaged)
-	if m == nil {
-		return nil
-	}
-	minTime, maxTime := d.day.End(), d.day.Start()
-	for _, f := range damaged {
-		minTime, maxTime = min(minTime, f.MinTime), max(maxTime, f.MaxTime)
-	}
-	keys, err := r.lackingKeys(ctx, d.day, lost)
+	u := quorum.Unrestored{Restore: r.scope(), Unaccepted: true}
+	marks, err := r.markFiles(ctx, dayPlan{d.day, d.sel, damaged}, r.cuts, u, fmt.Sprintf("backup %s is damaged", r.manifest.ID))
 	if err != nil {
 		return err
 	}
-	u := quorum.Unrestored{Keys: keys, Writes: lost.ClipTo(keys), Unaccepted: true}
-	due := false
+	m, due := &r.marker, false
 	r.locked(func() {
-		if r.behind || !r.sameCluster() {
-			m.lacking = append(m.lacking, m.markFiles(u, minTime, maxTime, fmt.Sprintf("backup %s is damaged", r.manifest.ID))...)
-		}
-		if r.givenApart[d.day] { // its other plans may be under way
-			return
-		}
-		held := extent.ByDay{}.With(d.day, place.ExtentOf(d.files).Clip(d.sel.keys()).Subtract(lost))
-		m.done = append(m.done, quorum.Restored{Restore: m.restore, MinTime: d.sel.minTime, MaxTime: d.sel.maxTime, Held: held})
-		if due = r.rt.Uptime()-m.liftedAt >= liftEvery; due {
-			m.liftedAt = r.rt.Uptime()
+		r.noteHeld(d.day, d.files)
+		m.untold.Add = append(m.untold.Add, marks...)
+		if due = r.rt.Uptime()-m.toldAt >= liftEvery; due {
+			m.toldAt = r.rt.Uptime()
 		}
 	})
 	if !due {
 		return nil
 	}
-	return r.lift(ctx, false)
+	return r.tellControl(ctx)
 }
 
-// lift lifts the marks of the days that are there. With all set, that includes those of which the backup has no file.
-func (r *restoration) lift(ctx context.Context, all bool) error {
-	m, req := r.marker, new(wire.MarkRequest)
-	if m == nil {
-		return nil
-	}
+// tellControl sends what has been noted. Each shard's marks are lifted and added in one step.
+func (r *restoration) tellControl(ctx context.Context) error {
 	if err := r.lifting.Acquire(ctx); err != nil {
 		return err
 	}
 	defer r.lifting.Release()
-	r.locked(func() { req.Lift, req.Add, m.done = m.done, slices.Clone(m.lacking), nil })
-	if all {
-		req.Lift = append(req.Lift, m.early...)
+	m, all, days := &r.marker, wire.MarkRequest{}, map[extent.Day]bool{}
+	r.locked(func() {
+		done := r.evidence(math.MinInt64, math.MaxInt64)
+		done.Held = m.held
+		all.Lift, all.Add = append(slices.Clip(m.untold.Lift), done), slices.Concat(m.untold.Add, m.undoable)
+		m.untold, m.held = wire.MarkRequest{}, nil
+	})
+	for _, f := range r.manifest.Files {
+		days[f.Day] = true
 	}
-	if all && m.shown <= m.maxTime {
-		req.Lift = append(req.Lift, quorum.Restored{Restore: m.restore, MinTime: m.shown, MaxTime: m.maxTime})
+	for shards := range slices.Chunk(r.target.Shards, max(cellsAtOnce/(len(days)+1), 1)) {
+		switch req := within(all, extent.RangesOf(shards...)); {
+		case len(req.Lift)+len(req.Add) == 0:
+		case m.needless && len(all.Add) == 0:
+			if _, err := r.to.Mark(ctx, req); err != nil {
+				return ctx.Err()
+			}
+		default:
+			if _, err := insist(ctx, r.rt, r.to.Mark, req); err != nil {
+				return err
+			}
+		}
 	}
-	_, err := insist(ctx, r.rt, r.to.Mark, req)
-	return err
+	return nil
 }
 
-// Abandoned is the report of Abandon.
-type Abandoned salvage.Marked
-
-// Abandon lifts the marks of restores that have not ended, or of those of just one tenant. The rows that have come stay.
-func Abandon(ctx context.Context, in Cluster, tenant string) (Abandoned, error) {
-	marked, err := in.Mark(ctx, &wire.MarkRequest{Abandon: true, Tenant: tenant})
-	if err != nil {
-		return Abandoned{}, err
+// within returns the share of a request that is about some keys.
+func within(all wire.MarkRequest, keys extent.Ranges) *wire.MarkRequest {
+	req := &wire.MarkRequest{Add: clipped(all.Add, keys), Within: keys}
+	for _, done := range all.Lift {
+		done.Held, done.Keys = done.Held.ClipTo(keys), done.Keys.Intersect(keys)
+		if done.MinTime <= done.MaxTime && len(done.Held)+len(done.Keys) > 0 {
+			req.Lift = append(req.Lift, done)
+		}
 	}
-	return Abandoned(*marked), nil
-}
-
-// Print writes the report for a person.
-func (a Abandoned) Print(w io.Writer) {
-	if a.Shards > 0 {
-		fmt.Fprintf(w, "Ended the restore. Answers have the rows that had come, and are no longer marked for the rest. Shards: %d.\n", a.Shards)
-	}
+	return req
 }

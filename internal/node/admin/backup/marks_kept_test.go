@@ -6,11 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
@@ -39,13 +36,14 @@ func TestASiteThatWasPutBackLearnsOfItsLossesFromTheBackup(t *testing.T) {
 	play(t, func(s *scene) {
 		site := s.newCluster(threeDays...)
 		gap := query.Gap{Shard: extent.All, MinTime: firstDay.Start(), MaxTime: firstDay.End(), Cause: "an operator accepted their loss", Accepted: true}
-		site.doubts = []query.Lack{{Gap: gap}}
+		site.doubts = []query.Lack{{Gap: gap, RecordedAt: 7}}
 		id, all := site.mustBackUp(), extent.Ranges{extent.All}
-		site.outline.Lost = &[]place.Region{{Keys: all, Times: extent.Period{MaxTime: gap.MaxTime}}, {Keys: all, Times: quorum.Lasting}}
+		site.putBack()
+		site.outline.Lost = []place.Region{{Keys: all, Times: extent.Period{MaxTime: gap.MaxTime}, At: 7}, {Keys: all, Times: quorum.Lasting, At: 7}}
 		site.mustRestore(id)
 		s.Empty(site.record.Losses, "it has the loss")
 
-		site.outline.Lost = &[]place.Region{}
+		site.outline.Lost = []place.Region{}
 		site.mustRestore(id)
 		s.Equal(threeDays[:1], site.marked("acme"))
 		s.True(slices.ContainsFunc(site.record.Losses, quorum.Loss.Unsettled))
@@ -58,7 +56,8 @@ func TestAnOlderDoubtDoesNotStandForOneThatASiteHasForgotten(t *testing.T) {
 		gap := query.Gap{Shard: extent.All, MaxTime: (firstDay + 1).End(), Cause: "an operator accepted their loss", Accepted: true}
 		site.doubts = []query.Lack{{Gap: gap}}
 		id, all := site.mustBackUp(), extent.Ranges{extent.All}
-		site.outline.Lost = &[]place.Region{{Keys: all, Times: extent.Period{MaxTime: firstDay.End()}}, {Keys: all, Times: quorum.Lasting}}
+		site.putBack()
+		site.outline.Lost = []place.Region{{Keys: all, Times: extent.Period{MaxTime: firstDay.End()}}, {Keys: all, Times: quorum.Lasting}}
 		site.mustRestore(id)
 		s.True(slices.ContainsFunc(site.record.Losses, quorum.Loss.Unsettled))
 	})
@@ -78,7 +77,7 @@ func TestBackupsAfterAPutBackKeepTheLossesThatTheSiteForgot(t *testing.T) {
 			s.Empty(unchanged.Forgotten)
 
 			site.putBack()
-			site.doubts, site.outline.Lost = nil, &[]place.Region{}
+			site.doubts, site.outline.Lost = nil, []place.Region{}
 			for range 2 {
 				site.mustBackUp()
 				s.NoError(s.expireToOne())
@@ -97,26 +96,33 @@ func TestASiteThatWasPutBackGetsItsMarksAgain(t *testing.T) {
 		site := s.newCluster(threeDays...)
 		site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "the backup that was restored lacks them", Accepted: true}}}
 		id := site.mustBackUp()
-		site.outline.Lost = &[]place.Region{}
+		site.outline.Lost = []place.Region{}
 		site.mustRestore(id)
-		s.Empty(site.record.Losses, "it knows every write, so it has lifted the mark")
+		s.Empty(site.record.Losses, "it has lifted the mark")
 
-		site.saved = nil
+		site.putBack()
 		site.mustRestore(id)
 		s.Equal(threeDays[:1], site.marked("acme"))
 		s.False(slices.ContainsFunc(site.record.Losses, quorum.Loss.Unsettled))
 	})
 }
 
-func TestARestoreOfSomeDaysMarksAllOfAForgottenDoubt(t *testing.T) {
+func TestARestoreOfSomeDaysLeavesTheRestOfAForgottenDoubtToTheNext(t *testing.T) {
 	play(t, func(s *scene) {
 		site := s.newCluster(threeDays...)
 		site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "an operator accepted their loss", Accepted: true}}}
 		site.mustBackUp()
-		site.outline.Lost = &[]place.Region{}
+		site.putBack()
+		site.doubts = nil
 		_, err := backup.Restore(t.Context(), s.place, site, backup.Request{MaxTime: (firstDay + 2).End()}, func(int64) {})
 		s.NoError(err)
-		s.True(slices.ContainsFunc(site.record.Losses, quorum.Loss.Unsettled))
+		s.Equal(threeDays[:1], site.marked("acme"))
+		site.showMarks()
+		id := site.mustBackUp()
+		for _, target := range []*cluster{site, s.newCluster()} {
+			target.mustRestore(id)
+			s.True(slices.ContainsFunc(target.record.Losses, quorum.Loss.Unsettled))
+		}
 	})
 }
 
@@ -135,7 +141,8 @@ func TestABackupAfterAPutBackKeepsALossOfGroups(t *testing.T) {
 				site, other := s.newCluster(threeDays...), s.newCluster()
 				site.doubts = []query.Lack{hole}
 				site.mustBackUp()
-				site.doubts, site.outline.Lost = nil, &records
+				site.putBack()
+				site.doubts, site.outline.Lost = nil, records
 				for range backups {
 					site.mustBackUp()
 				}
@@ -151,9 +158,10 @@ func TestABackupAfterAPutBackKeepsALossOfGroups(t *testing.T) {
 // restartsAfterAGap backs up a site that has a gap, and twice more after a restart has ended that. The restart may put it back by a day.
 func (s *scene) restartsAfterAGap(gap query.Gap, putBack bool) *cluster {
 	site := s.newCluster(threeDays...)
-	site.doubts, site.outline.Lost, site.outline.Tenure = []query.Lack{{Gap: gap}}, &[]place.Region{}, 1
+	site.doubts, site.outline.Lost, site.outline.Tenure = []query.Lack{{Gap: gap}}, []place.Region{}, 1
 	site.mustBackUp()
 	if site.doubts, site.outline.Tenure = nil, 2; putBack {
+		site.putBack()
 		site.saved = threeDays[:2]
 	}
 	site.mustBackUp()
@@ -173,7 +181,7 @@ func TestABackupAfterAPutBackKeepsAMarkUnlessItWasLifted(t *testing.T) {
 	}
 }
 
-func TestABackupAfterAPutBackKeepsAPartialOnesGapsUntilTheRestore(t *testing.T) {
+func TestABackupAfterAPutBackKeepsAPartialOnesGapsUntilTheyAreGivenUp(t *testing.T) {
 	for _, putBack := range []bool{true, false} {
 		play(t, func(s *scene) {
 			site, other := s.restartsAfterAGap(query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "no member answered"}, putBack), s.newCluster()
@@ -185,9 +193,19 @@ func TestABackupAfterAPutBackKeepsAPartialOnesGapsUntilTheRestore(t *testing.T) 
 			}
 
 			site.saved = threeDays
-			report, err := site.restore(site.mustBackUp(), "")
+			made, err := site.backUp()
 			s.NoError(err)
-			s.Empty(report.Incomplete)
+			s.Equal(putBack, len(made.Earlier) > 0)
+
+			_, err = backup.Abandon(t.Context(), site, "", true)
+			s.NoError(err)
+			id := site.mustBackUp()
+			for _, target := range []*cluster{site, other} {
+				report, err := target.restore(id, "")
+				s.NoError(err)
+				s.Empty(report.Incomplete)
+				s.Empty(target.record.Losses)
+			}
 		})
 	}
 }
@@ -197,7 +215,7 @@ func TestASiteThatWasPutBackIsMarkedForWhatItsRestoreHasNotGiven(t *testing.T) {
 		site := s.newCluster(threeDays...)
 		id := site.mustBackUp()
 		restore := func() error {
-			site.outline.Lost, site.outline.Restoring = backup.LostIn(quorum.Table{&site.record}, site.outline.Cluster)
+			site.showMarks()
 			_, err := site.restore(id, "")
 			return err
 		}
@@ -205,7 +223,7 @@ func TestASiteThatWasPutBackIsMarkedForWhatItsRestoreHasNotGiven(t *testing.T) {
 		s.Error(restore())
 		s.Equal(threeDays, site.marked("acme"))
 
-		site.saved, site.onGive = threeDays, nil // so only its marks show that it was put back
+		site.saved, site.onGive = threeDays[1:], nil
 		file := s.firstDaysFile()
 		s.disk.Flip(placeDir, file, 10)
 		s.NoError(restore())
@@ -223,24 +241,46 @@ func TestARestoreRenewsNoMarkOfWritesThatItGives(t *testing.T) {
 		site := s.newCluster(threeDays...)
 		site.mustBackUp()
 		mark := query.Gap{Shard: extent.All, MinTime: firstDay.Start(), MaxTime: firstDay.End(), Cause: "the backup that was restored lacks them", Accepted: true}
-		site.saved, site.doubts, site.outline.Lost = threeDays[1:], []query.Lack{{Gap: mark, Writes: writeOf(firstDay)}}, &[]place.Region{}
+		site.saved, site.doubts, site.outline.Lost = threeDays[1:], []query.Lack{{Gap: mark, Writes: writeOf(firstDay)}}, []place.Region{}
 		site.mustRestore(site.mustBackUp())
 		s.Equal(threeDays, site.rows["acme"])
 		s.Empty(site.record.Losses)
 	})
 }
 
-func TestKnownADoubtIsMarkedInASiteThatHasAllOfItsBackupsWrites(t *testing.T) {
-	known.Fails(t, "whole-backup-first-hides-doubt", "the doubt is not marked", func(t *testing.T) {
-		var marks []quorum.Loss
+func TestADoubtIsMarkedInASiteThatHasAllOfItsBackupsWrites(t *testing.T) {
+	for _, putBack := range []bool{true, false} {
+		for _, later := range []bool{true, false} {
+			play(t, func(s *scene) {
+				site := s.newCluster(threeDays...)
+				whole := site.mustBackUp()
+				site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "the last writes on a and b are in doubt"}}}
+				id := site.mustBackUp()
+				site.doubts = nil
+				if site.outline.Tenure++; putBack {
+					site.putBack()
+				}
+				if site.mustRestore(whole); later {
+					id = site.mustBackUp()
+				}
+				site.mustRestore(id)
+				s.Equal(putBack, len(site.marked("acme")) > 0)
+			})
+		}
+	}
+}
+
+func TestAGapEndsThoughControlWasAwayDuringItsBackup(t *testing.T) {
+	for _, restarts := range []uint64{0, 1} {
 		play(t, func(s *scene) {
 			site := s.newCluster(threeDays...)
-			site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "the last writes on a and b are in doubt"}}}
-			partial := site.mustBackUp()                            // through 0.7.0, which names no eras
-			site.doubts, site.outline.Lost = nil, &[]place.Region{} // it was put back, and given an earlier backup with the same files
-			site.mustRestore(partial)
-			marks = site.record.Losses
+			site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "no member answered"}}}
+			site.mustBackUp()
+			site.doubts, site.outline.Ended = nil, nil
+			site.outline.Tenure += restarts
+			made, err := site.backUp()
+			s.NoError(err)
+			s.Equal(restarts > 0, len(made.Earlier) > 0, "only the tenure shows that the site was not put back")
 		})
-		require.NotEmpty(t, marks, "the doubt is not marked")
-	})
+	}
 }

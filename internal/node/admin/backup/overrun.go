@@ -28,9 +28,16 @@ func (r *restoration) overrun(ctx context.Context) (err error) {
 
 // incomplete says why a restore that has given all it can is not whole, if that is so.
 func (r *restoration) incomplete() string {
-	if slices.ContainsFunc(r.manifest.Gaps, func(g place.Gap) bool { return !g.Accepted && r.isSelected(g) }) {
+	stands := func(g place.Gap) bool {
+		_, missing := g.Without(r.marker.come)
+		return missing && !g.Accepted && r.isSelected(g)
+	}
+	switch {
+	case slices.ContainsFunc(r.manifest.Gaps, stands):
 		return fmt.Sprintf("backup %s is partial, and the rows in its gaps were not restored", r.manifest.ID)
-	} else if r.sameCluster() && len(r.report.Deleted) > 0 && (r.req.Tenant == "" || slices.Contains(r.report.Deleted, r.req.Tenant)) {
+	case slices.ContainsFunc(r.report.Backup.Earlier, stands):
+		return fmt.Sprintf("backup %s hands on gaps of earlier ones, and nothing shows that the rows in those were restored", r.manifest.ID)
+	case r.sameCluster() && len(r.report.Deleted) > 0 && (r.req.Tenant == "" || slices.Contains(r.report.Deleted, r.req.Tenant)):
 		return "the backup has rows that tenants saved after their purge, and those tenants are not reopened here"
 	}
 	return ""

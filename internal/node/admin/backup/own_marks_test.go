@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,12 +12,12 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
 // showMarks brings the outline up to date with the records.
 func (c *cluster) showMarks() {
-	c.outline.Lost, c.outline.Restoring = backup.LostIn(quorum.Table{&c.record}, c.outline.Cluster)
-	c.outline.Awaits = backup.AwaitedIn(quorum.Table{&c.record}, c.outline.Cluster)
+	c.outline.Lost, c.outline.Unmarked = backup.LostIn(quorum.Table{&c.record}, c.outline.Cluster)
 }
 
 // unproven is a cluster whose members cannot vouch yet.
@@ -33,6 +34,7 @@ func TestASiteThatWasPutBackIsMarkedBeforeItsMembersVouch(t *testing.T) {
 		site := s.newCluster(threeDays...)
 		site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "the last writes on a and b are in doubt"}}}
 		id := site.mustBackUp()
+		site.putBack()
 		site.saved, site.doubts = nil, nil
 		site.showMarks()
 		_, err := backup.Restore(t.Context(), s.place, unproven{site}, backup.Request{Backup: id, MaxTime: math.MaxInt64}, func(int64) {})
@@ -64,8 +66,9 @@ func TestABackupAmidARestoreLeavesNoLastingMark(t *testing.T) {
 		_, err := site.restore(first, "")
 		s.Error(err)
 
-		site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "they are being restored"}, Awaits: first}}
+		site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "they are being restored"}}}
 		amid := site.mustBackUp()
+		site.putBack()
 		site.doubts, site.onGive = nil, nil
 		site.showMarks()
 		site.mustRestore(amid)
@@ -74,22 +77,25 @@ func TestABackupAmidARestoreLeavesNoLastingMark(t *testing.T) {
 		site.saved = threeDays
 		site.showMarks()
 		site.mustRestore(first)
+		s.Equal(threeDays[:1], site.marked("acme"), "the gap names no writes")
+		_, err = backup.Abandon(t.Context(), site, "", false)
+		s.NoError(err)
 		s.Empty(site.record.Losses)
 	})
 }
 
 func TestAnEarlierBackupLiftsNoMarkOfOneThatNamesNoTenure(t *testing.T) {
-	// The tenures of the two backups, and of the restores. A backup that names one lifts under its own id.
+	// The tenures of the two backups, and of the restores.
 	for _, tenures := range [][3]uint64{{0, 0, 0}, {1, 0, 2}} {
 		play(t, func(s *scene) {
 			site := s.newCluster(threeDays...)
 			var ids []string
 			for i, day := range threeDays[:2] {
-				site.outline.Tenure = tenures[i]
+				site.outline.Tenure, site.outline.Ended = tenures[i], nil
 				site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MinTime: day.Start(), MaxTime: day.End(), Cause: "no member answered"}}}
 				ids = append(ids, site.mustBackUp())
 			}
-			site.saved, site.doubts, site.outline.Tenure = nil, nil, tenures[2]
+			site.saved, site.doubts, site.outline.Tenure, site.outline.Ended = nil, nil, tenures[2], nil
 			for _, id := range []string{ids[0], ids[1], ids[0]} {
 				site.showMarks()
 				site.mustRestore(id)
@@ -123,7 +129,7 @@ func TestOneHistoryLiftsNoMarkOfARestoreOfSeveralInItsOwnSite(t *testing.T) {
 }
 
 func TestAnOlderBackupEndsNoMarkOfRowsStillToCome(t *testing.T) {
-	for _, named := range []bool{true, false} { // a node of 0.7.0 does not say which restore it awaits
+	for _, named := range []bool{true, false} { // the marks of release 0.7.1 name no writes
 		play(t, func(s *scene) {
 			site, day := s.newCluster(firstDay), threeDays[2]
 			oldest := site.mustBackUp()
@@ -136,9 +142,11 @@ func TestAnOlderBackupEndsNoMarkOfRowsStillToCome(t *testing.T) {
 			s.place = s.anotherPlace()
 			site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MinTime: day.Start(), MaxTime: day.End(), Cause: "they are being restored"}}}
 			if named {
-				site.doubts[0].Awaits = newest
+				site.doubts[0].Writes = writeOf(day)
 			}
-			site.mustRestore(site.mustBackUp())
+			amid := site.mustBackUp()
+			site.putBack()
+			site.mustRestore(amid)
 			s.Contains(site.marked("acme"), day)
 
 			s.place = usual
@@ -149,7 +157,7 @@ func TestAnOlderBackupEndsNoMarkOfRowsStillToCome(t *testing.T) {
 			site.showMarks()
 			site.mustRestore(newest)
 			s.Equal(named, len(site.record.Losses) == 0)
-			_, err := backup.Abandon(t.Context(), site, "")
+			_, err := backup.Abandon(t.Context(), site, "", false)
 			s.NoError(err)
 			s.Empty(site.record.Losses)
 		})
@@ -196,41 +204,71 @@ func TestOneHistoryLiftsNoMarkOfAnothersDamageInItsOwnSite(t *testing.T) {
 	})
 }
 
+// awaiting returns the gaps that a backup lists for the cluster's marks.
+func (c *cluster) awaiting() (gaps []query.Lack) {
+	for _, l := range c.record.Losses {
+		gap := query.Gap{Shard: extent.All, MinTime: l.MinTime, MaxTime: l.MaxTime, Cause: "they are being restored"}
+		gaps = append(gaps, query.Lack{Gap: gap, Writes: l.Unrestored.Writes})
+	}
+	return gaps
+}
+
 func TestARestoreOfSeveralHistoriesResumesAfterABackup(t *testing.T) {
 	play(t, func(s *scene) {
-		site, newest := s.inANewHistory((firstDay + 2).Start())
+		site, _ := s.inANewHistory((firstDay + 2).Start())
 		site.beginRestore("")
-		site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: threeDays[2].End(), Cause: "they are being restored"}, Awaits: site.outline.Awaits}}
-		site.mustBackUp()
-		_, err := s.newCluster().restore("", "")
-		s.ErrorContains(err, "is partial")
-
-		report, err := site.restore("", "")
+		site.doubts, site.saved = site.awaiting(), []extent.Day{firstDay, firstDay + 3}
+		amid, err := site.backUp()
 		s.NoError(err)
-		s.EqualValues(newest, report.Backup.ID)
-		s.Equal(threeDays, site.rows["other"])
-		s.Empty(site.record.Losses)
-
-		site.showMarks()
-		_, err = site.restore("", "")
-		s.ErrorContains(err, "is partial")
+		s.Equal(place.Partial, amid.State)
+		site.saved = site.saved[:1] // it is put back again
+		site.putBack()
+		for _, target := range []*cluster{site, s.newCluster()} {
+			report, err := target.restore("", "")
+			s.NoError(err)
+			s.Empty(report.Incomplete)
+			s.Equal(append(slices.Clone(threeDays), firstDay+3), target.rows["other"])
+			s.Empty(target.record.Losses)
+		}
 	})
 }
 
-func TestAResumedRestoreTellsOfALaterBackupsRows(t *testing.T) {
-	for _, putBackAgain := range []bool{false, true} {
-		play(t, func(s *scene) {
-			site, _ := s.inANewHistory((firstDay + 2).Start())
-			site.beginRestore("")
-			site.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: threeDays[2].End(), Cause: "they are being restored"}}}
-			site.saved = []extent.Day{firstDay, firstDay + 3}
-			later := site.mustBackUp()
-			if putBackAgain {
-				site.saved = site.saved[:1]
-			}
-			report, err := site.restore("", "")
-			s.NoError(err)
-			s.Equal(putBackAgain, strings.Contains(report.Incomplete, later))
-		})
-	}
+func TestABackupAmidARestoreIsWholeIfItsFilesHaveWhatIsToCome(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newCluster(threeDays...)
+		site.mustBackUp()
+		site.putBack()
+		site.saved = nil
+		site.beginRestore("")
+		site.doubts = site.awaiting()
+		s.Len(site.doubts, 3)
+		amid, err := site.backUp()
+		s.NoError(err)
+		s.Equal(place.Whole, amid.State)
+	})
+}
+
+func TestALaterBackupLiftsNoMarkOfRowsThatItLacks(t *testing.T) {
+	play(t, func(s *scene) {
+		site, _ := s.inANewHistory((firstDay + 2).Start())
+		whole, target := s.newCluster(), s.newCluster()
+		whole.mustRestore("")
+		target.beginRestore("")
+		target.mustRestore(site.mustBackUp())
+		s.Subset(slices.Concat(target.rows["acme"], target.marked("acme")), whole.rows["acme"], "a day is neither given nor marked")
+	})
+}
+
+func TestARestoreOfSeveralHistoriesEndsAfterOneHasExpired(t *testing.T) {
+	play(t, func(s *scene) {
+		site, _ := s.inANewHistory((firstDay + 3).Start())
+		site.purge("other", (firstDay + 3).Start())
+		site.saved = []extent.Day{firstDay, firstDay + 3}
+		site.mustBackUp()
+		target := s.newCluster()
+		target.beginRestore("")
+		s.NoError(s.expireSuperseded())
+		target.mustRestore("")
+		s.Empty(target.record.Losses)
+	})
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,16 @@ type dayPlan struct {
 }
 
 func (r *restoration) sameCluster() bool { return r.target.Cluster == r.manifest.Cluster }
+
+// minTime returns that of the earliest row that the restore answers for. Of a day that was hidden the backup may
+// have only some rows. They can still fill a hole in their own cluster.
+func (r *restoration) minTime() int64 {
+	first := min(r.target.PurgeLine, r.target.Horizon)
+	if !r.sameCluster() {
+		first = max(first, r.manifest.Horizon)
+	}
+	return max(first.Start(), r.req.MinTime)
+}
 
 func (r *restoration) selection(day extent.Day) selection {
 	return newSelection(r.req, day, r.sameCluster(), r.cuts, r.manifest)
@@ -57,8 +68,62 @@ func (r *restoration) findCuts(ctx context.Context) (err error) {
 	case hidesAll(r.cuts):
 		return errDeleted(req.Tenant)
 	}
-	r.report.Cuts = slices.DeleteFunc(slices.Clone(r.cuts), func(c place.Cut) bool { return rows.IsAnnex(c.Tenant) || req.Tenant != "" && c.Tenant != req.Tenant })
+	r.report.Cuts = r.worthReporting(ctx, r.cuts)
 	return err
+}
+
+// worthReporting returns those of some cuts that delete a selected tenant, or that take selected rows of the backup.
+func (r *restoration) worthReporting(ctx context.Context, cuts []place.Cut) []place.Cut {
+	cuts = slices.DeleteFunc(slices.Clone(cuts), func(c place.Cut) bool {
+		return rows.IsAnnex(c.Tenant) || r.req.Tenant != "" && c.Tenant != r.req.Tenant
+	})
+	from, latest, lines := r.minTime(), int64(math.MinInt64), map[string]int64{}
+	for _, c := range cuts {
+		if !isDeletion(c) {
+			lines[c.Tenant], latest = min(c.Before-1, r.req.MaxTime), max(latest, c.Before)
+		}
+	}
+	files := slices.DeleteFunc(slices.Clone(r.manifest.Files), func(f place.File) bool { return f.MinTime >= latest || f.MaxTime < from })
+	taken := r.tenantsWithRows(ctx, files, func(tenant string) (extent.Period, bool) {
+		last, isCut := lines[tenant]
+		return extent.Period{MinTime: from, MaxTime: last}, isCut && from <= last
+	})
+	return slices.DeleteFunc(cuts, func(c place.Cut) bool {
+		_, takes := slices.BinarySearch(taken, c.Tenant)
+		return !takes && !isDeletion(c)
+	})
+}
+
+// tenantsWithRows returns, sorted, the tenants of which some files have rows at the times that are wanted of each.
+func (r *restoration) tenantsWithRows(ctx context.Context, files []place.File, wanted func(tenant string) (extent.Period, bool)) []string {
+	found := make([][]string, len(files))
+	_ = sched.Each(r.rt, len(files), slicesAtOnce, func(i int) error {
+		_ = r.from.Peek(ctx, files[i], func(reader *part.Reader) error { // giving the file reports any damage
+			for _, tenant := range reader.Footer().Tenants {
+				if times, ok := wanted(tenant); ok {
+					if has, _ := reader.HasRows(tenant, times.MinTime, times.MaxTime); has {
+						found[i] = append(found[i], rows.OwnerOf(tenant))
+					}
+				}
+			}
+			return nil
+		})
+		return ctx.Err()
+	})
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(found...))))
+}
+
+// findUndone finds the purges that the sources' files have been through, and that neither the target nor the restore repeats.
+func (r *restoration) findUndone() {
+	now := r.target.lines()
+	if !r.sameCluster() {
+		now.Cuts, now.Purges = r.cuts, r.cuts
+	}
+	r.undone = map[place.ID][]place.Undone{}
+	for _, m := range r.sources {
+		r.undone[m.ID] = m.Undone(now)
+		slices.SortStableFunc(r.undone[m.ID], func(a, b place.Undone) int { return cmp.Compare(b.Before, a.Before) })
+	}
 }
 
 // leaveOutDeleted adds to the cuts the tenants that another cluster has deleted: its purge may not reach the times of these rows.
@@ -99,7 +164,8 @@ func (r *restoration) leaveOutReopened(ctx context.Context) {
 		floor := cutOf(r.target.Closed, tenant)
 		for i, f := range r.manifest.Files {
 			if f.Day.End() >= floor {
-				r.manifest.Files[i].Extent = f.Extent.Without(rows.TenantRange(tenant))
+				r.manifest.Files[i].Extent, f.Extent = f.Extent.Without(rows.TenantRange(tenant)), f.Extent.Clip(rows.TenantRange(tenant))
+				r.withheld = append(r.withheld, f)
 			}
 		}
 	}
@@ -115,21 +181,10 @@ func (r *restoration) findReopened(ctx context.Context) (tenants []string) {
 	files := slices.DeleteFunc(slices.Clone(r.manifest.Files), func(f place.File) bool {
 		return f.MaxTime < first || f.Day != extent.LastingDay && (f.Day.End() < r.req.MinTime || r.req.MaxTime < f.Day.Start())
 	})
-	found := make([][]string, len(files))
-	_ = sched.Each(r.rt, len(files), slicesAtOnce, func(i int) error {
-		_ = r.from.Peek(ctx, files[i], func(reader *part.Reader) error { // giving the file reports any damage
-			for _, tenant := range reader.Footer().Tenants {
-				if floor, closed := floors[tenant]; closed {
-					if has, _ := reader.HasRows(tenant, floor, math.MaxInt64); has {
-						found[i] = append(found[i], rows.OwnerOf(tenant))
-					}
-				}
-			}
-			return nil
-		})
-		return ctx.Err()
+	return r.tenantsWithRows(ctx, files, func(tenant string) (extent.Period, bool) {
+		floor, closed := floors[tenant]
+		return extent.Period{MinTime: floor, MaxTime: math.MaxInt64}, closed
 	})
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(found...))))
 }
 
 func isDeletion(c place.Cut) bool { return c.Before == math.MaxInt64 }
@@ -151,14 +206,13 @@ func (r *restoration) plan(ctx context.Context) (days []dayPlan) {
 			days = append(days, r.planLasting(ctx, d, files)...)
 			continue
 		}
-		// Of a day that was hidden the backup may have only some rows. They can still fill a hole, once their own cluster shows the day again.
-		wanted := d.day >= r.manifest.Horizon || (r.sameCluster() && d.day >= min(r.target.PurgeLine, r.target.Horizon))
-		if d.files = d.sel.among(files); len(d.files) == 0 || !wanted {
+		kept := r.sameCluster() && d.day.End() >= r.minTime()
+		if d.files = d.sel.among(files); len(d.files) == 0 || d.day < r.manifest.Horizon && !kept {
 			continue
 		}
 		tenant := r.req.Tenant
 		from, shown := d.sel.from(tenant), cutOf(r.target.Cuts, tenant)
-		if d.day < r.target.Horizon {
+		if d.day < r.target.Horizon && !kept {
 			if r.hasRows(ctx, d, from, d.sel.maxTime) {
 				r.report.Expired, r.leftOut = append(r.report.Expired, d.day), append(r.leftOut, d)
 			}
@@ -176,9 +230,9 @@ func (r *restoration) plan(ctx context.Context) (days []dayPlan) {
 	}
 	if r.req.Tenant == "" && len(days) > 0 {
 		oldest := days[len(days)-1].sel.minTime
-		r.report.Hides = slices.DeleteFunc(slices.Clone(r.target.Cuts), func(c place.Cut) bool {
-			return rows.IsAnnex(c.Tenant) || c.Before <= oldest || (isDeletion(c) && !r.sameCluster())
-		})
+		r.report.Hides = r.worthReporting(ctx, slices.DeleteFunc(slices.Clone(r.target.Cuts), func(c place.Cut) bool {
+			return c.Before <= oldest || (isDeletion(c) && !r.sameCluster())
+		}))
 	}
 	return days
 }
@@ -204,10 +258,9 @@ func (r *restoration) span(ctx context.Context) error {
 // On the days that an undone purge reached, whatever the files have of its tenant is given under new ids, and fills no hole.
 func (r *restoration) withoutErased(days []dayPlan) []dayPlan {
 	for _, m := range r.sources {
-		undone := m.Undone(r.target.lines())
 		for i, d := range days {
 			var reached []extent.Range
-			for _, u := range undone {
+			for _, u := range r.undone[m.ID] {
 				if u.From <= d.day.End() && d.day.Start() < u.Before {
 					reached = append(reached, rows.TenantRange(u.Tenant))
 				}
@@ -221,7 +274,7 @@ func (r *restoration) withoutErased(days []dayPlan) []dayPlan {
 			}
 			if len(erased) > 0 {
 				sel := d.sel.apart(keys, m.ID)
-				days[i].files, r.givenApart[d.day] = d.sel.among(d.files), true
+				days[i].files = d.sel.among(d.files)
 				days = append(days, dayPlan{day: d.day, sel: sel, files: sel.among(erased)})
 			}
 		}
@@ -241,7 +294,6 @@ func onlyChecked(days []dayPlan) []dayPlan {
 func (r *restoration) uncheckedApart(days []dayPlan) (apart []dayPlan) {
 	for _, d := range days {
 		if files := slices.DeleteFunc(slices.Clone(d.files), func(f place.File) bool { return !f.Unchecked() }); len(files) > 0 {
-			r.givenApart[d.day] = true
 			apart = append(apart, dayPlan{day: d.day, sel: d.sel.apart(nil, r.manifest.ID+" unchecked"), files: files})
 		}
 	}
@@ -266,7 +318,7 @@ func (r *restoration) shortcoming(ctx context.Context, days []dayPlan) error {
 		return errHidden(tenant)
 	case anyBefore(r.cuts):
 		return errDeleted(tenant)
-	case slices.ContainsFunc(r.manifest.Gaps, r.isSelected):
+	case slices.ContainsFunc(r.gaps, r.isSelected):
 		return fmt.Errorf("backup %s has no rows of the tenant %q at those times, and has a gap that any would lie in; "+
 			"see `stemma backup list` and `stemma holes`", r.manifest.ID, tenant)
 	}

@@ -26,7 +26,10 @@ func (s *scene) afterAPurge() *cluster {
 }
 
 // putBack has the whole site start from a copy that is older than its purges.
-func (c *cluster) putBack() { c.outline.Purges, c.outline.Cuts = nil, nil }
+func (c *cluster) putBack() {
+	c.outline.Purges, c.outline.Cuts, c.outline.Ended = nil, nil, nil
+	c.outline.Tenure++
+}
 
 func failManifests(op simdisk.Op) error {
 	if strings.Contains(op.Name, ".backup") && op.Kind == simdisk.Write {

@@ -75,35 +75,35 @@ type restoration struct {
 	sourceCuts []place.Cut
 	// leftOut has the days with selected rows that are older than the cluster's retention.
 	leftOut []dayPlan
-	// behind says that the target is the backup's own site, and has been put back to before it.
-	behind bool
-	// markedBy has its own backups whose marks it has then.
-	markedBy []place.ID
-	// givenApart has the days of which some rows are given under new ids.
-	givenApart map[extent.Day]bool
-	// turns is held by each file that is being given, and lifting while marks are lifted.
-	turns, lifting *sched.Semaphore
-	failure        sched.FirstError
+	// withheld has the shares of files that are left out until the site reopens their tenants.
+	withheld []place.File
+	// gaps are the backup's, less those that the target answers for.
+	gaps []place.Gap
+	// undone has, for each source, the purges that may have erased rows which the restore is to give.
+	undone map[place.ID][]place.Undone
+	// known has the writes that the backup's own site knows, once it has been surveyed.
+	known *extent.ByDay
+	// turns is held by each file that is being given, lifting while marks are lifted, and surveying for known.
+	turns, lifting, surveying *sched.Semaphore
+	failure                   sched.FirstError
 
 	mu     sync.Mutex
 	report Restored
-	// marker is nil if there is nothing to mark or to lift.
-	marker *marker
+	marker marker
 }
 
 // Restore gives a cluster what it lacks of a backup, the newest days first. It can be run again after any failure.
 func Restore(ctx context.Context, from place.Place, to Cluster, req Request, progress Progress) (Restored, error) {
-	summary, manifest, passedOver, err := choose(ctx, from, to, req.Backup)
+	summary, manifest, err := from.Choose(ctx, req.Backup)
 	if err != nil {
 		return Restored{}, err
 	}
 	rt := from.Runtime
 	r := &restoration{
 		rt: rt, from: from, to: to, progress: progress, req: req, manifest: new(*manifest), sources: []*place.Manifest{manifest},
-		turns: sched.NewSemaphore(rt, slicesAtOnce), lifting: sched.NewSemaphore(rt, 1),
+		turns: sched.NewSemaphore(rt, slicesAtOnce), lifting: sched.NewSemaphore(rt, 1), surveying: sched.NewSemaphore(rt, 1),
 	}
-	r.manifest.Gaps = manifest.AllGaps()
-	summary.Damage, summary.Gaps = nil, r.manifest.Gaps
+	r.manifest.Files, summary.Damage = slices.Clone(manifest.Files), nil
 	r.report = Restored{Backup: summary, Days: []extent.Day{}, Expired: []extent.Day{}}
 	if r.target, err = firstOutline(ctx, to); err != nil {
 		return Restored{}, err
@@ -117,16 +117,15 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 	if err := r.findCuts(ctx); err != nil {
 		return Restored{}, err
 	}
+	r.findUndone()
+	r.findGaps()
 	r.leaveOutDeleted()
 	r.leaveOutReopened(ctx)
 	days := r.plan(ctx)
-	if err := r.refuseGroupsAtV6(); err != nil {
-		return Restored{}, err
-	}
 	shortcoming := r.shortcoming(ctx, days)
 	// In the same cluster even the writes with no row of the tenant may fill a hole that refuses its queries.
 	if shortcoming != nil && len(r.report.Days) == 0 && !r.sameCluster() {
-		return r.report, errors.Join(shortcoming, r.markAll(ctx, nil)) // the rows may lie in a gap
+		return r.report, errors.Join(shortcoming, r.markOnlyGaps(ctx)) // the rows may lie in one
 	}
 	if err := r.giveDays(ctx, days); err != nil {
 		return r.report, fmt.Errorf("the restore stopped, and resumes if it is run again: %w", err)
@@ -134,20 +133,15 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 	if len(r.report.Backup.Damage) > 0 {
 		r.report.Backup.State = place.Damaged
 	}
-	if r.report.Incomplete = r.incomplete(); r.report.Incomplete == "" && passedOver != "" {
-		r.report.Incomplete, err = r.leftIn(ctx, passedOver)
-	}
-	return r.report, errors.Join(shortcoming, err, r.overrun(ctx))
+	r.report.Incomplete = r.incomplete()
+	return r.report, errors.Join(shortcoming, r.overrun(ctx))
 }
 
 func (r *restoration) giveDays(ctx context.Context, days []dayPlan) error {
 	if r.sameCluster() {
-		r.failure.Set(r.markOwn(ctx, days))
-		r.givenApart = map[extent.Day]bool{}
 		days = append(r.withoutErased(onlyChecked(days)), r.uncheckedApart(days)...)
-	} else {
-		r.failure.Set(r.markAll(ctx, days))
 	}
+	r.failure.Set(r.markAll(ctx, days))
 	ending := sched.NewGroup(r.rt)
 	for _, d := range days {
 		if r.failure.Err() == nil {
@@ -157,7 +151,7 @@ func (r *restoration) giveDays(ctx context.Context, days []dayPlan) error {
 	if ending.Wait(); r.failure.Err() != nil {
 		return r.failure.Err()
 	}
-	return r.lift(ctx, true)
+	return r.tellControl(ctx)
 }
 
 // startDay returns once each file that the cluster lacks of a day is under way, so that the next day's follow at once.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
@@ -43,7 +44,7 @@ func TestRowsThatHaveNotComeAreMarked(t *testing.T) {
 		}
 		_, err := target.restore(id, "")
 		s.ErrorContains(err, "resumes if it is run again")
-		s.Len(target.record.Losses, 1)
+		s.Len(target.record.ShownLosses(firstDay), 1)
 		target.mustRestore(older)
 		s.Contains(target.marked("acme"), firstDay+3, "an older backup is no substitute")
 
@@ -83,7 +84,7 @@ func TestAbandoningARestoreLeavesTheBackupsGapsMarked(t *testing.T) {
 		_, err := target.restore(source.mustBackUp(), "")
 		s.Error(err)
 		s.Equal(threeDays, target.marked("acme"))
-		_, err = backup.Abandon(context.Background(), target, "")
+		_, err = backup.Abandon(context.Background(), target, "", false)
 		s.NoError(err)
 		s.Equal(source.lost, target.marked("acme"))
 	})
@@ -321,5 +322,51 @@ func TestDaysThatATenantsRetentionHidesAreMarkedUntilTheyCome(t *testing.T) {
 		_, err := target.restore(id, "acme")
 		s.ErrorContains(err, "resumes if it is run again")
 		s.Equal(threeDays, target.marked("acme"))
+	})
+}
+
+func TestADeletionHasOnlyTheRowsNearItsTenantSentAgain(t *testing.T) {
+	play(t, func(s *scene) {
+		s.blockBytes = 1
+		source, target := s.newCluster(threeDays...), s.newCluster()
+		target.mustRestore(source.mustBackUp())
+		clear(target.rows)
+		source.purge("acme", (firstDay + 3).Start())
+		source.outline.Cuts = []place.Cut{{Tenant: "acme", Before: math.MaxInt64}}
+		before := target.held
+		target.mustRestore(source.mustBackUp())
+		s.False(target.held.Subtract(before).Keys().Overlaps(rows.TenantRange("other")), "another tenant is stored twice")
+	})
+}
+
+func TestARestoreReportsOnlyTheCutsThatTakeRows(t *testing.T) {
+	play(t, func(s *scene) {
+		source, target := s.newCluster(threeDays[1:]...), s.newCluster()
+		source.outline.Cuts = []place.Cut{
+			{Tenant: "acme", Before: (firstDay + 1).Start()}, {Tenant: "gone", Before: math.MaxInt64},
+			{Tenant: "idle", Before: (firstDay + 2).Start()}, {Tenant: "other", Before: (firstDay + 2).Start()},
+		}
+		id, taken := source.mustBackUp(), []place.Cut{source.outline.Cuts[1], source.outline.Cuts[3]}
+		report, err := target.restore(id, "")
+		s.NoError(err)
+		s.Equal(taken, report.Cuts)
+		report, err = source.restore(id, "")
+		s.NoError(err)
+		s.Equal(taken, report.Hides)
+	})
+}
+
+func TestARestoreForAHoleNeedsNoControl(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newSite()
+		site.save(firstDay, 0)
+		_, err := backup.Create(t.Context(), site, s.place, func(int64) {})
+		s.NoError(err)
+		site.held, site.controlAway = nil, true
+		began := s.rt.Uptime()
+		_, err = backup.Restore(t.Context(), s.place, site, backup.Request{MinTime: math.MinInt64, MaxTime: math.MaxInt64}, func(int64) {})
+		s.NoError(err)
+		s.Equal(site.known, site.held)
+		s.Less(s.rt.Uptime()-began, time.Second)
 	})
 }

@@ -2,8 +2,11 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"iter"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -29,6 +32,18 @@ type selection struct {
 	within extent.Ranges
 	// salt is what new ids are derived with, or 0 if the ids stay.
 	salt uint64
+	// salts replace it on the slots of keys where some tenant is cut. So a deletion renames only the writes near its tenant.
+	salts map[uint64]uint64
+}
+
+// slotBits is how many of a key's first bits name its slot. More would cut the restored extents into more spans.
+const slotBits = 10
+
+func slotOf(k extent.Key) uint64 { return k.Hi >> (64 - slotBits) }
+
+func keysOfSlot(slot uint64) extent.Range {
+	first := slot << (64 - slotBits)
+	return extent.Range{First: extent.Key{Hi: first}, Last: extent.Key{Hi: first | math.MaxUint64>>slotBits, Lo: math.MaxUint64}}
 }
 
 func newSelection(req Request, day extent.Day, sameCluster bool, cuts []place.Cut, of *place.Manifest) selection {
@@ -36,30 +51,38 @@ func newSelection(req Request, day extent.Day, sameCluster bool, cuts []place.Cu
 	if sameCluster && s.minTime == day.Start() && s.maxTime == day.End() {
 		return s
 	}
-	s.cuts, s.salt = map[string]int64{}, 1
+	s.cuts, s.salts = map[string]int64{}, map[uint64]uint64{}
 	description := fmt.Appendf(nil, "%q %d %d", s.tenant, s.minTime, s.maxTime)
+	// Release 0.3.0 recorded the cuts of one node, from before its copy. A partial backup's may be old too.
+	unsure := req.IncludeDeleted && (of.Rules == 0 || place.IsPartial(of.Gaps))
+	unchecked := func(f place.File) bool { return f.Day == day && f.Unchecked() }
+	if !sameCluster && (unsure || slices.ContainsFunc(of.Files, unchecked)) {
+		description = fmt.Appendf(description, " %s", of.ID)
+	}
+	s.salt = max(xxh3.Hash(description), 1)
+	rename := func(tenant string, by any) {
+		slot := slotOf(rows.TenantRange(tenant).First)
+		s.salts[slot] = max(xxh3.HashSeed(fmt.Appendf(nil, "%q %v", tenant, by), cmp.Or(s.salts[slot], s.salt)), 1)
+	}
 	for _, c := range cuts {
 		if c.Reaches(day) && c.Before > s.minTime && (s.tenant == "" || s.tenant == rows.OwnerOf(c.Tenant)) {
 			s.cuts[c.Tenant] = min(c.Before, s.maxTime+1)
-			description = fmt.Appendf(description, " %q %d", c.Tenant, s.cuts[c.Tenant])
+			rename(c.Tenant, s.cuts[c.Tenant])
 		}
 	}
 	// A file claims its writes whatever has been erased from it. If rows are kept that
 	// the source had deleted, two backups may therefore differ in the rows of one write.
-	mayDiffer := func(c place.Cut) bool { return c.Reaches(day) && s.from(c.Tenant) < min(c.Before, s.maxTime+1) }
-	// Release 0.3.0 recorded the cuts of one node, from before its copy. A partial backup's may be old too.
-	unsure := req.IncludeDeleted && (of.Rules == 0 || place.IsPartial(of.Gaps))
-	unchecked := func(f place.File) bool { return f.Day == day && f.Unchecked() }
-	if !sameCluster && (unsure || slices.ContainsFunc(of.Files, unchecked) || slices.ContainsFunc(of.Cuts, mayDiffer)) {
-		description = fmt.Appendf(description, " %s", of.ID)
+	for _, c := range of.Cuts {
+		if !sameCluster && c.Reaches(day) && s.from(c.Tenant) < min(c.Before, s.maxTime+1) {
+			rename(c.Tenant, of.ID)
+		}
 	}
-	s.salt = max(xxh3.Hash(description), 1)
 	return s
 }
 
 // apart returns the selection of only the tenants on some keys, under ids that no other backup's rows get.
 func (s selection) apart(keys extent.Ranges, of place.ID) selection {
-	s.within, s.salt = keys, max(xxh3.Hash(fmt.Appendf(nil, "%q %d %d apart %s", s.tenant, s.minTime, s.maxTime, of)), 1)
+	s.within, s.salts, s.salt = keys, nil, max(xxh3.Hash(fmt.Appendf(nil, "%q %d %d apart %s", s.tenant, s.minTime, s.maxTime, of)), 1)
 	return s
 }
 
@@ -90,11 +113,56 @@ func (s selection) writes(old extent.Extent) extent.Extent {
 	if old = old.Clip(s.keys()); s.salt == 0 {
 		return old
 	}
+	var all []extent.Extent
+	for writes, salt := range s.bySalt(old) {
+		all = append(all, salted(writes, salt))
+	}
+	return extent.UnionAll(all...)
+}
+
+// sourceOf returns those of a backup's writes that have become some others.
+func (s selection) sourceOf(renamed, among extent.Extent) extent.Extent {
+	if s.salt == 0 {
+		return renamed
+	}
+	was := map[extent.StreamID]extent.StreamID{}
+	for writes, salt := range s.bySalt(among) {
+		for _, run := range writes.IDs().Runs() {
+			was[saltedStream(run.Stream, salt)] = run.Stream
+		}
+	}
+	return withStreams(renamed, func(stream extent.StreamID) extent.StreamID { return was[stream] })
+}
+
+// bySalt divides writes by the salts of their keys.
+func (s selection) bySalt(writes extent.Extent) iter.Seq2[extent.Extent, uint64] {
+	return func(yield func(extent.Extent, uint64) bool) {
+		var own []extent.Range
+		for hull, slot := writes.Hull(), slotOf(writes.Hull().First); len(s.salts) > 0 && slot <= slotOf(hull.Last); slot++ {
+			if salt, has := s.salts[slot]; has {
+				if own = append(own, keysOfSlot(slot)); !yield(writes.Clip(keysOfSlot(slot)), salt) {
+					return
+				}
+			}
+		}
+		yield(writes.ClipTo(extent.Ranges{extent.All}.Subtract(extent.RangesOf(own...))), s.salt)
+	}
+}
+
+func saltedStream(stream extent.StreamID, salt uint64) extent.StreamID {
+	return extent.StreamID(xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, uint64(stream)), salt))
+}
+
+func salted(writes extent.Extent, salt uint64) extent.Extent {
+	return withStreams(writes, func(stream extent.StreamID) extent.StreamID { return saltedStream(stream, salt) })
+}
+
+func withStreams(writes extent.Extent, rename func(extent.StreamID) extent.StreamID) extent.Extent {
 	var spans []extent.Extent
-	for _, span := range old.Spans() {
+	for _, span := range writes.Spans() {
 		runs := slices.Clone(span.IDs.Runs())
 		for i, run := range runs {
-			runs[i].Stream = extent.StreamID(xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, uint64(run.Stream)), s.salt))
+			runs[i].Stream = rename(run.Stream)
 		}
 		spans = append(spans, extent.Of(span.Keys, extent.IDsOf(runs...)))
 	}

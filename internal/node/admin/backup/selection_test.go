@@ -15,9 +15,9 @@ func TestBackupsShareWriteIDsOnlyIfTheyHaveTheSameRows(t *testing.T) {
 	deleted := []place.Cut{{Tenant: "acme", Before: math.MaxInt64}}
 	before, hidden, erased := &place.Manifest{ID: "1"}, &place.Manifest{ID: "2", Cuts: deleted}, &place.Manifest{ID: "3", Cuts: deleted}
 	salts := func(tenant string, applied []place.Cut) int {
-		distinct := map[uint64]bool{}
+		distinct, writes := map[extent.Digest]bool{}, extent.OfWrite(extent.All, extent.WriteID{Stream: 1, Seq: 1})
 		for _, m := range []*place.Manifest{before, hidden, erased} {
-			distinct[newSelection(Request{Tenant: tenant, MinTime: math.MinInt64, MaxTime: math.MaxInt64}, day, false, applied, m).salt] = true
+			distinct[newSelection(Request{Tenant: tenant, MinTime: math.MinInt64, MaxTime: math.MaxInt64}, day, false, applied, m).writes(writes).Digest()] = true
 		}
 		return len(distinct)
 	}

@@ -115,15 +115,40 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 			outline.URLs = append(outline.URLs, n.URL)
 		}
 	}
-	s.dropAnnexesAtV6(&outline.Cuts, &outline.Purges, &outline.Coming, &outline.Closed)
 	unplaced := extent.Ranges{extent.All}
 	for _, rec := range view.Table() {
 		outline.Shards, unplaced = append(outline.Shards, rec.Keys), unplaced.Subtract(extent.Ranges{rec.Keys})
 	}
 	outline.Shards = append(outline.Shards, unplaced...)
-	outline.Lost, outline.Restoring = lostIn(view.Table(), outline.Cluster)
-	outline.Eras, outline.Awaits = erasOf(view.Tenure(), view.Table()), awaitedIn(view.Table(), outline.Cluster)
+	outline.Lost, outline.Unmarked = lostIn(view.Table(), outline.Cluster)
+	if req.Ended != nil {
+		if ended, err := s.EndGaps(ctx, req.Ended); err == nil { // backups, and restores for holes, go on without control
+			outline.Ended = ended.Endings
+		}
+	}
 	return outline, nil
+}
+
+// lostIn returns what the accepted losses cover, and the marks of rows that are not to come. It also reports whether there is no mark at all.
+func lostIn(table quorum.Table, own quorum.ClusterID) (regions []place.Region, unmarked bool) {
+	regions, unmarked = []place.Region{}, true // the commands of release 0.7.1 take nil for an older node's
+	for _, rec := range table {
+		for _, loss := range rec.Losses {
+			region := place.Region{Keys: extent.Ranges{rec.Keys}, At: loss.RecordedAt()}
+			if u := loss.Unrestored; loss.IsMark() {
+				if unmarked = false; u.Pending || len(u.Keys) == 0 {
+					continue
+				}
+				if region.Keys = (extent.Ranges{u.Keys.Hull()}); u.Restore.Source == own { // as in its gap
+					region.Backup = place.ID(u.Restore.Backup)
+				}
+			}
+			for _, region.Times = range loss.Covers() {
+				regions = append(regions, region)
+			}
+		}
+	}
+	return regions, unmarked
 }
 
 func deletionsIn(rules tenant.Rules) place.Deletions {

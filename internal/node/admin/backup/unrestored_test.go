@@ -86,6 +86,25 @@ func TestTheNewestBackupIsDamagedWithoutItsManifest(t *testing.T) {
 	})
 }
 
+func TestAnEarlierReleasesNewestBackupIsDamagedWithoutItsManifest(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.newCluster(threeDays...)
+		before := source.mustBackUp()
+		source.purge("acme", (firstDay + 3).Start())
+		newest := source.mustBackUp()
+		for _, name := range []string{before + ".done", newest + ".done", newest + ".backup"} {
+			s.disk.Delete(placeDir, name)
+		}
+		_, err := s.newCluster().restore("", "")
+		s.ErrorContains(err, "is damaged")
+		_, err = s.newCluster().restore(before, "")
+		s.ErrorContains(err, "create an empty "+newest+".begun")
+
+		s.disk.Put(placeDir, newest+".begun", nil)
+		s.newCluster().mustRestore("")
+	})
+}
+
 func TestAPlaceOnAFileSystemWithNoSyncIsRestored(t *testing.T) {
 	play(t, func(s *scene) {
 		id := s.newCluster(threeDays...).mustBackUp()

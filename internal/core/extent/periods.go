@@ -72,8 +72,7 @@ func (ps Periods) Overlaps(others Periods) bool {
 
 // Remove returns the periods less the times of another, which is not empty. It overwrites ps.
 func (ps Periods) Remove(gone Period) Periods {
-	for i := len(ps) - 1; i >= 0; i-- {
-		p := ps[i]
+	for i, p := range slices.Backward(ps) {
 		if p.MaxTime < gone.MinTime || gone.MaxTime < p.MinTime {
 			continue
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
@@ -29,8 +30,8 @@ type creation struct {
 	draft    *place.Draft
 	progress Progress
 	copied   atomic.Int64
-	// purges has, for each tenant with purged rows, the time before which they lie.
-	purges map[string]int64
+	// purges are those that nodes erase.
+	purges tenant.ByTenant
 	learnt *lessons
 	// unread counts the files that may still have some, since they could not be read.
 	unread int

@@ -154,8 +154,8 @@ func (r *restoration) markFiles(ctx context.Context, d dayPlan, cuts []place.Cut
 // lessEmpty leaves out the files of other histories that have no selected row. An expiry does not keep those, and nothing would end their marks.
 func (r *restoration) lessEmpty(ctx context.Context, d dayPlan) dayPlan {
 	from := func(tenant string) int64 {
-		if purged, has := r.purges[tenant]; has && purged != math.MaxInt64 {
-			return max(d.sel.from(tenant), purged)
+		if purges := r.purges[tenant]; len(purges) > 0 && purges.Floor() != math.MaxInt64 {
+			return max(d.sel.from(tenant), purges.Floor())
 		}
 		return d.sel.from(tenant)
 	}

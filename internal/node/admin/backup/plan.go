@@ -160,7 +160,9 @@ func (r *restoration) leaveOutReopened(ctx context.Context) {
 	}
 	for _, tenant := range r.findReopened(ctx) {
 		r.report.Deleted = append(r.report.Deleted, tenant)
-		r.purges[tenant], r.purges[rows.AnnexOf(tenant)] = math.MaxInt64, math.MaxInt64
+		for _, name := range []string{tenant, rows.AnnexOf(tenant)} {
+			r.purges[name] = []place.Cut{{Tenant: name, Before: math.MaxInt64}}
+		}
 		floor := cutOf(r.target.Closed, tenant)
 		for i, f := range r.manifest.Files {
 			if f.Day.End() >= floor {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
@@ -27,15 +28,6 @@ var errPurged = errors.New("rows were purged during the backup")
 // decidedPurges returns all the rows that some node may have erased.
 func (o *Outline) decidedPurges() []place.Cut { return slices.Concat(o.Purges, o.Coming) }
 
-// purgeTimes returns, for each tenant with rows that nodes erase, the time before which they lie.
-func (o *Outline) purgeTimes() map[string]int64 {
-	times := make(map[string]int64, len(o.Purges))
-	for _, p := range o.Purges {
-		times[p.Tenant] = p.Before
-	}
-	return times
-}
-
 func (o *Outline) lines() place.Lines {
 	return place.Lines{PurgeLine: o.PurgeLine, Horizon: o.Horizon, Cuts: o.Cuts, Purges: o.decidedPurges(), Deletions: o.Deletions, Tenure: o.Tenure}
 }
@@ -44,7 +36,7 @@ func (o *Outline) lines() place.Lines {
 // The members may not have heard of a purge that some node has begun, but they have stored that it is coming.
 func (c *creation) purgedSince(later *Outline) (gaps []place.Gap) {
 	for _, p := range later.decidedPurges() {
-		if from := max(c.purges[p.Tenant], c.outline.Horizon.Start(), p.From()); from < p.Before {
+		if from := max(c.purges[p.Tenant].Floor(), 0, c.outline.Horizon.Start(), p.From()); from < p.Before {
 			gaps = append(gaps, place.Gap{
 				Keys: rows.TenantRange(p.Tenant), MinTime: from, MaxTime: p.Before - 1, Accepted: true,
 				Cause: fmt.Sprintf("those of the tenant %q were purged during the backup", rows.OwnerOf(p.Tenant)),
@@ -58,7 +50,7 @@ func (c *creation) purgedSince(later *Outline) (gaps []place.Gap) {
 // cluster may have lost them. For the same reason a file that cannot be read stays as it is, for the next backup to try.
 func (c *creation) replacePurged(ctx context.Context) error {
 	line, annexLine := int64(math.MinInt64), int64(math.MinInt64)
-	c.purges, c.unread = c.outline.purgeTimes(), 0
+	c.purges, c.unread = tenant.Group(c.outline.Purges), 0
 	for _, p := range c.outline.Purges {
 		if rows.IsAnnex(p.Tenant) {
 			annexLine = max(annexLine, p.Before)
@@ -110,7 +102,7 @@ func (c *creation) replacePurged(ctx context.Context) error {
 func (c *creation) rescue(ctx context.Context, gaps []place.Gap) error {
 	unread, err := c.draft.Rescue(ctx, gaps, c.add)
 	for _, f := range unread {
-		if slices.ContainsFunc(c.outline.Purges, func(p place.Cut) bool { return p.Reaches(f.Day) && f.MinTime < p.Before }) {
+		if slices.ContainsFunc(c.outline.Purges, func(p place.Cut) bool { return p.Reaches(f.Day) && p.During(f.MinTime, f.Day.End()) }) {
 			c.unread++
 		}
 	}
@@ -119,12 +111,14 @@ func (c *creation) rescue(ctx context.Context, gaps []place.Gap) error {
 
 func (c *creation) hasPurged(ctx context.Context, f place.File) (has bool, err error) {
 	err = c.to.Peek(ctx, f, func(r *part.Reader) (err error) {
-		for _, tenant := range r.Footer().Tenants {
-			if before, purged := c.purges[tenant]; purged && !has && err == nil {
-				has, err = r.HasRows(tenant, math.MinInt64, before-1)
+		for _, name := range r.Footer().Tenants {
+			for _, p := range c.purges[name] {
+				if has, err = r.HasPurged(p); has || err != nil {
+					return err
+				}
 			}
 		}
-		return err
+		return nil
 	})
 	return has, err
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/salvage"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
@@ -68,9 +69,9 @@ type restoration struct {
 	// sources are the backups that its files are from, one of each history.
 	sources []*place.Manifest
 	target  *Outline
-	// cuts are the deletions that apply, of all tenants. purges has the times before which the target erases rows.
+	// cuts are the deletions that apply, of all tenants. purges are the rows that the target erases.
 	cuts   []place.Cut
-	purges map[string]int64
+	purges tenant.ByTenant
 	// sourceCuts are the cuts before the target's deletions were added.
 	sourceCuts []place.Cut
 	// leftOut has the days with selected rows that are older than the cluster's retention.
@@ -108,7 +109,7 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 	if r.target, err = firstOutline(ctx, to); err != nil {
 		return Restored{}, err
 	}
-	r.purges = r.target.purgeTimes()
+	r.purges = tenant.Group(r.target.Purges)
 	if req.Backup == "" {
 		if err := r.span(ctx); err != nil {
 			return Restored{}, err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
@@ -26,8 +27,8 @@ type selection struct {
 	// tenant is empty for all.
 	tenant           string
 	minTime, maxTime int64
-	// cuts has, for each tenant that was deleted, the time before which its rows are left out.
-	cuts map[string]int64
+	// cuts has the deleted rows, which are left out.
+	cuts tenant.ByTenant
 	// within, unless it is empty, has the keys of the only tenants that are selected.
 	within extent.Ranges
 	// salt is what new ids are derived with, or 0 if the ids stay.
@@ -51,7 +52,7 @@ func newSelection(req Request, day extent.Day, sameCluster bool, cuts []place.Cu
 	if sameCluster && s.minTime == day.Start() && s.maxTime == day.End() {
 		return s
 	}
-	s.cuts, s.salts = map[string]int64{}, map[uint64]uint64{}
+	s.cuts, s.salts = tenant.ByTenant{}, map[uint64]uint64{}
 	description := fmt.Appendf(nil, "%q %d %d", s.tenant, s.minTime, s.maxTime)
 	// Release 0.3.0 recorded the cuts of one node, from before its copy. A partial backup's may be old too.
 	unsure := req.IncludeDeleted && (of.Rules == 0 || place.IsPartial(of.Gaps))
@@ -66,8 +67,8 @@ func newSelection(req Request, day extent.Day, sameCluster bool, cuts []place.Cu
 	}
 	for _, c := range cuts {
 		if c.Reaches(day) && c.Before > s.minTime && (s.tenant == "" || s.tenant == rows.OwnerOf(c.Tenant)) {
-			s.cuts[c.Tenant] = min(c.Before, s.maxTime+1)
-			rename(c.Tenant, s.cuts[c.Tenant])
+			s.cuts[c.Tenant] = tenant.Purges{c}
+			rename(c.Tenant, min(c.Before, s.maxTime+1))
 		}
 	}
 	// A file claims its writes whatever has been erased from it. If rows are kept that
@@ -87,14 +88,9 @@ func (s selection) apart(keys extent.Ranges, of place.ID) selection {
 }
 
 // withoutPurged returns the rows of a slice that are not purged. They keep their ids, as they do when a node erases the rest.
-func withoutPurged(slice place.Slice, raw []byte, purges map[string]int64) (_ place.Slice, _ []byte, err error) {
-	s := selection{minTime: slice.Day.Start(), maxTime: slice.Day.End(), cuts: map[string]int64{}}
-	for _, tenant := range slice.Tenants {
-		if before, purged := purges[tenant]; purged && before > s.minTime {
-			s.cuts[tenant] = min(before, s.maxTime+1)
-		}
-	}
-	if len(s.cuts) > 0 {
+func withoutPurged(slice place.Slice, raw []byte, purges tenant.ByTenant) (_ place.Slice, _ []byte, err error) {
+	s := selection{minTime: slice.Day.Start(), maxTime: slice.Day.End(), cuts: purges}
+	if slices.ContainsFunc(slice.Tenants, func(name string) bool { return s.from(name) > s.minTime }) {
 		slice.Blocks, raw, err = s.cut("the rows of "+slice.Day.String(), slice.Blocks, raw, slice.Tenants)
 		slice.Tenants = s.kept(slice.Tenants)
 	}
@@ -178,8 +174,8 @@ func (s selection) from(tenant string) int64 {
 	if len(s.within) > 0 && !s.within.Overlaps(rows.TenantRange(tenant)) {
 		return s.maxTime + 1
 	}
-	if before, ok := s.cuts[tenant]; ok {
-		return before
+	if floor := s.cuts[tenant].Floor(); floor > s.minTime {
+		return min(floor, s.maxTime+1)
 	}
 	return s.minTime
 }
@@ -225,16 +221,9 @@ func (s selection) addRows(w *part.Writer, name string, b part.Block, raw []byte
 	if err != nil {
 		return err
 	}
-	var names part.Borrower
-	var samples rows.Samples
-	for i := range contents.Len() {
-		series, err := names.Borrow(contents, i)
-		if err == nil && s.from(series.Tenant) <= s.maxTime {
-			err = w.AddRows(series, contents, i, s.from(series.Tenant), s.maxTime, &samples)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	var kept extent.Periods
+	return w.AddFiltered(contents, part.Filter{Keys: extent.All, Times: func(series *rows.Series) extent.Periods {
+		kept = s.cuts[series.Tenant].Kept(series, extent.Period{MinTime: s.from(series.Tenant), MaxTime: s.maxTime}, kept)
+		return kept
+	}})
 }

@@ -82,11 +82,11 @@ After the cluster had converged, 439 of the largest tenant's 71,000 queries fail
 ## A harder start
 
 The first attempt stored a thin history of 89 days, and then began all 3 M rows a second at once. **The largest tenant, with a million rows a second, did not recover in the three minutes that it was given.**
-Nearly all of its queries failed. Its writes stood still for 100 s, and a third or more of them still failed afterwards. Other tenants lost about one request in a thousand.
+Nearly all of its queries failed. Its writes stood still for 100 s, and over a quarter of them still failed afterwards. Other tenants lost about one request in a thousand.
 Thirty seconds of rest, and then a third of the load, did not end it either.
 
 Control began 1,913 moves for swamped nodes, and made 155 splits. The three nodes that had the tenant's first shard stayed the worst throughout. Two of them had 1.7 GB or more of series and heads, of their 3.5 GiB.
-The median machine was 71% busy, with its host's overhead, against 41% in the later run's return. In profiles, label files were 15% of the CPU, and flushes came with every move.
+The median machine was 71% busy, with its host's overhead, against 41% late in the other run's cut. In profiles, label files were 15% of the CPU, and flushes came with every move.
 So moving a seat costs its old holder a flush and a label file, just when that node has nothing to spare. This is `large-new-tenant`, and worse than its page says.
 
 ## What to change, in order

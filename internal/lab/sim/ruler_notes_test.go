@@ -15,7 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/alertnote"
 )
 
-// loseNotes keeps each node's notes from the others, as if those ran 0.7.0.
+// loseNotes keeps each node's notes from the others.
 func (q *queried) loseNotes() {
 	for _, h := range q.Hosts {
 		q.drop(calls(h, "ruler.notes"))

@@ -16,7 +16,7 @@ import (
 // A deletion purges up to the present. If it is given again after a site has been put back, it overruns the first one, and
 // takes all that the tenant saved once it was reopened. Nobody deleted those rows, and the place has their last copy.
 // What tells this from a second deletion is that the cluster never reopened the tenant at the first one's floor.
-// A control of release 0.7.0 does not record that, so the rows are kept after its second deletions too.
+// Release 0.7.0 and earlier did not record that, so the rows are kept after their second deletions too.
 
 // Deletions has, for each tenant, its rule's Reopenings, and then its floor if it is deleted for good.
 type Deletions map[string][]int64

@@ -8,7 +8,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -56,7 +55,6 @@ func TestARestoreReportsGroupsAndLimitsApart(t *testing.T) {
 			ctx, target := context.Background(), s.newCluster()
 			_, err := backup.Create(ctx, annexed{s.newCluster(firstDay, extent.LastingDay), c.owner}, s.place, func(int64) {})
 			s.NoError(err)
-			target.outline.Version = compat.V7
 			restored, err := backup.Restore(ctx, s.place, target, backup.Request{Tenant: c.tenant, MinTime: math.MinInt64, MaxTime: c.to}, func(int64) {})
 			s.NoError(err)
 			s.Equal(c.want, restored.Lasting, "%+v", c)
@@ -107,7 +105,6 @@ func TestTheLastCopyOfGroupsOutlivesAnExpiryInADoubt(t *testing.T) {
 		source.mustBackUp()
 		clear(away)
 		_, _ = s.expireToOne(), s.expireToOne()
-		target.outline.Version = compat.V7
 		target.mustRestore(source.mustBackUp())
 		s.NotEmpty(target.rows[rows.AnnexOf("acme")], "the last copy is gone")
 	})

@@ -5,7 +5,6 @@ import (
 	"math"
 	"testing"
 
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
@@ -116,7 +115,6 @@ func TestADeletionThatAnEarlierControlMayHaveRepeatedCostsNoLastCopy(t *testing.
 func TestASecondDeletionErasesTheGroupsThatWereLoadedSinceTheFirst(t *testing.T) {
 	play(t, func(s *scene) {
 		source := annexed{s.newCluster(firstDay, extent.LastingDay), "acme"}
-		source.outline.Version = compat.V7
 		var histories []place.History
 		for i, floors := range [][]int64{{firstFloor}, {firstFloor, laterFloor}} {
 			source.reopenAt(floors...)

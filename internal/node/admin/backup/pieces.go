@@ -22,7 +22,7 @@ import (
 
 var readPiece = rpc.NewMethod[Piece, Slices]("backup.piece").On(rpc.Bulk)
 
-// Reading asks for some writes, or else for a piece. Release 0.7.0 sends and reads only its Need.
+// Reading asks for some writes, or else for a piece.
 type Reading struct {
 	query.Need
 	// LongBytes, if set, is the size from which a block is to be named in place of being sent.

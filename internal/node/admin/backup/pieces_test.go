@@ -27,11 +27,3 @@ func TestPiecesThatDoNotAddUpHaveTheirHolderCheckItsBlock(t *testing.T) {
 	require.ErrorContains(t, err, "fails its checksum")
 	require.Equal(t, []int64{0, 2, 4, 6}, asked)
 }
-
-func TestAReadingIsANeedToAnEarlierRelease(t *testing.T) {
-	sent, err := rpc.Encode(&backup.Reading{Need: query.Need{Day: firstDay, Extent: writeOf(firstDay)}, LongBytes: 1})
-	require.NoError(t, err)
-	need, err := rpc.Decode[query.Need](sent)
-	require.NoError(t, err)
-	require.True(t, need.Extent.Equal(writeOf(firstDay)))
-}

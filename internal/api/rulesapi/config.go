@@ -15,6 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
@@ -93,13 +94,13 @@ func respondError(w http.ResponseWriter, err error) {
 	switch known, isKnown := errors.AsType[*failure](err); {
 	case isKnown && known.status != http.StatusTooManyRequests:
 		status, kind = known.status, "bad_data"
-	case isKnown || errors.Is(err, ruler.ErrTooManyChanges):
+	case isKnown || errors.Is(err, groups.ErrTooManyChanges):
 		status = http.StatusTooManyRequests
-	case errors.Is(err, ruler.ErrTooManyGroups):
+	case errors.Is(err, groups.ErrTooManyGroups):
 		status, kind = http.StatusBadRequest, "bad_data"
-	case errors.Is(err, ruler.ErrNotFound):
+	case errors.Is(err, groups.ErrNotFound):
 		status, kind = http.StatusNotFound, "not_found"
-	case errors.Is(err, ruler.ErrTenantDeleted):
+	case errors.Is(err, groups.ErrTenantDeleted):
 		status, kind = http.StatusForbidden, "forbidden"
 	default:
 		w.Header().Set("Retry-After", "1")
@@ -120,18 +121,18 @@ func begin(w http.ResponseWriter, status int, contentType string) {
 	w.WriteHeader(status)
 }
 
-func idOf(r *http.Request) ruler.ID {
-	return ruler.ID{Tenant: tenant.From(r.Context()), Namespace: r.PathValue("namespace"), Name: r.PathValue("group")}
+func idOf(r *http.Request) groups.ID {
+	return groups.ID{Tenant: tenant.From(r.Context()), Namespace: r.PathValue("namespace"), Name: r.PathValue("group")}
 }
 
 // warningCode begins a Warning header, whose quoted text follows.
 const warningCode = "199 - "
 
-func notFound(id ruler.ID) error {
+func notFound(id groups.ID) error {
 	if id.Name != "" {
-		return fmt.Errorf("%v is %w", id, ruler.ErrNotFound)
+		return fmt.Errorf("%v is %w", id, groups.ErrNotFound)
 	}
-	return fmt.Errorf("namespace %q is %w: it has no rule groups", id.Namespace, ruler.ErrNotFound)
+	return fmt.Errorf("namespace %q is %w: it has no rule groups", id.Namespace, groups.ErrNotFound)
 }
 
 func (s *server) get(w http.ResponseWriter, r *http.Request) error {
@@ -215,10 +216,10 @@ func (s *server) post(w http.ResponseWriter, r *http.Request) error {
 	ctx, most := r.Context(), int(cmp.Or(l.RuleGroups, DefaultGroups))
 	return steps{
 		whole: func() error { return s.ruler.Put(ctx, id.Tenant, id.Namespace, file.Groups, most) },
-		prepare: func() (ruler.Ticket, error) {
+		prepare: func() (groups.Ticket, error) {
 			return s.ruler.PreparePut(ctx, id.Tenant, id.Namespace, file.Groups, most)
 		},
-		finish: func(t ruler.Ticket) error {
+		finish: func(t groups.Ticket) error {
 			return s.ruler.FinishPut(ctx, id.Tenant, id.Namespace, file.Groups, most, t)
 		},
 		warnings: file.Warnings,
@@ -229,10 +230,10 @@ func (s *server) delete(w http.ResponseWriter, r *http.Request) error {
 	ctx, id := r.Context(), idOf(r)
 	err := steps{
 		whole:   func() error { return s.ruler.Delete(ctx, id) },
-		prepare: func() (ruler.Ticket, error) { return s.ruler.PrepareDelete(ctx, id) },
-		finish:  func(t ruler.Ticket) error { return s.ruler.FinishDelete(ctx, id, t) },
+		prepare: func() (groups.Ticket, error) { return s.ruler.PrepareDelete(ctx, id) },
+		finish:  func(t groups.Ticket) error { return s.ruler.FinishDelete(ctx, id, t) },
 	}.serve(w, r)
-	if errors.Is(err, ruler.ErrNotFound) {
+	if errors.Is(err, groups.ErrNotFound) {
 		return notFound(id)
 	}
 	return err

@@ -18,6 +18,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
 )
 
@@ -162,7 +163,7 @@ func (f filter) narrowsRules() bool {
 	return f.form.Get("type") != "" || len(f.values("rule_name")) > 0 || len(f.selectors) > 0
 }
 
-func (s *server) report(w http.ResponseWriter, r *http.Request) (groups []ruler.GroupState, doubts ruler.Doubts, f filter, err error) {
+func (s *server) report(w http.ResponseWriter, r *http.Request) (groups []ruler.GroupState, doubts groups.Doubts, f filter, err error) {
 	if f, err = parseFilter(w, r); err != nil {
 		return nil, doubts, f, badRequest(err)
 	}
@@ -174,7 +175,7 @@ func (s *server) report(w http.ResponseWriter, r *http.Request) (groups []ruler.
 	return groups, doubts, f, err
 }
 
-func respond[Data any](w http.ResponseWriter, data Data, doubts ruler.Doubts) {
+func respond[Data any](w http.ResponseWriter, data Data, doubts groups.Doubts) {
 	reply := Reply[Data]{Status: "success", Data: data, Warnings: doubts.Warnings}
 	if doubts.Refusal != nil {
 		reply.Warnings = append(reply.Warnings, doubts.Refusal.Error())

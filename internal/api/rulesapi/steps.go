@@ -9,7 +9,7 @@ import (
 	"net/url"
 
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
-	"github.com/corvane-telemetry/stemma/internal/node/ruler"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 )
 
 // A client may send a change twice: with ticket=new, and then with the ticket of the reply, if that has one.
@@ -27,15 +27,15 @@ type changed struct {
 // steps are the ways to make one change.
 type steps struct {
 	whole   func() error
-	prepare func() (ruler.Ticket, error)
-	finish  func(ruler.Ticket) error
+	prepare func() (groups.Ticket, error)
+	finish  func(groups.Ticket) error
 	// warnings go into the reply.
 	warnings []string
 }
 
 // serve takes the step that a request asks for.
 func (s steps) serve(w http.ResponseWriter, r *http.Request) (err error) {
-	var ticket ruler.Ticket
+	var ticket groups.Ticket
 	switch params := r.URL.Query(); {
 	case !params.Has(ticketParam):
 		err = s.whole()
@@ -45,7 +45,7 @@ func (s steps) serve(w http.ResponseWriter, r *http.Request) (err error) {
 			return nil
 		}
 	default:
-		if ticket, err = ruler.ParseTicket(params.Get(ticketParam)); err != nil {
+		if ticket, err = groups.ParseTicket(params.Get(ticketParam)); err != nil {
 			return badRequest(err)
 		}
 		err = s.finish(ticket)

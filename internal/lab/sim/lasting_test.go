@@ -15,6 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/quota"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
@@ -65,13 +66,13 @@ func (l library) put(namespace, name, expr string) {
 
 func (l library) remove(namespace, name string) {
 	l.do(func(ctx context.Context, r *ruler.Ruler) error {
-		return r.Delete(ctx, ruler.ID{Tenant: sim.Ruled, Namespace: namespace, Name: name})
+		return r.Delete(ctx, groups.ID{Tenant: sim.Ruled, Namespace: namespace, Name: name})
 	})
 }
 
 func (l library) read() (texts []string, marked bool) {
 	l.do(func(ctx context.Context, r *ruler.Ruler) error {
-		groups, warnings, err := r.Groups(ctx, ruler.ID{Tenant: sim.Ruled})
+		groups, warnings, err := r.Groups(ctx, groups.ID{Tenant: sim.Ruled})
 		for _, g := range groups {
 			texts = append(texts, g.Namespace+"/"+g.ID.Name+" "+string(g.Rules[0].Expr))
 		}
@@ -128,7 +129,7 @@ func TestABackupListsWhatADoubtCoversOfGroupsAndLimits(t *testing.T) {
 
 func TestAnAbandonedChangeOfGroupsOrLimitsUndoesNoLaterOne(t *testing.T) {
 	playLibrary(t, func(l library) {
-		var ticket ruler.Ticket
+		var ticket groups.Ticket
 		l.put("one", "g", "kept")
 		for _, later := range []string{"kept", "edited", ""} {
 			l.do(func(ctx context.Context, r *ruler.Ruler) (err error) {
@@ -146,7 +147,7 @@ func TestAnAbandonedChangeOfGroupsOrLimitsUndoesNoLaterOne(t *testing.T) {
 			})
 			l.has("one/g " + want)
 		}
-		id := ruler.ID{Tenant: sim.Ruled, Namespace: "one"}
+		id := groups.ID{Tenant: sim.Ruled, Namespace: "one"}
 		l.do(func(ctx context.Context, r *ruler.Ruler) (err error) {
 			ticket, err = r.PrepareDelete(ctx, id)
 			return err
@@ -178,7 +179,7 @@ func TestTicketsDoNotPassTheLimitOnGroups(t *testing.T) {
 			second, err := r.PreparePut(ctx, sim.Ruled, "two", g, 1)
 			l.NoError(r.FinishPut(ctx, sim.Ruled, "one", g, 1, first))
 			l.NoError(r.FinishPut(ctx, sim.Ruled, "one", g, 1, first), "a repeat adds nothing")
-			l.ErrorIs(r.FinishPut(ctx, sim.Ruled, "two", g, 1, second), ruler.ErrTooManyGroups)
+			l.ErrorIs(r.FinishPut(ctx, sim.Ruled, "two", g, 1, second), groups.ErrTooManyGroups)
 			return err
 		})
 		l.has("one/g up")
@@ -193,7 +194,7 @@ func TestDeletionsDoNotCountAsChanges(t *testing.T) {
 		}
 		l.ErrorIs(l.rulers.Do(l.a, func(ctx context.Context, r *ruler.Ruler) error {
 			return r.Put(ctx, sim.Ruled, "one", groupOf("g", "up"), 5)
-		}), ruler.ErrTooManyChanges)
+		}), groups.ErrTooManyChanges)
 	})
 }
 
@@ -317,10 +318,10 @@ func settleALoss(t *testing.T, changes ...setting) {
 			states, _, err := r.Report(ctx, sim.Ruled)
 			l.NoError(err)
 			l.NotContains(strings.Join(states[0].Rules[0].Warnings, " "), "changes of rule groups")
-			l.ErrorIs(r.Delete(ctx, ruler.ID{Tenant: sim.Ruled, Namespace: "one", Name: "misspelt"}), ruler.ErrNotFound)
-			id := ruler.ID{Tenant: sim.Ruled, Namespace: "misspelt"}
+			l.ErrorIs(r.Delete(ctx, groups.ID{Tenant: sim.Ruled, Namespace: "one", Name: "misspelt"}), groups.ErrNotFound)
+			id := groups.ID{Tenant: sim.Ruled, Namespace: "misspelt"}
 			ticket, err := r.PrepareDelete(ctx, id)
-			l.ErrorIs(r.FinishDelete(ctx, id, ticket), ruler.ErrNotFound)
+			l.ErrorIs(r.FinishDelete(ctx, id, ticket), groups.ErrNotFound)
 			return err
 		})
 		l.put("one", "g", "old")

@@ -17,7 +17,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
-	"github.com/corvane-telemetry/stemma/internal/node/ruler"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 )
 
 // failOnA makes a change that saves its last rows only on a, and then another while a is down.
@@ -141,7 +141,7 @@ func TestRuleGroupsOutlastRetentionAndGoWithTheirTenant(t *testing.T) {
 		r.Equal(r.groups, r.listed(r.b))
 
 		r.NoError(r.DeleteTenant(adminapi.DeleteRequest{Name: sim.Ruled}))
-		r.ErrorIs(r.Load(r.b, "late"), ruler.ErrTenantDeleted)
+		r.ErrorIs(r.Load(r.b, "late"), groups.ErrTenantDeleted)
 		r.Sleep(3 * time.Second)
 		r.CheckCalm(nil)
 		r.NoError(r.DeleteTenant(adminapi.DeleteRequest{Name: sim.Ruled, Undo: true}))

@@ -24,6 +24,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -327,7 +328,7 @@ func (r *Rulers) LoadRules(via *Host, group string, list ...rulefile.Rule) error
 // Delete deletes a group.
 func (r *Rulers) Delete(via *Host, group string) error {
 	return r.change(via, group, 0, func(ctx context.Context, own *ruler.Ruler) error {
-		if err := own.Delete(ctx, ruler.ID{Tenant: Ruled, Namespace: ruleNamespace, Name: group}); !errors.Is(err, ruler.ErrNotFound) {
+		if err := own.Delete(ctx, groups.ID{Tenant: Ruled, Namespace: ruleNamespace, Name: group}); !errors.Is(err, groups.ErrNotFound) {
 			return err
 		}
 		return nil
@@ -344,7 +345,7 @@ func (r *Rulers) ForgetChanges() {
 func (r *Rulers) Groups(via *Host) (names []string, err error) {
 	err = r.Do(via, func(ctx context.Context, own *ruler.Ruler) error {
 		asked := r.c.World.Elapsed()
-		groups, warnings, err := own.Groups(ctx, ruler.ID{Tenant: Ruled})
+		groups, warnings, err := own.Groups(ctx, groups.ID{Tenant: Ruled})
 		if err != nil {
 			return err
 		}

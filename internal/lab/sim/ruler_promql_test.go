@@ -21,6 +21,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
 )
 
@@ -153,7 +154,7 @@ func (q *queried) load(format string, args ...any) {
 
 func (q *queried) deleteGroup(name string) {
 	q.NoError(q.Do(q.serving(), func(ctx context.Context, own *ruler.Ruler) error {
-		return own.Delete(ctx, ruler.ID{Tenant: sim.Ruled, Namespace: queriedNamespace, Name: name})
+		return own.Delete(ctx, groups.ID{Tenant: sim.Ruled, Namespace: queriedNamespace, Name: name})
 	}))
 }
 

@@ -74,7 +74,7 @@ func describe(dir string) (*schema, error) {
 }
 
 // splitFrom gives the package that each of these was split from. Their types keep its name, by which releases know them.
-var splitFrom = map[string]string{"wire": "control", "adminapi": "admin", "census": "admin"}
+var splitFrom = map[string]string{"wire": "control", "adminapi": "admin", "census": "admin", "groups": "ruler"}
 
 func packageName(p *types.Package) string { return cmp.Or(splitFrom[p.Name()], p.Name()) }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -17,7 +18,7 @@ const lookback = 5 * time.Minute
 
 // endSeries marks the series of a deleted group stale. It goes by their rows, so any member can, and can again. As Prometheus does,
 // it first waits two intervals, and spares those that another group has gone on with. The group's alerts run out in Alertmanager.
-func (r *Ruler) endSeries(ctx context.Context, h head) {
+func (r *Ruler) endSeries(ctx context.Context, h groups.Head) {
 	g, noticed := newGroup(ctx, r, h), r.wallTime()
 	defer g.stop()
 	ctx, cancel := r.rt.WithTimeout(ctx, recallSpan)
@@ -35,9 +36,9 @@ func (r *Ruler) endSeries(ctx context.Context, h head) {
 	if !persist(func(ctx context.Context) error { return g.loadLast(ctx, h) }) {
 		return
 	}
-	deleted := time.UnixMilli(min(h.version.time(), noticed.UnixMilli()))
+	deleted := time.UnixMilli(min(h.Version.Time(), noticed.UnixMilli()))
 	wait := deleted.Add(min(2*g.stored.Every(), lookback)).Sub(noticed)
-	g.stored, g.rules = Stored{}, nil // they are not charged for
+	g.stored, g.rules = groups.Stored{}, nil // they are not charged for
 	if sched.Sleep(ctx, r.rt, max(wait, 0)+tick) {
 		persist(func(ctx context.Context) error {
 			if err := g.loadLast(ctx, h); err != nil {
@@ -52,15 +53,15 @@ func (r *Ruler) endSeries(ctx context.Context, h head) {
 }
 
 // loadLast reads the last version before a deletion.
-func (g *group) loadLast(ctx context.Context, h head) (err error) {
-	i := slices.IndexFunc(h.former[:], func(v version) bool { return !v.deleted() })
+func (g *group) loadLast(ctx context.Context, h groups.Head) (err error) {
+	i := slices.IndexFunc(h.Former[:], func(v groups.Version) bool { return !v.Deleted() })
 	if i < 0 {
 		return errGone
 	}
-	last := head{ID: h.ID, version: h.former[i], lastDeletion: h.lastDeletion}
-	copy(last.former[:], h.former[i+1:])
-	var doubts Doubts
-	found, err := g.r.readGroups(ctx, []head{last}, &doubts)
+	last := groups.Head{ID: h.ID, Version: h.Former[i], LastDeletion: h.LastDeletion}
+	copy(last.Former[:], h.Former[i+1:])
+	var doubts groups.Doubts
+	found, err := g.r.ReadGroups(ctx, []groups.Head{last}, &doubts)
 	if len(found) == 0 {
 		return cmp.Or(refused(cmp.Or(err, doubts.Refusal)), errGone)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -23,7 +24,7 @@ const (
 
 // group is one that this node evaluates or holds. One task runs it.
 type group struct {
-	ID
+	groups.ID
 	r   *Ruler
 	key extent.Key
 	// life lasts while the group is this node's, and outer while the ruler runs.
@@ -43,7 +44,7 @@ type group struct {
 	lease lease
 
 	// confirmed is the version that the last whole reading of the group found. That may miss a listed one that is not yet saved.
-	confirmed version
+	confirmed groups.Version
 	// recalled says that its state is from a whole reading, and has been kept up since.
 	recalled bool
 	// recalledAt is the uptime of the last attempt at that, and hasState says that it has any, if only from a short reading.
@@ -74,7 +75,7 @@ type group struct {
 	// mu guards the following, and the state of the rules. Only the task changes them.
 	mu sync.Mutex
 	// stored has no Group until it has been read.
-	stored Stored
+	stored groups.Stored
 	rules  []*rule
 	// known says that its state has been recalled whole, at some time.
 	known bool
@@ -88,8 +89,8 @@ type group struct {
 	took  time.Duration
 }
 
-func newGroup(ctx context.Context, r *Ruler, h head) *group {
-	g := &group{ID: h.ID, r: r, key: h.key, outer: ctx, changed: sched.NewSignal()}
+func newGroup(ctx context.Context, r *Ruler, h groups.Head) *group {
+	g := &group{ID: h.ID, r: r, key: h.Key, outer: ctx, changed: sched.NewSignal()}
 	g.life, g.stop = context.WithCancel(ctx)
 	return g
 }
@@ -193,7 +194,7 @@ func (g *group) step(ctx context.Context) time.Duration {
 	g.evaluateDue(unchanged, evaluating)
 	g.noteProgress()
 	g.endOrphans(unchanged, g.untilNext())
-	if err != nil || g.confirmed != version(g.listed.Load()) {
+	if err != nil || g.confirmed != groups.Version(g.listed.Load()) {
 		return min(g.untilNext(), retryEvery)
 	}
 	return g.untilNext()
@@ -236,7 +237,7 @@ func (g *group) setTrouble(err error) { g.locked(func() { g.trouble = err }) }
 
 // prepare reads the group if it has changed, and its state if that is not known. After an error it goes on as it was.
 func (g *group) prepare(ctx context.Context) error {
-	listed := version(g.listed.Load())
+	listed := groups.Version(g.listed.Load())
 	if g.confirmed == listed && g.recalled {
 		return nil
 	}
@@ -254,10 +255,10 @@ func (g *group) inLoadingPlace(ctx context.Context, f func(context.Context) erro
 	return f(ctx)
 }
 
-func (g *group) read(ctx context.Context, listed version) (err error) {
+func (g *group) read(ctx context.Context, listed groups.Version) (err error) {
 	if g.confirmed != listed {
 		if err = g.load(ctx); err == nil {
-			g.confirmed = g.stored.version
+			g.confirmed = g.stored.Version
 		}
 	}
 	if g.stored.Group == nil || g.recalled {
@@ -273,20 +274,20 @@ var errGone = errors.New("the group is deleted, or its rules are lost")
 
 // load reads the group. A reading that may be short replaces no other, and serves only to keep the alerts firing.
 func (g *group) load(ctx context.Context) error {
-	var doubts Doubts
-	heads, err := g.r.headsOf(ctx, g.ID, &doubts)
+	var doubts groups.Doubts
+	heads, err := g.r.HeadsOf(ctx, g.ID, &doubts)
 	if err != nil {
 		return err
 	}
-	found, err := g.r.readGroups(ctx, heads, &doubts)
+	found, err := g.r.ReadGroups(ctx, heads, &doubts)
 	switch {
 	case err != nil || (doubts.Refusal != nil && (len(found) == 0 || g.stored.Group != nil)):
 		return cmp.Or(err, doubts.Refusal)
 	case len(found) == 0:
 		g.forget()
-		g.locked(func() { g.stored, g.rules, g.warnings = Stored{}, nil, doubts.Warnings })
+		g.locked(func() { g.stored, g.rules, g.warnings = groups.Stored{}, nil, doubts.Warnings })
 		return errGone
-	case found[0].version != g.stored.version:
+	case found[0].Version != g.stored.Version:
 		if err := g.adopt(ctx, found[0]); err != nil {
 			return err
 		}
@@ -296,7 +297,7 @@ func (g *group) load(ctx context.Context) error {
 }
 
 // adopt changes the group's rules. As in Prometheus, one keeps its state if its name and labels stay the same.
-func (g *group) adopt(ctx context.Context, stored Stored) error {
+func (g *group) adopt(ctx context.Context, stored groups.Stored) error {
 	rules, err := compile(stored.Group)
 	if err != nil {
 		return err
@@ -307,7 +308,7 @@ func (g *group) adopt(ctx context.Context, stored Stored) error {
 		return err
 	}
 	g.emptyNotes(rules)
-	changed, was := min(g.r.wallTime().UnixMilli(), stored.version.time()), g.stored
+	changed, was := min(g.r.wallTime().UnixMilli(), stored.Version.Time()), g.stored
 	running := g.done != 0
 	if running {
 		g.skipTo(g.slotAt(changed))

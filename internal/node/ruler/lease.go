@@ -124,23 +124,23 @@ func (r *Ruler) takeProgress(key extent.Key, p progress) {
 }
 
 // claimsFor returns what to ask of a partner, and the groups of those claims. The caller holds r.mu.
-func (r *Ruler) claimsFor(n quorum.NodeID) (_ *claims, groups []*group) {
+func (r *Ruler) claimsFor(n quorum.NodeID) (_ *claims, claimed []*group) {
 	for _, g := range r.leases.own {
 		if slices.Contains(g.lease.voters, n) {
-			groups = append(groups, g)
+			claimed = append(claimed, g)
 		}
 	}
-	slices.SortFunc(groups, func(a, b *group) int { return a.key.Compare(b.key) })
+	slices.SortFunc(claimed, func(a, b *group) int { return a.key.Compare(b.key) })
 	asked := &claims{Run: r.leases.run, Serial: r.leases.serial}
-	for _, g := range groups {
+	for _, g := range claimed {
 		asked.Groups = append(asked.Groups, claim{g.key, r.leases.progress[g.key].progress})
 	}
-	return asked, groups
+	return asked, claimed
 }
 
 // takeVotes notes a partner's answer to claims that were made at some uptime. The caller holds r.mu.
-func (r *Ruler) takeVotes(groups []*group, reply offer, asked time.Duration) {
-	for _, g := range groups {
+func (r *Ruler) takeVotes(claimed []*group, reply offer, asked time.Duration) {
+	for _, g := range claimed {
 		if _, found := slices.BinarySearchFunc(reply.Refused, g.key, extent.Key.Compare); found && !reply.Abstains {
 			g.lease.outvoted = asked + leaseTerm
 		} else if !found && r.leases.own[g.key] == g {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/alertnote"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -108,7 +109,7 @@ func (r *Ruler) keepNotes(ctx context.Context) {
 		now, doubt := r.View.Clock.Now()
 		deleted := r.deletedVersions()
 		for _, n := range r.notes.all() {
-			if deleted[tenantVersion{n.Tenant, version(n.Version)}] || (doubt == nil && !isCurrent(n, now.UnixMilli())) || n.Slot < r.View.Tenant(n.Tenant).KeptFrom() {
+			if deleted[tenantVersion{n.Tenant, groups.Version(n.Version)}] || (doubt == nil && !isCurrent(n, now.UnixMilli())) || n.Slot < r.View.Tenant(n.Tenant).KeptFrom() {
 				r.notes.drop(n)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/alertnote"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -40,7 +41,7 @@ func (r *Ruler) serveNotes(_ context.Context, req *noting) (*[]alertnote.Note, e
 func (g *group) nameNotes(all []*rule) {
 	namesakes := map[string]int{}
 	for _, r := range all {
-		r.noteID = xxh3.HashString(fmt.Sprint(g.metric(), r.identity, namesakes[r.identity]))
+		r.noteID = xxh3.HashString(fmt.Sprint(g.Metric(), r.identity, namesakes[r.identity]))
 		namesakes[r.identity]++
 	}
 }
@@ -52,7 +53,7 @@ func (p *pass) leaveNotes() {
 		packed, err := alertnote.Pack(slices.DeleteFunc(r.alerting.all(), isOver))
 		// That a rule has no alerts is worth keeping, since its rows may lack their markers.
 		last := p.r.notes.get(p.Tenant, r.noteID)
-		fading := (last.Slot != 0 || p.stored.former[0] != 0) && (version(last.Version) != p.stored.version || p.slot-last.Slot >= p.schedule().recalledFor()/2)
+		fading := (last.Slot != 0 || p.stored.Former[0] != 0) && (groups.Version(last.Version) != p.stored.Version || p.slot-last.Slot >= p.schedule().recalledFor()/2)
 		if err == nil && (len(packed)+len(last.Alerts) > 0 || fading) {
 			notes = append(notes, p.newNote(r, p.slot, packed))
 		}
@@ -74,7 +75,7 @@ func (g *group) emptyNotes(staying []*rule) {
 }
 
 func (g *group) newNote(r *rule, slot int64, alerts []byte) alertnote.Note {
-	return alertnote.Note{Tenant: g.Tenant, Rule: r.noteID, Version: uint64(g.stored.version), Slot: slot, Until: slot + g.schedule().recalledFor(), Alerts: alerts}
+	return alertnote.Note{Tenant: g.Tenant, Rule: r.noteID, Version: uint64(g.stored.Version), Slot: slot, Until: slot + g.schedule().recalledFor(), Alerts: alerts}
 }
 
 func (g *group) giveNotes(notes []alertnote.Note) {
@@ -91,12 +92,12 @@ func (r *Ruler) deletedVersions() map[tenantVersion]bool {
 	ended := map[tenantVersion]bool{}
 	for _, s := range r.shards {
 		for _, h := range s.heads {
-			deleted := h.version.deleted()
-			for _, v := range h.former {
+			deleted := h.Version.Deleted()
+			for _, v := range h.Former {
 				if deleted {
 					ended[tenantVersion{h.Tenant, v}] = true
 				}
-				deleted = deleted || v.deleted()
+				deleted = deleted || v.Deleted()
 			}
 		}
 	}
@@ -105,7 +106,7 @@ func (r *Ruler) deletedVersions() map[tenantVersion]bool {
 
 type tenantVersion struct {
 	tenant  string
-	version version
+	version groups.Version
 }
 
 // fetchNotes asks the other members for theirs, since this node may have been away.
@@ -136,13 +137,13 @@ func (g *group) exchangeNotes(ctx context.Context, req *noting) {
 // noteOn returns the latest note on a rule, or the zero note. One from before the group was deleted does not count.
 func (g *group) noteOn(r *rule, t *trace) alertnote.Note {
 	n := g.r.notes.get(g.Tenant, r.noteID)
-	noted := version(n.Version)
-	for _, v := range append([]version{g.stored.version}, g.stored.former[:]...) {
-		if v.deleted() {
+	noted := groups.Version(n.Version)
+	for _, v := range append([]groups.Version{g.stored.Version}, g.stored.Former[:]...) {
+		if v.Deleted() {
 			break
 		}
 		// A rule that fails leaves no note, so its last may be from any number of changes ago.
-		if (noted == v || (noted < v && noted > g.stored.lastDeletion)) && (t.endless || isCurrent(n, t.now)) {
+		if (noted == v || (noted < v && noted > g.stored.LastDeletion)) && (t.endless || isCurrent(n, t.now)) {
 			return n
 		}
 	}
@@ -169,7 +170,7 @@ func alertsOf(n alertnote.Note) notedAlerts {
 	if err != nil {
 		return notedAlerts{}
 	}
-	noted := notedAlerts{n.Slot, version(n.Version).time(), make(map[uint64]*rules.Alert, len(alerts))}
+	noted := notedAlerts{n.Slot, groups.Version(n.Version).Time(), make(map[uint64]*rules.Alert, len(alerts))}
 	for _, a := range alerts {
 		noted.byHash[a.Labels.Hash()] = a
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 )
 
 // After late rows, no repeated query may show whose a recorded series is. It has ended, whoever's
@@ -116,8 +117,8 @@ func (g *group) continuedIn(ctx context.Context, r *rule, from, to int64) (serie
 			}
 			return nil
 		})
-		var doubts Doubts
-		doubts.add("recorded rows", gaps)
+		var doubts groups.Doubts
+		doubts.Add("recorded rows", gaps)
 		return refused(cmp.Or(err, doubts.Refusal))
 	})
 	return found, err

@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -285,7 +286,7 @@ func (r *Ruler) makeOffers(now time.Time, doubt error) string {
 // isUnable reports whether the node runs none of a shard's groups, and can start none since it cannot read them whole.
 // It would only stop those that it took from others, so it lets any other offer go first. The caller holds r.mu.
 func (r *Ruler) isUnable(s *shard) bool {
-	return s.refusal != nil && !slices.ContainsFunc(s.heads, func(h head) bool {
+	return s.refusal != nil && !slices.ContainsFunc(s.heads, func(h groups.Head) bool {
 		g := r.groups[h.Tenant][h.ID]
 		return g != nil && g.ran.Load()
 	})
@@ -293,30 +294,30 @@ func (r *Ruler) isUnable(s *shard) bool {
 
 // assign gives the node the groups that fall to it, and returns the tasks to start. The caller holds r.mu.
 func (r *Ruler) assign(ctx context.Context, now int64) (started []func()) {
-	kept, deleted, ended := map[*group]bool{}, map[*group]bool{}, map[ID]version{}
+	kept, deleted, ended := map[*group]bool{}, map[*group]bool{}, map[groups.ID]groups.Version{}
 	for _, s := range r.shards {
 		members, _ := r.firstAmong(s, now)
 		alone := r.alone(s)
 		for _, h := range s.heads {
-			g, own := r.groups[h.Tenant][h.ID], first(h.key, members) == r.View.Self()
+			g, own := r.groups[h.Tenant][h.ID], first(h.Key, members) == r.View.Self()
 			switch {
-			case h.version.deleted() && s.refusal == nil:
+			case h.Version.Deleted() && s.refusal == nil:
 				deleted[g] = true
-				if r.ended[h.ID] == h.version {
-					ended[h.ID] = h.version
-				} else if own && now-h.version.time() < recallSpan.Milliseconds() {
-					ended[h.ID], started = h.version, append(started, func() { r.endSeries(ctx, h) })
+				if r.ended[h.ID] == h.Version {
+					ended[h.ID] = h.Version
+				} else if own && now-h.Version.Time() < recallSpan.Milliseconds() {
+					ended[h.ID], started = h.Version, append(started, func() { r.endSeries(ctx, h) })
 				}
 				continue
-			case !own || (g == nil && h.version.deleted()):
+			case !own || (g == nil && h.Version.Deleted()):
 				continue
-			case h.dated < r.View.Tenant(rows.AnnexOf(h.Tenant)).From(): // a reading that is refused keeps the heads of a deleted tenant
+			case h.Dated < r.View.Tenant(rows.AnnexOf(h.Tenant)).From(): // a reading that is refused keeps the heads of a deleted tenant
 				deleted[g] = true
 				continue
 			case g == nil:
 				g = newGroup(ctx, r, h)
 				if started = append(started, g.run); r.groups[h.Tenant] == nil {
-					r.groups[h.Tenant] = map[ID]*group{}
+					r.groups[h.Tenant] = map[groups.ID]*group{}
 				}
 				r.groups[h.Tenant][h.ID] = g
 			}
@@ -324,7 +325,7 @@ func (r *Ruler) assign(ctx context.Context, now int64) (started []func()) {
 			if kept[g] = true; alone {
 				g.overtaken.Store(true)
 			}
-			if g.listed.Swap(uint64(h.version)) != uint64(h.version) {
+			if g.listed.Swap(uint64(h.Version)) != uint64(h.Version) {
 				g.interrupt()
 				g.changed.Notify()
 			}
@@ -353,10 +354,10 @@ func (r *Ruler) assign(ctx context.Context, now int64) (started []func()) {
 
 // allGroups returns the node's groups in order. The caller holds r.mu.
 func (r *Ruler) allGroups() (all []*group) {
-	for _, groups := range r.groups {
-		all = slices.AppendSeq(all, maps.Values(groups))
+	for _, ofTenant := range r.groups {
+		all = slices.AppendSeq(all, maps.Values(ofTenant))
 	}
-	slices.SortFunc(all, func(a, b *group) int { return a.compare(b.ID) })
+	slices.SortFunc(all, func(a, b *group) int { return a.Compare(b.ID) })
 	return all
 }
 
@@ -390,17 +391,17 @@ func (r *Ruler) askOffers(ctx context.Context, n quorum.NodeID, asked time.Durat
 	ctx, cancel := r.rt.WithTimeout(ctx, silenceLimit/2)
 	defer cancel()
 	var (
-		claims *claims
-		groups []*group
+		claims  *claims
+		claimed []*group
 	)
-	r.locked(func() { claims, groups = r.claimsFor(n) })
+	r.locked(func() { claims, claimed = r.claimsFor(n) })
 	offers, err := offerMethod.Call(ctx, r.Endpoint, r.View.Addr(n), claims)
 	r.locked(func() {
 		p := r.peers[n]
 		if p == nil {
 			return
 		}
-		if p.asking, p.told, p.claimed = false, claims.Serial, len(groups) > 0; p.told != r.leases.serial {
+		if p.asking, p.told, p.claimed = false, claims.Serial, len(claimed) > 0; p.told != r.leases.serial {
 			r.replan.Notify()
 		}
 		if err == nil {
@@ -409,7 +410,7 @@ func (r *Ruler) askOffers(ctx context.Context, n quorum.NodeID, asked time.Durat
 			if len(p.offers) > 0 {
 				last = p.offers[len(p.offers)-1]
 			}
-			r.takeVotes(groups, last, asked)
+			r.takeVotes(claimed, last, asked)
 		}
 	})
 }

@@ -30,7 +30,7 @@ func (g *group) recall(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	changed := min(g.stored.version.time(), now)
+	changed := min(g.stored.Version.Time(), now)
 	t.endless = doubt != nil
 	if err := g.readTrace(ctx, t, slices.Concat(g.rules, t.removed)); err != nil {
 		return err

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
+
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 )
 
 // RefusedError is the failure of a query or a write that may work later, and that says nothing of the tenant's rows.
@@ -38,7 +40,7 @@ func refusalOf(err error) *RefusedError {
 func isRefusal(err error) bool { return refusalOf(err) != nil }
 
 var (
-	errHidden        = &RefusedError{Err: ErrTenantDeleted, Limit: true}
+	errHidden        = &RefusedError{Err: groups.ErrTenantDeleted, Limit: true}
 	errTenantChanged = &RefusedError{Err: errors.New("the tenant's retention or deletion has just changed"), Limit: true}
 )
 

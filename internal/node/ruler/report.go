@@ -15,6 +15,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -81,11 +82,11 @@ func millis(t time.Time) int64 {
 }
 
 func (r *Ruler) serveReport(_ context.Context, tenant *string) (*[]GroupState, error) {
-	var groups []*group
-	r.locked(func() { groups = slices.Collect(maps.Values(r.groups[*tenant])) })
-	slices.SortFunc(groups, func(a, b *group) int { return a.compare(b.ID) })
+	var own []*group
+	r.locked(func() { own = slices.Collect(maps.Values(r.groups[*tenant])) })
+	slices.SortFunc(own, func(a, b *group) int { return a.Compare(b.ID) })
 	var states []GroupState
-	for _, g := range groups {
+	for _, g := range own {
 		g.locked(func() {
 			if g.stored.Group != nil {
 				states = append(states, g.state())
@@ -122,8 +123,8 @@ func (g *group) state() GroupState {
 	return s
 }
 
-func describe(stored Stored, compiled []*rule) GroupState {
-	s := GroupState{Namespace: stored.Namespace, Name: stored.ID.Name, Interval: stored.Every(), Limit: stored.Limit, Version: uint64(stored.version)}
+func describe(stored groups.Stored, compiled []*rule) GroupState {
+	s := GroupState{Namespace: stored.Namespace, Name: stored.ID.Name, Interval: stored.Every(), Limit: stored.Limit, Version: uint64(stored.Version)}
 	for _, r := range compiled {
 		s.Rules = append(s.Rules, RuleState{
 			Name: r.name, Query: r.expr, Alerting: r.alerting != nil, For: time.Duration(r.For), KeepFiringFor: time.Duration(r.KeepFiringFor),
@@ -134,31 +135,31 @@ func describe(stored Stored, compiled []*rule) GroupState {
 }
 
 // Report returns the state of a tenant's groups, in order. If it has a Refusal, groups or alerts may be missing.
-func (r *Ruler) Report(ctx context.Context, tenant string) ([]GroupState, Doubts, error) {
-	var doubts Doubts
-	heads, err := r.headsOf(ctx, ID{Tenant: tenant}, &doubts)
+func (r *Ruler) Report(ctx context.Context, tenant string) ([]GroupState, groups.Doubts, error) {
+	var doubts groups.Doubts
+	heads, err := r.HeadsOf(ctx, groups.ID{Tenant: tenant}, &doubts)
 	if err != nil || (len(heads) == 0 && doubts.Refusal == nil) {
 		return nil, doubts, err
 	}
 	states := r.askEvaluators(ctx, tenant, heads)
 	if doubts.Refusal == nil { // the heads say which groups there are
-		maps.DeleteFunc(states, func(id ID, _ GroupState) bool {
-			i, found := slices.BinarySearchFunc(heads, id, func(h head, id ID) int { return h.compare(id) })
-			return !found || heads[i].version.deleted()
+		maps.DeleteFunc(states, func(id groups.ID, _ GroupState) bool {
+			i, found := slices.BinarySearchFunc(heads, id, func(h groups.Head, id groups.ID) int { return h.Compare(id) })
+			return !found || heads[i].Version.Deleted()
 		})
 	}
 	if doubts.Refusal == nil && len(doubts.Warnings) == 0 { // a group keeps the warnings of its last reading, which may have ended
 		for _, state := range states {
 			for i, rule := range state.Rules {
-				state.Rules[i].Warnings = slices.DeleteFunc(rule.Warnings, func(w string) bool { return strings.HasPrefix(w, lostChanges) })
+				state.Rules[i].Warnings = slices.DeleteFunc(rule.Warnings, func(w string) bool { return strings.HasPrefix(w, groups.LostChanges) })
 			}
 		}
 	}
-	unknown, err := r.readGroups(ctx, slices.DeleteFunc(heads, func(h head) bool { return states[h.ID].Known }), &doubts)
+	unknown, err := r.ReadGroups(ctx, slices.DeleteFunc(heads, func(h groups.Head) bool { return states[h.ID].Known }), &doubts)
 	if err != nil {
 		return nil, doubts, err
 	}
-	isNew := map[ID]bool{}
+	isNew := map[groups.ID]bool{}
 	for _, stored := range unknown {
 		compiled, err := compile(stored.Group)
 		if err != nil {
@@ -169,7 +170,7 @@ func (r *Ruler) Report(ctx context.Context, tenant string) ([]GroupState, Doubts
 		}
 	}
 	var list []GroupState
-	for _, id := range slices.SortedFunc(maps.Keys(states), ID.compare) {
+	for _, id := range slices.SortedFunc(maps.Keys(states), groups.ID.Compare) {
 		s := states[id]
 		if list = append(list, s); !s.Known && !isNew[id] && doubts.Refusal == nil {
 			doubts.Refusal = fmt.Errorf("no node has the state of %v: its evaluator is away, and another has yet to take over", id)
@@ -179,12 +180,12 @@ func (r *Ruler) Report(ctx context.Context, tenant string) ([]GroupState, Doubts
 }
 
 // isNew reports whether a group has just been loaded and has recorded no alert, so that it has no state to lack.
-func (r *Ruler) isNew(ctx context.Context, stored Stored, compiled []*rule) bool {
+func (r *Ruler) isNew(ctx context.Context, stored groups.Stored, compiled []*rule) bool {
 	now := r.wallTime()
-	if now.Sub(time.UnixMilli(stored.version.time())).Abs() >= newFor {
+	if now.Sub(time.UnixMilli(stored.Version.Time())).Abs() >= newFor {
 		return false
 	}
-	g := &group{ID: stored.ID, r: r, key: stored.series().Key, stored: stored, rules: compiled}
+	g := &group{ID: stored.ID, r: r, key: stored.Series().Key, stored: stored, rules: compiled}
 	t, err := g.newTrace(ctx, now.UnixMilli())
 	if err != nil {
 		return false
@@ -194,7 +195,7 @@ func (r *Ruler) isNew(ctx context.Context, stored Stored, compiled []*rule) bool
 }
 
 // askEvaluators asks the members of a tenant's shards, and returns the latest state of each group.
-func (r *Ruler) askEvaluators(ctx context.Context, tenant string, heads []head) map[ID]GroupState {
+func (r *Ruler) askEvaluators(ctx context.Context, tenant string, heads []groups.Head) map[groups.ID]GroupState {
 	var nodes []quorum.NodeID
 	for _, rec := range r.View.Shards(rows.TenantRange(tenant)) {
 		nodes = append(nodes, rec.Voters()...)
@@ -205,18 +206,18 @@ func (r *Ruler) askEvaluators(ctx context.Context, tenant string, heads []head) 
 	ctx, cancel := r.rt.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	var mu sync.Mutex
-	states := map[ID]GroupState{}
+	states := map[groups.ID]GroupState{}
 	// take notes an answer, and reports whether every group has one.
 	take := func(answer []GroupState) bool {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, s := range answer {
-			id := ID{tenant, s.Namespace, s.Name}
+			id := groups.ID{Tenant: tenant, Namespace: s.Namespace, Name: s.Name}
 			if old := states[id]; !old.Known || (s.Known && cmp.Or(cmp.Compare(s.Version, old.Version), cmp.Compare(s.Evaluated, old.Evaluated)) > 0) {
 				states[id] = s
 			}
 		}
-		return !slices.ContainsFunc(heads, func(h head) bool { return !h.version.deleted() && !states[h.ID].Known })
+		return !slices.ContainsFunc(heads, func(h groups.Head) bool { return !h.Version.Deleted() && !states[h.ID].Known })
 	}
 	_ = sched.Each(r.rt, len(nodes), len(nodes), func(i int) error {
 		if answer, err := reportMethod.Call(ctx, r.Endpoint, r.View.Addr(nodes[i]), &tenant); err == nil && take(*answer) {

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -58,7 +59,7 @@ func (o output) overlaps(other output) bool {
 
 // outline is what one version of a group writes, and when.
 type outline struct {
-	head
+	groups.Head
 	schedule
 	outputs []output
 }
@@ -113,33 +114,33 @@ func (r *Ruler) outlinesOf(ctx context.Context, tenant string) ([]outline, error
 }
 
 func (r *Ruler) readOutlines(ctx context.Context, tenant string, known []outline) (outlines []outline, _ error) {
-	var doubts Doubts
-	heads, err := r.headsOf(ctx, ID{Tenant: tenant}, &doubts)
+	var doubts groups.Doubts
+	heads, err := r.HeadsOf(ctx, groups.ID{Tenant: tenant}, &doubts)
 	if err = cmp.Or(err, doubts.Refusal); err != nil {
 		return nil, err
 	}
-	heads = slices.DeleteFunc(heads, func(h head) bool {
-		i, found := slices.BinarySearchFunc(known, h.ID, outline.compare)
-		if found = found && known[i].version == h.version; found {
+	heads = slices.DeleteFunc(heads, func(h groups.Head) bool {
+		i, found := slices.BinarySearchFunc(known, h.ID, outline.Compare)
+		if found = found && known[i].Version == h.Version; found {
 			outlines = append(outlines, known[i])
 		}
-		return found || h.version.deleted()
+		return found || h.Version.Deleted()
 	})
 	for some := range slices.Chunk(heads, outlinesAtOnce) {
-		groups, err := r.readGroups(ctx, some, &doubts)
+		found, err := r.ReadGroups(ctx, some, &doubts)
 		if err = cmp.Or(err, doubts.Refusal); err != nil {
 			return nil, err
 		}
-		for _, g := range groups {
-			h := some[slices.IndexFunc(some, func(h head) bool { return h.ID == g.ID })]
-			o := outline{head: h, schedule: scheduleOf(h.key, g.Group)}
+		for _, g := range found {
+			h := some[slices.IndexFunc(some, func(h groups.Head) bool { return h.ID == g.ID })]
+			o := outline{Head: h, schedule: scheduleOf(h.Key, g.Group)}
 			for i := range g.Rules {
 				o.outputs = append(o.outputs, outputOf(g.Group, &g.Rules[i]))
 			}
 			outlines = append(outlines, o)
 		}
 	}
-	slices.SortFunc(outlines, func(a, b outline) int { return a.compare(b.ID) })
+	slices.SortFunc(outlines, func(a, b outline) int { return a.Compare(b.ID) })
 	return outlines, nil
 }
 

@@ -1,6 +1,6 @@
 // Package ruler stores every tenant's rule groups, and evaluates them. Nothing in it needs control.
 //
-// A group is rows of its tenant's annex (library.go). The members of the shard that has those rows each read them (watch.go), and
+// A group is rows of its tenant's annex (package groups). The members of the shard that has those rows each read them (watch.go), and
 // choose which of them evaluates it (owners.go, lease.go). That node runs a task for the group (group.go), which first recalls from the
 // tenant's rows and from notes what earlier evaluators have done (recall.go, notes.go). It then evaluates the rules (evaluate.go, alerts.go), saves their rows
 // (save.go, pledge.go), and counts the slots that it misses (slots.go). It never writes for the past. After an outage it first waits for senders
@@ -21,10 +21,10 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/alertnote"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -49,10 +49,8 @@ type Config struct {
 	View     *member.View
 	Store    *store.Store
 	Reader   *query.Reader
-	Writer   interface {
-		Write(context.Context, *rows.Batch) error
-	}
-	Shares *pace.Shares
+	Writer   groups.Writer
+	Shares   *pace.Shares
 	// Dir is the node's, for its notes on alerts.
 	Dir disk.Dir
 
@@ -79,6 +77,7 @@ type Config struct {
 // Ruler is one node's share of the rules.
 type Ruler struct {
 	Config
+	*groups.Library
 	rt         sched.Runtime
 	tasks      *sched.Group
 	loading    *pace.Places
@@ -96,11 +95,11 @@ type Ruler struct {
 	shards []*shard
 	peers  map[quorum.NodeID]*peer
 	// groups has those that the node evaluates or holds, by tenant.
-	groups map[string]map[ID]*group
+	groups map[string]map[groups.ID]*group
 	// readings counts the changes to shards and to their heads.
 	readings int
 	// ended has the deletions whose series the node has marked, or is about to.
-	ended       map[ID]version
+	ended       map[groups.ID]groups.Version
 	leases      leases
 	directories map[string]*directory
 	// seats are all the shards in which the node counts.
@@ -118,9 +117,10 @@ func New(cfg Config) *Ruler {
 		cfg.OutageWait = func(string) time.Duration { return 0 }
 	}
 	r := &Ruler{
-		Config: cfg, rt: cfg.Runtime, tasks: sched.NewGroup(cfg.Runtime), replan: sched.NewSignal(),
+		Library: groups.NewLibrary(cfg.Runtime, cfg.Endpoint, cfg.View, cfg.Reader, cfg.Writer),
+		Config:  cfg, rt: cfg.Runtime, tasks: sched.NewGroup(cfg.Runtime), replan: sched.NewSignal(),
 		loading: cfg.Shares.NewHalves(maxLoading), memory: newHoldings(cfg.Memory, cfg.MemoryBytes),
-		peers: map[quorum.NodeID]*peer{}, groups: map[string]map[ID]*group{}, directories: map[string]*directory{},
+		peers: map[quorum.NodeID]*peer{}, groups: map[string]map[groups.ID]*group{}, directories: map[string]*directory{},
 		stalls: map[string]stall{},
 		leases: leases{
 			run: cfg.Runtime.Uint64(), began: cfg.Runtime.Uptime(),

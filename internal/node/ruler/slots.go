@@ -32,7 +32,7 @@ func (g *group) skipTo(last int64) {
 // countTakeover counts the slots that the group's last evaluator has neither finished nor counted. It has counted
 // those before ran, which is the last with a sign of it, or 0. whole says that each rule has all its rows of that one.
 func (g *group) countTakeover(t *trace, known progress, ran int64, whole bool) {
-	from, changed := max(ran, known.Settled), min(g.stored.version.time(), t.now)
+	from, changed := max(ran, known.Settled), min(g.stored.Version.Time(), t.now)
 	switch {
 	case known.owes():
 		from = known.Settled

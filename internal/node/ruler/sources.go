@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 )
 
 // A recording has a gap where its rule has waited, and its readers must not take that for an absence. One that stands after it in
@@ -20,7 +22,7 @@ var (
 
 // source is a recording rule, by its place in its group.
 type source struct {
-	ID
+	groups.ID
 	rule int
 }
 
@@ -36,7 +38,7 @@ type standing struct {
 }
 
 // standingsOf asks the evaluators of a tenant's groups, at most once a second.
-func (r *Ruler) standingsOf(ctx context.Context, tenant string, groups []outline) (map[source]standing, error) {
+func (r *Ruler) standingsOf(ctx context.Context, tenant string, outlines []outline) (map[source]standing, error) {
 	d, _ := r.directoryOf(tenant)
 	if err := d.reading.Acquire(ctx); err != nil {
 		return nil, err
@@ -45,9 +47,9 @@ func (r *Ruler) standingsOf(ctx context.Context, tenant string, groups []outline
 	if d.standings != nil && r.rt.Uptime()-d.heard < time.Second {
 		return d.standings, nil
 	}
-	heads, standings := make([]head, len(groups)), map[source]standing{}
-	for i, o := range groups {
-		heads[i] = o.head
+	heads, standings := make([]groups.Head, len(outlines)), map[source]standing{}
+	for i, o := range outlines {
+		heads[i] = o.Head
 	}
 	for id, state := range r.askEvaluators(ctx, tenant, heads) {
 		for i, rule := range state.Rules {

@@ -3,7 +3,6 @@ package ruler
 import (
 	"context"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 )
 
 // recallSpan is how far back a node looks for a group's rows, unless two intervals are longer.
@@ -48,7 +48,7 @@ type trace struct {
 	// bytes is the memory of the live series.
 	bytes int64
 	// Doubts are of the last slots only, since a gap before those leaves the present known. away says that nodes are.
-	Doubts
+	groups.Doubts
 	away bool
 }
 
@@ -70,33 +70,24 @@ type end struct {
 	irregular, continued bool
 }
 
-func oneOf(name string, values []string) *labels.Matcher {
-	quoted := make([]string, len(values))
-	for i, v := range values {
-		quoted[i] = regexp.QuoteMeta(v)
-	}
-	slices.Sort(quoted)
-	return labels.MustNewMatcher(labels.MatchRegexp, name, strings.Join(slices.Compact(quoted), "|"))
-}
-
 // newTrace reads the group's former versions, whose rows may still be its latest.
 func (g *group) newTrace(ctx context.Context, now int64) (*trace, error) {
-	replaced := g.stored.version.time()
+	replaced := g.stored.Version.Time()
 	t := &trace{epochs: []epoch{{g.schedule(), replaced}}, now: now, byRule: map[*rule]*ruleTrace{}, times: map[int64]bool{}}
-	for _, v := range g.stored.former {
+	for _, v := range g.stored.Former {
 		if v == 0 || replaced < g.schedule().recalledFrom(now) {
 			break
 		}
-		if v.deleted() {
+		if v.Deleted() {
 			t.deletedUntil = replaced
 			break
 		}
-		found, err := g.r.readGroups(ctx, []head{{ID: g.ID, version: v}}, &t.Doubts)
+		found, err := g.r.ReadGroups(ctx, []groups.Head{{ID: g.ID, Version: v}}, &t.Doubts)
 		if err != nil {
 			return nil, err
 		}
 		until := min(replaced, now)
-		if replaced = v.time(); len(found) == 0 {
+		if replaced = v.Time(); len(found) == 0 {
 			continue
 		}
 		t.epochs = append(t.epochs, epoch{scheduleOf(g.key, found[0].Group), replaced})
@@ -141,10 +132,10 @@ func (g *group) readTrace(ctx context.Context, t *trace, of []*rule) error {
 	}
 	return g.whileVisible(func() (err error) {
 		if len(alerted) > 0 {
-			err = g.stream(ctx, &tracing{trace: t, byName: byName, nameLabel: labels.AlertName}, named(alertMetrics...), oneOf(labels.AlertName, alerted))
+			err = g.stream(ctx, &tracing{trace: t, byName: byName, nameLabel: labels.AlertName}, groups.OneOf(rows.MetricName, alertMetrics), groups.OneOf(labels.AlertName, alerted))
 		}
 		if len(recorded) > 0 && err == nil {
-			err = g.stream(ctx, &tracing{trace: t, byName: byName, nameLabel: rows.MetricName}, named(recorded...))
+			err = g.stream(ctx, &tracing{trace: t, byName: byName, nameLabel: rows.MetricName}, groups.OneOf(rows.MetricName, recorded))
 		}
 		return err
 	})
@@ -167,7 +158,7 @@ func (g *group) stream(ctx context.Context, t *tracing, matchers ...*labels.Matc
 	t.noteEnd()
 	recent := g.rowTime(g.slotAt(t.now)) - 2*g.interval() - 2*silenceLimit.Milliseconds()
 	gaps.List = slices.DeleteFunc(gaps.List, func(gap query.Gap) bool { return gap.MaxTime < recent && gaps.Omitted == 0 })
-	t.add("the rows that hold the group's state", gaps)
+	t.Add("the rows that hold the group's state", gaps)
 	t.away = t.away || lacksNodes(gaps)
 	return err
 }

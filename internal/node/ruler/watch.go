@@ -8,7 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -27,7 +27,7 @@ const (
 type shard struct {
 	rec *quorum.Record
 	// heads has the groups on its keys, in order, with the deleted ones. refusal says that they may be old or too few.
-	heads   []head
+	heads   []groups.Head
 	refusal error
 	// read is what the last reading went by, and due the uptime of the next in any case.
 	read basis
@@ -83,12 +83,12 @@ func (r *Ruler) follow(records []*quorum.Record) []*shard {
 		s := &shard{rec: rec}
 		for _, old := range r.shards {
 			if old.rec.Keys.Overlaps(rec.Keys) {
-				s.heads = append(s.heads, slices.DeleteFunc(slices.Clone(old.heads), func(h head) bool { return !rec.Keys.Contains(h.key) })...)
+				s.heads = append(s.heads, slices.DeleteFunc(slices.Clone(old.heads), func(h groups.Head) bool { return !rec.Keys.Contains(h.Key) })...)
 				s.since = max(s.since, old.since)
 				s.listed, s.from, s.refusal = s.listed || old.listed, max(s.from, old.from), cmp.Or(s.refusal, old.refusal)
 			}
 		}
-		slices.SortFunc(s.heads, func(a, b head) int { return a.compare(b.ID) })
+		slices.SortFunc(s.heads, func(a, b groups.Head) int { return a.Compare(b.ID) })
 		shards[i] = s
 	}
 	r.shards = shards
@@ -104,8 +104,8 @@ func (r *Ruler) refresh(ctx context.Context, s *shard, keys extent.Range, now ba
 	}
 	ctx, cancel := r.rt.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	var doubts Doubts
-	heads, err := r.readHeads(ctx, annexRequest(rows.EveryAnnex, anyHead).Within(keys), &doubts)
+	var doubts groups.Doubts
+	heads, err := r.HeadsOn(ctx, keys, &doubts)
 	if !s.read.known.Equal(now.known) {
 		r.locked(func() { s.wroteAt = r.rt.Uptime() })
 	}
@@ -113,7 +113,7 @@ func (r *Ruler) refresh(ctx context.Context, s *shard, keys extent.Range, now ba
 	refusal, wait := cmp.Or(err, doubts.Refusal), min(max(r.rt.Uptime()-s.wroteAt, retryEvery), rereadEvery)
 	if refusal != nil {
 		// A group may be missing only because the reading is short. Each group's own reading decides what it runs.
-		heads, wait = latestOf(s.heads, heads), retryEvery
+		heads, wait = groups.LatestOf(s.heads, heads), retryEvery
 		if s.refusal == nil && ctx.Err() == nil {
 			r.Log.Warn("could not read all of a shard's rule groups; those that run go on", "shard", keys, "error", refusal)
 		}
@@ -126,11 +126,4 @@ func (r *Ruler) refresh(ctx context.Context, s *shard, keys extent.Range, now ba
 		s.heads, s.refusal, s.listed = heads, refusal, s.listed || err == nil
 		s.read, s.due = now, r.rt.Uptime()+sched.Jitter(r.rt, wait)
 	})
-}
-
-// latestOf returns the highest version of each group, in order.
-func latestOf(a, b []head) []head {
-	heads := slices.Concat(a, b)
-	slices.SortFunc(heads, func(a, b head) int { return cmp.Or(a.compare(b.ID), cmp.Compare(b.last, a.last)) })
-	return slices.CompactFunc(heads, func(a, b head) bool { return a.ID == b.ID })
 }

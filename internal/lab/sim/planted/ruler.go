@@ -64,10 +64,10 @@ var rulerBugs = []bug{
 		{"node/ruler/ending.go", "if !e.continued && e.T", "if e.T"},
 	}},
 	{"ruler: loading the same group again leaves it below a failed change", "TestAConfirmedChangeOutranksOneThatFailedBeforeIt", []edit{
-		{"node/ruler/change.go", "return h.top > h.last || ", "return "},
+		{"node/ruler/groups/change.go", "return h.top > h.last || ", "return "},
 	}},
 	{"ruler: an unfinished restore counts as an accepted loss", "TestRuleGroupsAreRefusedWhileARestoreMayYetChangeThem", []edit{
-		{"node/ruler/library.go", "if !gap.Final() {", "if !gap.Accepted {"},
+		{"node/ruler/groups/library.go", "if !gap.Final() {", "if !gap.Accepted {"},
 	}},
 	{"ruler: a takeover counts no slot", "TestWhatAQuietRuleMissesInATakeoverIsCounted", []edit{
 		{"node/ruler/recall.go", "unsure == nil && g.leased() {\n\t\tg.countTakeover", "false {\n\t\tg.countTakeover"},
@@ -109,25 +109,25 @@ var rulerBugs = []bug{
 		{"node/ruler/pledge.go", "if first.Answer != p.Answer {", "if false {"},
 	}},
 	{"ruler: a change is not announced", "TestAConfirmedChangeOutranksOneThatFailedBeforeIt", []edit{
-		{"node/ruler/change.go", "c.first.Add(h.series(), h.dated, uint64(h.version|intent)", "c.updates.Add(h.series(), h.dated, uint64(h.version|intent)"},
+		{"node/ruler/groups/change.go", "c.first.Add(h.Series(), h.Dated, uint64(h.Version|intent)", "c.updates.Add(h.Series(), h.Dated, uint64(h.Version|intent)"},
 	}},
 	{"ruler: a shared poll ignores what only the witness knows", "TestRulesThatShareAPollMissNoSavedRow", []edit{
 		{"node/query/witness.go", " || len(other.reply.Known.ClipTo(s.keys).Subtract(own.reply.whole)) > 0", ""},
 	}},
 	{"ruler: a change is ordered by the clock alone", "TestAnOldDiskAndAWrongClockRevivesNoGroup", []edit{
-		{"node/ruler/library.go", "max(v.time()+1, now.UnixMilli())", "now.UnixMilli()"},
+		{"node/ruler/groups/library.go", "max(v.Time()+1, now.UnixMilli())", "now.UnixMilli()"},
 	}},
 	{"ruler: a doubt does not cover rule groups", "TestRuleGroupsAreRefusedInADoubt", []edit{
 		{"node/query/marks.go", "range doubt.Covers() {", "range doubt.Covers()[:1] {"},
 	}},
 	{"ruler: a load after a loss stays below the lost change", "TestALostChangeThatIsRestoredUndoesNoLaterOne", []edit{
-		{"node/ruler/change.go", "return h.last.time() <= c.lostUntil", "return false"},
+		{"node/ruler/groups/change.go", "return h.last.Time() <= c.lostUntil", "return false"},
 	}},
 	{"ruler: a group counts as current at the version that was listed", "TestAChangeThatIsListedBeforeItIsSavedTakesEffect", []edit{
-		{"node/ruler/group.go", "g.confirmed = g.stored.version", "g.confirmed = listed"},
+		{"node/ruler/group.go", "g.confirmed = g.stored.Version", "g.confirmed = listed"},
 	}},
 	{"ruler: a second call takes a new version", "TestAnAbandonedChangeOfGroupsOrLimitsUndoesNoLaterOne", []edit{
-		{"node/ruler/ticket.go", "h.dated, uint64(h.version)", "h.dated, uint64(r.headOf(s, 0, r.rt.Now()).top.next(r.rt.Now(), h.version.hash()))"},
+		{"node/ruler/groups/ticket.go", "h.Dated, uint64(h.Version)", "h.Dated, uint64(l.headOf(s, 0, l.rt.Now()).top.next(l.rt.Now(), h.Version.hash()))"},
 	}},
 	{"limits: a change is not announced", "TestAnAbandonedChangeOfGroupsOrLimitsUndoesNoLaterOne", []edit{
 		{"node/quota/settings.go", "s.save(ctx, version, []string{Defaults}", "s.save(ctx, 1, []string{Defaults}"},

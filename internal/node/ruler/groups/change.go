@@ -1,4 +1,4 @@
-package ruler
+package groups
 
 import (
 	"cmp"
@@ -41,27 +41,27 @@ type change struct {
 	started  int64
 	madeHere string
 	// heads are those that it follows.
-	heads []head
+	heads []Head
 	// first has the texts, the intents and what is only saved again. updates has the new versions, which are sent once that is saved.
 	first, updates *rows.Batch
 	// free is how many of those versions are uncounted.
 	free int
 }
 
-func (r *Ruler) beginChange(ctx context.Context, id ID) (*change, error) {
+func (l *Library) beginChange(ctx context.Context, id ID) (*change, error) {
 	var doubts Doubts
-	heads, err := r.headsOf(ctx, id, &doubts)
+	heads, err := l.HeadsOf(ctx, id, &doubts)
 	if err = cmp.Or(err, doubts.Refusal); err != nil {
 		return nil, err
 	}
-	rule := r.View.Tenant(rows.AnnexOf(id.Tenant)) // the members have just told of any deletion, and of any loss
+	rule := l.view.Tenant(rows.AnnexOf(id.Tenant)) // the members have just told of any deletion, and of any loss
 	if rule.Deletion != nil {
 		return nil, ErrTenantDeleted
 	}
 	c := &change{annex: rule.Name, heads: heads, first: rows.NewBatch(0), updates: rows.NewBatch(0)}
-	c.lostUntil, c.unsettled = r.lastLoss(id.Tenant)
-	c.now, _ = r.View.Clock.Now() // one that is in doubt has passed, and so will do
-	c.started, c.madeHere = c.now.Add(r.leases.began-r.rt.Uptime()).UnixMilli(), r.madeHere()
+	c.lostUntil, c.unsettled = l.lastLoss(id.Tenant)
+	c.now, _ = l.view.Clock.Now() // one that is in doubt has passed, and so will do
+	c.started, c.madeHere = c.now.Add(l.began-l.rt.Uptime()).UnixMilli(), l.madeHere()
 	c.dated = max(extent.LastingTime(c.now.UnixMilli()), rule.Floor)
 	if c.lostUntil >= extent.LastingDay.Start() {
 		return nil, errors.New("changes of rule groups may have been lost, and control has yet to learn the time of that")
@@ -71,9 +71,9 @@ func (r *Ruler) beginChange(ctx context.Context, id ID) (*change, error) {
 }
 
 // lastLoss returns when the last loss that may have taken changes of a tenant's groups was recorded, and whether any is unsettled.
-func (r *Ruler) lastLoss(tenant string) (until int64, unsettled bool) {
+func (l *Library) lastLoss(tenant string) (until int64, unsettled bool) {
 	until, keys := int64(math.MinInt64), rows.TenantRange(tenant)
-	for _, rec := range r.View.Shards(keys) {
+	for _, rec := range l.view.Shards(keys) {
 		for _, loss := range rec.Losses {
 			if loss.CoversLasting() && (!loss.IsMark() || loss.Unrestored.Touches(tenant, extent.Ranges{keys})) {
 				until, unsettled = max(until, loss.At), unsettled || loss.Unsettled()
@@ -84,45 +84,45 @@ func (r *Ruler) lastLoss(tenant string) (until int64, unsettled bool) {
 }
 
 // mayHaveLost reports whether a later change of a head may have been lost with its intent. A restore or a salvage can bring it back.
-func (c *change) mayHaveLost(h head) bool { return h.last.time() <= c.lostUntil }
+func (c *change) mayHaveLost(h Head) bool { return h.last.Time() <= c.lostUntil }
 
 // mayBeOutranked reports whether a later change than the head's may yet turn up.
-func (c *change) mayBeOutranked(h head) bool { return h.top > h.last || c.mayHaveLost(h) }
+func (c *change) mayBeOutranked(h Head) bool { return h.top > h.last || c.mayHaveLost(h) }
 
-func (c *change) addText(h head, text string) {
+func (c *change) addText(h Head, text string) {
 	for piece := 0; text != ""; piece++ {
 		n := min(len(text), pieceBytes)
 		for n < len(text) && !utf8.RuneStart(text[n]) {
 			n--
 		}
 		set := labels.FromStrings(rows.MetricName, h.textMetric(), "piece", fmt.Sprintf("%04d", piece), "text", text[:n])
-		c.first.Add(rows.NewSeries(rows.AnnexOf(h.Tenant), rows.EncodeLabels(set)), h.dated, 0, "")
+		c.first.Add(rows.NewSeries(rows.AnnexOf(h.Tenant), rows.EncodeLabels(set)), h.Dated, 0, "")
 		text = text[n:]
 	}
 }
 
 // replace makes a text the group's, or with none deletes the group. No announced or lost version is above the new one.
-func (c *change) replace(h head, text string, notes ...string) {
+func (c *change) replace(h Head, text string, notes ...string) {
 	switch {
 	case text != "":
-		h.version, notes = h.top.next(c.now, hashOf(text)), append(notes, c.madeHere)
-	case h.top.deleted() && h.top.time() > c.lostUntil: // so deletions that never end do not grow the head
-		h.version = h.top
+		h.Version, notes = h.top.next(c.now, hashOf(text)), append(notes, c.madeHere)
+	case h.top.Deleted() && h.top.Time() > c.lostUntil: // so deletions that never end do not grow the head
+		h.Version = h.top
 	default:
-		h.version = h.top.next(c.now, 0)
+		h.Version = h.top.next(c.now, 0)
 	}
-	h.dated = c.dated
-	c.first.Add(h.series(), h.dated, uint64(h.version|intent), "")
+	h.Dated = c.dated
+	c.first.Add(h.Series(), h.Dated, uint64(h.Version|intent), "")
 	for _, note := range notes {
-		c.first.Add(h.series(), h.dated, uint64(h.version.note(note)), "")
+		c.first.Add(h.Series(), h.Dated, uint64(h.Version.note(note)), "")
 	}
 	c.addText(h, text)
-	c.updates.Add(h.series(), h.dated, uint64(h.version), "")
+	c.updates.Add(h.Series(), h.Dated, uint64(h.Version), "")
 }
 
 // repeat confirms a group as it was read. Its rows are saved again, since they may be from a change that failed.
 // It takes a new version only to outrank a later change that the reading has not met.
-func (c *change) repeat(h head, text string) {
+func (c *change) repeat(h Head, text string) {
 	switch {
 	case c.mayBeOutranked(h) && text == "":
 		c.replace(h, "")
@@ -132,14 +132,14 @@ func (c *change) repeat(h head, text string) {
 		c.replace(h, text, renewal, uncounted)
 		c.free++
 	default:
-		h.version = h.last
+		h.Version = h.last
 		c.addText(h, text)
-		c.first.Add(h.series(), h.dated, uint64(h.version), "")
+		c.first.Add(h.Series(), h.Dated, uint64(h.Version), "")
 	}
 }
 
 // save saves some of a change's batches, in order.
-func (r *Ruler) save(ctx context.Context, c *change, batches ...*rows.Batch) error {
+func (l *Library) save(ctx context.Context, c *change, batches ...*rows.Batch) error {
 	for _, batch := range batches {
 		if batch.Len() == 0 {
 			continue
@@ -147,11 +147,11 @@ func (r *Ruler) save(ctx context.Context, c *change, batches ...*rows.Batch) err
 		if err := hangup.Check(ctx); err != nil { // its client may have made another change since
 			return err
 		}
-		if err := r.Writer.Write(ctx, batch); err != nil {
+		if err := l.writer.Write(ctx, batch); err != nil {
 			return fmt.Errorf("the change may not be saved, and can safely be sent again: %w", err)
 		}
 	}
-	switch rule := r.View.Tenant(c.annex); { // the members that saved it may have brought a later one
+	switch rule := l.view.Tenant(c.annex); { // the members that saved it may have brought a later one
 	case rule.Deletion != nil:
 		return ErrTenantDeleted
 	case c.dated < rule.SureFrom():
@@ -162,12 +162,12 @@ func (r *Ruler) save(ctx context.Context, c *change, batches ...*rows.Batch) err
 
 // Put creates or replaces groups of a namespace. A nil error means that all are saved, as rows are. With an
 // error that may pass, some may be. With any other, nothing has changed.
-func (r *Ruler) Put(ctx context.Context, tenant, namespace string, groups []rulefile.Group, maxGroups int) error {
-	c, err := r.planPut(ctx, tenant, namespace, groups, maxGroups)
+func (l *Library) Put(ctx context.Context, tenant, namespace string, groups []rulefile.Group, maxGroups int) error {
+	c, err := l.planPut(ctx, tenant, namespace, groups, maxGroups)
 	if err != nil {
 		return err
 	}
-	return r.save(ctx, c, c.first, c.updates)
+	return l.save(ctx, c, c.first, c.updates)
 }
 
 func textOf(g rulefile.Group) (string, error) {
@@ -175,8 +175,8 @@ func textOf(g rulefile.Group) (string, error) {
 	return string(encoded), err
 }
 
-func (r *Ruler) planPut(ctx context.Context, tenant, namespace string, groups []rulefile.Group, maxGroups int) (*change, error) {
-	c, err := r.beginChange(ctx, ID{Tenant: tenant})
+func (l *Library) planPut(ctx context.Context, tenant, namespace string, groups []rulefile.Group, maxGroups int) (*change, error) {
+	c, err := l.beginChange(ctx, ID{Tenant: tenant})
 	if err != nil {
 		return nil, err
 	}
@@ -184,19 +184,19 @@ func (r *Ruler) planPut(ctx context.Context, tenant, namespace string, groups []
 		return nil, err
 	}
 	var recent, changed int
-	latest := map[ID]head{}
+	latest := map[ID]Head{}
 	for _, h := range c.heads {
 		latest[h.ID], recent = h, recent+h.recent
 	}
-	texts, olds := make([]string, len(groups)), make([]head, len(groups))
+	texts, olds := make([]string, len(groups)), make([]Head, len(groups))
 	for i, g := range groups {
 		if texts[i], err = textOf(g); err != nil {
 			return nil, err
 		}
 		id := ID{tenant, namespace, string(g.Name)}
-		olds[i] = cmp.Or(latest[id], head{ID: id, top: latest[id.namespace()].top})
+		olds[i] = cmp.Or(latest[id], Head{ID: id, top: latest[id.namespace()].top})
 	}
-	oldTexts, err := r.readTexts(ctx, olds, new(Doubts))
+	oldTexts, err := l.readTexts(ctx, olds, new(Doubts))
 	if err != nil {
 		return nil, err
 	}
@@ -216,10 +216,10 @@ func (r *Ruler) planPut(ctx context.Context, tenant, namespace string, groups []
 }
 
 // checkRoom refuses a load that adds groups beyond the limit, given all the tenant's heads.
-func checkRoom(heads []head, namespace string, groups []rulefile.Group, maxGroups int) error {
+func checkRoom(heads []Head, namespace string, groups []rulefile.Group, maxGroups int) error {
 	all := map[ID]bool{}
 	for _, h := range heads {
-		if !h.version.deleted() {
+		if !h.Version.Deleted() {
 			all[ID{Namespace: h.Namespace, Name: h.Name}] = true
 		}
 	}
@@ -234,44 +234,44 @@ func checkRoom(heads []head, namespace string, groups []rulefile.Group, maxGroup
 }
 
 // Delete removes a group, or all those of a namespace if the ID names none.
-func (r *Ruler) Delete(ctx context.Context, id ID) error {
-	c, err := r.planDelete(ctx, id)
+func (l *Library) Delete(ctx context.Context, id ID) error {
+	c, err := l.planDelete(ctx, id)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(r.save(ctx, c, c.first, c.updates), c.checkFound())
+	return cmp.Or(l.save(ctx, c, c.first, c.updates), c.checkFound())
 }
 
 // checkFound fails a deletion unless there is, or a loss may hide, something to delete.
 func (c *change) checkFound() error {
-	if slices.ContainsFunc(c.heads, func(h head) bool { return !h.version.deleted() || c.unsettled && c.mayHaveLost(h) }) {
+	if slices.ContainsFunc(c.heads, func(h Head) bool { return !h.Version.Deleted() || c.unsettled && c.mayHaveLost(h) }) {
 		return nil
 	}
 	return ErrNotFound
 }
 
 // beginDelete is beginChange, with only the heads that the ID names.
-func (r *Ruler) beginDelete(ctx context.Context, id ID) (*change, error) {
-	c, err := r.beginChange(ctx, id)
+func (l *Library) beginDelete(ctx context.Context, id ID) (*change, error) {
+	c, err := l.beginChange(ctx, id)
 	if err == nil {
-		c.heads = slices.DeleteFunc(c.heads, func(h head) bool { return id.Name != "" && h.ID != id })
+		c.heads = slices.DeleteFunc(c.heads, func(h Head) bool { return id.Name != "" && h.ID != id })
 	}
 	return c, err
 }
 
-func (r *Ruler) planDelete(ctx context.Context, id ID) (*change, error) {
-	c, err := r.beginDelete(ctx, id)
+func (l *Library) planDelete(ctx context.Context, id ID) (*change, error) {
+	c, err := l.beginDelete(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	if unseen := (head{ID: id}); c.mayHaveLost(unseen) && !slices.ContainsFunc(c.heads, func(h head) bool { return h.ID == id }) {
-		if err := r.checkBlindDeletions(ctx, id.Tenant, c.now); err != nil {
+	if unseen := (Head{ID: id}); c.mayHaveLost(unseen) && !slices.ContainsFunc(c.heads, func(h Head) bool { return h.ID == id }) {
+		if err := l.checkBlindDeletions(ctx, id.Tenant, c.now); err != nil {
 			return nil, err
 		}
 		c.heads = append(c.heads, unseen)
 	}
 	for _, h := range c.heads {
-		if h.version.deleted() {
+		if h.Version.Deleted() {
 			c.repeat(h, "")
 		} else {
 			c.replace(h, "")
@@ -280,9 +280,9 @@ func (r *Ruler) planDelete(ctx context.Context, id ID) (*change, error) {
 	return c, nil
 }
 
-func (r *Ruler) checkBlindDeletions(ctx context.Context, tenant string, now time.Time) error {
-	heads, err := r.headsOf(ctx, ID{Tenant: tenant}, new(Doubts))
-	blind := slices.DeleteFunc(heads, func(h head) bool { return !h.top.deleted() || h.former[0] != 0 || !h.top.isRecent(now) })
+func (l *Library) checkBlindDeletions(ctx context.Context, tenant string, now time.Time) error {
+	heads, err := l.HeadsOf(ctx, ID{Tenant: tenant}, new(Doubts))
+	blind := slices.DeleteFunc(heads, func(h Head) bool { return !h.top.Deleted() || h.Former[0] != 0 || !h.top.isRecent(now) })
 	if len(blind) >= maxBlindDeletions {
 		return fmt.Errorf("%w: the limit is %d deletions in a day of groups that are not found", ErrTooManyChanges, maxBlindDeletions)
 	}

@@ -1,4 +1,4 @@
-package ruler
+package groups
 
 import (
 	"fmt"
@@ -21,14 +21,14 @@ const (
 )
 
 // madeHere notes that this cluster made a version.
-func (r *Ruler) madeHere() string { return fmt.Sprintf("%016x", uint64(r.Endpoint.Cluster())) }
+func (l *Library) madeHere() string { return fmt.Sprintf("%016x", uint64(l.endpoint.Cluster())) }
 
 // note returns the row of a head that says something of a version. It is an intent that lies below every version.
-func (v version) note(text string) version {
-	return version(xxh3.HashStringSeed(text, uint64(v))%(1<<noteBits)) | intent
+func (v Version) note(text string) Version {
+	return Version(xxh3.HashStringSeed(text, uint64(v))%(1<<noteBits)) | intent
 }
 
-func (v version) isNote() bool { return v&intent != 0 && v>>noteBits == 0 }
+func (v Version) isNote() bool { return v&intent != 0 && v>>noteBits == 0 }
 
 // mayBePutBack reports whether a head may be an old copy. Putting a site back restarts every node.
-func (c *change) mayBePutBack(h head) bool { return !h.native || h.last.time() < c.started-clockMillis }
+func (c *change) mayBePutBack(h Head) bool { return !h.native || h.last.Time() < c.started-clockMillis }

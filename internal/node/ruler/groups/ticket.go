@@ -1,4 +1,4 @@
-package ruler
+package groups
 
 import (
 	"cmp"
@@ -48,27 +48,27 @@ func ParseTicket(text string) (Ticket, error) {
 	return Ticket{int(numbers[0]), numbers[1:]}, nil
 }
 
-func (r *Ruler) announce(ctx context.Context, c *change) (Ticket, error) {
+func (l *Library) announce(ctx context.Context, c *change) (Ticket, error) {
 	times := make([]int64, c.updates.Len())
 	for i, v := range c.updates.Values {
-		times[i] = version(v).time()
+		times[i] = Version(v).Time()
 	}
 	slices.Sort(times)
-	return Ticket{len(times), slices.Compact(times)}, r.save(ctx, c, c.first)
+	return Ticket{len(times), slices.Compact(times)}, l.save(ctx, c, c.first)
 }
 
 // PreparePut is the first of two calls that do what Put does.
-func (r *Ruler) PreparePut(ctx context.Context, tenant, namespace string, groups []rulefile.Group, maxGroups int) (Ticket, error) {
-	c, err := r.planPut(ctx, tenant, namespace, groups, maxGroups)
+func (l *Library) PreparePut(ctx context.Context, tenant, namespace string, groups []rulefile.Group, maxGroups int) (Ticket, error) {
+	c, err := l.planPut(ctx, tenant, namespace, groups, maxGroups)
 	if err != nil {
 		return Ticket{}, err
 	}
-	return r.announce(ctx, c)
+	return l.announce(ctx, c)
 }
 
 // FinishPut is the second. Other groups may have taken the room since the first.
-func (r *Ruler) FinishPut(ctx context.Context, tenant, namespace string, groups []rulefile.Group, maxGroups int, t Ticket) error {
-	heads, err := r.headsOf(ctx, ID{Tenant: tenant}, new(Doubts))
+func (l *Library) FinishPut(ctx context.Context, tenant, namespace string, groups []rulefile.Group, maxGroups int, t Ticket) error {
+	heads, err := l.HeadsOf(ctx, ID{Tenant: tenant}, new(Doubts))
 	if err = cmp.Or(err, checkRoom(heads, namespace, groups, maxGroups)); err != nil {
 		return err
 	}
@@ -80,16 +80,16 @@ func (r *Ruler) FinishPut(ctx context.Context, tenant, namespace string, groups 
 		}
 		hashes[string(g.Name)] = hashOf(text)
 	}
-	return r.finish(ctx, ID{Tenant: tenant, Namespace: namespace}, t, func(name string, v version) bool { return !v.deleted() && v.hash() == hashes[name] })
+	return l.finish(ctx, ID{Tenant: tenant, Namespace: namespace}, t, func(name string, v Version) bool { return !v.Deleted() && v.hash() == hashes[name] })
 }
 
 // PrepareDelete is the first of two calls that do what Delete does.
-func (r *Ruler) PrepareDelete(ctx context.Context, id ID) (Ticket, error) {
-	c, err := r.planDelete(ctx, id)
+func (l *Library) PrepareDelete(ctx context.Context, id ID) (Ticket, error) {
+	c, err := l.planDelete(ctx, id)
 	if err != nil {
 		return Ticket{}, err
 	}
-	t, err := r.announce(ctx, c)
+	t, err := l.announce(ctx, c)
 	if err == nil && t.Groups == 0 {
 		err = ErrNotFound
 	}
@@ -97,41 +97,41 @@ func (r *Ruler) PrepareDelete(ctx context.Context, id ID) (Ticket, error) {
 }
 
 // FinishDelete is the second.
-func (r *Ruler) FinishDelete(ctx context.Context, id ID, t Ticket) error {
-	c, err := r.beginDelete(ctx, id)
+func (l *Library) FinishDelete(ctx context.Context, id ID, t Ticket) error {
+	c, err := l.beginDelete(ctx, id)
 	if err != nil {
 		return err
 	}
-	err = r.finish(ctx, id, t, func(name string, v version) bool { return v.deleted() && (id.Name == "" || id.Name == name) })
+	err = l.finish(ctx, id, t, func(name string, v Version) bool { return v.Deleted() && (id.Name == "" || id.Name == name) })
 	return cmp.Or(err, c.checkFound())
 }
 
 // finish makes versions of the intents in a namespace that have one of the ticket's times, and are of the change.
-func (r *Ruler) finish(ctx context.Context, id ID, t Ticket, ofChange func(group string, v version) bool) error {
-	found, err := r.Reader.Select(ctx, headsRequest(id))
-	if err = cmp.Or(r.View.Unready(), err); err != nil {
+func (l *Library) finish(ctx context.Context, id ID, t Ticket, ofChange func(group string, v Version) bool) error {
+	found, err := l.reader.Select(ctx, headsRequest(id))
+	if err = cmp.Or(l.view.Unready(), err); err != nil {
 		return err
 	}
-	rule := r.View.Tenant(rows.AnnexOf(id.Tenant))
+	rule := l.view.Tenant(rows.AnnexOf(id.Tenant))
 	if rule.Deletion != nil {
 		return ErrTenantDeleted
 	}
 	c := &change{annex: rule.Name, dated: extent.LastingDay.End(), updates: rows.NewBatch(0)}
 	for _, s := range found.Series {
-		h := head{ID: idOf(s)}
+		h := Head{ID: idOf(s)}
 		for i, dated := range s.Times {
-			v := version(s.Values[i]) &^ intent
-			if _, ours := slices.BinarySearch(t.times, v.time()); ours && v > h.version && dated >= rule.From() && ofChange(h.Name, v) {
-				h.version, h.dated = v, dated
+			v := Version(s.Values[i]) &^ intent
+			if _, ours := slices.BinarySearch(t.times, v.Time()); ours && v > h.Version && dated >= rule.From() && ofChange(h.Name, v) {
+				h.Version, h.Dated = v, dated
 			}
 		}
-		if h.version != 0 && h.Namespace == id.Namespace {
-			c.updates.Add(h.series(), h.dated, uint64(h.version), "")
-			c.dated = min(c.dated, h.dated)
+		if h.Version != 0 && h.Namespace == id.Namespace {
+			c.updates.Add(h.Series(), h.Dated, uint64(h.Version), "")
+			c.dated = min(c.dated, h.Dated)
 		}
 	}
 	if c.updates.Len() < t.Groups {
 		return errors.New("what the ticket names cannot be read, so nothing was changed; begin the change again")
 	}
-	return r.save(ctx, c, c.updates)
+	return l.save(ctx, c, c.updates)
 }

@@ -74,7 +74,12 @@ func describe(dir string) (*schema, error) {
 }
 
 // splitFrom gives the package that each of these was split from. Their types keep its name, by which releases know them.
-var splitFrom = map[string]string{"wire": "control", "adminapi": "admin", "census": "admin", "groups": "ruler"}
+var splitFrom = map[string]string{"wire": "control", "adminapi": "admin", "census": "admin", "groups": "ruler", "lease": "ruler"}
+
+// formerNames gives the types that such a split has renamed the names by which releases know them.
+var formerNames = strings.NewReplacer(
+	"ruler.Claims", "ruler.claims", "ruler.Progress", "ruler.progress", "ruler.Wait", "ruler.catchUp", "ruler.Pledge", "ruler.pledge", "ruler.Pledging", "ruler.pledging",
+)
 
 func packageName(p *types.Package) string { return cmp.Or(splitFrom[p.Name()], p.Name()) }
 
@@ -133,7 +138,7 @@ func hasTag(t types.Type) bool {
 // add describes a type and all that it reaches, and returns its name in the schema.
 func (s *schema) add(t types.Type) string {
 	t = types.Unalias(t)
-	name := types.TypeString(t, packageName)
+	name := formerNames.Replace(types.TypeString(t, packageName))
 	if methods := types.NewMethodSet(types.NewPointer(t)); methods.Lookup(nil, "MarshalCBOR") != nil || methods.Lookup(nil, "MarshalBinary") != nil {
 		return "encoded " + name
 	}

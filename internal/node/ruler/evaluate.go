@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/rules"
 
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/lease"
 )
 
 // saveEvery is how often a slow evaluation saves its rows and sends its alerts, between two rules.
@@ -52,7 +53,7 @@ type result struct {
 	series seriesSet
 	saved  bool
 	// pledge is a recording's, if it needs one.
-	pledge *pledge
+	pledge *lease.Pledge
 	// unconfirmed says that a recording's write has failed, and may be stored all the same.
 	unconfirmed bool
 }
@@ -189,7 +190,7 @@ func (p *pass) evaluate(ctx context.Context, i int) {
 
 // interrupted returns an error once the pass must stop.
 func (p *pass) interrupted(ctx context.Context) error {
-	if ctx.Err() != nil || !p.leased() {
+	if ctx.Err() != nil || !p.lease.IsHeld() {
 		return errInterrupted
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/lease"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -33,15 +34,13 @@ type group struct {
 	// listed is its version by the shard's heads, and changed is notified when that changes.
 	listed  atomic.Uint64
 	changed sched.Signal
-	// overtaken says that another node may have evaluated it since its state was recalled.
-	overtaken atomic.Bool
 	// deleted says why it was stopped.
 	deleted atomic.Bool
 	// interruption, if set, stops the present evaluation.
 	interruption atomic.Pointer[func()]
 	// ran says that the task has evaluated it.
 	ran   atomic.Bool
-	lease lease
+	lease *lease.Lease
 
 	// confirmed is the version that the last whole reading of the group found. That may miss a listed one that is not yet saved.
 	confirmed groups.Version
@@ -61,7 +60,7 @@ type group struct {
 	// inherited is the slot that was due when it took the group over.
 	inherited int64
 	// wait is that of all its rules after an outage, and sourcesWait the end of the last that has held a recording which they read.
-	wait        catchUp
+	wait        lease.Wait
 	sourcesWait int64
 	replay      replay
 	// stall is the last that its wait has allowed for.
@@ -90,7 +89,7 @@ type group struct {
 }
 
 func newGroup(ctx context.Context, r *Ruler, h groups.Head) *group {
-	g := &group{ID: h.ID, r: r, key: h.Key, outer: ctx, changed: sched.NewSignal()}
+	g := &group{ID: h.ID, r: r, key: h.Key, lease: r.leases.On(h.Key), outer: ctx, changed: sched.NewSignal()}
 	g.life, g.stop = context.WithCancel(ctx)
 	return g
 }
@@ -146,7 +145,7 @@ func (g *group) interrupt() {
 
 func (g *group) run() {
 	defer g.forget()
-	defer g.release()
+	defer g.lease.Release()
 	for g.life.Err() == nil {
 		wait := retryEvery
 		// A bug in one tenant's evaluation must not take the node down, and then each that takes over.
@@ -170,11 +169,11 @@ func (g *group) step(ctx context.Context) time.Duration {
 
 	chosen := g.r.isEvaluator(g.key, g.r.wallTime().UnixMilli())
 	if !chosen {
-		g.release()
+		g.lease.Release()
 	}
-	leased := chosen && g.awaitLease(ctx)
+	leased := chosen && g.lease.Await(ctx, tick)
 	// A node that is outvoted follows the rows, since it may be the only one that a report reaches.
-	if g.overtaken.Swap(false) || (g.recalled && g.outvoted() && g.r.rt.Uptime()-g.recalledAt > max(g.stored.Every(), silenceLimit)) {
+	if g.lease.Overtaken.Swap(false) || (g.recalled && g.lease.IsOutvoted() && g.r.rt.Uptime()-g.recalledAt > max(g.stored.Every(), silenceLimit)) {
 		g.recalled = false
 	}
 	err := g.prepare(ctx)
@@ -216,7 +215,7 @@ func (g *group) evaluateDue(ctx, evaluating context.Context) {
 	if g.done > slot+max(g.interval(), time.Minute.Milliseconds()) { // the time has been set back
 		g.skipTo(slot)
 		g.done, g.written, g.sourcesWait = slot, 0, 0
-		g.extendWait(now, catchUp{})
+		g.extendWait(now, lease.Wait{})
 	}
 	if slot > g.done {
 		g.skipTo(slot - g.interval())
@@ -228,7 +227,7 @@ func (g *group) evaluateDue(ctx, evaluating context.Context) {
 		return // the group has changed or moved, with this slot
 	}
 	defer place.Leave()
-	if ctx.Err() == nil && g.leased() {
+	if ctx.Err() == nil && g.lease.IsHeld() {
 		g.evaluate(evaluating, max(slot, g.done))
 	}
 }

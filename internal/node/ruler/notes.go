@@ -79,7 +79,7 @@ func (g *group) newNote(r *rule, slot int64, alerts []byte) alertnote.Note {
 }
 
 func (g *group) giveNotes(notes []alertnote.Note) {
-	if len(notes) > 0 && g.leased() {
+	if len(notes) > 0 && g.lease.IsHeld() {
 		g.r.notes.add(notes)
 		g.r.tasks.Go(func() { g.exchangeNotes(g.outer, &noting{Given: notes}) })
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/lease"
 )
 
 // What keeps a rule from its rows also keeps senders from delivering them. Answers just after an outage are whole,
@@ -21,49 +22,32 @@ const (
 
 var errResuming = &RefusedError{Err: errors.New("after an outage, the group waits for senders to catch up"), waits: true, holds: true}
 
-// catchUp is such a wait, in milliseconds.
-type catchUp struct {
-	From int64 `cbor:"1,keyasint,omitempty"`
-	For  int64 `cbor:"2,keyasint,omitempty"`
-	// Began is a time just before the outage.
-	Began int64 `cbor:"3,keyasint,omitempty"`
-	// Ended is the outage's end, if the wait has begun again since. Otherwise that is From.
-	Ended int64 `cbor:"4,keyasint,omitempty"`
-}
-
-func (c catchUp) end() int64 { return c.From + c.For }
-
-// recordsFrom is when recording rules go on. That is before the end, so that alerts then find the series which they read.
-func (c catchUp) recordsFrom() int64 { return c.From + c.For*3/4 }
-
-func (c catchUp) outageEnded() int64 { return cmp.Or(c.Ended, c.From) }
-
-// again returns the wait as begun again at some time, unless that is too long after the outage.
-func (c catchUp) again(now int64) catchUp {
-	if now < c.outageEnded()+maxReplay.Milliseconds() {
-		c.Ended, c.From = c.outageEnded(), max(c.From, now)
+// again returns a wait as begun again at some time, unless that is too long after the outage.
+func again(c lease.Wait, now int64) lease.Wait {
+	if now < c.OutageEnded()+maxReplay.Milliseconds() {
+		c.Ended, c.From = c.OutageEnded(), max(c.From, now)
 	}
 	return c
 }
 
 // waitAfter returns the wait after an outage. Senders ride out a brief one, and pause for longer the longer they have failed.
-func (g *group) waitAfter(began, ended, lasted int64) catchUp {
+func (g *group) waitAfter(began, ended, lasted int64) lease.Wait {
 	if lasted < silenceLimit.Milliseconds() {
-		return catchUp{}
+		return lease.Wait{}
 	}
-	return catchUp{From: ended, For: min(2*lasted, cmp.Or(g.r.OutageWait(g.Tenant), DefaultOutageWait).Milliseconds()), Began: began}
+	return lease.Wait{From: ended, For: min(2*lasted, cmp.Or(g.r.OutageWait(g.Tenant), DefaultOutageWait).Milliseconds()), Began: began}
 }
 
 // extendWait takes another wait, if that ends later. One that lies far ahead is from before the time was set back.
-func (g *group) extendWait(now int64, other catchUp) {
+func (g *group) extendWait(now int64, other lease.Wait) {
 	const farAhead = 2 * time.Minute
 	if g.wait.From > now+farAhead.Milliseconds() {
-		g.wait = catchUp{}
+		g.wait = lease.Wait{}
 	}
-	if other.end() <= g.wait.end() || other.From > now+farAhead.Milliseconds() {
+	if other.End() <= g.wait.End() || other.From > now+farAhead.Milliseconds() {
 		return
 	}
-	if other.Began < g.wait.end() { // senders had yet to catch up with the outage before
+	if other.Began < g.wait.End() { // senders had yet to catch up with the outage before
 		other.Began = min(other.Began, g.wait.Began)
 	}
 	g.wait = other
@@ -75,9 +59,9 @@ func (g *group) resumesAt(r *rule) int64 {
 	case len(r.selectors) == 0:
 		return 0
 	case r.recording != nil:
-		return g.wait.recordsFrom()
+		return g.wait.RecordsFrom()
 	}
-	return g.wait.end()
+	return g.wait.End()
 }
 
 // outage follows the cluster's refusals of one rule, whose rows may lie in other shards than its group.
@@ -115,8 +99,8 @@ func (g *group) noteAnswer(r *rule, now int64) {
 }
 
 // noteOutage begins the group's wait, if all the members of its shard have begun to serve since it was last known to run.
-func (g *group) noteOutage(now, ran, changed int64, known progress) {
-	g.extendWait(now, known.waitAt(now))
+func (g *group) noteOutage(now, ran, changed int64, known lease.Progress) {
+	g.extendWait(now, waitAfterTakeover(known, now))
 	g.sourcesWait = max(g.sourcesWait, known.SourcesWait)
 	for _, r := range g.rules {
 		r.sourcesResumed = max(r.sourcesResumed, known.SourcesResumed)

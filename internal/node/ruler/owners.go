@@ -15,6 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/lease"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -37,7 +38,7 @@ const (
 	resendLook = 10 * time.Second
 )
 
-var offerMethod = rpc.NewMethod[claims, []offer]("ruler.offers")
+var offerMethod = rpc.NewMethod[lease.Claims, []offer]("ruler.offers")
 
 // offer says that a node evaluates its groups on some keys, from a time in Unix milliseconds on.
 type offer struct {
@@ -74,7 +75,7 @@ const (
 	silent
 )
 
-func (r *Ruler) serveOffer(ctx context.Context, asked *claims) (*[]offer, error) {
+func (r *Ruler) serveOffer(ctx context.Context, asked *lease.Claims) (*[]offer, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var offers []offer
@@ -87,8 +88,8 @@ func (r *Ruler) serveOffer(ctx context.Context, asked *claims) (*[]offer, error)
 			offers = append(offers, o)
 		}
 	}
-	if refused, cannot := r.vote(rpc.Caller(ctx), asked), r.cannotCommit(); len(refused) > 0 || cannot {
-		offers = append(offers, offer{Refused: refused, Abstains: r.abstains(), CannotCommit: cannot})
+	if refused, cannot := r.leases.Vote(rpc.Caller(ctx), asked), r.cannotCommit(); len(refused) > 0 || cannot {
+		offers = append(offers, offer{Refused: refused, Abstains: r.leases.Abstains(), CannotCommit: cannot})
 	}
 	return &offers, nil
 }
@@ -231,7 +232,7 @@ func (r *Ruler) deal(ctx context.Context) {
 			unasked = r.meetPeers(ticks, doubted)
 			if uptime-resent >= resendLook {
 				all, resent = r.allGroups(), uptime
-				r.forgetOldLeases()
+				r.leases.Forget(recallSpan)
 				maps.DeleteFunc(r.directories, func(_ string, d *directory) bool { return uptime-d.used > directoryLife })
 			}
 		})
@@ -321,9 +322,9 @@ func (r *Ruler) assign(ctx context.Context, now int64) (started []func()) {
 				}
 				r.groups[h.Tenant][h.ID] = g
 			}
-			g.lease.voters = s.rec.Voters()
+			g.lease.SetVoters(s.rec.Voters())
 			if kept[g] = true; alone {
-				g.overtaken.Store(true)
+				g.lease.Overtaken.Store(true)
 			}
 			if g.listed.Swap(uint64(h.Version)) != uint64(h.Version) {
 				g.interrupt()
@@ -339,7 +340,7 @@ func (r *Ruler) assign(ctx context.Context, now int64) (started []func()) {
 		g.deleted.Store(deleted[g])
 		if g.stop(); deleted[g] {
 			g.interrupt()
-		} else if r.leases.own[g.key] == g {
+		} else if g.lease.IsClaimed() {
 			started = append(started, func() {
 				sched.Sleep(ctx, r.rt, finishWithin)
 				g.interrupt()
@@ -378,7 +379,7 @@ func (r *Ruler) meetPeers(ticks bool, doubted []quorum.NodeID) (unasked []quorum
 		meet(s.rec.Voters())
 	}
 	for _, n := range slices.Sorted(maps.Keys(peers)) {
-		if p := peers[n]; !p.asking && (ticks || p.told != r.leases.serial) {
+		if p := peers[n]; !p.asking && (ticks || p.told != r.leases.Serial()) {
 			p.asking, unasked = true, append(unasked, n)
 		}
 	}
@@ -390,18 +391,14 @@ func (r *Ruler) meetPeers(ticks bool, doubted []quorum.NodeID) (unasked []quorum
 func (r *Ruler) askOffers(ctx context.Context, n quorum.NodeID, asked time.Duration) {
 	ctx, cancel := r.rt.WithTimeout(ctx, silenceLimit/2)
 	defer cancel()
-	var (
-		claims  *claims
-		claimed []*group
-	)
-	r.locked(func() { claims, claimed = r.claimsFor(n) })
+	claims, claimed := r.leases.ClaimsFor(n)
 	offers, err := offerMethod.Call(ctx, r.Endpoint, r.View.Addr(n), claims)
 	r.locked(func() {
 		p := r.peers[n]
 		if p == nil {
 			return
 		}
-		if p.asking, p.told, p.claimed = false, claims.Serial, len(claimed) > 0; p.told != r.leases.serial {
+		if p.asking, p.told, p.claimed = false, claims.Serial, len(claimed) > 0; p.told != r.leases.Serial() {
 			r.replan.Notify()
 		}
 		if err == nil {
@@ -410,7 +407,7 @@ func (r *Ruler) askOffers(ctx context.Context, n quorum.NodeID, asked time.Durat
 			if len(p.offers) > 0 {
 				last = p.offers[len(p.offers)-1]
 			}
-			r.takeVotes(claimed, last, asked)
+			r.leases.TakeVotes(claimed, last.Refused, last.Abstains, asked)
 		}
 	})
 }

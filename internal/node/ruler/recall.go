@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/rules"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/lease"
 )
 
 // A group's state is in the rows that it has recorded. Where a row may be a rival's, the rule's query is repeated for its
@@ -25,7 +26,7 @@ func (g *group) recall(ctx context.Context) error {
 	if clock.UnixMilli() == 0 {
 		clock = g.r.rt.Now()
 	}
-	now, known := clock.UnixMilli(), g.progress()
+	now, known := clock.UnixMilli(), g.lease.Progress()
 	t, err := g.newTrace(ctx, now)
 	if err != nil {
 		return err
@@ -41,8 +42,8 @@ func (g *group) recall(ctx context.Context) error {
 	}
 	open := g.openPledges(ctx)
 	// Memory is better than rows if no other node has had the group. A hole or a doubt then does not stop it.
-	if g.evaluated != 0 && g.evaluated <= now && max(known.Evaluated, g.lastNoted(t)) <= g.evaluated && t.latest <= g.rowTime(g.evaluated) && doubt == nil && !t.away && (unsure == nil || g.leased()) {
-		g.takeOn(slices.DeleteFunc(open, func(p pledge) bool { return p.Slot <= g.evaluated }))
+	if g.evaluated != 0 && g.evaluated <= now && max(known.Evaluated, g.lastNoted(t)) <= g.evaluated && t.latest <= g.rowTime(g.evaluated) && doubt == nil && !t.away && (unsure == nil || g.lease.IsHeld()) {
+		g.takeOn(slices.DeleteFunc(open, func(p lease.Pledge) bool { return p.Slot <= g.evaluated }))
 		g.noteOutage(now, g.evaluated, changed, known)
 		return nil
 	}
@@ -65,7 +66,7 @@ func (g *group) recall(ctx context.Context) error {
 		own.addUnclaimed(unclaimed)
 		own.noteOrphans(i)
 		last := own.lastWrite()
-		open = slices.DeleteFunc(open, func(p pledge) bool { return p.Rule == r.hash() && g.rowTime(p.Slot) < last })
+		open = slices.DeleteFunc(open, func(p lease.Pledge) bool { return p.Rule == r.hash() && g.rowTime(p.Slot) < last })
 		r.series, r.done, r.lacks, r.mayRetry, r.wrote = own.live(), 0, nil, false, 0
 		if passed = passed || last == due; passed {
 			r.done = g.inherited
@@ -97,7 +98,7 @@ func (g *group) recall(ctx context.Context) error {
 			g.ended = append(g.ended, live)
 		}
 	}
-	if g.hasState = g.hasState || t.latest != 0; unsure == nil && g.leased() {
+	if g.hasState = g.hasState || t.latest != 0; unsure == nil && g.lease.IsHeld() {
 		g.countTakeover(t, known, ran, !slices.ContainsFunc(wholeAt, func(slot int64) bool { return slot < ran }))
 	}
 	g.noteOutage(now, ran, changed, known)
@@ -248,9 +249,9 @@ func (o *ownRows) lastWrite() (last int64) {
 }
 
 // isWholeAt reports whether the rule has all the rows of its last write. One that has failed, or whose node has, may be stored in part.
-func (o *ownRows) isWholeAt(last int64, open []pledge) bool {
-	return last != 0 && !slices.ContainsFunc(o.ends, func(e end) bool { return e.T < last }) && !slices.ContainsFunc(open, func(p pledge) bool {
-		return p.Rule == o.rule.hash() && o.rowTime(p.Slot) == last && len(p.added().without(o.rule.series)) > 0
+func (o *ownRows) isWholeAt(last int64, open []lease.Pledge) bool {
+	return last != 0 && !slices.ContainsFunc(o.ends, func(e end) bool { return e.T < last }) && !slices.ContainsFunc(open, func(p lease.Pledge) bool {
+		return p.Rule == o.rule.hash() && o.rowTime(p.Slot) == last && len(addedBy(p).without(o.rule.series)) > 0
 	})
 }
 

@@ -57,9 +57,9 @@ func (g *group) nextLook(now int64) int64 {
 	switch {
 	case !slices.ContainsFunc(g.rules, func(r *rule) bool { return r.recording != nil && len(r.selectors) > 0 }):
 		return 0
-	case g.replay.ended == g.wait.outageEnded() && g.replay.looked != 0 && g.replay.looked < g.wait.end():
+	case g.replay.ended == g.wait.OutageEnded() && g.replay.looked != 0 && g.replay.looked < g.wait.End():
 		return g.replay.looked + min(lookEvery.Milliseconds(), g.wait.For/4)
-	case now < g.wait.end():
+	case now < g.wait.End():
 		return now
 	}
 	return 0
@@ -79,8 +79,8 @@ func (g *group) watchSenders(ctx context.Context, now int64) {
 	}
 	defer place.Leave()
 	w := &g.replay
-	if w.ended != g.wait.outageEnded() {
-		*w = replay{ended: g.wait.outageEnded(), roundFrom: now, least: math.MaxInt64, gained: now}
+	if w.ended != g.wait.OutageEnded() {
+		*w = replay{ended: g.wait.OutageEnded(), roundFrom: now, least: math.MaxInt64, gained: now}
 	}
 	if !w.listed {
 		w.inputs, err = g.listInputs(ctx, now)
@@ -94,7 +94,7 @@ func (g *group) watchSenders(ctx context.Context, now int64) {
 		}
 	}
 	if w.looked = g.r.wallTime().UnixMilli(); reached != math.MaxInt64 && w.isWorthWaitingFor(reached) {
-		g.wait = g.wait.again(w.looked)
+		g.wait = again(g.wait, w.looked)
 	}
 }
 

@@ -1,7 +1,7 @@
 // Package ruler stores every tenant's rule groups, and evaluates them. Nothing in it needs control.
 //
 // A group is rows of its tenant's annex (package groups). The members of the shard that has those rows each read them (watch.go), and
-// choose which of them evaluates it (owners.go, lease.go). That node runs a task for the group (group.go), which first recalls from the
+// choose which of them evaluates it (owners.go, package lease). That node runs a task for the group (group.go), which first recalls from the
 // tenant's rows and from notes what earlier evaluators have done (recall.go, notes.go). It then evaluates the rules (evaluate.go, alerts.go), saves their rows
 // (save.go, pledge.go), and counts the slots that it misses (slots.go). It never writes for the past. After an outage it first waits for senders
 // (outage.go, replay.go) and for the recordings that it reads (sources.go). Any node reports the outcome (report.go).
@@ -25,6 +25,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/alertnote"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/lease"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -84,6 +85,7 @@ type Ruler struct {
 	evaluating *pace.Places
 	memory     *holdings
 	notes      *notebook
+	leases     *lease.Table
 	metrics    metrics
 	// replan asks for the groups to be dealt again without waiting for the next tick.
 	replan sched.Signal
@@ -100,10 +102,7 @@ type Ruler struct {
 	readings int
 	// ended has the deletions whose series the node has marked, or is about to.
 	ended       map[groups.ID]groups.Version
-	leases      leases
 	directories map[string]*directory
-	// seats are all the shards in which the node counts.
-	seats []seat
 	// stalls has each tenant's last.
 	stalls map[string]stall
 }
@@ -122,12 +121,8 @@ func New(cfg Config) *Ruler {
 		loading: cfg.Shares.NewHalves(maxLoading), memory: newHoldings(cfg.Memory, cfg.MemoryBytes),
 		peers: map[quorum.NodeID]*peer{}, groups: map[string]map[groups.ID]*group{}, directories: map[string]*directory{},
 		stalls: map[string]stall{},
-		leases: leases{
-			run: cfg.Runtime.Uint64(), began: cfg.Runtime.Uptime(),
-			own: map[extent.Key]*group{}, given: map[quorum.NodeID]*votes{},
-			progress: map[extent.Key]notedProgress{}, pledges: map[extent.Key]heldPledges{},
-		},
 	}
+	r.leases = lease.NewTable(r.rt, r.replan)
 	r.evaluating = cfg.Shares.NewPlaces(maxEvaluating, pace.Most{pace.Alone: maxEvaluating / 2, pace.Light: maxEvaluating / 4, pace.Heavy: maxEvaluating / 8})
 	r.notes = &notebook{memory: r.memory, byRule: map[uint64]alertnote.Note{}}
 	r.metrics = newMetrics(r)

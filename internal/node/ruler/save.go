@@ -6,12 +6,13 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/lease"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // makePledges makes those of the waiting rules. One whose answer may not be saved waits no more.
 func (p *pass) makePledges() {
-	var made []pledge
+	var made []lease.Pledge
 	for _, i := range p.waiting {
 		if result := &p.results[i]; result.pledge != nil {
 			made = append(made, *result.pledge)
@@ -26,7 +27,7 @@ func (p *pass) makePledges() {
 		if result.pledge == nil {
 			return false
 		}
-		if result.err = err; slices.ContainsFunc(contrary, func(other pledge) bool { return other.id() == result.pledge.id() }) {
+		if result.err = err; slices.ContainsFunc(contrary, func(other lease.Pledge) bool { return other.Rule == result.pledge.Rule }) {
 			result.err = errPledged
 		}
 		return result.err != nil
@@ -58,7 +59,7 @@ func (p *pass) save() {
 		p.reading = nil
 	}
 	for _, i := range p.waiting {
-		if p.leased() {
+		if p.lease.IsHeld() {
 			p.notify(p.rules[i], p.results[i].saved)
 		}
 	}
@@ -87,7 +88,7 @@ func (p *pass) write(of []int) {
 }
 
 func (p *pass) writeWith(record func(context.Context, string, promql.Vector) error, rows promql.Vector) error {
-	if p.deleted.Load() || !p.leased() {
+	if p.deleted.Load() || !p.lease.IsHeld() {
 		return errInterrupted
 	}
 	return p.whileVisible(func() error { return record(p.outer, p.Tenant, rows) })

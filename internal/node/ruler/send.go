@@ -15,7 +15,7 @@ const quietFor = 30 * time.Second
 
 // resend sends the firing alerts that are due. It does not depend on evaluations, so an alert goes on firing while its query is refused or slow.
 func (g *group) resend() {
-	if g.outvoted() || g.hasJustLostTouch(quietFor) {
+	if g.lease.IsOutvoted() || g.lease.HasJustLostTouch(quietFor) {
 		return
 	}
 	var all []*rule

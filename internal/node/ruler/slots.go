@@ -2,8 +2,11 @@ package ruler
 
 import (
 	"cmp"
+	"math/big"
 	"slices"
 	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/lease"
 )
 
 // A slot is evaluated while it is due, or never. Until the next is due, a rule that was refused or has waited is tried again.
@@ -31,10 +34,10 @@ func (g *group) skipTo(last int64) {
 
 // countTakeover counts the slots that the group's last evaluator has neither finished nor counted. It has counted
 // those before ran, which is the last with a sign of it, or 0. whole says that each rule has all its rows of that one.
-func (g *group) countTakeover(t *trace, known progress, ran int64, whole bool) {
+func (g *group) countTakeover(t *trace, known lease.Progress, ran int64, whole bool) {
 	from, changed := max(ran, known.Settled), min(g.stored.Version.Time(), t.now)
 	switch {
-	case known.owes():
+	case owes(known):
 		from = known.Settled
 	case from == 0 || from < t.deletedUntil:
 		if t.now-changed < newFor.Milliseconds() { // it begins with the slot that is due
@@ -74,4 +77,35 @@ func (g *group) nextRetry() (first int64) {
 		}
 	}
 	return first
+}
+
+// noteProgress leaves the group's for its next claim, and for reports.
+func (g *group) noteProgress() {
+	if !g.lease.IsHeld() {
+		return
+	}
+	p := lease.Progress{Evaluated: g.evaluated, Settled: g.done + g.interval(), Wait: g.wait, SourcesWait: g.sourcesWait, Finished: g.finished}
+	if g.isIncomplete() {
+		p.Settled = g.done
+	}
+	if !slices.ContainsFunc(g.rules, func(r *rule) bool { return r.sourcesResumed != g.wait.OutageEnded() }) {
+		p.SourcesResumed = g.wait.OutageEnded()
+	}
+	var failed big.Int
+	g.locked(func() {
+		g.reportedWait = g.waitEnd()
+		for i, r := range g.rules {
+			if r.next = g.rowTime(g.done + g.interval()); r.mayRetry {
+				r.next = g.rowTime(g.done)
+			}
+			if r.err != nil || r.lacks != nil {
+				failed.SetBit(&failed, i, 1)
+			}
+			if r.unconfirmed && r.recording != nil {
+				p.Unconfirmed = append(p.Unconfirmed, r.hash())
+			}
+		}
+	})
+	p.Failed = failed.Bytes()
+	g.lease.SetProgress(p)
 }

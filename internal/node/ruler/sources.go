@@ -70,12 +70,12 @@ func (r *Ruler) standingsOf(ctx context.Context, tenant string, outlines []outli
 }
 
 // waitEnd returns the end of the last wait for senders of the group, or of one that it depends on.
-func (g *group) waitEnd() int64 { return max(g.wait.end(), g.sourcesWait) }
+func (g *group) waitEnd() int64 { return max(g.wait.End(), g.sourcesWait) }
 
 // awaitsSources returns a refusal if a rule would read the gap that an outage has left in one of its sources.
 func (p *pass) awaitsSources(ctx context.Context, i int, now int64) (gap error) {
 	r := p.rules[i]
-	if r.sourcesResumed == p.wait.outageEnded() || now < p.resumesAt(r) || now > p.waitEnd()+maxSourcesLate.Milliseconds() {
+	if r.sourcesResumed == p.wait.OutageEnded() || now < p.resumesAt(r) || now > p.waitEnd()+maxSourcesLate.Milliseconds() {
 		return nil
 	}
 	if slices.ContainsFunc(r.laterSources, func(j int) bool { return p.rules[j].held }) {
@@ -94,7 +94,7 @@ func (p *pass) awaitsSources(ctx context.Context, i int, now int64) (gap error) 
 		}
 	}
 	if err == nil && gap == nil {
-		r.sourcesResumed = p.wait.outageEnded()
+		r.sourcesResumed = p.wait.OutageEnded()
 	}
 	return gap
 }

@@ -1,14 +1,18 @@
 package ruler
 
+import (
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/lease"
+)
+
 // A node of cluster version 7 fills in missed slots, and holds single rules for as long as their senders are behind.
 
 // owes reports whether the group's last evaluator was such a node, and had slots to fill in.
-func (p progress) owes() bool { return p.Settled < p.Finished }
+func owes(p lease.Progress) bool { return p.Settled < p.Finished }
 
-// waitAt returns the group's wait for its next evaluator. Such a node does not tell of rules that it holds, but it then owes slots.
-func (p progress) waitAt(now int64) catchUp {
-	if p.owes() {
-		return p.Wait.again(now)
+// waitAfterTakeover returns the group's wait for its next evaluator. Such a node does not tell of rules that it holds, but it then owes slots.
+func waitAfterTakeover(p lease.Progress, now int64) lease.Wait {
+	if owes(p) {
+		return again(p.Wait, now)
 	}
 	return p.Wait
 }
@@ -19,13 +23,4 @@ func waitEndOf(state GroupState, now int64) int64 {
 		return now
 	}
 	return state.WaitEnd
-}
-
-// endPledges drops those whose writes such a node has confirmed, or has not begun.
-func (h heldPledges) endPledges(ended []pledge) {
-	for _, p := range ended {
-		if h.byID[p.id()].Answer == p.Answer {
-			delete(h.byID, p.id())
-		}
-	}
 }

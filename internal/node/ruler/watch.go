@@ -59,7 +59,7 @@ func (r *Ruler) watch(ctx context.Context) {
 		var records []*quorum.Record
 		if r.View.Active() {
 			records = slices.DeleteFunc(r.View.Mine(), func(rec *quorum.Record) bool { return !rec.Counts(r.View.Self()) })
-			r.noteSeats(records)
+			r.leases.NoteSeats(records)
 		}
 		records = slices.DeleteFunc(records, func(rec *quorum.Record) bool { return known.Clip(rec.Keys).IsEmpty() })
 		shards := r.follow(records)

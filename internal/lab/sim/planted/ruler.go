@@ -15,20 +15,20 @@ var rulerBugs = []bug{
 		{"node/ruler/trace.go", "if v == 0 || replaced <", "if true || replaced <"},
 	}},
 	{"ruler: a node that was cut off keeps its old state", "TestANodeThatWasCutOffLearnsThatItsAlertHasResolvedAndBegunAgain", []edit{
-		{"node/ruler/group.go", "if g.overtaken.Swap(false) || (g.recalled &&", "if g.overtaken.Store(false); (false &&"},
+		{"node/ruler/group.go", "if g.lease.Overtaken.Swap(false) || (g.recalled &&", "if g.lease.Overtaken.Store(false); (false &&"},
 		{"node/ruler/owners.go", "case !own ||", "case (g == nil && !own) ||"},
 	}},
 	{"ruler: a node that has stood by keeps its old state", "TestAMemberThatIsReadyLastGoesOnFromWhatTheFirstHasDone", []edit{
-		{"node/ruler/lease.go", "g.overtaken.Store(true)", ""},
+		{"node/ruler/lease/lease.go", "l.Overtaken.Store(true)", ""},
 	}},
 	{"ruler: a group is taken over during its evaluation", "TestAHandOverWaitsForTheEvaluationThatIsUnderWay", []edit{
-		{"node/ruler/lease.go", "isFree(key extent.Key) bool {", "isFree(key extent.Key) bool {\nif !r.abstains() {\nreturn true\n}"},
+		{"node/ruler/lease/lease.go", "isFree(key extent.Key) bool {", "isFree(key extent.Key) bool {\nif !t.Abstains() {\nreturn true\n}"},
 	}},
 	{"ruler: each node has its own instants", "TestAnotherNodeTakesOverAGroupAndItsPendingAlert", []edit{
 		{"node/ruler/group.go", "return scheduleOf(g.key, g.stored.Group)", "return scheduleOf(extent.Key{Lo: g.key.Lo + uint64(g.r.View.Self()[1])}, g.stored.Group)"},
 	}},
 	{"ruler: a refused slot is not counted", "TestARefusedQueryResolvesNoAlert", []edit{
-		{"node/ruler/slots.go", "if g.isIncomplete() {", "if false {"},
+		{"node/ruler/slots.go", "g.r.metrics.givenUp.Inc()", ""},
 	}},
 	{"ruler: a skipped slot is not counted", "TestGroupsWaitForEachOtherWhileQueriesAreSlow", []edit{
 		{"node/ruler/slots.go", "g.r.metrics.givenUp.Add(float64(skipped))", ""},
@@ -43,7 +43,7 @@ var rulerBugs = []bug{
 		{"node/ruler/recall.go", "passed || last == due; passed", "passed || last == due; true"},
 	}},
 	{"ruler: all groups are evaluated at once", "TestGroupsWaitForEachOtherWhileQueriesAreSlow", []edit{
-		{"node/ruler/group.go", "if ctx.Err() == nil && g.leased() {", "if place.Leave(); ctx.Err() == nil && g.leased() {"},
+		{"node/ruler/group.go", "if ctx.Err() == nil && g.lease.IsHeld() {", "if place.Leave(); ctx.Err() == nil && g.lease.IsHeld() {"},
 	}},
 	{"ruler: a stand-in takes groups", "TestAGroupMovesOnceEachWayAndMissesNoSlotWhenAStandInComesAndGoes", []edit{
 		{"node/ruler/owners.go", "willing = standsIn", "willing = evaluates"},
@@ -70,7 +70,7 @@ var rulerBugs = []bug{
 		{"node/ruler/groups/library.go", "if !gap.Final() {", "if !gap.Accepted {"},
 	}},
 	{"ruler: a takeover counts no slot", "TestWhatAQuietRuleMissesInATakeoverIsCounted", []edit{
-		{"node/ruler/recall.go", "unsure == nil && g.leased() {\n\t\tg.countTakeover", "false {\n\t\tg.countTakeover"},
+		{"node/ruler/recall.go", "unsure == nil && g.lease.IsHeld() {\n\t\tg.countTakeover", "false {\n\t\tg.countTakeover"},
 	}},
 	{"ruler: a group resolves a rival's alert", "TestAGroupResolvesOnlyItsOwnAlerts", []edit{
 		{"node/ruler/recall.go", " && !o.rivals.mayWrite(e.Metric, e.T)", ""},
@@ -85,7 +85,7 @@ var rulerBugs = []bug{
 		{"node/ruler/recall.go", "g.takeOn(open)", ""},
 	}},
 	{"ruler: a replay does not prolong the wait", "TestRecordingsWaitForAsLongAsASenderGains", []edit{
-		{"node/ruler/replay.go", "g.wait = g.wait.again(w.looked)", ""},
+		{"node/ruler/replay.go", "g.wait = again(g.wait, w.looked)", ""},
 	}},
 	{"ruler: a replay is seen only within the lookback", "TestRecordingsWaitForAsLongAsASenderGains", []edit{
 		{"node/ruler/replay.go", "backlog > step {", "backlog < 0 {"},
@@ -103,10 +103,10 @@ var rulerBugs = []bug{
 		{"node/ruler/sources.go", "s.resumed > p.rowTime(p.slot)", "false"},
 	}},
 	{"ruler: a member that has restarted counts for a pledge", "TestTwoMembersThatRestartTogetherGiveNoSlotASecondAnswer", []edit{
-		{"node/ruler/pledge.go", "if req.Slot != 0 &&", "if false &&"},
+		{"node/ruler/lease/pledge.go", "if req.Slot != 0 &&", "if false &&"},
 	}},
 	{"ruler: a pledge binds nobody", "TestAKillBeforeAWriteCostsOnlyItsSlotAndOnlyIfTheAnswerHasChanged", []edit{
-		{"node/ruler/pledge.go", "if first.Answer != p.Answer {", "if false {"},
+		{"node/ruler/lease/pledge.go", "if first.Answer != p.Answer {", "if false {"},
 	}},
 	{"ruler: a change is not announced", "TestAConfirmedChangeOutranksOneThatFailedBeforeIt", []edit{
 		{"node/ruler/groups/change.go", "c.first.Add(h.Series(), h.Dated, uint64(h.Version|intent)", "c.updates.Add(h.Series(), h.Dated, uint64(h.Version|intent)"},

@@ -63,6 +63,17 @@ A node of 0.7.1 always counts, so the fix holds once none is left. Pledges also 
 
 Drawn rules through six faults equalled Prometheus's manager on the slots that ran, in each of 120 seeds of the simulator. No slot was missed outside a fault and its wait, and the counter was never below the slots that were.
 
+A real Prometheus 3 then scraped 1,000 series each second, and wrote them to two tenants of three nodes. The nodes were killed for five minutes. One tenant's queue had the defaults, and caught up 10 s after they were back.
+The other was throttled, and took 207 s. Each tenant had three groups that count rows and alert on the count, at 5 s, 15 s and 1 m, and three that copy those recordings and alert on their absence. Each line is one run:
+
+| Nodes | Short recordings | Alerts | First row after the gap, default queue | Throttled queue |
+|---|---|---|---|---|
+| 0.7.1 | 0 | 0 | No gap | No gap |
+| This change | 0 | 0 | Up to 52 s after the nodes were back | 225 to 244 s |
+| Both, with a node upgraded and another taken back during the replay | 0 | 0 | Up to 51 s | 228 to 248 s |
+
+The manual's recipe with `promtool` and `import-blocks` then filled a gap of 545 s with 109 rows, none of them short.
+
 ## What is worse than in 0.7.1
 
 - Gaps stay, and a range over one has fewer rows.

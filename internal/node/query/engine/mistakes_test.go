@@ -13,7 +13,9 @@ import (
 
 func TestAPanicInsideTheEngineIsCounted(t *testing.T) {
 	broken := &storage.MockQueryable{MockQuerier: &storage.MockQuerier{
-		SelectMockFunction: func(bool, *storage.SelectHints, ...*labels.Matcher) storage.SeriesSet { return struct{ storage.SeriesSet }{} },
+		SelectMockFunction: func(bool, *storage.SelectHints, ...*labels.Matcher) storage.SeriesSet {
+			return struct{ storage.SeriesSet }{}
+		},
 	}}
 	q, err := New(Config{}).upstream(100).NewInstantQuery(t.Context(), broken, nil, "up", time.Unix(0, 0))
 	require.NoError(t, err)

@@ -110,6 +110,10 @@ type nodeEntry struct {
 	// Key 33 is taken.
 	// HeardBy is the ID of the last tenure that admitted the start, or heard it run. Its mirror is a seal only for that one.
 	HeardBy uint64 `cbor:"41,keyasint,omitempty"`
+	// Unsealed is the epoch of the node's last start with no seal, other than its first.
+	Unsealed quorum.Epoch `cbor:"42,keyasint,omitempty"`
+	// Open has those of such starts for which a partner is still to be heard.
+	Open []openStart `cbor:"43,keyasint,omitempty"`
 }
 
 // cleanStop is evidence against a disk that comes back with another digest. Key 2 is retired.

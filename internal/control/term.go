@@ -149,6 +149,7 @@ func (t *term) run(ctx context.Context) error {
 	tasks := sched.NewGroup(t.Runtime)
 	tasks.Go(func() { newUpkeep(t).run(ctx) })
 	tasks.Go(func() { t.storeCounts(ctx) })
+	tasks.Go(func() { t.askWitnesses(ctx) })
 	var err error
 	for err == nil && ctx.Err() == nil && t.KV.Leader() == t.Addr {
 		if t.Runtime.Wait(ctx, t.queued, tick) {

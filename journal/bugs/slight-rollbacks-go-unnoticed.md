@@ -1,4 +1,4 @@
-# Two members that were put back to a time when control was down vouched for too few rows (narrowed)
+# Two members that were put back to a time when control was down vouched for too few rows
 
 - **Found by:** a review of the promises.
 - **Showed as:** short answers, with no doubt. The blind spot was as long as control's outage.
@@ -27,22 +27,34 @@ Every byte of the site is then what it would be had the write never been sent, a
 | Raise a doubt | A power cut with intact disks needs no operator |
 | Answer | Two disks that were put back together give a short answer |
 
-The last needs four faults at once, two of them an operator's restores, so it stays. `TestKnownTwoRollbacksToATimeWhenControlWasDownAreNoticed` shows it.
+The last needs four faults at once, two of them an operator's restores, so it stays. `TestRule9WhereTwoRollbacksLookLikeAPowerCut` shows it, and that no answer is short if any one of control, the third member, a seal or a disk is spared.
 
-## What is merely unfixed
+The same holds for the last one to three seconds, whose counts a third machine has yet to store. Witnessing each commit before its acknowledgement would close those, but makes every write wait for a third machine.
 
-That argument holds only if no other machine could hear of the write. It does not cover these two cases, which have no test of their own:
+## Witnesses that return late
 
-- A third machine was up, but the disks go back by only the last one to three seconds, whose counts it had yet to store.
-- A partner has stored the count, but does not answer before the start ends its wait. The evidence exists, and is not used.
+A start gave up on silent partners after 15 s, and their counts were never read again. In the simulator, with the other nodes starting 30 s late, two members vouched without a saved row for good.
 
-Each has a possible fix, which was left out:
-
-| Option | Why not |
+| Option | Verdict |
 |---|---|
 | Wait for the witnesses without a limit | Two dead nodes would keep every partner of theirs from starting |
-| Heed a witness that answers after the start | It would end the short answers, and not prevent them. It needs a doubt about members that are already proven, and was not tried |
-| Witness each commit before its acknowledgement | It would close the last seconds, but makes every write wait for a third machine |
+| Witnesses send their counts when they register | The first proposal. It misses a witness that is in touch with control, and silent only to the start. Control must keep every start's count for ever, since it cannot know when all have spoken |
+| Two members that are both shown to be old make a doubt | Also proposed. It is weaker than rule 14, under which one noticed loss beside an unproven partner is enough |
+| The node goes on asking after it has registered | The open question would lie on the very disk that is suspected, and die with the node |
+| The start names the partners that it has not heard, and control asks them | Built |
+
+Control keeps an *open start* only while a witness is unheard: the count that the disk had, the epoch that it remembered, and its seats. It asks with the method that a start uses, so witnesses of 0.7.1 answer too.
+A witness now keeps a count for each of eight starts. With only the latest, a later start's count overwrote the evidence.
+
+A higher count marks the member, wherever it still sits. It makes a doubt on the keys that it had then, if a partner has started without a seal since the epoch of the old disk. The model `starts` gives a short answer without either clause.
+With one member shown to be old the doubt can be dismissed, as under rule 14. Beside partners that kept their seals there is none.
+
+Heeding alone would not have passed the test that found this, because the simulator looks for two such vouchers at every moment. It ends short answers, and cannot prevent them.
+Fifteen seconds is also too little for machines that boot after a power cut. So a start waits 3 minutes while half of its partners or more, in several zones, are silent. Few of its shards could be proven without them.
+
+- **Cost:** such a start takes no writes for up to 3 minutes, where it waited 15 s. An open start adds about 50 bytes a seat to the node's entry. With none open, control makes no call and no transaction.
+- **Left:** answers can be short from the end of the wait until a witness is back. A disk that was really old can make a needless doubt, if a partner's reboot came long before or after.
+- **Tests:** those of `late_witnesses_test.go`. `TestRule9LateWitnessesAccuseNoIntactDisk` cuts the power twice, with intact disks, and needs no operator.
 
 ## A commit after hearing one partner
 

@@ -25,3 +25,22 @@ type LodgedCount struct {
 	Node                             quorum.NodeID
 	Disk, Generation, Start, Commits uint64
 }
+
+// SameStart reports whether two counts are of one start on one disk.
+func (c LodgedCount) SameStart(o LodgedCount) bool {
+	c.Commits = o.Commits
+	return c == o
+}
+
+// KeptStarts is for how many of a node's starts a partner keeps a count, and control waits for one.
+const KeptStarts = 8
+
+// Collect asks a node for the counts that another has lodged with it.
+var Collect = rpc.NewMethod[quorum.NodeID, Lodged]("member.lodged").Always()
+
+// Lodged is the latest count that a node has lodged, or zero.
+type Lodged struct {
+	LodgedCount
+	// Earlier has the last count of each of some starts before that.
+	Earlier []LodgedCount `cbor:",omitempty"`
+}

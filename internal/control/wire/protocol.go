@@ -112,6 +112,8 @@ type Registration struct {
 	Mirror        *quorum.Seal
 	// Lodged is the latest count that the node's partners have from it. Only a start with no seal asks them.
 	Lodged LodgedCount `cbor:",omitzero"`
+	// Unheard has the partners that may have such a count, and have not answered.
+	Unheard []quorum.NodeID `cbor:",omitempty"`
 	// Adrift says that the disk has been away or been replaced since Mirror was written.
 	Adrift bool `cbor:",omitempty"`
 	// Blank says that the disk, though it may have an id, has never had a record or a write.

@@ -17,6 +17,7 @@ import (
 
 // A node whose count of commits does not reach control lodges it with a few partners, which store it.
 // Its next start collects it and shows it to control, so a disk from that time is known to be old (rule 9).
+// Control asks the partners that did not answer, once they are back.
 
 const (
 	// lodgeAfter is how long control has to take a count.
@@ -25,38 +26,41 @@ const (
 	lodgings, maxLodgings = 3, 8
 	// lodgeTimeout bounds those calls, which a start and a stop wait for.
 	lodgeTimeout = 500 * time.Millisecond
-	// collectPatience is how long a start waits while partners in several zones are silent, as when a whole site starts.
+	// collectPatience is how long a start waits while partners in several zones are silent.
 	collectPatience = 15 * time.Second
+	// sitePatience takes its place while those are half of them or more, as when a site boots. Few of its shards could be proven anyway.
+	sitePatience = 3 * time.Minute
 )
 
-var (
-	lodgeCount   = rpc.NewMethod[wire.LodgedCount, wire.Empty]("member.lodge")
-	collectCount = rpc.NewMethod[quorum.NodeID, wire.LodgedCount]("member.lodged").Always()
-)
+var lodgeCount = rpc.NewMethod[wire.LodgedCount, wire.Empty]("member.lodge")
 
-// lodgedCounts is the latest count that each other node has lodged here.
+// lodgedCounts has the counts that other nodes have lodged here: the last of each of their latest starts, in order.
 type lodgedCounts struct {
 	mu      sync.Mutex
-	of      map[quorum.NodeID]wire.LodgedCount
+	of      map[quorum.NodeID][]wire.LodgedCount
 	changed sched.Signal
 }
 
 func serveLodgedCounts(endpoint *rpc.Endpoint, stored []byte) *lodgedCounts {
-	l := &lodgedCounts{of: map[quorum.NodeID]wire.LodgedCount{}, changed: sched.NewSignal()}
+	l := &lodgedCounts{of: map[quorum.NodeID][]wire.LodgedCount{}, changed: sched.NewSignal()}
 	if counts, err := rpc.Decode[[]wire.LodgedCount](stored); err == nil {
 		for _, count := range *counts {
-			l.of[count.Node] = count
+			l.of[count.Node] = append(l.of[count.Node], count)
 		}
 	}
 	lodgeCount.Handle(endpoint, l.take)
-	collectCount.Handle(endpoint, l.give)
+	wire.Collect.Handle(endpoint, l.give)
 	return l
 }
 
 func (l *lodgedCounts) encode() ([]byte, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return rpc.Encode(slices.SortedFunc(maps.Values(l.of), func(a, b wire.LodgedCount) int { return cmp.Compare(a.Node, b.Node) }))
+	var counts []wire.LodgedCount
+	for _, id := range slices.Sorted(maps.Keys(l.of)) {
+		counts = append(counts, l.of[id]...)
+	}
+	return rpc.Encode(counts)
 }
 
 // rememberLodged keeps the counts of other nodes on the disk, so that they outlive a power cut.
@@ -75,17 +79,22 @@ func (s *Session) rememberLodged(ctx context.Context) {
 func (l *lodgedCounts) take(_ context.Context, count *wire.LodgedCount) (*wire.Empty, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if compareCounts(*count, l.of[count.Node]) > 0 {
-		l.of[count.Node] = *count
+	if kept := l.of[count.Node]; len(kept) == 0 || compareCounts(*count, kept[len(kept)-1]) > 0 {
+		kept = append(slices.DeleteFunc(kept, count.SameStart), *count)
+		l.of[count.Node] = kept[max(0, len(kept)-wire.KeptStarts):]
 		l.changed.Notify()
 	}
 	return &wire.Empty{}, nil
 }
 
-func (l *lodgedCounts) give(_ context.Context, id *quorum.NodeID) (*wire.LodgedCount, error) {
+func (l *lodgedCounts) give(_ context.Context, id *quorum.NodeID) (*wire.Lodged, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return new(l.of[*id]), nil
+	kept := l.of[*id]
+	if len(kept) == 0 {
+		return &wire.Lodged{}, nil
+	}
+	return &wire.Lodged{LodgedCount: kept[len(kept)-1], Earlier: slices.Clone(kept[:len(kept)-1])}, nil
 }
 
 func compareCounts(a, b wire.LodgedCount) int {
@@ -135,16 +144,28 @@ func (s *Session) lodgeOnce(ctx context.Context) uint64 {
 	return count.Commits
 }
 
-// collectLodged raises latest to what an earlier start has lodged with some partners, and returns those that did not answer.
-// Until the uptime patience, it goes on while those are in more than one zone.
-func (s *Session) collectLodged(ctx context.Context, partners []quorum.Node, latest *wire.LodgedCount, patience time.Duration) []quorum.Node {
+// collectLodged raises latest to what an earlier start has lodged with the unheard ones of all its partners, and returns those that did not answer.
+// Its patience counts from the uptime began.
+func (s *Session) collectLodged(ctx context.Context, unheard []quorum.Node, all int, latest *wire.LodgedCount, began time.Duration) []quorum.Node {
 	for pause := sched.Backoff(0); ; {
-		partners = s.askLodged(context.WithoutCancel(ctx), partners, latest) // a start that is told to stop still registers
-		several := slices.ContainsFunc(partners, func(n quorum.Node) bool { return !strings.EqualFold(n.Zone, partners[0].Zone) })
-		if !several || s.rt.Uptime() >= patience || !sched.Sleep(ctx, s.rt, pause.Next(firstRetry, lodgeTimeout)) {
-			return partners
+		unheard = s.askLodged(context.WithoutCancel(ctx), unheard, latest) // a start that is told to stop still registers
+		if s.rt.Uptime() >= began+patienceFor(unheard, all) || !sched.Sleep(ctx, s.rt, pause.Next(firstRetry, lodgeTimeout)) {
+			return unheard
 		}
 	}
+}
+
+// patienceFor is how long a start waits while some of all its partners are silent. A lost node or zone must not delay it.
+func patienceFor(silent []quorum.Node, all int) time.Duration {
+	switch {
+	case all < quorum.Replicas: // with only two partners, proof waits for both anyway (rule 3)
+		return 0
+	case !slices.ContainsFunc(silent, func(n quorum.Node) bool { return !strings.EqualFold(n.Zone, silent[0].Zone) }):
+		return 0
+	case 2*len(silent) < all:
+		return collectPatience
+	}
+	return sitePatience
 }
 
 func (s *Session) askLodged(ctx context.Context, partners []quorum.Node, latest *wire.LodgedCount) (silent []quorum.Node) {
@@ -152,13 +173,13 @@ func (s *Session) askLodged(ctx context.Context, partners []quorum.Node, latest 
 	defer cancel()
 	var mu sync.Mutex
 	_ = sched.Each(s.rt, len(partners), maxLodgings, func(i int) error {
-		count, err := collectCount.Call(ctx, s.View.endpoint, rpc.Address(partners[i]), &s.Self.ID)
+		count, err := wire.Collect.Call(ctx, s.View.endpoint, rpc.Address(partners[i]), &s.Self.ID)
 		mu.Lock()
 		defer mu.Unlock()
 		if err != nil {
 			silent = append(silent, partners[i])
-		} else if compareCounts(*count, *latest) > 0 {
-			*latest = *count
+		} else if compareCounts(count.LodgedCount, *latest) > 0 {
+			*latest = count.LodgedCount
 		}
 		return nil
 	})

@@ -152,13 +152,15 @@ func (s *Session) Join(ctx context.Context) error {
 	ctx, cancel := s.outlast(stopping, farewellTimeout)
 	defer cancel()
 	var registered *wire.Registered
-	unheard, patience := s.firstPartners(&s.remembered), s.rt.Uptime()
-	if len(unheard) >= quorum.Replicas { // with only two partners, proof waits for both anyway (rule 3)
-		patience += collectPatience
-	}
+	partners, began := s.firstPartners(&s.remembered), s.rt.Uptime()
+	unheard := partners
 	err := s.persevere(stopping, "register", func() (err error) {
 		if (boot.Mirror == nil || boot.Adrift) && !req.Insists {
-			unheard = s.collectLodged(stopping, unheard, &req.Lodged, patience)
+			unheard = s.collectLodged(stopping, unheard, len(partners), &req.Lodged, began)
+		}
+		req.Unheard = nil
+		for _, n := range unheard {
+			req.Unheard = append(req.Unheard, n.ID)
 		}
 		req.Nonce, req.Clock = s.nonce, s.rt.Now().UnixMilli()
 		registered, err = ask(ctx, s, wire.Register, req, callTimeout)

@@ -33,6 +33,8 @@ const (
 	wiped
 	// rolledBack loses the write, and too little else for a count of commits to show it.
 	rolledBack
+	// shownLate is the same, but a witness that is away has a count that shows it.
+	shownLate
 )
 
 // tenure is what becomes of control meanwhile.
@@ -59,7 +61,7 @@ var mishaps = func() []mishap {
 	all := []mishap{{replacement, rebooted, wiped, same, "node %d starts on a new machine, and the old one runs on"}}
 	for e, how := range []string{crash: "crashes", cleanStop: "stops cleanly"} {
 		for m, with := range []string{kept: "with its mirror", rebooted: "after a reboot", unmounted: "with its mirror out of sight"} {
-			for d, on := range []string{intact: "the same disk", wiped: "an empty disk", rolledBack: "an old copy of its disk"} {
+			for d, on := range []string{intact: "the same disk", wiped: "an empty disk", rolledBack: "an old copy of its disk", shownLate: "an old copy that a witness will show"} {
 				for t, under := range []string{same: "", restarted: ", after control has restarted", restored: ", after control was put back"} {
 					all = append(all, mishap{ending(e), memory(m), disk(d), tenure(t), "node %d " + how + ", and starts on " + on + ", " + with + under})
 				}
@@ -73,8 +75,10 @@ var mishaps = func() []mishap {
 func (m model) allows(s *state, n int8, h mishap) bool {
 	others := nodes &^ search.Of(n)
 	switch {
-	case h.tenure != same && !m.tenures:
+	case h.tenure != same && !m.tenures, h.disk == shownLate && (!m.late || !s.saved):
 		return false
+	case m.late && (h.ending != crash || h.memory == unmounted):
+		return false // with those, the search would take too much memory
 	case s.goesUnnoticed(n, h) && s.unnoticed&others != 0:
 		return false // two rollbacks that no witness can tell
 	case h.ending == replacement:
@@ -123,7 +127,7 @@ func (s *state) befall(n int8, h mishap) {
 	}
 	if h.disk != intact {
 		old.knows = false
-		s.unnoticed.Put(n, s.goesUnnoticed(n, h) && !s.records[s.epoch].lost().Has(n))
+		s.unnoticed.Put(n, (s.goesUnnoticed(n, h) || (h.disk == shownLate && s.unnoticed.Has(n))) && !s.records[s.epoch].lost().Has(n))
 	}
 }
 
@@ -133,6 +137,10 @@ func (m model) register(s *state, n int8, h mishap) {
 	mirror, stop := m.lastMirror(s, n, h), s.stops[n]
 	if m.keeps(mirrorMerged) {
 		knows = knows || mirror.knows
+	}
+	if m.late && s.saved && mirror.age == absent {
+		s.unsealed.Put(n, true)
+		s.awaited.Put(n, h.disk == shownLate || s.awaited.Has(n))
 	}
 	mirrored := mirror.proven || (mirror.age != absent && !m.keeps(sealListsProof))
 	stopped := stop.age == latest || (stop.age == outdated && h.tenure == restored)
@@ -229,6 +237,27 @@ func (m model) proposalSteps(s state, n int8, to visit) {
 		excused.doubted = r.doubted || (s.saved && m.keeps(forgetDoubt))
 		to(step{Format: "control excuses %d from hearing the forgotten node", A: n}, next)
 	}
+}
+
+// witnessSteps has control hear that an earlier start of a node was on an old disk.
+func (m model) witnessSteps(s state, n int8, to visit) {
+	if !s.awaited.Has(n) {
+		return
+	}
+	s.awaited.Put(n, false)
+	for epoch := range s.epoch + 1 {
+		s.records[epoch].unheeded = true
+	}
+	s.read = read{}
+	if m.keeps(lateMark) {
+		m.mark(&s, n, false)
+	} else {
+		s.publish()
+	}
+	if s.unsealed&^search.Of(n) != 0 && m.keeps(lateDoubt) {
+		s.records[s.epoch].doubted = true
+	}
+	to(step{Format: "a witness shows that %d has started on an old disk", A: n}, s)
 }
 
 // forgetSteps destroys a node, and has an operator say so.

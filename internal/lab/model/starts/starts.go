@@ -28,6 +28,8 @@ const (
 	halt               search.Clause = "13: two displaced members halt the shard"
 	emptyPeer          search.Clause = "14: a peer that has lost data bears out no disk"
 	markAgain          search.Clause = "14: beside a displaced peer, each unsealed start of a marked member is a doubt"
+	lateMark           search.Clause = "9: a witness that returns late marks the member"
+	lateDoubt          search.Clause = "9: it makes a doubt if a partner has started without a seal"
 )
 
 // A scenario bounds one search.
@@ -38,7 +40,8 @@ type scenario struct {
 	// seals lets a start find a mirror or follow a clean stop. twins lets it be on a
 	// new machine while the old one runs on. forgets lets an operator forget one node.
 	// tenures lets control restart, or be put back, between two starts.
-	seals, twins, forgets, tenures bool
+	// late lets a witness show a rollback only after the start. No read is checked until it has.
+	seals, twins, forgets, tenures, late bool
 }
 
 var (
@@ -47,11 +50,12 @@ var (
 	mixed     = scenario{name: "two starts, with seals and old machines", starts: 2, seals: true, twins: true}
 	forgotten = scenario{name: "two starts and a forgotten node", starts: 2, seals: true, forgets: true}
 	refounded = scenario{name: "three starts, with a control that restarts or is put back", starts: 3, seals: true, tenures: true}
+	witnessed = scenario{name: "three starts, with witnesses that return late", starts: 3, seals: true, late: true}
 )
 
 // Checks returns a search of each scenario, and one without each clause.
 func Checks() (checks []search.Check) {
-	for _, s := range []scenario{sealed, replaced, mixed, forgotten, refounded} {
+	for _, s := range []scenario{sealed, replaced, mixed, forgotten, refounded, witnessed} {
 		checks = append(checks, search.Holds(s.name, model{scenario: s}, search.WholeAnswer, search.Doubted))
 	}
 	needs := func(s scenario, clauses ...search.Clause) {
@@ -67,6 +71,7 @@ func Checks() (checks []search.Check) {
 	needs(forgotten, forgetDoubt)
 	needs(mixed, halt, emptyPeer)
 	needs(replaced, markAgain)
+	needs(witnessed, lateMark, lateDoubt)
 	return checks
 }
 

@@ -16,8 +16,8 @@ const (
 	nodes set = 0b111
 	// Two twins are enough for a quorum.
 	maxTwins = 2
-	// Each start makes at most two epochs, one for its mark and one that clears it. So does each excuse.
-	maxEpochs = 10
+	// Each start makes at most two epochs, one for its mark and one that clears it. So does each excuse, and each late witness.
+	maxEpochs = 12
 )
 
 func nodeOf(process int8) int8 { return process % nodeCount }
@@ -27,6 +27,8 @@ type record struct {
 	forgetful, unchecked, displaced, excused, forgotten set
 	// doubted says that a doubt covers the write. One that ends before the write was saved does not.
 	doubted, halted bool
+	// unheeded says that the record is from before control heard a late witness. Reads at it are not checked.
+	unheeded bool
 }
 
 type process struct {
@@ -71,6 +73,8 @@ type state struct {
 	read           read
 	// unnoticed is the nodes that lost data of which no witness can tell, and are not proven again. The protocol does not see it.
 	unnoticed set
+	// awaited is the nodes of whose rollback a witness has yet to tell, and unsealed those that have started without a seal since the write.
+	awaited, unsealed set
 }
 
 func (m model) Start() (s state) {
@@ -87,6 +91,7 @@ func (m model) Start() (s state) {
 func (s *state) publish() *record {
 	s.epoch++
 	s.records[s.epoch] = s.records[s.epoch-1]
+	s.records[s.epoch].unheeded = false
 	return &s.records[s.epoch]
 }
 

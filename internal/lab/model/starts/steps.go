@@ -11,6 +11,7 @@ func (m model) Steps(s state, onward visit) {
 		m.startSteps(s, n, to)
 		m.proposalSteps(s, n, to)
 		m.forgetSteps(s, n, to)
+		m.witnessSteps(s, n, to)
 	}
 	for p := range int8(processCount) {
 		if s.processes[p].running {
@@ -111,7 +112,7 @@ func (s *state) readSteps(p int8, to visit) {
 	me, next := s.processes[p], *s
 	st := step{Format: "process %d vouches", A: p}
 	switch {
-	case !s.saved || !me.proven:
+	case !s.saved || !me.proven || s.awaited != 0 || s.records[me.epoch].unheeded:
 		return
 	case s.records[me.epoch].doubted:
 		st.Shows = search.Doubted

@@ -49,7 +49,7 @@ shelves are stored, and apart from its shards' records, so that a change of seat
 
 A member keeps, for each stream of writes, which of them have rows in each quarter of an hour: 96 entries a stream a day. A keeper overlaps about ten
 times as many streams as a member, which would have made known, the index and the mirror ten times as large. It keeps one entry a stream: any time that day.
-That also removed a call, since a member that learns from keepers has no exact bounds to ask for. The price is that a hole in such writes refuses a whole day.
+That also removed a call, since a member that learns from keepers has no exact bounds to ask for. The price was that a hole in such writes refused a whole day, until keepers [gave their parts' times](bugs/gap-a-day-wide.md).
 
 ## Holes ask twice, everywhere
 

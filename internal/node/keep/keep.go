@@ -85,6 +85,7 @@ func New(cfg Config) *Keeper {
 	inventoryMethod.Handle(cfg.Endpoint, k.serveInventory)
 	censusMethod.Handle(cfg.Endpoint, k.serveCensus)
 	searchMethod.Handle(cfg.Endpoint, k.serveSearch)
+	boundsMethod.Handle(cfg.Endpoint, k.serveBounds)
 	return k
 }
 

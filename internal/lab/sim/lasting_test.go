@@ -367,6 +367,32 @@ func TestGroupsAndLimitsStayMarkedWhenTheirDoubtExpires(t *testing.T) {
 	}, noSeals, oneControl, hastyPurge)
 }
 
+func TestLimitsThatWereReadAsTheirLossWasAcceptedAreReadAgain(t *testing.T) {
+	play(t, func(s *story) {
+		limits, at := s.StartLimits(), s.NewPlace()
+		s.NoError(limits.Set(s.a))
+		s.backUp(s.a, at, place.Whole)
+		s.Converge()
+		s.loseOnTwoDisks(s.c.Wipe)
+		var asked bool
+		lift := s.delay(500*time.Millisecond, func(p simnet.Packet) bool {
+			selected := p.To == s.a.Addr && p.Reply && p.Method == "quota.changes"
+			asked = asked || selected
+			return selected
+		})
+		for !asked {
+			s.Sleep(10 * time.Millisecond)
+		}
+		s.NoError(s.Accept(s.c, adminapi.AcceptRequest{All: true}))
+		s.Sleep(2 * time.Second)
+		lift()
+		s.restore(s.c, at)
+		s.Sleep(time.Second)
+		s.True(s.confirms(s.a))
+		s.NotEmpty(s.a.Node.Quota.Settings())
+	})
+}
+
 func TestLimitsThatFillAnAcceptedHoleAreEnforced(t *testing.T) {
 	play(t, func(s *story) {
 		limits, at := s.StartLimits(), s.NewPlace()

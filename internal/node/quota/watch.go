@@ -136,7 +136,8 @@ func (s *Service) watch(ctx context.Context) {
 			_, err = s.Load(ctx)
 		}
 		if err == nil {
-			read, sure = either, either.Equal(both)
+			// A reading may have skipped some of them, whose loss was accepted only after the members had answered.
+			read, sure = either, either.Equal(both) && len(s.settings.Load().Warnings) == 0
 		}
 		wait := watchEvery
 		if last.err, last.took = err, rt.Uptime()-last.began; err == nil {

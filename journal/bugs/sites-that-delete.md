@@ -15,7 +15,7 @@ files here. These had none.
 | A moved bucket's listing has an entry with an error | Sound: the part counts as not copied, and the start is refused |
 | A label file cannot be looked up or read | Sound: it is derived from parts |
 
-Still without a time limit: a hung `stat` or `unlink`, and a hung read of the segment that the running process wrote. Neither deletes anything.
+A [hung `stat` or `unlink`](hung-stat-or-unlink.md), and a [hung read of the segment that the running process wrote](hung-log-read-stops-the-heal.md), have since got time limits.
 
 ## Every suspect site of that review
 

@@ -11,4 +11,16 @@ Reviews of the manual and the code raised these. In each, two histories leave th
 
 `TestAnEarlierReleasesBackupIsOnlyIntact` shows where that limit lies. It builds the first case's file by hand, and does not run 0.6.0.
 
+## Recordings before `repeat-purge`
+
+Until that command, nothing at the site differs from one whose tenant was never purged, and whose rules must run. So they do, and their alerts are sent. The command could only take their rows back:
+
+| Erase | Why not |
+|---|---|
+| All since the rollback | The reopened tenant's senders have been saving rows meanwhile |
+| The metrics that the purged groups name | Those senders may send the same series, as a Prometheus with the same rules does. Equal rows are stored once, so the bytes are the same whether the rule, the sender or both wrote one |
+| Rows that are marked as a rule's | No stored row has such a mark, and adding a label would change every recorded series |
+
+Each either loses saved rows or needs a new format, so the recordings stay, and the guarantees say so. `TestARepeatedPurgeEndsTheGroupsAndKeepsOnlyWhatTheyRecordedAboveItsFloor` shows both edges.
+
 A backup that is made while a deletion is unconfirmed has no cut for it, so a restore into another cluster gives that tenant. That is meant: the last command may have been an undo, and the backup is partial.

@@ -2,9 +2,11 @@ package sim_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
@@ -44,6 +46,30 @@ func TestARepeatedPurgeSparesTheRowsAfterItsFloor(t *testing.T) {
 			}, at)
 		})
 	}
+}
+
+// A site that was rolled back has no trace of the purge, as here, so its groups run until the purge is repeated.
+func TestARepeatedPurgeEndsTheGroupsAndKeepsOnlyWhatTheyRecordedAboveItsFloor(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		floor := r.World.Now()
+		r.Sleep(time.Minute)
+		before, _ := r.Recorded(r.a, r.groups[0])
+		as := place.Reopening{Cluster: r.outline().Cluster.String(), Floor: floor.UnixMilli(), AnnexFloor: extent.LastingTime(floor.UnixMilli()) + 1}
+		r.NoError(r.Order(sim.Ruled, func(ctx context.Context, a *admin.Admin) (adminapi.Tenants, error) {
+			return a.RepeatPurge(ctx, sim.Ruled, as, false)
+		}))
+		repeated := r.World.Now()
+		r.ForgetChanges()
+		r.Sleep(5 * time.Minute)
+		groups, err := r.Groups(r.a)
+		r.NoError(err)
+		r.Empty(groups)
+		after, _ := r.Recorded(r.a, r.groups[0])
+		r.True(before[0].Before(floor))
+		r.Subset(after, slices.DeleteFunc(before, floor.After))
+		r.WithinRange(after[0], floor, repeated)
+		r.WithinRange(after[len(after)-1], floor, repeated)
+	})
 }
 
 func TestABackupRecordsWhereATenantWasReopened(t *testing.T) {

@@ -79,13 +79,17 @@ func TestRule9AWitnessThatReturnsAfterTheWaitRaisesADoubt(t *testing.T) {
 		"another power cut":     (*story).bootWithoutWitnesses,
 		"an hour of new writes": func(s *story) { _ = s.Write(s.a, s.Scrape()); s.Sleep(time.Hour) },
 		"the later starts lodge their counts": func(s *story) {
-			s.Control.Kill()
+			lift := s.drop(func(p simnet.Packet) bool { // control's questions
+				return p.Method == "member.lodged" && !slices.ContainsFunc(s.Hosts, func(h *sim.Host) bool { return h.Addr == p.From })
+			})
 			s.startAll(s.Hosts...)
 			s.Sleep(time.Minute)
-			_ = s.Write(s.a, s.Scrape())
+			s.Control.Kill()
+			s.save(s.a)
 			s.Sleep(5 * time.Second)
 			s.Control.Start()
-			s.Sleep(5 * time.Second)
+			s.Sleep(10 * time.Second)
+			lift()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

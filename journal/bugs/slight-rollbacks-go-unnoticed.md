@@ -50,9 +50,10 @@ A higher count marks the member, wherever it still sits. It makes a doubt on the
 With one member shown to be old the doubt can be dismissed, as under rule 14. Beside partners that kept their seals there is none.
 
 Heeding alone would not have passed the test that found this, because the simulator looks for two such vouchers at every moment. It ends short answers, and cannot prevent them.
-Fifteen seconds is also too little for machines that boot after a power cut. So a start waits 3 minutes while half of its partners or more, in several zones, are silent. Few of its shards could be proven without them.
+Fifteen seconds is also too little for machines that boot after a power cut. So a start waits a minute while half of its partners or more, in several zones, are silent. Few of its shards could be proven without them.
+Three minutes were tried first. `TestAReleasedClusterOpensWhole` then stood still for that long, since its nodes come back at new ports and ask each other at the old ones. A node whose own address is new now keeps the 15 s.
 
-- **Cost:** such a start takes no writes for up to 3 minutes, where it waited 15 s. An open start adds about 50 bytes a seat to the node's entry. With none open, control makes no call and no transaction.
+- **Cost:** such a start takes no writes for up to a minute, where it waited 15 s. An open start adds about 50 bytes a seat to the node's entry. With none open, control makes no call and no transaction.
 - **Left:** answers can be short from the end of the wait until a witness is back. A disk that was really old can make a needless doubt, if a partner's reboot came long before or after.
 - **Tests:** those of `late_witnesses_test.go`. `TestRule9LateWitnessesAccuseNoIntactDisk` cuts the power twice, with intact disks, and needs no operator.
 

@@ -38,7 +38,7 @@ func (s *story) bootWithoutWitnesses() {
 	s.cutPower()
 	s.Control.Start()
 	s.startAll(s.a, s.b, s.c)
-	s.Sleep(4 * time.Minute)
+	s.Sleep(2 * time.Minute)
 	s.True(s.a.Serving() && s.b.Serving() && s.c.Serving())
 }
 
@@ -152,7 +152,7 @@ func TestRule9OneOldDiskThatIsShownLateNeedsNoOperatorBesideSeals(t *testing.T) 
 	play(t, func(s *story) {
 		s.putOneBackUnwitnessed()
 		s.a.Start()
-		s.Sleep(4 * time.Minute)
+		s.Sleep(2 * time.Minute)
 		s.True(s.proven(s.a))
 		s.drop(calls(s.a, "control.propose")) // or the mark would go at once
 		s.startAll(s.Hosts...)

@@ -29,7 +29,7 @@ const (
 	// collectPatience is how long a start waits while partners in several zones are silent.
 	collectPatience = 15 * time.Second
 	// sitePatience takes its place while those are half of them or more, as when a site boots. Few of its shards could be proven anyway.
-	sitePatience = 3 * time.Minute
+	sitePatience = time.Minute
 )
 
 var lodgeCount = rpc.NewMethod[wire.LodgedCount, wire.Empty]("member.lodge")
@@ -42,14 +42,19 @@ type lodgedCounts struct {
 }
 
 func serveLodgedCounts(endpoint *rpc.Endpoint, stored []byte) *lodgedCounts {
+	l := decodeLodgedCounts(stored)
+	lodgeCount.Handle(endpoint, l.take)
+	wire.Collect.Handle(endpoint, l.give)
+	return l
+}
+
+func decodeLodgedCounts(stored []byte) *lodgedCounts {
 	l := &lodgedCounts{of: map[quorum.NodeID][]wire.LodgedCount{}, changed: sched.NewSignal()}
 	if counts, err := rpc.Decode[[]wire.LodgedCount](stored); err == nil {
 		for _, count := range *counts {
 			l.of[count.Node] = append(l.of[count.Node], count)
 		}
 	}
-	lodgeCount.Handle(endpoint, l.take)
-	wire.Collect.Handle(endpoint, l.give)
 	return l
 }
 
@@ -149,20 +154,22 @@ func (s *Session) lodgeOnce(ctx context.Context) uint64 {
 func (s *Session) collectLodged(ctx context.Context, unheard []quorum.Node, all int, latest *wire.LodgedCount, began time.Duration) []quorum.Node {
 	for pause := sched.Backoff(0); ; {
 		unheard = s.askLodged(context.WithoutCancel(ctx), unheard, latest) // a start that is told to stop still registers
-		if s.rt.Uptime() >= began+patienceFor(unheard, all) || !sched.Sleep(ctx, s.rt, pause.Next(firstRetry, lodgeTimeout)) {
+		if s.rt.Uptime() >= began+s.patienceFor(unheard, all) || !sched.Sleep(ctx, s.rt, pause.Next(firstRetry, lodgeTimeout)) {
 			return unheard
 		}
 	}
 }
 
 // patienceFor is how long a start waits while some of all its partners are silent. A lost node or zone must not delay it.
-func patienceFor(silent []quorum.Node, all int) time.Duration {
+func (s *Session) patienceFor(silent []quorum.Node, all int) time.Duration {
+	// If this node has a new address, its partners probably have too, and would stay silent at their old ones.
+	stayed := slices.ContainsFunc(s.remembered.Nodes, func(n quorum.Node) bool { return n.ID == s.Self.ID && n.Addr == s.Self.Addr })
 	switch {
 	case all < quorum.Replicas: // with only two partners, proof waits for both anyway (rule 3)
 		return 0
 	case !slices.ContainsFunc(silent, func(n quorum.Node) bool { return !strings.EqualFold(n.Zone, silent[0].Zone) }):
 		return 0
-	case 2*len(silent) < all:
+	case 2*len(silent) < all || !stayed:
 		return collectPatience
 	}
 	return sitePatience

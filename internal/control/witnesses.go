@@ -89,7 +89,7 @@ func (t *term) askWitnesses(ctx context.Context) {
 			if witness := s.nodes[q.witness]; witness == nil || witness.Node.Forgotten {
 				q.answered = true
 			} else if reply, err := wire.Collect.Call(asking, t.Endpoint, rpc.Address(witness.Node), &q.node); err == nil {
-				q.answered, q.counts = true, append(reply.Earlier, reply.LodgedCount)
+				q.answered, q.counts = true, append([]wire.LodgedCount{reply.LodgedCount}, reply.Earlier...)
 			}
 			return nil
 		})

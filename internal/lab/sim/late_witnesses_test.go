@@ -122,7 +122,9 @@ func TestRule9LateWitnessesAccuseNoIntactDisk(t *testing.T) {
 func (s *story) putOneBackUnwitnessed() {
 	s.Sleep(time.Minute)
 	s.drop(calls(s.a, "control."))
-	s.drop(func(p simnet.Packet) bool { return calls(s.a, "member.lodge")(p) && (p.To == s.b.Addr || p.To == s.c.Addr) })
+	s.drop(func(p simnet.Packet) bool {
+		return calls(s.a, "member.lodge")(p) && (p.To == s.b.Addr || p.To == s.c.Addr)
+	})
 	image := s.a.Disk.Durable()
 	s.save(s.a)
 	s.Sleep(3 * time.Second)

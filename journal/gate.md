@@ -185,7 +185,8 @@ on 12 of 32 cores. [Patience by the host's speed](patience.md) does not help the
 | **Only idle-priority jobs wait for the busy ones** | Kept. Timed jobs fill the other cores from the start. |
 
 Each scenario on S3 is now a job with four cores and its own SeaweedFS. The busy jobs are the flood, and the closure and the wide split both on disk and on S3.
-The whole gate's time was not measured with this change.
+In one run of each, the closure on S3 took 110 s, the wide split 126 s, the eleven heals 242 s, and the other five 22 to 36 s. About 16 s of each is the wait for SeaweedFS.
+By those times the six new servers cost 400 core-seconds, and the 20 cores that no longer wait give over 3,000. The whole gate was not timed with this change.
 
 ## The README's command
 

@@ -39,18 +39,22 @@ None of the others was built.
 
 - A slow disk, slow memory, a CPU quota, and having fewer cores leave the speed at 1. The test then has four real minutes, as before.
 - Another program counts even if it only takes cycles that the test did not want, unless it is niced. Beside such load a hang takes up to three times as long to find.
+- `TestDrawnRulesStayRightInAlertmanagerThroughFaults` still writes four real minutes of inputs, and waits two for Alertmanager. The gate's `-timeout` of 40 minutes for a job is real too.
 - Limits inside the product, the load generator's 30 s for a request, and the tests that need requests served in real time are as they were.
 
 ## Results
 
-These are single runs on four cores of that machine, whose other cores were busy. The flood is `TestAFloodOfNewSeriesStaysWithinTheMemoryBudget` under the race detector.
+These are single runs on that machine, while its other cores were busy. They had four cores unless they say otherwise. The flood is `TestAFloodOfNewSeriesStaysWithinTheMemoryBudget` under the race detector.
 
 | Run | Seconds | Speed | Share of its patience | Result |
 |---|---|---|---|---|
 | The flood | 101 | 0.99 | 42% | Passed |
 | The flood on cores at half speed | 253 | 0.50 | 53% | Passed. The old limit would have failed it. |
 | The flood made three times slower | 242 | 1.00 | 100% | Failed: not done |
-| A busy loop in each node's flush, on two cores, without the detector | 141 | 1.00 | 59% | Failed: no progress |
+| A busy loop in each node's flush, on two cores, with the detector and without | 141 | 1.00 | 59% | Failed: no progress |
+| A hang there, on two cores that other programs then filled, without the detector | 292 | 0.45 | 55% | Failed: no progress |
+| Two scenarios on S3 and the test of descriptors, beside the niced simulator | 5 to 16 | 1.00 | 2 to 7% | Passed |
+| `go test -short` of `test/` beside the simulator's, on two cores | Up to 37 each | 0.36 to 0.72 | Up to 7% | Those of `test/` passed |
 
 At half speed the flood also used 27% more CPU time, which the measure does not forgive. Its longest time without progress is the reading back of its rows: 22 s, or 32 s at half speed.
 
@@ -121,4 +125,4 @@ python3 /tmp/halve.py .ci/run -only AFloodOfNewSeriesStaysWithin race
 python3 /tmp/halve.py .ci/run # the whole gate
 ```
 
-One plain busy loop on each core is not the same: it gets less than half beside a cluster's many threads. Real-time priority would be more exact, but the machine refused it.
+Linux shares a core among threads, so one plain busy loop on each would take less than half from a cluster. Real-time priority was refused on that machine.

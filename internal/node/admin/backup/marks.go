@@ -206,7 +206,7 @@ func (r *restoration) markGaps(ctx context.Context) (all []quorum.Loss, err erro
 		}
 		why := fmt.Sprintf("backup %s lacks them", gap.Lister())
 		if u.Pending = r.sameCluster() && gap.IsPending(); u.Pending {
-			why = fmt.Sprintf("backup %s was made during another restore; run that again, or end it with `stemma restore --abandon`", gap.Lister())
+			why = fmt.Sprintf("backup %s was made during another restore; run that again, and if these stay, `stemma restore --abandon`", gap.Lister())
 		}
 		marks[i] = r.mark(u, gap.MinTime, gap.MaxTime, why)
 		return err

@@ -78,12 +78,16 @@ func (r *restoration) worthReporting(ctx context.Context, cuts []place.Cut) []pl
 		return rows.IsAnnex(c.Tenant) || r.req.Tenant != "" && c.Tenant != r.req.Tenant
 	})
 	from, latest, lines := r.minTime(), int64(math.MinInt64), map[string]int64{}
+	var tenants []extent.Range
 	for _, c := range cuts {
 		if !isDeletion(c) {
-			lines[c.Tenant], latest = min(c.Before-1, r.req.MaxTime), max(latest, c.Before)
+			lines[c.Tenant], latest, tenants = min(c.Before-1, r.req.MaxTime), max(latest, c.Before), append(tenants, rows.TenantRange(c.Tenant))
 		}
 	}
-	files := slices.DeleteFunc(slices.Clone(r.manifest.Files), func(f place.File) bool { return f.MinTime >= latest || f.MaxTime < from })
+	keys := extent.RangesOf(tenants...)
+	files := slices.DeleteFunc(slices.Clone(r.manifest.Files), func(f place.File) bool {
+		return f.MinTime >= latest || f.MaxTime < from || !keys.Overlaps(f.Extent.Hull())
+	})
 	taken := r.tenantsWithRows(ctx, files, func(tenant string) (extent.Period, bool) {
 		last, isCut := lines[tenant]
 		return extent.Period{MinTime: from, MaxTime: last}, isCut && from <= last

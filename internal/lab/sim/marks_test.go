@@ -123,3 +123,21 @@ func (s *story) restoreAfterAGap(forgets bool) {
 	s.False(s.Table().At(s.Series[0].Key).MarksAnswers())
 	s.Empty(s.backUp(s.a, at, place.Whole).Earlier)
 }
+
+func TestARestoreFillsTheHoleOfAHiddenDay(t *testing.T) {
+	play(t, func(s *story) {
+		at, old := s.NewPlace(), s.saveAged(40*oneDay)
+		s.Sleep(time.Hour) // so that no log has the rows
+		s.backUp(s.a, at, place.Whole)
+		s.retain(7 * oneDay)
+		s.backUp(s.a, at, place.Whole)
+		s.loseEveryPart()
+		s.Sleep(time.Minute)
+		report, err := s.Restore(s.a, at)
+		s.NoError(err)
+		s.Contains(report.Days, old)
+		s.Positive(report.Bytes)
+		s.retain(90 * oneDay)
+		s.whole(s.a)
+	}, oneControl)
+}

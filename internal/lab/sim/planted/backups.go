@@ -74,7 +74,7 @@ var backupBugs = []bug{
 	{"marks: rows that the members were not told of need none", markSeeds, []edit{
 		{"node/admin/backup/missing.go", "!held.IsEmpty() {", "held.IsEmpty() {"},
 	}},
-	{"restore: a former owner takes rows", "TestARestoreThroughANodeWithOldShelvesReachesThePresentKeepers", []edit{
+	{"restore: a former owner takes rows", "TestASalvageThroughANodeWithOldShelvesReachesThePresentKeepers", []edit{
 		{"node/salvage/placement.go", "return !slices.Contains(s.owners, r.view.Self())", "return false"},
 	}},
 	{"restore: the members are not told of a mark", "TestAMarkReachesEveryQueryBeforeARestoreGoesOn", []edit{

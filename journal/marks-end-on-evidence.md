@@ -42,7 +42,7 @@ An exhaustive model held in 4,392,752 states of 2 writes, 3 backups and 2 rollba
 Each seed draws 50 of these: writes, backups to two places, restores with any selection, kills, rollbacks, holes, doubts, purges, hidden days and tenants, damage, expiries, and control that is away, restarted or rebuilt.
 
 ```sh
-go test ./internal/node/admin/backup -run MarkSeeds -seed 1000000 -seeds 20000
+go test ./internal/node/backup -run MarkSeeds -seed 1000000 -seeds 20000
 go run ./internal/lab/sim/planted -only '^marks:'
 ```
 

@@ -17,7 +17,7 @@ func TestLocksAreTakenInOrderAndNothingIsCalledBackUnderOne(t *testing.T) {
 	rules := lockcheck.Rules{
 		Root: module + "internal/",
 		Order: []string{
-			"api", "control", "node", "node/admin", "node/adminapi", "node/salvage", "node/usage", "node/verify", "node/census", "node/ask",
+			"api", "control", "node", "node/admin", "node/adminapi", "node/backup", "node/salvage", "node/usage", "node/verify", "node/census", "node/ask",
 			"node/quota", "node/query", "node/repair", "node/keep", "node/fetch", "node/member", "node/vitals",
 			"node/ingest", "node/shardload", "storage", "peer", "core", "sys",
 		},

@@ -4,8 +4,8 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/backup"
 )
 
 func (a *Admin) routeBackup(mux *http.ServeMux) {

@@ -1,6 +1,6 @@
 package main
 
-const markSeeds = "node/admin/backup.TestMarkSeeds"
+const markSeeds = "node/backup.TestMarkSeeds"
 
 // backupBugs each remove one safeguard of a backup or a restore.
 var backupBugs = []bug{
@@ -11,25 +11,25 @@ var backupBugs = []bug{
 		{"node/query/needs.go", "s.recordedLacks()...", "s.recordedLacks()[:0]..."},
 	}},
 	{"backup: a hole is no gap", "TestABackupNamesAHoleUnlessThePlaceHasItsRows", []edit{
-		{"node/admin/backup/create.go", "append(s.gaps, gap), false", "s.gaps, gap.Accepted || true"},
+		{"node/backup/create.go", "append(s.gaps, gap), false", "s.gaps, gap.Accepted || true"},
 	}},
 	{"backup: a sifted file claims all of its part's writes", "TestALaterBackupCopiesOnlyNewRowsOfAMergedPart", []edit{
-		{"node/admin/backup/serve.go", "slice.Extent.Intersect(need.Extent), need.Periods", "slice.Extent, need.Periods"},
+		{"node/backup/serve.go", "slice.Extent.Intersect(need.Extent), need.Periods", "slice.Extent, need.Periods"},
 	}},
 	{"backup: a survey goes by the present horizon", "TestABackupKeepsTheHorizonWithWhichItBegan", []edit{
 		{"node/query/needs.go", "max(first, purgeLine).Start()", "max(first, r.cfg.View.Horizon()).Start()"},
 	}},
 	{"backup: it keeps a horizon that has been purged", "TestABackupWhoseFirstDaysArePurgedBeginsLater", []edit{
-		{"node/admin/backup/create.go", "last.PurgeLine <= c.outline.Horizon && ", ""},
+		{"node/backup/create.go", "last.PurgeLine <= c.outline.Horizon && ", ""},
 	}},
 	{"backup: it keeps a horizon that was old", "TestABackupThatHearsLateOfALongerRetentionReachesBack", []edit{
-		{"node/admin/backup/create.go", " && c.outline.Horizon <= last.Horizon", ""},
+		{"node/backup/create.go", " && c.outline.Horizon <= last.Horizon", ""},
 	}},
 	{"backup: the cuts are from before the copy", "TestABackupRecordsTheRulesThatTheMembersHave", []edit{
-		{"node/admin/backup/create.go", "gaps, last.Cuts,", "gaps, outline.Cuts,"},
+		{"node/backup/create.go", "gaps, last.Cuts,", "gaps, outline.Cuts,"},
 	}},
 	{"backup: the command's clock dates it", "TestABackupIsDatedByTheClustersTime", []edit{
-		{"node/admin/backup/create.go", "time.UnixMilli(outline.Now)", "to.Runtime.Now()"},
+		{"node/backup/create.go", "time.UnixMilli(outline.Now)", "to.Runtime.Now()"},
 	}},
 	{"backup: a manifest's undone purge begins no history", "TestABackupOfASiteThatWasPutBackBeginsAHistory", []edit{
 		{"storage/place/draft.go", "d.admit(base.Purges)", "d.admit(nil)"},
@@ -42,7 +42,7 @@ var backupBugs = []bug{
 		{"node/fetch/copy.go", "f.view.OverhearTenants(reply.Tenants)", ""},
 	}},
 	{"backup: an unchecked file is used", "TestABackupUsesNoFileThatNoLookHasChecked", []edit{
-		{"node/admin/backup/create.go", "Awaits = c.draft.NextLook()", "Awaits = 0"},
+		{"node/backup/create.go", "Awaits = c.draft.NextLook()", "Awaits = 0"},
 	}},
 	{"backup: a look does not record its purges", "TestALookNamesThePurgeThatAHolderDidNot", []edit{
 		{"storage/place/looks.go", ", Purges: d.purges.list()}", "}"},
@@ -60,7 +60,7 @@ var backupBugs = []bug{
 		{"core/quorum/unrestored.go", "_, ended := slices.BinarySearch(done.Ended, rest.Restore.Backup); ended &&", "len(done.Ended) > 0 && done.Ended[0] >= rest.Restore.Backup &&"},
 	}},
 	{"marks: a backup's own site needs none for its gaps", markSeeds, []edit{
-		{"node/admin/backup/missing.go", "g.Without(held); missing {", "g.Without(held); missing && !r.sameCluster() {"},
+		{"node/backup/missing.go", "g.Without(held); missing {", "g.Without(held); missing && !r.sameCluster() {"},
 	}},
 	{"marks: a backup hands on no gap", markSeeds, []edit{
 		{"storage/place/gaps.go", "missing && !faulty", "missing && !faulty && false"},
@@ -69,10 +69,10 @@ var backupBugs = []bug{
 		{"storage/place/gaps.go", "if d.base == d.last.ID {", "if d.last.ID != \"\" {"},
 	}},
 	{"marks: an erased file lifts those of a whole one", markSeeds, []edit{
-		{"node/admin/backup/missing.go", "undone := r.undone[m.ID];", "undone := r.undone[m.ID][:0];"},
+		{"node/backup/missing.go", "undone := r.undone[m.ID];", "undone := r.undone[m.ID][:0];"},
 	}},
 	{"marks: rows that the members were not told of need none", markSeeds, []edit{
-		{"node/admin/backup/missing.go", "!held.IsEmpty() {", "held.IsEmpty() {"},
+		{"node/backup/missing.go", "!held.IsEmpty() {", "held.IsEmpty() {"},
 	}},
 	{"restore: a former owner takes rows", "TestASalvageThroughANodeWithOldShelvesReachesThePresentKeepers", []edit{
 		{"node/salvage/placement.go", "return !slices.Contains(s.owners, r.view.Self())", "return false"},

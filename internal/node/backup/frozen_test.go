@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
+	"github.com/corvane-telemetry/stemma/internal/node/backup"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 

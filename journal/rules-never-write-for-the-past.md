@@ -131,6 +131,7 @@ These changed in more than that:
 | `TestNoEvaluationBeginsJustBeforeItsGroupPassesToAnOldNode`, `TestBesideAnOldNodeOnlyRecordingsThatOtherGroupsReadSkipTheirWait` | Deleted | They tested code for running beside 0.7.0, which is deleted. |
 
 Rows do not show two things that a fault can do: an alert's evaluation whose rows were not saved, and a write that arrived after later slots had run. At a difference, `drawn.Follow` tries each of those for the evaluations that a fault touches, and the rest must then be equal.
+The six faults needed that in none of 60 seeds, so `TestDrawnRulesStayRightThoughWritesAreLateOrLost` causes both on purpose.
 
 The planted bugs in making up went with it. Others were planted in the counting, the retry, the replay, the wait for sources, the annotation and the pledges.
 

@@ -40,6 +40,10 @@ type script struct {
 	late map[turn]int64
 }
 
+func (s *script) clone() script {
+	return script{s.stored, s.until, maps.Clone(s.unsaved), maps.Clone(s.late)}
+}
+
 // owns reports whether a series of a group is one of its rule's.
 func owns(rule rules.Rule, series labels.Labels) bool {
 	if _, alerting := rule.(*rules.AlertingRule); alerting {
@@ -91,45 +95,64 @@ type follower struct {
 func (f follower) follow() (*run, error) {
 	s := script{f.Rows, f.Until.UnixMilli(), map[turn]bool{}, map[turn]int64{}}
 	best := f.groups.run(f.t, f.name, &s, f.to)
-	differs, err := f.firstDifference(best)
+	first := f.firstDifference(best)
 explaining:
-	for err != nil {
-		for _, other := range f.explanations(s, best.group, differs) {
+	for first.err != nil {
+		for _, other := range f.explanations(s, best.group, first.at) {
 			attempt := f.groups.run(f.t, f.name, &other, f.to)
-			if next, nextErr := f.firstDifference(attempt); next > differs {
-				s, best, differs, err = other, attempt, next, nextErr
+			if next := f.firstDifference(attempt); next.at > first.at || (next.at == first.at && next.count < first.count) {
+				s, best, first = other, attempt, next
 				continue explaining
 			}
 		}
 		break
 	}
-	return best, err
+	return best, first.err
 }
 
-// explanations returns the scripts that differ from one in a single evaluation, during a fault and at most a minute before a time.
+// explanations returns the scripts that differ from one in a single evaluation, or in a rule's
+// unsaved evaluations in a row. Those are during a fault, and at most a minute before a time.
 func (f follower) explanations(s script, group *rules.Group, differs int64) (all []script) {
-	for at := differs; at > differs-time.Minute.Milliseconds(); at -= group.Interval().Milliseconds() {
-		if !f.Faults.Touch(time.UnixMilli(at).Add(group.QueryOffset()), group.Interval()) {
-			continue
-		}
+	step := group.Interval().Milliseconds()
+	mayDiffer := func(at int64) bool {
+		return at > differs-time.Minute.Milliseconds() && f.Faults.Touch(time.UnixMilli(at).Add(group.QueryOffset()), group.Interval())
+	}
+	for at := differs; at > differs-time.Minute.Milliseconds(); at -= step {
 		for i, rule := range group.Rules() {
-			other := script{s.stored, s.until, maps.Clone(s.unsaved), maps.Clone(s.late)}
-			if _, alerting := rule.(*rules.AlertingRule); s.saves(rule, at) && at < differs {
+			if mayDiffer(at) && s.saves(rule, at) && at < differs {
+				other := s.clone()
 				other.late[turn{i, at}] = differs
-			} else if alerting && !s.saves(rule, at) {
-				other.unsaved[turn{i, at}] = true
-			} else {
-				continue
+				all = append(all, other)
 			}
-			all = append(all, other)
+			_, alerting := rule.(*rules.AlertingRule)
+			for other, from := s, at; alerting && mayDiffer(from) && !s.saves(rule, from); from -= step {
+				other = other.clone()
+				other.unsaved[turn{i, from}] = true
+				all = append(all, other)
+			}
 		}
 	}
 	return all
 }
 
-// firstDifference returns the first time of rows at which the cluster differs from a run, and how. With none, that is the highest.
-func (f follower) firstDifference(r *run) (first int64, err error) {
-	first = math.MaxInt64
+// difference is the first time of rows at which the cluster differs from a run, with the number of differences then, and one of them.
+type difference struct {
+	at    int64
+	count int
+	err   error
+}
+
+func (d *difference) add(at int64, err error) {
+	if at < d.at {
+		*d = difference{at: at, err: err}
+	}
+	if at == d.at {
+		d.count++
+	}
+}
+
+func (f follower) firstDifference(r *run) difference {
+	first := difference{at: math.MaxInt64}
 	theirs, ours := pointsOf(r.all(), f.Until), pointsOf(f.Rows, f.Until)
 	for _, key := range slices.Concat(slices.Sorted(maps.Keys(theirs)), slices.Sorted(maps.Keys(ours))) {
 		a, b := theirs[key], ours[key]
@@ -137,18 +160,18 @@ func (f follower) firstDifference(r *run) (first int64, err error) {
 			a, b = a[1:], b[1:]
 		}
 		for _, rest := range [][]promql.FPoint{a, b} {
-			if len(rest) > 0 && rest[0].T < first {
-				first, err = rest[0].T, fmt.Errorf("%s differs from %d on:\nin Prometheus:  %v\nin the cluster: %v", key, rest[0].T, a, b)
+			if len(rest) > 0 {
+				first.add(rest[0].T, fmt.Errorf("%s differs from %d on:\nin Prometheus:  %v\nin the cluster: %v", key, rest[0].T, a, b))
 			}
 		}
 	}
 	for _, a := range f.Sent {
 		at := max(a.FiredAt.UnixMilli(), a.ResolvedAt.UnixMilli()) - r.group.QueryOffset().Milliseconds()
-		if at < min(first, f.Until.UnixMilli()) && !slices.ContainsFunc(r.notices, func(n Notice) bool {
+		if at < f.Until.UnixMilli() && !slices.ContainsFunc(r.notices, func(n Notice) bool {
 			return labels.Equal(n.Labels, a.Labels) && n.FiredAt.Equal(a.FiredAt) && n.ResolvedAt.Equal(a.ResolvedAt)
 		}) {
-			first, err = at, fmt.Errorf("an alert has other times than in Prometheus: %+v", a)
+			first.add(at, fmt.Errorf("an alert has other times than in Prometheus: %+v", a))
 		}
 	}
-	return first, err
+	return first
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/rulegaps"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // changesOf describes the first notice of each firing and each resolution before a time.
@@ -33,6 +34,7 @@ func changesOf(notices []drawn.Notice, until time.Time) map[string]string {
 // compared is a story in which the cluster has evaluated drawn groups.
 type compared struct {
 	*queried
+	t      *testing.T
 	groups *drawn.Groups
 	// It is compared with Prometheus up to until.
 	until time.Time
@@ -48,7 +50,7 @@ func playDrawn(t *testing.T, n int, meanwhile func(*queried, *rand.Rand), check 
 			q.load("%s", groups.File)
 			q.Sleep(begin.Sub(q.World.Now()))
 			meanwhile(q, random)
-			check(compared{q, groups, q.World.Now().Add(-5 * time.Second)})
+			check(compared{q, t, groups, q.World.Now().Add(-5 * time.Second)})
 		})
 	}, patientControl)
 }
@@ -102,17 +104,42 @@ func TestDrawnRulesStayRightThroughFaults(t *testing.T) {
 			q.disturb(random, kind)
 		}
 		q.Sleep(2 * time.Minute)
-	}, func(d compared) {
-		var sent []drawn.Sent
-		for _, n := range d.notices {
-			sent = append(sent, drawn.Sent{Labels: n.Labels, Annotations: n.Annotations, FiredAt: n.FiredAt, ResolvedAt: n.ResolvedAt})
+	}, compared.checkTheSlotsThatRan)
+}
+
+func TestDrawnRulesStayRightThoughWritesAreLateOrLost(t *testing.T) {
+	playDrawn(t, 20, func(q *queried, random *rand.Rand) {
+		q.Sleep(takeover)
+		away, healed := q.Hosts[random.IntN(len(q.Hosts))], false
+		q.onRecord = func(_ context.Context, h *sim.Host, samples promql.Vector) error {
+			if h == away && samples[0].Metric.Has(labels.AlertName) {
+				return errStoryRefuses
+			}
+			for h == away && !healed {
+				sched.Sleep(context.Background(), h.Process, time.Second)
+			}
+			return nil
 		}
-		reference, missed, err := d.groups.Follow(t, drawn.Outcome{Rows: d.rowsOf(`{__name__=~".+"}`), Until: d.until, Sent: sent, Faults: d.faults}, d.World.Now())
-		d.NoError(err)
-		d.areCounted(missed)
-		d.NoError(reference.CheckAlerts(sent, d.World.Now()))
-		d.checkHighAlerts(reference)
-	})
+		q.mayMiss(4*time.Second + rulegaps.Takeover)
+		q.Sleep(4 * time.Second)
+		q.cut(away, q.besides(away)...)
+		q.Sleep(25 * time.Second)
+		q.heal()
+		q.onRecord, healed = nil, true
+		q.Sleep(time.Minute)
+	}, compared.checkTheSlotsThatRan)
+}
+
+func (d compared) checkTheSlotsThatRan() {
+	var sent []drawn.Sent
+	for _, n := range d.notices {
+		sent = append(sent, drawn.Sent{Labels: n.Labels, Annotations: n.Annotations, FiredAt: n.FiredAt, ResolvedAt: n.ResolvedAt})
+	}
+	reference, missed, err := d.groups.Follow(d.t, drawn.Outcome{Rows: d.rowsOf(`{__name__=~".+"}`), Until: d.until, Sent: sent, Faults: d.faults}, d.World.Now())
+	d.NoError(err)
+	d.areCounted(missed)
+	d.NoError(reference.CheckAlerts(sent, d.World.Now()))
+	d.checkHighAlerts(reference)
 }
 
 // checkHighAlerts checks what Alertmanager is not told: each alert's rule, its value, and since when it has been pending.

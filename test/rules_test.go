@@ -172,7 +172,9 @@ func TestFilesThatPrometheusToleratesLoadBesideTheOthers(t *testing.T) {
 
 	said := succeed(t, f.operator("rules", "load", ruleFile(t, "# none\n"), ruleFile(t, "null\n"), ruleFile(t, odd)))
 	require.Contains(t, said, "Groups: 1.")
-	g := f.awaitGroup("default", f.victim, "both rules have run", func(g rulesapi.Group) bool { return g.Rules[1].Health == "ok" })
+	g := f.awaitGroup("default", f.victim, "both rules have run", func(g rulesapi.Group) bool {
+		return g.Rules[0].Health != "unknown" && g.Rules[1].Health == "ok"
+	})
 	require.Contains(t, g.Rules[0].LastError, "neither an instant vector nor a scalar")
 	require.Equal(t, "<error expanding template>", g.Rules[1].Alerts[0].Labels["a"])
 }

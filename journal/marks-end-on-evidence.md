@@ -34,7 +34,7 @@ An exhaustive model held in 4,392,752 states of 2 writes, 3 backups and 2 rollba
 | A write that the owners hold needs no mark. | A restore can be killed between giving rows and telling the members. The next one tells them before it decides what to mark. |
 | An old partial backup's gaps stay marked. | Only if control has restarted too. A manifest's tenure is as good as the note while it lasts. An accepted loss is recognised by when it was recorded. |
 | Control's set needs no bound. | Every backup beside an accepted loss adds an id, and every transaction stores the set. It keeps 256. |
-| About 450 lines go. | They went, and more came: exact writes need batches, second names and a survey. |
+| About 450 lines go. | They went, but the code grew by about 120 lines in all: exact writes need batches, second names and a survey. |
 
 ## The proof
 
@@ -42,13 +42,14 @@ An exhaustive model held in 4,392,752 states of 2 writes, 3 backups and 2 rollba
 Each seed draws 50 of these: writes, backups to two places, restores with any selection, kills, rollbacks, holes, doubts, purges, hidden days and tenants, damage, expiries, and control that is away, restarted or rebuilt.
 
 ```sh
-go test ./internal/node/backup -run MarkSeeds -seed 1000000 -seeds 20000
+go test ./internal/node/backup -run MarkSeeds -seed 7729000 -seeds 20000
 go run ./internal/lab/sim/planted -only '^marks:'
 ```
 
 It holds on those 20,000 seeds, which nothing was tuned on. The gate runs 1,000, and those catch the model's four planted bugs and two more. The test was written after the code, and so never ran on the old design.
 
 - It found an older bug in 7 of 5,000 seeds. A backup dropped a damaged file of a hidden day without listing its writes, so after a rollback they were missing with no mark.
+- After one set of 20,000 fresh seeds had held, a second failed twice. One was the same bug for an unchecked file. In the other, the test counted as owed a day that an earlier backup's site had purged. `.ci/explore` runs fresh seeds.
 - With its first draws, two planted bugs escaped. One needed more kills between the steps of a restore. The other, endings that cross histories, showed in 11 of 5,000 seeds, and in 56 of 1,000 once each backup's endings were checked as it was made.
 - It does not count as owed the rows that an operator has given up, or that were purged or deleted on the branch which is being restored. It does not draw rule groups, damaged manifests, `--abandon --gaps` or commands that run at once.
 
@@ -63,7 +64,8 @@ Exact writes enlarge the records. `BenchmarkMarksOfAFleet` restores 90 days of 8
 | 12 | 3,200 shards | 197 MB | 11 MB |
 
 Release 0.7.1 had one mark for each shard. Every process holds the whole table while the restore runs, and each lifting, at most once a minute, rewrites it.
-Control stores at most 64 MiB at once, so a restore marks 16,384 cells in each transaction. These marks store no reason, which would add 120 bytes to each, and `stemma holes` joins their days.
+Control stores at most 64 MiB at once, so a restore marks 16,384 cells in each transaction. Applying one to 8,000 records took up to 0.96 s, and 0.11 s once the request named its keys.
+These marks store no reason, which would add 120 bytes to each, and `stemma holes` joins their days.
 No real fleet has been restored. The table must fit in one message of 256 MiB, so a larger restore has to go by ranges of days.
 
 A gap whose ending never reached control is marked though nothing is missing. `restore --abandon --gaps` is the operator's word for that.

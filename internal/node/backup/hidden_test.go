@@ -140,3 +140,17 @@ func TestAWholeBackupHandsOnNoMarkOfARestoreThatHasEnded(t *testing.T) {
 		})
 	}
 }
+
+func TestAHiddenDaysFileThatIsLostIsMarkedAfterARollback(t *testing.T) {
+	play(t, func(s *scene) {
+		site := s.newCluster(threeDays...)
+		site.mustBackUp()
+		s.disk.Delete(placeDir, s.firstDaysFile())
+		site.outline.Horizon++
+		id := site.mustBackUp()
+		site.putBack()
+		site.saved, site.outline.Horizon = nil, firstDay
+		site.mustRestore(id)
+		s.Equal(threeDays[:1], site.marked("acme"))
+	})
+}

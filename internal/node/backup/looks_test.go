@@ -101,3 +101,15 @@ func TestAnUncheckedFileDoesNotStandForALaterBackupInAnotherCluster(t *testing.T
 		s.Equal(everyRow, target.rows)
 	})
 }
+
+func TestAnUncheckedFileThatIsLostIsMarkedAfterARollback(t *testing.T) {
+	play(t, func(s *scene) {
+		site, target := s.newCluster(firstDay), s.newCluster()
+		site.backUpUnchecked()
+		s.disk.Delete(placeDir, s.firstDaysFile())
+		site.putBack()
+		site.saved = nil
+		target.mustRestore(site.mustBackUp())
+		s.Equal(threeDays[:1], target.marked("acme"))
+	})
+}

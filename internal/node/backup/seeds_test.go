@@ -45,11 +45,11 @@ func TestMarkSeeds(t *testing.T) {
 
 // madeBackup is what the test knows of one.
 type madeBackup struct {
-	id                 place.ID
-	place              int
-	horizon, purgeLine extent.Day
-	purges             []place.Cut
-	owed               rowSet
+	id      place.ID
+	place   int
+	horizon extent.Day
+	purges  []place.Cut
+	owed    rowSet
 }
 
 // drawing is the life of a site, of two places for its backups, and of another cluster that takes them.
@@ -64,6 +64,8 @@ type drawing struct {
 	snapshots  []siteState
 	writes     int
 	story      []string
+	// purgeLines has the latest that any backup in each place has had.
+	purgeLines [2]extent.Day
 	// behindGaps has, by their id, the rows that some gaps may hide. It leaves out the tenant that is purged.
 	behindGaps map[string]rowSet
 	// wanted has the rows that the other cluster owes even if they are deleted, and waived those that the site's operator has given up.
@@ -330,7 +332,8 @@ func (d *drawing) backUp() {
 	d.tell("  made %s, %s: %v", made.ID, made.State, err)
 	if err == nil {
 		owed := c.owed.where(func(r row) bool { return r.at >= made.Horizon.Start() }).plus(d.lastOf(at)[made.ID.History()].owed)
-		d.backups = append(d.backups, madeBackup{made.ID, at, made.Horizon, c.purgeLine, c.purges(), owed.where(c.keeps)})
+		d.backups = append(d.backups, madeBackup{made.ID, at, made.Horizon, c.purges(), owed.where(c.keeps)})
+		d.purgeLines[at] = max(d.purgeLines[at], c.purgeLine)
 		d.behindGaps[made.ID.Gaps()] = c.owed.where(func(r row) bool { return r.tenant != "acme" && r.at >= made.Horizon.Start() })
 		d.checkEndings(d.backups[len(d.backups)-1])
 	}
@@ -411,7 +414,7 @@ func (d *drawing) owedBy(b madeBackup, c *site, req backup.Request) rowSet {
 			purges = append(purges, last.purges...)
 		}
 		for _, last := range d.lastOf(b.place) {
-			owed = owed.plus(last.owed.where(func(r row) bool { return r.at >= max(last.horizon, b.purgeLine).Start() && !isCut(purges, r) }))
+			owed = owed.plus(last.owed.where(func(r row) bool { return r.at >= max(last.horizon, d.purgeLines[b.place]).Start() && !isCut(purges, r) }))
 		}
 	}
 	return owed.where(func(r row) bool {

@@ -15,7 +15,7 @@ func (g Gap) isStranded() bool { return g.Cause == causeStranded }
 
 // mayStrand returns a gap for each of a backup's files that has rows and a fault.
 func (l *listing) mayStrand(m *Manifest) (gaps []Gap) {
-	for _, f := range Checked(m.Files) {
+	for _, f := range m.Files {
 		if l.fault(f) != "" && f.MinTime <= f.MaxTime {
 			gaps = append(gaps, f.strandedGap())
 		}

@@ -62,7 +62,7 @@ func TestBenchLosesADisk(t *testing.T) {
 	for name, c := range map[string]struct{ args, figures []string }{
 		"among uneven ones": {
 			[]string{"lost-disk", "--pooled", "--requests=2", "--slow-receiver=0.5", "--uneven=0.1"},
-			[]string{"calm_write_count"},
+			[]string{"calm_write_count", "share_of_roofline"},
 		},
 		"with its node": {
 			[]string{"dead-node", "--hold=2s", "--series=120"},
@@ -73,7 +73,7 @@ func TestBenchLosesADisk(t *testing.T) {
 			report := figures(parallel(t), t, slices.Concat([]string{"recover"}, c.args, []string{"--dir", t.TempDir(),
 				"--nodes=6", "--size=0.01", "--days=3", "--tenants=10", "--live=1000", "--queries=20", "--calm=300ms", "--disk-rate=20MB"})...)
 			require.InDelta(t, 0.77, report["roofline_disk_speeds"], 0.001)
-			for _, figure := range append(c.figures, "share_of_roofline", "proven_rows") {
+			for _, figure := range append(c.figures, "proven_rows") {
 				require.Positive(t, report[figure], figure)
 			}
 		})

@@ -46,13 +46,14 @@ type scenario struct {
 	minServed float64
 	// rested waits, under the load, until shards stay where they are. Only then is the calm watched.
 	rested bool
-	// orderly sends no request late or twice.
-	orderly bool
+	// senders, if set, are shared by all tenants, and send no request late or twice. Few of them keep the first
+	// scrape, in which every series is new, from swamping the nodes.
+	senders int
 }
 
 var scenarios = map[string]scenario{
 	"steady":         {nodes: 100, before: 10, hold: 2 * time.Minute, event: (*fleetRun).steady, minServed: 1},
-	"cost":           {nodes: 24, hold: 45 * time.Second, configure: makeSmall, event: (*fleetRun).steady, minServed: 1, orderly: true},
+	"cost":           {nodes: 24, hold: 45 * time.Second, configure: makeSmall, event: (*fleetRun).steady, minServed: 1, senders: 100},
 	"second-failure": {nodes: 12, before: 40, hold: time.Minute, event: (*fleetRun).secondFailure, minServed: minServedShare},
 	"replace":        {nodes: 30, before: 400, hold: 30 * time.Second, noise: true, configure: replaceSoon, event: (*fleetRun).replace, minServed: minServedShare},
 	"grow":           {nodes: 100, before: 400, hold: time.Minute, configure: leaveRoom, event: (*fleetRun).grow, minServed: 1},
@@ -91,7 +92,9 @@ func (f Fleet) Run(ctx context.Context, env Env) (*Report, error) {
 	r := &Report{Name: "fleet: " + f.Scenario}
 	r.add("nodes", float64(f.Nodes))
 	return r, env.onCluster(ctx, f.Nodes, w, func(c *harness.Cluster, d *loadgen.Driver) error {
-		d.Sticky, d.TenantSenders = f.Sticky, tenantSenders
+		if d.Sticky = f.Sticky; s.senders == 0 {
+			d.TenantSenders = tenantSenders
+		}
 		run := &fleetRun{Fleet: f, scenario: s, env: env, report: r, c: c, d: d}
 		return inOrder(ctx, run.writeHistory, run.fill, run.watch, run.check)
 	})
@@ -154,8 +157,8 @@ func (f *fleetRun) fill(ctx context.Context) error {
 
 // watch runs the event under load, and reports what clients saw.
 func (f *fleetRun) watch(ctx context.Context) error {
-	plan := loadgen.Plan{Rate: f.Live}
-	if !f.scenario.orderly {
+	plan := loadgen.Plan{Rate: f.Live, Senders: f.scenario.senders}
+	if plan.Senders == 0 {
 		plan.Disorder = loadgen.Disorder{Late: 0.01, Repeated: 0.01}
 	}
 	stop := f.d.Start(ctx, plan, f.Queries)

@@ -100,7 +100,7 @@ var recoveryCases = map[string]recoveryCase{
 		hasty: true, poolable: true, once: true, event: (*recoveryRun).loseDisk,
 	},
 	"dead-node": {
-		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 75_000, Live: 4000, DiskRate: 3e6, Silent: true}, daySteps: 192,
+		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 36_000, Live: 4000, DiskRate: 3e6, Silent: true}, daySteps: 192,
 		hasty: true, event: (*recoveryRun).loseDisk,
 	},
 	"read-only":   ailing((*recoveryRun).refuseWrites, false),

@@ -31,11 +31,14 @@ func (r *recoveryRun) loseDisk(ctx context.Context) error {
 		return err
 	}
 	trace := newRebuildTrace(r.victim.In(before), before)
-	waiting := window{from: time.Now()}
+	var waiting window
+	var early int64 // bytes that stand-ins fetched in the wait
 	if r.Silent {
-		if waiting.to, err = r.awaitReplacement(ctx); err != nil {
+		if r.begun, err = r.awaitReplacement(ctx, trace); err != nil {
 			return err
 		}
+		defer r.begun.sheet.stop()
+		waiting, early = window{r.killed, r.begun.from}, trace.totals[0].bytes
 		r.phases = append(r.phases, phase{"waiting", waiting})
 	}
 	writtenBefore, err := r.c.CappedWrites()
@@ -57,26 +60,28 @@ func (r *recoveryRun) loseDisk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if r.Silent { // the rebuild may have begun at any time since the last look
-		seconds, started = seconds+started.Sub(waiting.to).Seconds(), waiting.to
+	written, err := r.c.CappedWrites()
+	if r.Silent {
+		started = waiting.to
+		r.report.add("fetched_in_the_wait_mb", float64(early)/megabyte)
 		r.report.add("waited_seconds", waiting.seconds())
 		r.report.add("death_to_three_copies_seconds", waiting.seconds()+seconds)
 		r.report.Headline = []string{
 			"death_to_three_copies_seconds", "waited_seconds", "heal_seconds", "lost_mb", "disk_speeds", "roofline_disk_speeds",
 			"busiest_receiver_over_mean", "share_of_receivers_under_half_the_mean", "fit_disk_speeds", "fit_minutes_for_5_tb",
 		}
+	} else {
+		// A cap counts whole blocks, and the file system's own. With small parts that is much of it.
+		beyondCalm := float64(written-writtenBefore) - calmRate*time.Since(began).Seconds()
+		r.report.add("disk_written_over_lost", beyondCalm/float64(lost))
 	}
-	written, err := r.c.CappedWrites()
-	// A cap counts whole blocks, and the file system's own. With small parts that is much of it.
-	beyondCalm := float64(written-writtenBefore) - calmRate*time.Since(began).Seconds()
-	r.report.add("disk_written_over_lost", beyondCalm/float64(lost))
 	r.env.say("%s", trace.course(started))
 	r.report.addRebuild(trace, started, seconds)
 	var otherDisks float64
 	for _, n := range r.receivers() {
 		otherDisks += r.diskShare(n)
 	}
-	r.report.addDiskSpeeds(trace.lostBytes(), r.DiskRate, otherDisks, seconds)
+	r.report.addDiskSpeeds(max(0, trace.lostBytes()-early), r.DiskRate, otherDisks, seconds)
 	if r.SlowReceiver > 0 {
 		r.report.add("slow_receiver_mb", float64(trace.fetched[quorum.NodeID(r.receivers()[0].ID)])/megabyte)
 	}
@@ -86,26 +91,36 @@ func (r *recoveryRun) loseDisk(ctx context.Context) error {
 	return errors.Join(err, r.applyCaps())
 }
 
-// awaitReplacement waits until control has given some of the dead victim's shelves to other nodes. It returns the last time at which it had not.
-func (r *recoveryRun) awaitReplacement(ctx context.Context) (time.Time, error) {
-	const look, longestDefault = 250 * time.Millisecond, 20 * time.Minute
-	ctx, cancel := context.WithTimeout(ctx, r.Hold+longestDefault)
-	defer cancel()
+// awaitReplacement waits until control has given some of the dead victim's shelves to other nodes. The status that shows
+// that can take seconds, so the rebuild counts as begun at the call before it. The trace gets both statuses.
+func (r *recoveryRun) awaitReplacement(ctx context.Context, trace *rebuildTrace) (*begunHeal, error) {
+	const look, oldestSheet, longestDefault = 250 * time.Millisecond, 2 * time.Second, 20 * time.Minute
 	r.env.say("waiting for control to give up on %s", r.victim.ID)
-	notYet, kept := time.Now(), 0
-	for ; ctx.Err() == nil; loadgen.Sleep(ctx, look) {
-		asked := time.Now()
+	heal := &begunHeal{time.Now(), startTimeSheet(ctx, r.c, r.victim.Zone)}
+	var last adminapi.Status
+	for end := time.Now().Add(r.Hold + longestDefault); time.Now().Before(end) && loadgen.Sleep(ctx, look); {
+		next := &begunHeal{sheet: heal.sheet}
+		if time.Since(heal.sheet.open.from) > oldestSheet { // or it would be mostly of the wait
+			next.sheet = startTimeSheet(ctx, r.c, r.victim.Zone)
+		}
+		next.from = time.Now()
 		status, err := r.status(ctx)
-		if err != nil {
-			continue
+		begun := err == nil && (r.victim.In(status).Shelves < r.victim.In(last).Shelves || status.ThreeCopies)
+		if err == nil && !begun {
+			heal, next, last = next, heal, status
 		}
-		shelves := r.victim.In(status).Shelves
-		if shelves < kept || status.ThreeCopies {
-			return notYet, nil
+		if next.sheet != heal.sheet {
+			next.sheet.stop()
 		}
-		notYet, kept = asked, shelves
+		heal.sheet.note(status)
+		if begun {
+			trace.note(last, heal.from)
+			trace.note(status, time.Now())
+			return heal, nil
+		}
 	}
-	return notYet, fmt.Errorf("%s kept its shelves: %w", r.victim.ID, ctx.Err())
+	heal.sheet.stop()
+	return nil, errors.Join(fmt.Errorf("%s kept its shelves", r.victim.ID), ctx.Err())
 }
 
 // besideSmaller runs the case with a third of the series and then as it is, and fits a line through the two.

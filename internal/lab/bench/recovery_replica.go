@@ -34,6 +34,7 @@ func (r *recoveryRun) wipe(ctx context.Context) (int64, error) {
 	if r.DiskRate > 0 {
 		err = r.chill()
 	}
+	r.killed = time.Now()
 	return lost.Bytes, errors.Join(err, r.victim.Kill(ctx), r.victim.Wipe(ctx))
 }
 

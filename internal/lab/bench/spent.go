@@ -18,6 +18,8 @@ import (
 // timeSheet finds where a heal's time goes: when each receiver had its bytes, and what all nodes were doing meanwhile.
 type timeSheet struct {
 	nodes []*nodeSheet
+	// open runs from the first readings to the last. It may begin a little before the heal.
+	open window
 	// stop ends the looks at the nodes' threads. It may be called again.
 	stop func()
 }
@@ -45,7 +47,7 @@ type look struct {
 
 // startTimeSheet is called just before a heal in which a zone receives. Nodes may start after it.
 func startTimeSheet(ctx context.Context, c *harness.Cluster, zone string) *timeSheet {
-	t := &timeSheet{}
+	t := &timeSheet{open: window{from: time.Now()}}
 	for _, n := range c.Nodes {
 		t.nodes = append(t.nodes, &nodeSheet{node: n, receives: n.Zone == zone, pid: n.Pid()})
 	}
@@ -94,6 +96,7 @@ func (t *timeSheet) note(status adminapi.Status) {
 
 // close takes the last readings, as soon as the heal has ended.
 func (t *timeSheet) close() {
+	t.open.to = time.Now()
 	t.stop()
 	t.each(func(s *nodeSheet) {
 		pid := s.node.Pid()
@@ -120,10 +123,10 @@ func (s *nodeSheet) finished() time.Time {
 // timeShares are counts of looks. A node can be computing and on disk at once, and is waiting when it is neither.
 type timeShares struct{ looks, computing, onDisk, waiting float64 }
 
-func (t *timeShares) count(looks []look, until time.Time) {
+func (t *timeShares) count(looks []look, w window) {
 	for _, l := range looks {
-		if l.at.After(until) {
-			return
+		if l.at.Before(w.from) || l.at.After(w.to) {
+			continue
 		}
 		if t.looks++; l.computing {
 			t.computing++
@@ -165,22 +168,20 @@ func (r *Report) addTimeSheet(name string, t *timeSheet, heal window) {
 
 	addSide := func(prefix string, nodes []*nodeSheet) {
 		var shares timeShares
-		var cpu, read, written, sent float64
+		var cpu, read, sent float64
 		for _, s := range nodes {
 			until := reached(90)
 			if s.receives && s.finished().Before(until) {
 				until = s.finished()
 			}
-			shares.count(s.looks, until)
-			cpu, sent = cpu+s.usage.CPUSeconds, sent+s.sent
-			read, written = read+float64(s.usage.DiskRead), written+float64(s.usage.DiskWritten)
+			shares.count(s.looks, window{heal.from, until})
+			cpu, read, sent = cpu+s.usage.CPUSeconds, read+float64(s.usage.DiskRead), sent+s.sent
 		}
 		r.add(prefix+"_computing_share", shares.computing/shares.looks)
 		r.add(prefix+"_on_disk_share", shares.onDisk/shares.looks)
 		r.add(prefix+"_waiting_share", shares.waiting/shares.looks)
-		r.add(prefix+"_cores_each", cpu/heal.seconds()/float64(len(nodes)))
+		r.add(prefix+"_cores_each", cpu/t.open.seconds()/float64(len(nodes)))
 		r.add(prefix+"_disk_read_mb", read/megabyte)
-		r.add(prefix+"_disk_written_mb", written/megabyte)
 		r.add(prefix+"_sent_mb", sent/megabyte)
 	}
 	addSide(name+"_receivers", receivers)
@@ -193,10 +194,10 @@ func (t *timeSheet) table(heal window) string {
 	text.WriteString("receiver  finished, s  fetched, MB  computing  on disk  waiting  cores")
 	for _, s := range t.receivers() {
 		var shares timeShares
-		shares.count(s.looks, s.finished())
+		shares.count(s.looks, window{heal.from, s.finished()})
 		percent := func(looks float64) float64 { return 100 * looks / max(1, shares.looks) }
 		fmt.Fprintf(&text, "\n%17s %12.2f %12.1f %9.0f%% %7.0f%% %7.0f%% %6.2f", s.node.ID, s.finished().Sub(heal.from).Seconds(),
-			float64(s.gained())/megabyte, percent(shares.computing), percent(shares.onDisk), percent(shares.waiting), s.usage.CPUSeconds/heal.seconds())
+			float64(s.gained())/megabyte, percent(shares.computing), percent(shares.onDisk), percent(shares.waiting), s.usage.CPUSeconds/t.open.seconds())
 	}
 	return text.String()
 }

@@ -9,11 +9,10 @@ import (
 
 // Usage is what some processes have used since they started.
 type Usage struct {
-	CPUSeconds  float64
-	PeakBytes   int64 // the sum of each one's highest resident size
-	IOBytes     int64 // read and written, on sockets and files alike
-	DiskRead    int64 // bytes that were not in the page cache
-	DiskWritten int64
+	CPUSeconds float64
+	PeakBytes  int64 // the sum of each one's highest resident size
+	IOBytes    int64 // read and written, on sockets and files alike
+	DiskRead   int64 // bytes that were not in the page cache
 }
 
 // UsageOf adds up the usage of processes. One that has ended counts for nothing.
@@ -26,7 +25,6 @@ func UsageOf(pids ...int) Usage {
 		if io, err := p.IO(); err == nil {
 			u.IOBytes += int64(io.RChar + io.WChar)
 			u.DiskRead += int64(io.ReadBytes)
-			u.DiskWritten += int64(io.WriteBytes)
 		}
 		if status, err := p.NewStatus(); err == nil {
 			u.PeakBytes += int64(status.VmHWM)
@@ -40,7 +38,6 @@ func (u Usage) Since(before Usage) Usage {
 	u.CPUSeconds -= before.CPUSeconds
 	u.IOBytes -= before.IOBytes
 	u.DiskRead -= before.DiskRead
-	u.DiskWritten -= before.DiskWritten
 	return u
 }
 

@@ -130,6 +130,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Load that checks every answer](checked-load.md) |
 | | [A soak of 120 days in an hour](soak.md) |
 | | [Benchmarks that look like the user](hard-recoveries.md) |
+| | [A command for each healing target](benchmarks-for-healing.md) |
 | | [Pooling heals for a p99](pooled-heals.md) |
 | | [Measuring against the release](against-the-release.md) |
 | | [What the fixes since d3e39d4 cost](cost-of-the-fixes.md) |

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/census"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -17,7 +19,13 @@ const (
 	longestWarmUp = 30 * time.Second
 	// A node that meets fillingSeries a second for the first time spends about a quarter of a core on that.
 	fillingSeries = 50_000
+	// warmthLook is how often a node that is unready until it is warm looks whether it is.
+	warmthLook = 20 * time.Millisecond
 )
+
+var errCold = errors.New("the node has just started, and is replaying its log or indexing its series while its partners serve")
+
+func (n *Node) replayed() bool { return n.Store.Replayed(extent.All, extent.MinDay, extent.MaxDay) }
 
 // sayCold has requests go round the node for a while, its own clients' too.
 func (n *Node) sayCold() {
@@ -28,7 +36,7 @@ func (n *Node) sayCold() {
 // stayCold repeats that until the node has replayed its log, and then whenever it must warm up.
 func (n *Node) stayCold() {
 	for replayed := false; !replayed; {
-		replayed = n.Store.Replayed(extent.All, extent.MinDay, extent.MaxDay)
+		replayed = n.replayed()
 		if n.sayCold(); !replayed && !sched.Sleep(n.life, n.rt, coldFor/4) {
 			return
 		}
@@ -58,6 +66,45 @@ func (n *Node) warmUp() {
 			return
 		}
 	}
+}
+
+// warmth says whether the node could take over a partner's requests. One with little data can as soon as it has replayed its log.
+func (n *Node) warmth() census.Warmth {
+	switch {
+	case !n.replayed():
+		return census.Replaying
+	case n.Endpoint.Healing(n.View.Self()) && n.labeller.HasMuch(n.View.History().Open):
+		return census.WarmingUp
+	}
+	return census.Warm
+}
+
+// awaitWarmth lets a start become ready once it is warm, or sooner if the partners are no better off,
+// since readiness may also decide who gets clients.
+func (n *Node) awaitWarmth() {
+	for n.warmth() != census.Warm && n.mostPartnersAreWarm() {
+		if !sched.Sleep(n.life, n.rt, warmthLook) {
+			return
+		}
+	}
+	n.warmed.Store(true)
+}
+
+// mostPartnersAreWarm reports whether more than half of the other seats in the node's shards have warm nodes that answer.
+func (n *Node) mostPartnersAreWarm() bool {
+	var lead int
+	for _, rec := range n.View.Mine() {
+		for _, m := range rec.Members {
+			switch {
+			case m.Node == n.View.Self():
+			case n.Endpoint.Healing(m.Node) || n.Endpoint.Unreachable(m.Node):
+				lead--
+			default:
+				lead++
+			}
+		}
+	}
+	return lead > 0
 }
 
 // rejoin keeps clients away after each time that the node was cut off, until it has caught up.

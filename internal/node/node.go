@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -163,6 +164,8 @@ type Node struct {
 	watchdog   *watchdog
 	lockWatch  *lockWatch
 	onRestored func([]quorum.NodeID)
+	// warmed says that readiness no longer waits for the start's warm-up.
+	warmed atomic.Bool
 }
 
 // Open reads the node's disk and builds the node. It writes nothing and serves nobody until Start.
@@ -263,7 +266,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	})
 	n.Census = census.NewTaker(census.Config{
 		Runtime: background, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Keeper: n.Keeper,
-		Credentials: cfg.Credentials, Fetcher: n.Fetcher, Log: log, Unchecked: n.unsampled,
+		Credentials: cfg.Credentials, Fetcher: n.Fetcher, Log: log, Unchecked: n.unsampled, Warmth: n.warmth,
 	})
 	n.Admin = admin.New(admin.Config{
 		Runtime: background, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Census: n.Census,

@@ -27,7 +27,7 @@ var (
 func (n *Node) NotServing() error { return cmp.Or(n.View.Unready(), n.Vitals.Unready()) }
 
 // Unready says why the node is not ready, or returns nil. A rolling operation waits for readiness before it
-// takes the next node away, so a node is not ready until it has seen its parts, and rows that it lost have all their copies.
+// takes the next node away, so a node is not ready until it has seen its parts, rows that it lost have all their copies, and it is warm.
 // It serves whatever reaches it all the same.
 func (n *Node) Unready() error {
 	if err := n.View.Unready(); err != nil {
@@ -42,6 +42,8 @@ func (n *Node) Unready() error {
 		return errUnlisted
 	case disk.Check == member.Unsampled:
 		return errUnchecked
+	case !n.warmed.Load():
+		return errCold
 	}
 	return cmp.Or(n.Vitals.Unready(), n.Vitals.Alone())
 }
@@ -76,6 +78,7 @@ func (n *Node) awaitRefill() {
 	if !n.firstRefill() {
 		return
 	}
+	n.awaitWarmth()
 	// A rebuild of control begins another, if it finds that the disk may be an old copy.
 	for changed := n.View.Changed(); n.life.Err() == nil; changed = n.View.Changed() {
 		if !n.refilling() {

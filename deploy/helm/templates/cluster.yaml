@@ -21,7 +21,7 @@ spec:
   ports:
     - {name: https, port: {{ ternary 9400 9412 (eq $role "node") }}}
 ---
-# One budget covers all zones, since two pods of different zones may hold the same rows.
+# One budget covers all zones, since two pods of different zones may hold the same rows. A restarted node is unready until it is warm.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:

@@ -331,15 +331,22 @@ func TestOkToStop(t *testing.T) {
 		stop  []quorum.NodeID
 		want  string
 	}{
-		"one node":              {func(*fleet) {}, []quorum.NodeID{"n0"}, ""},
-		"a zone":                {func(*fleet) {}, []quorum.NodeID{"n0", "n3"}, ""},
-		"two partners":          {func(*fleet) {}, []quorum.NodeID{"n0", "n1"}, "n0 and n1 hold two of the same three copies (2 shards)"},
-		"a partner is down":     {func(f *fleet) { f.kill(1) }, []quorum.NodeID{"n0"}, "n1 is down (2 shards)"},
-		"a stranger is down":    {func(f *fleet) { f.kill(3) }, []quorum.NodeID{"n0"}, ""},
-		"it is down already":    {func(f *fleet) { f.kill(0); f.seat(1, 0).Converged = false }, []quorum.NodeID{"n0"}, ""},
-		"a partner is healing":  {func(f *fleet) { f.lag(1, 0) }, []quorum.NodeID{"n0"}, "n1 is still healing (1 shard)"},
-		"it is healing itself":  {func(f *fleet) { f.lag(0, 0) }, []quorum.NodeID{"n0"}, ""},
-		"a partner is unproven": {func(f *fleet) { f.seat(2, 0).Proven = false }, []quorum.NodeID{"n0"}, "n2 has yet to check its data with its partners (1 shard)"},
+		"one node":               {func(*fleet) {}, []quorum.NodeID{"n0"}, ""},
+		"a zone":                 {func(*fleet) {}, []quorum.NodeID{"n0", "n3"}, ""},
+		"two partners":           {func(*fleet) {}, []quorum.NodeID{"n0", "n1"}, "n0 and n1 hold two of the same three copies (2 shards)"},
+		"a partner is down":      {func(f *fleet) { f.kill(1) }, []quorum.NodeID{"n0"}, "n1 is down (2 shards)"},
+		"a stranger is down":     {func(f *fleet) { f.kill(3) }, []quorum.NodeID{"n0"}, ""},
+		"it is down already":     {func(f *fleet) { f.kill(0); f.seat(1, 0).Converged = false }, []quorum.NodeID{"n0"}, ""},
+		"a partner is healing":   {func(f *fleet) { f.lag(1, 0) }, []quorum.NodeID{"n0"}, "n1 is still healing (1 shard)"},
+		"it is healing itself":   {func(f *fleet) { f.lag(0, 0) }, []quorum.NodeID{"n0"}, ""},
+		"a partner is unproven":  {func(f *fleet) { f.seat(2, 0).Proven = false }, []quorum.NodeID{"n0"}, "n2 has yet to check its data with its partners (1 shard)"},
+		"a partner is replaying": {func(f *fleet) { f.nodes[1].Warmth = census.Replaying }, []quorum.NodeID{"n0"}, "n1 is still replaying its log (2 shards)"},
+		"a partner is cold": {
+			func(f *fleet) { f.nodes[1].Warmth = census.WarmingUp }, []quorum.NodeID{"n0"}, "n1 is still warming up after a start or a heal (2 shards)",
+		},
+		"a stranger is cold":           {func(f *fleet) { f.nodes[3].Warmth = census.WarmingUp }, []quorum.NodeID{"n0"}, ""},
+		"it is cold itself":            {func(f *fleet) { f.nodes[0].Warmth = census.WarmingUp }, []quorum.NodeID{"n0"}, ""},
+		"it is down beside a cold one": {func(f *fleet) { f.kill(0); f.nodes[1].Warmth = census.WarmingUp }, []quorum.NodeID{"n0"}, ""},
 		"a partner is leaving": {
 			func(f *fleet) { f.shards[0].Move = &quorum.Move{Leaving: "n1", Joining: "n4"} },
 			[]quorum.NodeID{"n0"}, "n1 is handing over to n4 (1 shard)",

@@ -72,7 +72,8 @@ type presence struct {
 	// LogWorks says that it can commit to its log, even if it has Failed to upload. HeadsFull says that it then needs a flush.
 	LogWorks, HeadsFull bool `cbor:",omitempty"`
 	// Repairing says that it is fetching rows that are short of a copy.
-	Repairing bool `cbor:",omitempty"`
+	Repairing bool   `cbor:",omitempty"`
+	Warmth    Warmth `cbor:",omitempty"`
 }
 
 // refusesWrites reports whether the node takes no writes, for a reason that will not pass in a moment.
@@ -90,6 +91,7 @@ func (t *Taker) serveRoll(ctx context.Context, call *rollCall) (*presence, error
 		BucketAway: t.cfg.Store.BucketAway() != nil, Unchecked: t.cfg.Unchecked() || t.cfg.Store.Unconfirmed(),
 		Failed: diskFailed || t.cfg.Store.CannotWrite(), Faltered: t.cfg.Session.Vitals.Faltered(),
 		LogWorks: !diskFailed, HeadsFull: t.cfg.Store.HeadsFull(), Repairing: t.cfg.Fetcher.Repairing(),
+		Warmth: t.cfg.Warmth(),
 	}, nil
 }
 
@@ -205,6 +207,7 @@ type Witness struct {
 	took time.Duration
 	// These are from its answer to the roll call.
 	bucketAway, unchecked, failed, Faltered, RefusesWrites, repairing bool
+	Warmth                                                            Warmth
 	Report                                                            *Report
 	Err                                                               error
 }
@@ -323,6 +326,7 @@ func (t *Taker) callRoll(ctx context.Context, terms *repair.Terms) []Witness {
 			glances[i], witnesses[i].bucketAway, witnesses[i].failed = present[i].Glances, present[i].BucketAway, present[i].Failed
 			witnesses[i].unchecked, witnesses[i].Faltered = present[i].Unchecked, present[i].Faltered
 			witnesses[i].RefusesWrites, witnesses[i].repairing = present[i].refusesWrites(), present[i].Repairing
+			witnesses[i].Warmth = cmp.Or(present[i].Warmth, t.guessWarmth(w.ID))
 		}
 	}
 	for i, agreed := range repair.Agree(glances) {

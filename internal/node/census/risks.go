@@ -56,7 +56,7 @@ func (c *Census) risksIn(r *quorum.Record, node quorum.NodeID) []string {
 }
 
 // RisksOfStopping says why some nodes cannot stop together. There is no reason if every shard of which they may have rows
-// keeps two members that count, are proven and lack nothing, and past days keep two copies.
+// keeps two members that count, are proven, lack nothing and can take over the requests, and past days keep two copies.
 func (c *Census) RisksOfStopping(stopping []quorum.NodeID) []string {
 	var reasons []string
 	if c.Overview == nil {
@@ -85,7 +85,7 @@ func (c *Census) RisksOfStopping(stopping []quorum.NodeID) []string {
 	return phrase.Shortened(reasons)
 }
 
-// shortOfQuorum says why fewer than two whole members would remain, or returns nil.
+// shortOfQuorum says why fewer than two whole and warm members would remain, or returns nil.
 func (c *Census) shortOfQuorum(r *quorum.Record, stopping []quorum.NodeID) []string {
 	var (
 		stopped []quorum.NodeID
@@ -111,8 +111,11 @@ func (c *Census) shortOfQuorum(r *quorum.Record, stopping []quorum.NodeID) []str
 		slices.Sort(stopped)
 		return []string{fmt.Sprintf("%s and %s hold two of the same three copies", stopped[0], stopped[1])}
 	}
-	if quorum.Replicas-len(stopped)-len(reasons) >= 2 {
+	if quorum.Replicas-len(stopped)-len(reasons) < 2 {
+		return reasons
+	}
+	if len(stopped) == 0 || c.Down[stopped[0]] { // no request changes hands
 		return nil
 	}
-	return reasons
+	return c.coldPartners(r, stopped[0])
 }

@@ -30,6 +30,7 @@ type Config struct {
 	Credentials *creds.Credentials // may be nil
 	// Unchecked reports whether the start has yet to see that its parts can be read.
 	Unchecked func() bool
+	Warmth    func() Warmth
 }
 
 // Taker takes one node's censuses, and answers those of the others. It is safe for concurrent use.

@@ -34,6 +34,22 @@ func (b *Builder) CatchUp(ctx context.Context, open extent.Day) (behind bool) {
 	return series >= behindFactor*b.fewSeries()
 }
 
+// HasMuch reports whether the store has so much that CatchUp would mind if none of it were indexed. It reads no file.
+func (b *Builder) HasMuch(open extent.Day) bool {
+	var bytes, series int64
+	snapshot := b.cfg.Store.SnapshotParts(extent.All, open, extent.MaxDay)
+	snapshot.Close() // none of them is read
+	for _, day := range snapshot.Days {
+		bytes += bytesIn(day.Parts)
+	}
+	for _, day := range b.cfg.Store.Heads() {
+		for _, h := range day.Heads {
+			series += h.SeriesCount()
+		}
+	}
+	return bytes >= behindFactor*b.cfg.MinBytes || series >= behindFactor*b.fewSeries()
+}
+
 // Followed returns how many series have come to heads, and been indexed, since the node started.
 func (b *Builder) Followed() int64 { return b.followedSeries.Load() }
 

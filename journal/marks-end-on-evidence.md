@@ -51,7 +51,15 @@ It holds on those 20,000 seeds, which nothing was tuned on. The gate runs 1,000,
 - It found an older bug in 7 of 5,000 seeds. A backup dropped a damaged file of a hidden day without listing its writes, so after a rollback they were missing with no mark.
 - After one set of 20,000 fresh seeds had held, a second failed twice. One was the same bug for an unchecked file. In the other, the test counted as owed a day that an earlier backup's site had purged. `.ci/explore` runs fresh seeds.
 - With its first draws, two planted bugs escaped. One needed more kills between the steps of a restore. The other, endings that cross histories, showed in 11 of 5,000 seeds, and in 56 of 1,000 once each backup's endings were checked as it was made.
-- It does not count as owed the rows that an operator has given up, or that were purged or deleted on the branch which is being restored. It does not draw rule groups, damaged manifests, `--abandon --gaps` or commands that run at once.
+- It does not count as owed the rows that an operator has given up, that a backup's site has purged, or that the place which they were to come from has since recorded as deleted. It does not draw rule groups, damaged manifests, `--abandon --gaps` or commands that run at once.
+
+An independent test then found three bugs that those draws and excuses had let through:
+
+| Bug | Fix |
+|---|---|
+| A restore that left a deleted tenant out ended the marks that another place's restore had on it. | Rows that a cut leaves out count as erased. Only cuts that take rows of the files do, or 12,000 retentions would cut every mark into as many spans. |
+| `--abandon --gaps` after a restore of one tenant ended the gap for all tenants. | A mark says whether all of its gap was marked. |
+| Any unrelated mark made a restore for a hole fail without control. | A restore that adds no mark tries each lifting once, and says if that failed. |
 
 ## What it costs
 

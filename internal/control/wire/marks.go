@@ -2,7 +2,6 @@ package wire
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -103,11 +102,8 @@ func (req *MarkRequest) Waived(table quorum.Table, own quorum.ClusterID) (ending
 	}
 	for _, r := range table {
 		for _, l := range r.Losses {
-			if !req.abandons(l) {
-				continue
-			}
-			if of := l.Unrestored.Restore; of.Source == own && strings.HasSuffix(of.Backup, quorum.GapsSuffix) {
-				endings = append(endings, quorum.Ending{Gaps: of.Backup, From: extent.MinDay})
+			if u := l.Unrestored; req.abandons(l) && u.Entire && u.Restore.Source == own {
+				endings = append(endings, quorum.Ending{Gaps: u.Restore.Backup, From: extent.MinDay})
 			}
 		}
 	}

@@ -7,9 +7,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 )
 
-// GapsSuffix ends the id of some gaps, and no other name of a mark.
-const GapsSuffix = "/gaps"
-
 // Ending says that the gaps with some id hide nothing more on the days from From on. In control's state, that is because the
 // cluster's own records answer for those rows. In a backup's manifest, it is because the backup's files and gaps do.
 type Ending struct {

@@ -18,6 +18,8 @@ type Unrestored struct {
 	Writes extent.Extent `cbor:"4,keyasint,omitzero"`
 	// Unaccepted says that the backup is partial or damaged here: no operator has given the rows up.
 	Unaccepted bool `cbor:"5,keyasint,omitempty"`
+	// Entire says that all the gaps with this name were marked with it, and not only a selection.
+	Entire bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Restore is whose rows a restore gives.
@@ -195,7 +197,8 @@ func (r *Record) Coarsen() {
 }
 
 func (u *Unrestored) equal(o *Unrestored) bool {
-	return u.Restore == o.Restore && u.Pending == o.Pending && u.Unaccepted == o.Unaccepted && slices.Equal(u.Keys, o.Keys) && u.Writes.Equal(o.Writes)
+	return u.Restore == o.Restore && u.Pending == o.Pending && u.Unaccepted == o.Unaccepted && u.Entire == o.Entire &&
+		slices.Equal(u.Keys, o.Keys) && u.Writes.Equal(o.Writes)
 }
 
 // SameMarks reports whether two records mark the same rows.

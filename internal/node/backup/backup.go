@@ -84,8 +84,6 @@ type Outline struct {
 	Ended quorum.Endings `cbor:",omitempty"`
 	// Lost is what the shards' accepted losses cover.
 	Lost []place.Region
-	// Unmarked says that the node knows of no mark.
-	Unmarked bool `cbor:",omitempty"`
 	// Shards tile all keys.
 	Shards []extent.Range
 	// URLs are those at which clients reach the nodes.

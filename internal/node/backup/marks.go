@@ -36,7 +36,7 @@ type marker struct {
 	come extent.ByDay
 	// undoable has the marks of deleted tenants. The writes that come without their rows would lift them, so each lifting adds them again.
 	undoable []quorum.Loss
-	// needless says that there is no mark to add, and none known to lift. The restore can then do without control.
+	// needless says that the backup's own site needs no mark. The restore can then do without control.
 	needless bool
 }
 
@@ -75,7 +75,7 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 	ended := r.endReplaced()
 	m.toldAt = r.rt.Uptime()
 	if marking := len(m.untold.Add)+len(m.undoable) > 0; !marking {
-		m.needless = r.target.Unmarked
+		m.needless = r.sameCluster()
 	} else if err := r.tellControl(ctx); err != nil {
 		return err
 	}
@@ -197,7 +197,7 @@ func (r *restoration) markGaps(ctx context.Context) (all []quorum.Loss, err erro
 		if !r.isSelected(gap) {
 			return nil
 		}
-		u := quorum.Unrestored{Restore: r.scope(), Unaccepted: !gap.Accepted}
+		u := quorum.Unrestored{Restore: r.scope(), Unaccepted: !gap.Accepted, Entire: !r.selects()}
 		u.Restore.Backup, u.Restore.Deleted = gap.ID, r.req.IncludeDeleted
 		u.Keys = extent.Ranges{gap.Keys}.Intersect(extent.Ranges{selection{tenant: r.req.Tenant}.keys()})
 		if day := extent.DayOf(gap.MinTime); !gap.Writes.IsEmpty() {
@@ -232,8 +232,8 @@ func (r *restoration) evidence(minTime, maxTime int64) quorum.Restored {
 // endReplaced ends the marks that the restore's own replace: those of the backup itself, and of the gaps that it has ended.
 // It returns the gaps for which the backup's own site answers from then on.
 func (r *restoration) endReplaced() (ended quorum.Endings) {
-	backup, end := r.sources[0], func(from extent.Day, keys extent.Ranges, names ...string) {
-		done := r.evidence(from.Start(), math.MaxInt64)
+	backup, end := r.sources[0], func(minTime, maxTime int64, keys extent.Ranges, names ...string) {
+		done := r.evidence(minTime, maxTime)
 		done.Ended, done.Keys = slices.Sorted(slices.Values(names)), keys
 		r.marker.untold.Lift = append(r.marker.untold.Lift, done)
 	}
@@ -241,28 +241,37 @@ func (r *restoration) endReplaced() (ended quorum.Endings) {
 	if r.req.Backup == "" {
 		own = append(own, string(backup.ID)+"+") // as release 0.7.1 named a restore of several histories
 	}
-	end(extent.MinDay, extent.Ranges{extent.All}, own...)
-	// A file that a purge may have erased is no evidence about a gap on its keys.
-	var erased []extent.Range
+	end(math.MinInt64, math.MaxInt64, extent.Ranges{extent.All}, own...)
+	// Rows that may have been erased, or that are left out, are no evidence about a gap.
+	var unchecked []extent.Range
 	for _, f := range backup.Files {
 		if f.Unchecked() && f.Day >= backup.Horizon {
-			erased = append(erased, f.Extent.Hull())
+			unchecked = append(unchecked, f.Extent.Hull())
 		}
-	}
-	for _, u := range r.undone[backup.ID] {
-		erased = append(erased, rows.TenantRange(u.Tenant))
 	}
 	since := map[extent.Day][]string{}
 	for _, e := range backup.Ended {
 		since[e.From] = append(since[e.From], e.Gaps)
 	}
 	for _, from := range slices.Sorted(maps.Keys(since)) {
-		end(from, extent.Ranges{extent.All}.Subtract(extent.RangesOf(erased...)), since[from]...)
+		for _, times := range []extent.Period{{MinTime: from.Start(), MaxTime: quorum.Lasting.MinTime - 1}, quorum.Lasting} {
+			rest := extent.Ranges{extent.All}.Subtract(extent.RangesOf(unchecked...))
+			for keys, floor := range floorsIn(r.undone[backup.ID], times) {
+				end(floor, times.MaxTime, rest.Intersect(keys), since[from]...)
+				rest = rest.Subtract(keys)
+			}
+			end(times.MinTime, times.MaxTime, rest, since[from]...)
+		}
 	}
-	if selects := r.req.Tenant != "" || r.req.MinTime != math.MinInt64 || r.req.MaxTime != math.MaxInt64; selects || len(erased) > 0 || !r.sameCluster() {
+	if r.selects() || len(unchecked)+len(r.undone[backup.ID]) > 0 || !r.sameCluster() {
 		return nil
 	}
 	return backup.Ended
+}
+
+// selects reports whether the restore is of only one tenant, or only some times.
+func (r *restoration) selects() bool {
+	return r.req.Tenant != "" || r.req.MinTime != math.MinInt64 || r.req.MaxTime != math.MaxInt64
 }
 
 // noteUnplanned notes the writes that no plan has. They have no selected row, so nothing of them is to come.
@@ -346,6 +355,7 @@ func (r *restoration) tellControl(ctx context.Context) error {
 		case len(req.Lift)+len(req.Add) == 0:
 		case m.needless && len(all.Add) == 0:
 			if _, err := r.to.Mark(ctx, req); err != nil {
+				r.locked(func() { r.report.Unlifted = true })
 				return ctx.Err()
 			}
 		default:

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"iter"
 	"math"
 	"slices"
 
@@ -89,7 +90,7 @@ func (r *restoration) survey(ctx context.Context) (extent.ByDay, error) {
 
 // A write's id stands for all of its rows. Two kinds of restore mean something else by it, and so name it differently in their marks.
 // One that includes deleted rows means those of one backup, since a later one may be from after their purge.
-// One whose files a purge has erased, and whose target has no such purge, means only what the purge has left.
+// One whose files a purge has erased, and whose target has no such purge, means only what the purge has left. So does one that leaves out deleted rows.
 
 // leftByPurge is the salt of the second kind.
 const leftByPurge = 1
@@ -107,21 +108,32 @@ func (r *restoration) sharesOf(m *place.Manifest, day extent.Day, files []place.
 	whole := extent.Period{MinTime: day.Start(), MaxTime: day.End()}
 	sure := place.ExtentOf(place.Checked(files))
 	shares := []share{{salted(place.ExtentOf(files).Subtract(sure), leftByPurge), whole}}
-	for undone := r.undone[m.ID]; len(undone) > 0 && undone[0].Before > day.Start(); { // the latest come first
-		floor := min(undone[0].Before, day.End()+1)
-		var tenants []extent.Range
-		for ; len(undone) > 0 && undone[0].Before >= floor; undone = undone[1:] {
-			if undone[0].From <= day.End() {
-				tenants = append(tenants, rows.TenantRange(undone[0].Tenant))
-			}
-		}
-		erased := sure.ClipTo(extent.RangesOf(tenants...))
+	for keys, floor := range floorsIn(r.undone[m.ID], whole) {
+		erased := sure.ClipTo(keys)
 		sure = sure.Subtract(erased)
 		shares = append(shares,
 			share{salted(erased, leftByPurge), extent.Period{MinTime: day.Start(), MaxTime: floor - 1}},
 			share{erased, extent.Period{MinTime: floor, MaxTime: day.End()}})
 	}
 	return slices.DeleteFunc(append(shares, share{sure, whole}), func(s share) bool { return s.writes.IsEmpty() || s.times.MinTime > s.times.MaxTime })
+}
+
+// floorsIn yields the keys of the tenants that lack rows in some times, and the time from which they have them. The latest come first, as in undone.
+func floorsIn(undone []place.Undone, times extent.Period) iter.Seq2[extent.Ranges, int64] {
+	return func(yield func(extent.Ranges, int64) bool) {
+		for len(undone) > 0 && undone[0].Before > times.MinTime {
+			floor := min(undone[0].Before, times.MaxTime+1)
+			var tenants []extent.Range
+			for ; len(undone) > 0 && undone[0].Before >= floor; undone = undone[1:] {
+				if undone[0].From <= times.MaxTime {
+					tenants = append(tenants, rows.TenantRange(undone[0].Tenant))
+				}
+			}
+			if !yield(extent.RangesOf(tenants...), floor) {
+				return
+			}
+		}
+	}
 }
 
 // filesOf returns one source's share of some files.

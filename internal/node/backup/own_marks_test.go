@@ -17,7 +17,7 @@ import (
 
 // showMarks brings the outline up to date with the records.
 func (c *cluster) showMarks() {
-	c.outline.Lost, c.outline.Unmarked = backup.LostIn(quorum.Table{&c.record}, c.outline.Cluster)
+	c.outline.Lost = backup.LostIn(quorum.Table{&c.record}, c.outline.Cluster)
 }
 
 // unproven is a cluster whose members cannot vouch yet.

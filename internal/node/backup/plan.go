@@ -118,16 +118,40 @@ func (r *restoration) tenantsWithRows(ctx context.Context, files []place.File, w
 }
 
 // findUndone finds the purges that the sources' files have been through, and that neither the target nor the restore repeats.
-func (r *restoration) findUndone() {
+// The cuts that leave out rows of those files count too, since another backup may be from after they were undone.
+func (r *restoration) findUndone(ctx context.Context) {
 	now := r.target.lines()
 	if !r.sameCluster() {
 		now.Cuts, now.Purges = r.cuts, r.cuts
 	}
 	r.undone = map[place.ID][]place.Undone{}
 	for _, m := range r.sources {
-		r.undone[m.ID] = m.Undone(now)
+		r.undone[m.ID] = append(m.Undone(now), r.leftOutOf(ctx, m)...)
 		slices.SortStableFunc(r.undone[m.ID], func(a, b place.Undone) int { return cmp.Compare(b.Before, a.Before) })
 	}
+}
+
+// leftOutOf returns the cuts that take rows of a source's files, at the times that its purges have left.
+func (r *restoration) leftOutOf(ctx context.Context, m *place.Manifest) []place.Undone {
+	cuts := place.Lines{PurgeLine: r.target.PurgeLine, Purges: m.Purges}.Lacks(r.cuts)
+	times, all := map[string]extent.Period{}, extent.Period{MinTime: math.MaxInt64, MaxTime: math.MinInt64}
+	var tenants []extent.Range
+	for _, c := range cuts {
+		times[c.Tenant], tenants = extent.Period{MinTime: c.From, MaxTime: c.Before - 1}, append(tenants, rows.TenantRange(c.Tenant))
+		all.MinTime, all.MaxTime = min(all.MinTime, c.From), max(all.MaxTime, c.Before-1)
+	}
+	keys := extent.RangesOf(tenants...)
+	files := slices.DeleteFunc(slices.Clone(m.Files), func(f place.File) bool {
+		return f.MaxTime < all.MinTime || all.MaxTime < f.MinTime || !keys.Overlaps(f.Extent.Hull())
+	})
+	taken := r.tenantsWithRows(ctx, files, func(tenant string) (extent.Period, bool) {
+		cut, isCut := times[tenant]
+		return cut, isCut
+	})
+	return slices.DeleteFunc(cuts, func(c place.Undone) bool {
+		_, takes := slices.BinarySearch(taken, rows.OwnerOf(c.Tenant))
+		return !takes
+	})
 }
 
 // leaveOutDeleted adds to the cuts the tenants that another cluster has deleted: its purge may not reach the times of these rows.

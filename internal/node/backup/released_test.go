@@ -18,7 +18,7 @@ type goneBack struct{ *cluster }
 
 func (g goneBack) Outline(ctx context.Context, req *backup.Inquiry) (*backup.Outline, error) {
 	outline, err := g.cluster.Outline(ctx, &backup.Inquiry{Confirm: req.Confirm})
-	outline.Ended, outline.Unmarked = nil, false
+	outline.Ended = nil
 	return outline, err
 }
 

@@ -49,6 +49,8 @@ type Restored struct {
 	Lasting
 	// Incomplete, if set, says why the cluster may still lack some of what was asked for.
 	Incomplete string `json:"incomplete,omitempty"`
+	// Unlifted says that control did not answer, so that any marks of the restored rows stay.
+	Unlifted bool `json:"unlifted,omitempty"`
 	// Cuts are the deletions whose rows were left out.
 	Cuts []place.Cut `json:"left_out,omitempty"`
 	// Deleted has the tenants that were left out because this cluster has deleted them.
@@ -118,7 +120,7 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 	if err := r.findCuts(ctx); err != nil {
 		return Restored{}, err
 	}
-	r.findUndone()
+	r.findUndone(ctx)
 	r.findGaps()
 	r.leaveOutDeleted()
 	r.leaveOutReopened(ctx)
@@ -297,6 +299,9 @@ func (r Restored) Print(w io.Writer) {
 	}
 	if len(r.Hides) > 0 {
 		fmt.Fprintf(w, "This cluster hides the rows that it has deleted, or that are past their tenant's retention. Tenants with such rows: %d (see --json).\n", len(r.Hides))
+	}
+	if r.Unlifted {
+		fmt.Fprintln(w, "Control did not answer. If `stemma holes` lists marks of these rows, run this again once it is back.")
 	}
 	r.Backup.PrintFaults(w)
 }

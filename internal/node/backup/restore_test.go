@@ -362,6 +362,7 @@ func TestARestoreForAHoleNeedsNoControl(t *testing.T) {
 		site.save(firstDay, 0)
 		_, err := backup.Create(t.Context(), site, s.place, func(int64) {})
 		s.NoError(err)
+		site.table[0].Mark(quorum.Loss{Unrestored: &quorum.Unrestored{Keys: extent.Ranges{extent.All}}})
 		site.held, site.controlAway = nil, true
 		began := s.rt.Uptime()
 		_, err = backup.Restore(t.Context(), s.place, site, backup.Request{MinTime: math.MinInt64, MaxTime: math.MaxInt64}, func(int64) {})
@@ -369,4 +370,38 @@ func TestARestoreForAHoleNeedsNoControl(t *testing.T) {
 		s.Equal(site.known, site.held)
 		s.Less(s.rt.Uptime()-began, time.Second)
 	})
+}
+
+func TestRowsThatAreLeftOutKeepTheMarksOfAnotherRestore(t *testing.T) {
+	for before, marked := range map[int64][]extent.Day{math.MaxInt64: threeDays, (firstDay + 1).Start(): threeDays[:1]} {
+		play(t, func(s *scene) {
+			source, target, weekly, daily := s.newCluster(threeDays...), s.newCluster(), s.place, s.anotherPlace()
+			source.outline.Cuts = []place.Cut{{Tenant: "acme", Before: before}}
+			source.mustBackUp()
+			source.outline.Cuts, s.place = nil, daily
+			target.beginRestore(source.mustBackUp())
+			s.place = weekly
+			target.mustRestore("")
+			s.Equal(marked, target.marked("acme"))
+			s.Empty(target.marked("other"))
+			s.place = daily
+			target.mustRestore("")
+			s.Empty(target.record.Losses)
+		})
+	}
+}
+
+func TestGivingUpASelectionOfAGapLeavesTheRest(t *testing.T) {
+	for _, req := range []backup.Request{{Tenant: "acme", MinTime: math.MinInt64, MaxTime: math.MaxInt64}, {MinTime: math.MinInt64, MaxTime: firstDay.End()}} {
+		play(t, func(s *scene) {
+			site := s.restartsAfterAGap(query.Gap{Shard: extent.All, MaxTime: threeDays[2].End(), Cause: "no member answered"}, true)
+			_, err := backup.Restore(t.Context(), s.place, site, req, func(int64) {})
+			s.NoError(err)
+			_, err = backup.Abandon(t.Context(), site, "", true)
+			s.NoError(err)
+			s.Empty(site.record.Losses)
+			site.mustRestore("")
+			s.Subset(site.marked("other"), threeDays)
+		})
+	}
 }

@@ -66,6 +66,8 @@ type drawing struct {
 	story      []string
 	// purgeLines has the latest that any backup in each place has had.
 	purgeLines [2]extent.Day
+	// owedIn has the rows that restores from each place have owed the other cluster.
+	owedIn [2]rowSet
 	// behindGaps has, by their id, the rows that some gaps may hide. It leaves out the tenant that is purged.
 	behindGaps map[string]rowSet
 	// wanted has the rows that the other cluster owes even if they are deleted, and waived those that the site's operator has given up.
@@ -379,13 +381,19 @@ func (d *drawing) restoreAs(c *site, b madeBackup, req backup.Request, calm bool
 		cuts, err = d.places[b.place].Cuts(context.Background())
 		d.NoError(err)
 	}
-	// That the source has deleted a row is evidence about it too, unless it was asked for all the same.
-	c.owed = c.owed.where(func(r row) bool { return !isCut(cuts, r) || d.wanted[r] })
+	// That the source has purged a row is evidence about it too, unless it was asked for all the same.
+	// A restore of the same backup replaces the earlier one, and so does not owe what has been deleted since.
+	c.owed = c.owed.where(func(r row) bool {
+		return !isCut(cuts, r) || d.wanted[r] || r.tenant != "acme" && !d.owedIn[b.place][r]
+	})
 	owed, begun := d.owedBy(b, c, req).where(func(r row) bool { return !isCut(cuts, r) }), false
 	begin := func() {
 		if !begun {
 			if c.owed, begun = c.owed.plus(owed), true; req.IncludeDeleted {
 				d.wanted = d.wanted.plus(owed)
+			}
+			if c != d.own {
+				d.owedIn[b.place] = d.owedIn[b.place].plus(owed)
 			}
 			d.check()
 		}
@@ -443,8 +451,9 @@ func (d *drawing) finish() {
 				return f.Unchecked() && f.Day >= m.Horizon && u.Keys.Overlaps(f.Extent.Hull())
 			}
 			from, ended := m.Ended.Of(u.Restore.Backup)
+			deleted := c != d.own && slices.ContainsFunc(report.Cuts, func(cut place.Cut) bool { return u.Keys.Overlaps(rows.TenantRange(cut.Tenant)) })
 			switch purged := len(m.Purges) > 0 && u.Keys.Overlaps(rows.TenantRange("acme")); {
-			case u.Restore.Deleted || purged || slices.ContainsFunc(m.Files, unchecked) || day < c.purgeLine || c != d.own && day < m.Horizon:
+			case u.Restore.Deleted || purged || deleted || slices.ContainsFunc(m.Files, unchecked) || day < c.purgeLine || c != d.own && day < m.Horizon:
 			case u.Pending && u.Restore.Backup == string(m.ID), ended && day >= from:
 				d.fail("cluster %d keeps a mark that was ended: %+v", c.id, u)
 			case len(report.Backup.Damage) == 0 && place.Held(place.Checked(m.Files)).On(day).Overlaps(u.Writes):

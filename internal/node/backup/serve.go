@@ -120,7 +120,7 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 		outline.Shards, unplaced = append(outline.Shards, rec.Keys), unplaced.Subtract(extent.Ranges{rec.Keys})
 	}
 	outline.Shards = append(outline.Shards, unplaced...)
-	outline.Lost, outline.Unmarked = lostIn(view.Table(), outline.Cluster)
+	outline.Lost = lostIn(view.Table(), outline.Cluster)
 	if req.Ended != nil {
 		if ended, err := s.EndGaps(ctx, req.Ended); err == nil { // backups, and restores for holes, go on without control
 			outline.Ended = ended.Endings
@@ -129,14 +129,14 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 	return outline, nil
 }
 
-// lostIn returns what the accepted losses cover, and the marks of rows that are not to come. It also reports whether there is no mark at all.
-func lostIn(table quorum.Table, own quorum.ClusterID) (regions []place.Region, unmarked bool) {
-	regions, unmarked = []place.Region{}, true // the commands of release 0.7.1 take nil for an older node's
+// lostIn returns what the accepted losses cover, and the marks of rows that are not to come.
+func lostIn(table quorum.Table, own quorum.ClusterID) []place.Region {
+	regions := []place.Region{} // the commands of release 0.7.1 take nil for an older node's
 	for _, rec := range table {
 		for _, loss := range rec.Losses {
 			region := place.Region{Keys: extent.Ranges{rec.Keys}, At: loss.RecordedAt()}
 			if u := loss.Unrestored; loss.IsMark() {
-				if unmarked = false; u.Pending || len(u.Keys) == 0 {
+				if u.Pending || len(u.Keys) == 0 {
 					continue
 				}
 				if region.Keys = (extent.Ranges{u.Keys.Hull()}); u.Restore.Source == own { // as in its gap
@@ -148,7 +148,7 @@ func lostIn(table quorum.Table, own quorum.ClusterID) (regions []place.Region, u
 			}
 		}
 	}
-	return regions, unmarked
+	return regions
 }
 
 func deletionsIn(rules tenant.Rules) place.Deletions {

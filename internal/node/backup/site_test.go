@@ -182,7 +182,7 @@ func (c *site) Outline(_ context.Context, req *backup.Inquiry) (*backup.Outline,
 	if c.hidden {
 		o.Cuts = append(o.Cuts, place.Cut{Tenant: "other", Before: math.MaxInt64})
 	}
-	o.Lost, o.Unmarked = backup.LostIn(c.table, c.id)
+	o.Lost = backup.LostIn(c.table, c.id)
 	step := "outline"
 	if req.Ended != nil && len(req.Ended.Endings) > 0 {
 		step = "end gaps"
@@ -306,14 +306,23 @@ func (c *site) Mark(_ context.Context, req *wire.MarkRequest) (*salvage.Marked, 
 	if err := c.before("mark"); err != nil || c.controlAway {
 		return nil, errNoAnswer
 	}
+	if req.Abandon { // a row is given up even if another mark happens to cover it
+		unmarked, givenUp := *c, *c
+		unmarked.table, givenUp.table = nil, nil
+		for _, rec := range c.table {
+			gone := slices.DeleteFunc(slices.Clone(rec.Losses), func(l quorum.Loss) bool {
+				return len(req.ApplyTo(&quorum.Record{Keys: rec.Keys, Losses: []quorum.Loss{l}}, 0).Losses) > 0
+			})
+			unmarked.table = append(unmarked.table, &quorum.Record{Keys: rec.Keys})
+			givenUp.table = append(givenUp.table, &quorum.Record{Keys: rec.Keys, Losses: gone})
+		}
+		lacking, elsewhere := unmarked.silentlyLacks(), givenUp.silentlyLacks()
+		c.owed = c.owed.where(func(r row) bool { return !lacking[r] || elsewhere[r] })
+	}
 	c.ended = c.ended.With(req.Waived(c.table, c.id), wire.MaxEndings)
 	c.table = slices.Clone(c.table)
 	for i, rec := range c.table {
 		c.table[i] = req.ApplyTo(rec, c.rt.Now().UnixMilli())
-	}
-	if req.Abandon {
-		waived := c.silentlyLacks()
-		c.owed = c.owed.where(func(r row) bool { return !waived[r] })
 	}
 	c.after()
 	return &salvage.Marked{Shards: len(c.table)}, nil

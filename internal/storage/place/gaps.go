@@ -14,10 +14,10 @@ import (
 const maxEnded = 4096
 
 // Gaps returns the id of those that the backup was the first to list.
-func (id ID) Gaps() string { return string(id) + quorum.GapsSuffix }
+func (id ID) Gaps() string { return string(id) + "/gaps" }
 
 // earlierGaps returns the id of those that it hands on without one. Its site never answered for them.
-func (id ID) earlierGaps() string { return string(id) + "/earlier" + quorum.GapsSuffix }
+func (id ID) earlierGaps() string { return string(id) + "/earlier/gaps" }
 
 // Region is the keys and times of a loss in a cluster's records.
 type Region struct {

@@ -69,7 +69,7 @@ var backupBugs = []bug{
 		{"storage/place/gaps.go", "if d.base == d.last.ID {", "if d.last.ID != \"\" {"},
 	}},
 	{"marks: an erased file lifts those of a whole one", markSeeds, []edit{
-		{"node/backup/missing.go", "undone := r.undone[m.ID];", "undone := r.undone[m.ID][:0];"},
+		{"node/backup/missing.go", "floorsIn(r.undone[m.ID], whole)", "floorsIn(r.undone[m.ID][:0], whole)"},
 	}},
 	{"marks: rows that the members were not told of need none", markSeeds, []edit{
 		{"node/backup/missing.go", "!held.IsEmpty() {", "held.IsEmpty() {"},

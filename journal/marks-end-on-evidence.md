@@ -42,7 +42,7 @@ An exhaustive model held in 4,392,752 states of 2 writes, 3 backups and 2 rollba
 Each seed draws 50 of these: writes, backups to two places, restores with any selection, kills, rollbacks, holes, doubts, purges, hidden days and tenants, damage, expiries, and control that is away, restarted or rebuilt.
 
 ```sh
-go test ./internal/node/backup -run MarkSeeds -seed 7729000 -seeds 20000
+go test ./internal/node/backup -run MarkSeeds -seed 63000000 -seeds 20000
 go run ./internal/lab/sim/planted -only '^marks:'
 ```
 
@@ -53,13 +53,16 @@ It holds on those 20,000 seeds, which nothing was tuned on. The gate runs 1,000,
 - With its first draws, two planted bugs escaped. One needed more kills between the steps of a restore. The other, endings that cross histories, showed in 11 of 5,000 seeds, and in 56 of 1,000 once each backup's endings were checked as it was made.
 - It does not count as owed the rows that an operator has given up, that a backup's site has purged, or that the place which they were to come from has since recorded as deleted. It does not draw rule groups, damaged manifests, `--abandon --gaps` or commands that run at once.
 
-An independent test then found three bugs that those draws and excuses had let through:
+An independent test then found four bugs that those draws and excuses had let through:
 
 | Bug | Fix |
 |---|---|
 | A restore that left a deleted tenant out ended the marks that another place's restore had on it. | Rows that a cut leaves out count as erased. Only cuts that take rows of the files do, or 12,000 retentions would cut every mark into as many spans. |
 | `--abandon --gaps` after a restore of one tenant ended the gap for all tenants. | A mark says whether all of its gap was marked. |
 | Any unrelated mark made a restore for a hole fail without control. | A restore that adds no mark tries each lifting once, and says if that failed. |
+| A backup of over 4,096 days had more marks than a record takes. | The days to come have a limit of their own. |
+
+Fresh seeds found a hole in the first of those fixes, once in 20,000: a damaged block of the deleted tenant passed for having no rows.
 
 ## What it costs
 

@@ -31,7 +31,7 @@ func (d *draft) markRestores(req *wire.MarkRequest) (records []*quorum.Record, e
 		// A restore that is run again may find its marks in place. The new epoch keeps an earlier Abandon from lifting them.
 		begins := slices.ContainsFunc(req.Add, func(l quorum.Loss) bool { return l.Unrestored.Pending && onRecord(l) })
 		switch r := req.ApplyTo(old, d.latest); {
-		case len(r.Losses) > max(wire.MaxShardLosses, len(old.Losses)):
+		case wire.IsCrowded(r, old):
 			return nil, fmt.Errorf("%w: shard %v would have more than %d marks; end some restores first", wire.ErrRefused, r.Keys, wire.MaxShardLosses)
 		case d.changedSince(req.Basis, req.Contested(old, d.Lifted)) && !r.SameMarks(old):
 			return nil, wire.ErrLate

@@ -11,6 +11,8 @@ import (
 const (
 	// MaxShardLosses bounds the marks of one record, which messages about its shard carry.
 	MaxShardLosses = 4096
+	// maxPendingMarks is how many more it may have of rows that are to come, which take one for each day and cannot be joined.
+	maxPendingMarks = 16384
 	// MaxEndings bounds those that control keeps, since each transaction stores them.
 	MaxEndings = 256
 )
@@ -85,7 +87,7 @@ func (req *MarkRequest) ApplyTo(old *quorum.Record, now int64) *quorum.Record {
 		mark.At = now
 		r.Mark(mark)
 	}
-	if len(r.Losses) > max(MaxShardLosses, len(old.Losses)) { // as after restores of many tenants, one by one
+	if IsCrowded(r, old) { // as after restores of many tenants, one by one
 		r.Coarsen()
 	}
 	return r
@@ -108,4 +110,15 @@ func (req *MarkRequest) Waived(table quorum.Table, own quorum.ClusterID) (ending
 		}
 	}
 	return endings
+}
+
+// IsCrowded reports whether a record has too many marks, and more than it had before.
+func IsCrowded(r, old *quorum.Record) bool {
+	pending := 0
+	for _, l := range r.Losses {
+		if l.IsMark() && l.Unrestored.Pending {
+			pending++
+		}
+	}
+	return len(r.Losses) > max(MaxShardLosses+min(pending, maxPendingMarks), len(old.Losses))
 }

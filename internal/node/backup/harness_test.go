@@ -187,7 +187,7 @@ func (c *cluster) Announce(context.Context, *salvage.Inventory) (*salvage.Empty,
 func (c *cluster) Mark(_ context.Context, req *wire.MarkRequest) (*salvage.Marked, error) {
 	c.outline.Ended = c.outline.Ended.With(req.Waived(quorum.Table{&c.record}, c.outline.Cluster), wire.MaxEndings)
 	marked := req.ApplyTo(&c.record, 0)
-	if len(marked.Losses) > 4096 {
+	if wire.IsCrowded(marked, &c.record) {
 		return nil, wire.ErrRefused
 	}
 	c.record = *marked

@@ -88,7 +88,7 @@ func (r *restoration) worthReporting(ctx context.Context, cuts []place.Cut) []pl
 	files := slices.DeleteFunc(slices.Clone(r.manifest.Files), func(f place.File) bool {
 		return f.MinTime >= latest || f.MaxTime < from || !keys.Overlaps(f.Extent.Hull())
 	})
-	taken := r.tenantsWithRows(ctx, files, func(tenant string) (extent.Period, bool) {
+	taken := r.tenantsWithRows(ctx, files, false, func(tenant string) (extent.Period, bool) {
 		last, isCut := lines[tenant]
 		return extent.Period{MinTime: from, MaxTime: last}, isCut && from <= last
 	})
@@ -99,13 +99,14 @@ func (r *restoration) worthReporting(ctx context.Context, cuts []place.Cut) []pl
 }
 
 // tenantsWithRows returns, sorted, the tenants of which some files have rows at the times that are wanted of each.
-func (r *restoration) tenantsWithRows(ctx context.Context, files []place.File, wanted func(tenant string) (extent.Period, bool)) []string {
+// A block that cannot be read has them if inDoubt is set.
+func (r *restoration) tenantsWithRows(ctx context.Context, files []place.File, inDoubt bool, wanted func(string) (extent.Period, bool)) []string {
 	found := make([][]string, len(files))
 	_ = sched.Each(r.rt, len(files), slicesAtOnce, func(i int) error {
 		_ = r.from.Peek(ctx, files[i], func(reader *part.Reader) error { // giving the file reports any damage
 			for _, tenant := range reader.Footer().Tenants {
 				if times, ok := wanted(tenant); ok {
-					if has, _ := reader.HasRows(tenant, times.MinTime, times.MaxTime); has {
+					if has, err := reader.HasRows(tenant, times.MinTime, times.MaxTime); has || err != nil && inDoubt {
 						found[i] = append(found[i], rows.OwnerOf(tenant))
 					}
 				}
@@ -144,7 +145,7 @@ func (r *restoration) leftOutOf(ctx context.Context, m *place.Manifest) []place.
 	files := slices.DeleteFunc(slices.Clone(m.Files), func(f place.File) bool {
 		return f.MaxTime < all.MinTime || all.MaxTime < f.MinTime || !keys.Overlaps(f.Extent.Hull())
 	})
-	taken := r.tenantsWithRows(ctx, files, func(tenant string) (extent.Period, bool) {
+	taken := r.tenantsWithRows(ctx, files, true, func(tenant string) (extent.Period, bool) {
 		cut, isCut := times[tenant]
 		return cut, isCut
 	})
@@ -211,7 +212,7 @@ func (r *restoration) findReopened(ctx context.Context) (tenants []string) {
 	files := slices.DeleteFunc(slices.Clone(r.manifest.Files), func(f place.File) bool {
 		return f.MaxTime < first || f.Day != extent.LastingDay && (f.Day.End() < r.req.MinTime || r.req.MaxTime < f.Day.Start())
 	})
-	return r.tenantsWithRows(ctx, files, func(tenant string) (extent.Period, bool) {
+	return r.tenantsWithRows(ctx, files, false, func(tenant string) (extent.Period, bool) {
 		floor, closed := floors[tenant]
 		return extent.Period{MinTime: floor, MaxTime: math.MaxInt64}, closed
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -404,4 +405,33 @@ func TestGivingUpASelectionOfAGapLeavesTheRest(t *testing.T) {
 			s.Subset(site.marked("other"), threeDays)
 		})
 	}
+}
+
+func TestABackupOfMoreDaysThanAShardTakesGapsIsRestored(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it restores 11 years")
+	}
+	play(t, func(s *scene) {
+		source, target := s.newCluster(), s.newCluster()
+		for day := range extent.Day(wire.MaxShardLosses + 10) {
+			source.saved = append(source.saved, firstDay+day)
+		}
+		target.mustRestore(source.mustBackUp())
+		s.Equal(source.saved, target.rows["acme"])
+		s.Empty(target.record.Losses)
+	})
+}
+
+func TestADamagedBlockOfATenantThatIsLeftOutEndsNoMark(t *testing.T) {
+	play(t, func(s *scene) {
+		source, target, weekly, daily := s.newCluster(firstDay), s.newCluster(), s.place, s.anotherPlace()
+		source.outline.Cuts = []place.Cut{{Tenant: "acme", Before: math.MaxInt64}, {Tenant: "other", Before: math.MaxInt64}}
+		id := source.mustBackUp()
+		s.disk.Flip(placeDir, s.firstDaysFile(), 9)
+		source.outline.Cuts, s.place = nil, daily
+		target.beginRestore(source.mustBackUp())
+		s.place = weekly
+		target.mustRestore(id)
+		s.Equal(threeDays[:1], target.marked("acme"))
+	})
 }

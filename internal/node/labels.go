@@ -62,7 +62,7 @@ func (n *Node) openLabels(cfg Config, log *slog.Logger) (keyBytes int64) {
 	})
 	n.labeller = labelindex.NewBuilder(labelindex.BuilderConfig{
 		Index: n.labels, Store: n.Store, Budget: n.Budget, Interval: cfg.CompactInterval, MinBytes: cfg.BlockBytes,
-		Tenants: n.View.ToldTenants, Peers: n.labelPeers,
+		Tenants: n.View.ToldTenants, Peers: n.labelPeers, Unread: n.readElsewhere,
 		Closed: func(day extent.Day) bool { return n.View.History().Closed(day) },
 		Owned:  func(day extent.Day) extent.Ranges { return extent.RangesOf(n.ownedKeys(day)...) },
 		Healing: func() bool {
@@ -80,6 +80,24 @@ func (n *Node) openLabels(cfg Config, log *slog.Logger) (keyBytes int64) {
 		return reply, n.labels.Read(n.Budget.For(ctx, pace.Balance), req.Day, req.File, reply.Bytes, req.Offset)
 	})
 	return max(2*eighth, 1)
+}
+
+// IndexedSeries returns how many series of heads the node has indexed since it started.
+func (n *Node) IndexedSeries() int64 { return n.labeller.Followed() }
+
+// readElsewhere reports whether the node only stands in for the keys, or follows them and has yet to heal.
+// After the heal a follower gets ready for its seat.
+func (n *Node) readElsewhere(keys extent.Range) bool {
+	self, shards := n.View.Self(), n.View.Shards(keys)
+	return len(shards) > 0 && !slices.ContainsFunc(shards, func(rec *quorum.Record) bool {
+		switch seat := rec.Member(self); {
+		case seat != nil:
+			return seat.For == ""
+		case rec.Move != nil && rec.Move.Joining == self:
+			return rec.Move.For == ""
+		}
+		return rec.MayFollow(self) && !n.Endpoint.Healing(self)
+	})
 }
 
 // labelPeers returns the other owners of the node's keys on a day. Each node begins with those after itself, which spreads their work.

@@ -124,3 +124,33 @@ func TestStatusOutwaitsASeatsReturn(t *testing.T) {
 		s.True(s.Status(s.a).ThreeCopies)
 	}, manyShards, pacedMoves)
 }
+
+// indexedSeries returns how many series of heads the hosts outside c's zone have indexed.
+func (s *story) indexedSeries() (series int64) {
+	for _, h := range s.Hosts {
+		if s.a.Node.View.Zone(h.ID) != s.a.Node.View.Zone(s.c.ID) {
+			series += h.Node.IndexedSeries()
+		}
+	}
+	return series
+}
+
+func TestAStandInAnswersWithoutIndexingItsHeads(t *testing.T) {
+	play(t, func(s *story) {
+		s.cutZone(s.c)
+		for s.Status(s.a).StandIns < len(s.Table()) {
+			s.Sleep(time.Second)
+		}
+		s.NoError(s.Write(s.a, s.NewRows(s.World.Now(), s.Series...)))
+		s.Sleep(3 * time.Second)
+		s.Equal(len(s.Table()), s.Status(s.a).StandIns)
+		s.EqualValues(2*len(s.Series), s.indexedSeries(), "the two members that are left")
+
+		for _, h := range s.Hosts {
+			if h.Serving() && s.a.Node.View.Zone(h.ID) != s.a.Node.View.Zone(s.c.ID) {
+				s.lookUpEach(h)
+			}
+		}
+		s.heal()
+	}, manyShards, func(s *sim.Settings) { s.Tenants, s.SeriesPerTenant, s.Tuning.FlushInterval = 1, 100, time.Hour })
+}

@@ -26,7 +26,7 @@ func (b *Builder) CatchUp(ctx context.Context, open extent.Day) (behind bool) {
 	}
 	for _, day := range b.cfg.Store.Heads() {
 		for _, h := range day.Heads {
-			if waiting := h.SeriesCount() - int64(b.cfg.Index.OfHead(h.Head).Cursor); waiting >= b.fewSeries() {
+			if waiting := h.SeriesCount() - int64(b.cfg.Index.OfHead(h.Head).Cursor); waiting >= b.fewSeries() && !b.cfg.Unread(h.Keys) {
 				series += waiting
 			}
 		}

@@ -43,6 +43,8 @@ type BuilderConfig struct {
 	Peers func(extent.Day) []Peer
 	// Tenants, if set, returns the rules by which rows are purged.
 	Tenants func() tenant.Rules
+	// Unread, if set, reports whether queries are meant to read the open days of some keys on other nodes.
+	Unread func(extent.Range) bool
 	// Healing reports whether the node is fetching rows. It must not block.
 	Healing func() bool
 	// Interval is how often the days are looked at.
@@ -88,6 +90,9 @@ func NewBuilder(cfg BuilderConfig) *Builder {
 	cfg.Interval, cfg.MinBytes = cmp.Or(cfg.Interval, defaultInterval), cmp.Or(cfg.MinBytes, part.DefaultBlockBytes)
 	if cfg.Peers == nil {
 		cfg.Peers = func(extent.Day) []Peer { return nil }
+	}
+	if cfg.Unread == nil {
+		cfg.Unread = func(extent.Range) bool { return false }
 	}
 	metrics := promauto.With(cfg.Index.cfg.Metrics)
 	const leastDraftBytes = 1 << 20

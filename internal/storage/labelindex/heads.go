@@ -1,10 +1,12 @@
 package labelindex
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -29,6 +31,10 @@ const (
 	backlogSeries = 1 << 15
 	// partBytesPerSeries turns BuilderConfig.MinBytes into the fewest new series of a head that are worth indexing.
 	partBytesPerSeries = 64
+	// Indexing a series costs about as much as checking it checksPerIndexing times.
+	checksPerIndexing = 4
+	// unreadGap is the longest time between two looks at heads that nobody reads.
+	unreadGap = time.Second
 )
 
 // HeadListing is some files that list a head's series up to a cursor of head.HandlesSince. They may have others too.
@@ -37,6 +43,14 @@ type HeadListing struct {
 	head   *head.Head
 	bases  []*Stored
 	own    []segment
+	missed *atomic.Int64
+}
+
+// NoteMissed notes that a query has met so many series that are not listed yet. The heads that are missed most are indexed first.
+func (l HeadListing) NoteMissed(series int) {
+	if l.missed != nil {
+		l.missed.Add(int64(series))
+	}
 }
 
 // During returns the files that list those of the series which may have a row from minT to maxT.
@@ -71,6 +85,11 @@ type followed struct {
 	own []segment
 	// full says that a segment did not fit in memory, and that the head is indexed no further.
 	full bool
+	// missed is the sum of NoteMissed. Once that has cost as much as the index would, the head is wanted for good.
+	missed atomic.Int64
+	wanted bool
+	// unread says that it is not wanted, and that queries are not meant to read it. It is not indexed meanwhile.
+	unread bool
 }
 
 // segment is a delta in memory. Until it is too large to be merged again, it keeps its series, in order.
@@ -92,7 +111,11 @@ func (b *Builder) RunHeads(ctx context.Context) {
 		}
 		indexed := b.followedSeries.Load() - before
 		if replayed && indexed < backlogSeries { // a full pass may have left more
-			b.rt.Wait(ctx, grown, sched.Forever)
+			wait := sched.Forever
+			if slices.ContainsFunc(b.heads, func(f *followed) bool { return f.unread }) {
+				wait = unreadGap
+			}
+			b.rt.Wait(ctx, grown, wait)
 		}
 		if indexed >= busySeries && !b.cfg.Budget.Bypassed() {
 			sched.Sleep(ctx, b.rt, quickGap)
@@ -118,6 +141,7 @@ func (b *Builder) Follow(ctx context.Context) {
 	}
 	due := slices.DeleteFunc(slices.Clone(b.heads), func(f *followed) bool { return f.waiting() < b.fewSeries() })
 	for len(due) > 0 && x.HeadBytes() < x.cfg.HeadBytes {
+		sortBusiestFirst(due)
 		n := min(width, len(due))
 		_ = sched.Each(b.rt, n, width, func(i int) error { return b.advance(work, due[i]) }) // queries check what is left
 		// This loop can take seconds. The store no longer counts a head that it has flushed meanwhile, and fills its room again.
@@ -129,6 +153,19 @@ func (b *Builder) Follow(ctx context.Context) {
 	if waiting <= backlogSeries && slices.ContainsFunc(b.heads, func(f *followed) bool { return b.merge(work, f) }) {
 		x.setHeads(b.heads)
 	}
+}
+
+// sortBusiestFirst orders heads by how much queries have missed their index, and then by their rows.
+// A head is of use to queries from the moment that its own index is done.
+func sortBusiestFirst(heads []*followed) {
+	type load struct{ missed, rows int64 }
+	loads := make(map[*followed]load, len(heads)) // both go on growing
+	for _, f := range heads {
+		loads[f] = load{f.missed.Load(), f.Rows()}
+	}
+	slices.SortStableFunc(heads, func(a, b *followed) int {
+		return cmp.Or(cmp.Compare(loads[b].missed, loads[a].missed), cmp.Compare(loads[b].rows, loads[a].rows))
+	})
 }
 
 // isFlushed returns a test for heads that the store no longer has.
@@ -187,6 +224,8 @@ func (b *Builder) listHeads(ctx context.Context) {
 		if b.rt.Uptime()-f.began >= returnTime {
 			f.dropUnusedSegments()
 		}
+		f.wanted = f.wanted || f.missed.Load() >= checksPerIndexing*f.SeriesCount()
+		f.unread = !f.wanted && b.cfg.Unread(f.Keys)
 	}
 	b.cfg.Index.setHeads(b.heads)
 }
@@ -198,7 +237,7 @@ func (f *followed) dropUnusedSegments() {
 
 // waiting counts the series that are yet to be indexed, but for any in batches that the head has only queued.
 func (f *followed) waiting() int64 {
-	if f.full {
+	if f.full || f.unread {
 		return 0
 	}
 	return f.SeriesCount() - int64(f.cursor)
@@ -372,7 +411,7 @@ func (x *Index) setHeads(all []*followed) {
 		}
 	}
 	for _, f := range all {
-		l := HeadListing{Cursor: f.cursor, head: f.Head, own: slices.Clone(f.own)}
+		l := HeadListing{Cursor: f.cursor, head: f.Head, own: slices.Clone(f.own), missed: &f.missed}
 		for _, s := range f.bases {
 			if count(s.Stored); s.used {
 				l.bases = append(l.bases, s.Stored)

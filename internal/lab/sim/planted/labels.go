@@ -2,6 +2,9 @@ package main
 
 // labelBugs each remove one thing that keeps label files harmless.
 var labelBugs = []bug{
+	{"labels: a stand-in indexes heads that nobody reads", "TestAStandInAnswersWithoutIndexingItsHeads", []edit{
+		{"node/labels.go", "return seat.For == \"\"", "return true"},
+	}},
 	{"labels: a file is used for writes that it does not cover", "TestLabelFilesOutliveARestartAndCoverNoLaterWrite", []edit{
 		{"storage/labelindex/cover.go", "if !left.IsEmpty() {", "if left.Equal(p.Extent) {"},
 	}},

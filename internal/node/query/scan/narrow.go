@@ -135,6 +135,7 @@ func (sc *scan) filesOfHead(ctx context.Context, src *source) []*labelindex.Stor
 		return nil
 	}
 	unlisted := src.head.CountSince(listing.Cursor, src.keys.Hull())
+	listing.NoteMissed(unlisted)
 	if unlisted > coldSeries && sc.optional {
 		sc.abandon(errCold)
 		return nil

@@ -59,6 +59,7 @@ type Builder struct {
 	rt      sched.Runtime
 	days    map[extent.Day]*dayState
 	purging purging
+	putOff  putOff
 	heads   []*followed
 	// followedSeries counts the series of all heads that have been indexed.
 	followedSeries atomic.Int64
@@ -100,7 +101,7 @@ func NewBuilder(cfg BuilderConfig) *Builder {
 	draftBytes := min(room, labelfile.MaxSectionBytes)
 	return &Builder{
 		drafting: sched.NewSemaphore(cfg.Index.cfg.Runtime, room/draftBytes), drafts: room / draftBytes, draftBytes: draftBytes,
-		cfg: cfg, rt: cfg.Index.cfg.Runtime, days: map[extent.Day]*dayState{}, hurry: sched.NewSignal(),
+		cfg: cfg, rt: cfg.Index.cfg.Runtime, days: map[extent.Day]*dayState{}, hurry: sched.NewSignal(), putOff: putOff{added: sched.NewSignal()},
 		written:     metrics.NewCounter(prometheus.CounterOpts{Name: "stemma_label_files_written_total", Help: "Label files that were written."}),
 		failed:      metrics.NewCounter(prometheus.CounterOpts{Name: "stemma_label_files_failures_total", Help: "Label files that could not be written."}),
 		copiedBytes: metrics.NewCounter(prometheus.CounterOpts{Name: "stemma_label_files_copied_bytes_total", Help: "Bytes of label files that were copied from peers."}),
@@ -142,6 +143,9 @@ func (b *Builder) Step(ctx context.Context) {
 	index.deleteDiscarded()
 	b.report()
 	for _, day := range slices.Backward(due) {
+		if _, coming := b.putOff.first(); coming && !b.cfg.Closed(day) {
+			continue
+		}
 		if state := b.days[day]; ctx.Err() == nil && (!b.cfg.Healing() || b.overdue(state)) {
 			b.build(ctx, day, state)
 			index.deleteDiscarded()
@@ -178,16 +182,11 @@ func (b *Builder) survey(ctx context.Context) (due []extent.Day) {
 
 // look brings a day's state up to date, and reports whether the day has changed.
 func (b *Builder) look(ctx context.Context, day extent.Day, parts []*store.Part, state *dayState) (changed bool) {
-	closed := b.cfg.Closed(day)
-	shape := shapeOf(parts, b.cfg.Index.on(ctx, day).stored, b.cfg.Owned(day), closed)
+	shape := shapeOf(parts, b.cfg.Index.on(ctx, day).stored, b.cfg.Owned(day), b.cfg.Closed(day))
 	if shape == state.shape {
 		return false
 	}
-	p, err := b.plan(ctx, day, parts)
-	if err == nil && !closed && len(p.parts) > 0 { // most queries are of this day, so it does not wait for a heal to end
-		b.copyDeltas(ctx, day, p.parts)
-		p, err = b.plan(ctx, day, parts)
-	}
+	p, err := b.copyAndPlan(ctx, day, parts)
 	if err != nil {
 		return true
 	}
@@ -198,6 +197,16 @@ func (b *Builder) look(ctx context.Context, day extent.Day, parts []*store.Part,
 		b.discard(p.drop)
 	}
 	return true
+}
+
+// copyAndPlan is plan, once an open day has the deltas that peers have for it. Most queries are of that day, so it does not wait for a heal to end.
+func (b *Builder) copyAndPlan(ctx context.Context, day extent.Day, parts []*store.Part) (plan, error) {
+	p, err := b.plan(ctx, day, parts)
+	if err != nil || len(p.parts) == 0 || b.cfg.Closed(day) {
+		return p, err
+	}
+	b.copyDeltas(ctx, day, p.parts)
+	return b.plan(ctx, day, parts)
 }
 
 func shapeOf(parts []*store.Part, files []*Stored, owned extent.Ranges, closed bool) uint64 {
@@ -240,7 +249,7 @@ func (b *Builder) build(ctx context.Context, day extent.Day, state *dayState) {
 	if len(snapshot.Days) == 0 {
 		return
 	}
-	p, err := b.plan(ctx, day, snapshot.Days[0].Parts)
+	p, err := b.copyAndPlan(ctx, day, snapshot.Days[0].Parts) // a peer may have put its deltas off
 	if err == nil && len(p.parts) > 0 {
 		err = b.write(ctx, day, p.parts)
 	}

@@ -22,7 +22,8 @@ const (
 	briefMillis = 60_000
 )
 
-// Flushed writes the delta of a flush, so that its parts are indexed from the moment that they are read. It is for store.Config.Flushed.
+// Flushed writes the delta of a flush, so that its parts are indexed from the moment that they are read, unless a repair waits.
+// It is for store.Config.Flushed.
 func (b *Builder) Flushed(ctx context.Context, f store.Flush) {
 	if b.cfg.Closed(f.Day) || f.Series.Len() == 0 {
 		return
@@ -31,7 +32,7 @@ func (b *Builder) Flushed(ctx context.Context, f store.Flush) {
 	_, left := choose(listings, f.Extent)
 	// Beside indexed parts even a small one needs its file, or a merge would leave none of them covered.
 	indexed := slices.ContainsFunc(listings, func(l *Listing) bool { return l.Keys.Overlaps(f.Extent.Hull()) })
-	if left.IsEmpty() || (f.Bytes < b.cfg.MinBytes && !indexed) {
+	if left.IsEmpty() || (f.Bytes < b.cfg.MinBytes && !indexed) || b.putsOff(ctx, f) {
 		return
 	}
 	if err := b.writeDelta(ctx, f); err != nil && ctx.Err() == nil {

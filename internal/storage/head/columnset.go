@@ -112,11 +112,11 @@ func (cs *columnSet) prefetchColumns(entries []entry) {
 	var series [prefetchRows]*rows.Handle
 	var chunks [prefetchRows]chunkID
 	for _, e := range entries {
-		prefetch.Value(cs.at(e.id))
-		cs.series.Prefetch(uint32(e.id))
+		prefetch.Value(cs.at(e.ID))
+		cs.series.Prefetch(uint32(e.ID))
 	}
 	for i, e := range entries {
-		series[i], chunks[i] = cs.owner(e.id), cs.at(e.id).tail.previous
+		series[i], chunks[i] = cs.owner(e.ID), cs.at(e.ID).tail.previous
 	}
 	rows.Prefetch(series[:len(entries)])
 	for pass, more := 0, true; more && pass < maxChunks; pass++ {
@@ -173,7 +173,7 @@ func (cs *columnSet) add(s *rows.Handle) columnID {
 	id := columnID(cs.columns.add(column{}))
 	cs.series.Add(s)
 	cs.sizes.add(0)
-	cs.order.arrivals = append(cs.order.arrivals, entryOf(s.Key, id))
+	cs.order.arrivals = append(cs.order.arrivals, rows.RankOf(s.Key, id))
 	cs.seriesBytes += seriesOverheadBytes + s.OwnBytes()
 	cs.slots.add(slot{hash: hashOf(s.Key), next: id + 1})
 	return id

@@ -181,7 +181,7 @@ func (s sequence) Slice(from, to int) []*rows.Handle {
 	s.head.mu.RLock()
 	defer s.head.mu.RUnlock()
 	for i, e := range s.entries[from:to] {
-		series[i] = s.head.columns.owner(e.id)
+		series[i] = s.head.columns.owner(e.ID)
 	}
 	return series
 }
@@ -227,7 +227,7 @@ func (h *Head) Sorted(keys extent.Range) iter.Seq2[*rows.Series, *rows.Samples] 
 		for entries := h.entriesIn(keys, never); len(entries) > 0; {
 			n := h.readGroup(entries[:min(len(entries), len(group))], group[:])
 			if n == 0 {
-				if !h.yieldLong(entries[0].id, math.MinInt64, math.MaxInt64, &group[0].Samples, yield) {
+				if !h.yieldLong(entries[0].ID, math.MinInt64, math.MaxInt64, &group[0].Samples, yield) {
 					return
 				}
 				entries = entries[1:]
@@ -254,9 +254,9 @@ func (h *Head) readGroup(entries []entry, into []readSeries) (n int) {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	h.columns.prefetchColumns(entries)
-	for total := 0; n < len(entries) && total < enoughRows && !h.columns.isLong(entries[n].id); n++ {
-		c, out := h.columns.at(entries[n].id), &into[n]
-		if out.series = h.columns.owner(entries[n].id); cap(out.Times) > enoughRows && n > 0 {
+	for total := 0; n < len(entries) && total < enoughRows && !h.columns.isLong(entries[n].ID); n++ {
+		c, out := h.columns.at(entries[n].ID), &into[n]
+		if out.series = h.columns.owner(entries[n].ID); cap(out.Times) > enoughRows && n > 0 {
 			out.Samples = rows.Samples{} // or each of the group could come to hold the longest series
 		}
 		out.Reset()

@@ -1,7 +1,6 @@
 package head
 
 import (
-	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -18,22 +17,8 @@ const (
 	shortRun = 4096
 )
 
-// entry places one column. It carries the first 96 bits of the key, so sorting
-// and searching almost never visit the series.
-type entry struct {
-	hi  uint64
-	mid uint32
-	id  columnID
-}
-
-func entryOf(key extent.Key, id columnID) entry { return entry{key.Hi, uint32(key.Lo >> 32), id} }
-
-func (e entry) comparePrefix(other entry) int {
-	if e.hi != other.hi {
-		return cmp.Compare(e.hi, other.hi)
-	}
-	return cmp.Compare(e.mid, other.mid)
-}
+// entry places one column.
+type entry = rows.Rank[columnID]
 
 // keyOrder lists every column once, in the order of their series. Arrivals are
 // sorted in bulk, into a run of their own, so a query on a head that is filling
@@ -50,7 +35,7 @@ type seriesOf func(columnID) *rows.Handle
 // sorted returns runs that have the arrivals too.
 func (o keyOrder) sorted(series seriesOf) [][]entry {
 	runs, run := o.runs, slices.Clone(o.arrivals)
-	slices.SortFunc(run, series.compare)
+	rows.SortRanks(run, series.compare, never)
 	for last := len(runs) - 1; last >= 0 && len(runs[last]) < min(runRatio*len(run), shortRun); last-- {
 		run, runs = series.merge(runs[last], run, never), runs[:last]
 	}
@@ -94,14 +79,14 @@ func (o keyOrder) since(series seriesOf, first columnID, keys extent.Range) (fou
 			continue
 		}
 		for _, e := range series.clip(run, keys) {
-			if e.id >= first {
-				found = append(found, e.id)
+			if e.ID >= first {
+				found = append(found, e.ID)
 			}
 		}
 	}
 	for _, e := range o.arrivals[max(first, end)-end:] {
-		if keys.First.Hi <= e.hi && e.hi <= keys.Last.Hi && series.compareKey(e, keys.First) >= 0 && series.compareKey(e, keys.Last) <= 0 {
-			found = append(found, e.id)
+		if keys.First.Hi <= e.Hi && e.Hi <= keys.Last.Hi && series.compareKey(e, keys.First) >= 0 && series.compareKey(e, keys.Last) <= 0 {
+			found = append(found, e.ID)
 		}
 	}
 	return found
@@ -115,17 +100,17 @@ func (series seriesOf) clip(run []entry, keys extent.Range) []entry {
 }
 
 func (series seriesOf) compareKey(e entry, key extent.Key) int {
-	if c := e.comparePrefix(entryOf(key, 0)); c != 0 {
+	if c := e.ComparePrefix(rows.RankOf(key, columnID(0))); c != 0 {
 		return c
 	}
-	return series(e.id).Key.Compare(key)
+	return series(e.ID).Key.Compare(key)
 }
 
 func (series seriesOf) compare(a, b entry) int {
-	if c := a.comparePrefix(b); c != 0 {
+	if c := a.ComparePrefix(b); c != 0 {
 		return c
 	}
-	return series(a.id).Compare(series(b.id))
+	return series(a.ID).Compare(series(b.ID))
 }
 
 // never is the yield of a reader.
@@ -158,9 +143,9 @@ func (series seriesOf) mergeSome(merged, a, b []entry, most int) (_, restA, rest
 	for i < len(a) && j < len(b) && i+j < len(out) {
 		// Which run comes next cannot be predicted, so no branch depends on it.
 		next := [2]entry{a[i], b[j]}
-		_, fromB := bits.Sub64(uint64(next[1].mid), uint64(next[0].mid), 0)
-		_, fromB = bits.Sub64(next[1].hi, next[0].hi, fromB)
-		if next[0].mid == next[1].mid && series.compare(next[0], next[1]) > 0 {
+		_, fromB := bits.Sub64(uint64(next[1].Mid), uint64(next[0].Mid), 0)
+		_, fromB = bits.Sub64(next[1].Hi, next[0].Hi, fromB)
+		if next[0].Mid == next[1].Mid && series.compare(next[0], next[1]) > 0 {
 			fromB = 1
 		}
 		out[i+j] = next[fromB&1]

@@ -14,7 +14,7 @@ func (h *Head) Pieces(keys extent.Range, n int) (pieces []extent.Range) {
 	stride := max(int(h.SeriesCount())/(n*samplesPerPiece), 1)
 	for _, run := range h.order().runs {
 		for i := stride / 2; i < len(run); i += stride {
-			sample = append(sample, h.series(run[i].id).Key)
+			sample = append(sample, h.series(run[i].ID).Key)
 		}
 	}
 	slices.SortFunc(sample, extent.Key.Compare)

@@ -68,7 +68,7 @@ func TestFindTellsApartSeriesThatShareAKey(t *testing.T) {
 		}
 		file := writeDelta(rapid.SampledFrom([]int{3, 600, 5000}).Draw(t, "section"), sorted(listed))
 		found := make([]int, len(asked))
-		clash, err := open(t, file).Find(bytes.NewReader(file), labelfile.AppendEntriesOf(nil, asked), func(i int) { found[i]++ })
+		clash, err := open(t, file).Find(bytes.NewReader(file), labelfile.AppendEntriesOf(nil, asked, func() {}), func(i int) { found[i]++ })
 		require.NoError(t, err)
 		for i, s := range asked {
 			require.Equal(t, isListed[s.Labels()], found[i])
@@ -153,7 +153,7 @@ func BenchmarkDelta(b *testing.B) {
 	})
 	b.Run("find", func(b *testing.B) {
 		for b.Loop() {
-			_, err := open(b, file).Find(bytes.NewReader(file), labelfile.AppendEntriesOf(nil, series), func(int) {})
+			_, err := open(b, file).Find(bytes.NewReader(file), labelfile.AppendEntriesOf(nil, series, func() {}), func(int) {})
 			require.NoError(b, err)
 		}
 	})

@@ -33,9 +33,9 @@ func PrintOf(s *rows.Series) uint64 {
 	return xxh3.HashStringSeed(s.Labels, xxh3.HashString(s.Tenant)) | 1
 }
 
-// AppendEntriesOf appends the entries that a delta has for some series.
-func AppendEntriesOf(entries []Entry, series []*rows.Handle) []Entry {
-	eachSeries(series, func() {}, func(s *rows.Series) { entries = append(entries, Entry{s.Key, PrintOf(s)}) })
+// AppendEntriesOf appends the entries that a delta has for some series. It calls yield now and then.
+func AppendEntriesOf(entries []Entry, series []*rows.Handle, yield func()) []Entry {
+	eachSeries(series, yield, func(s *rows.Series) { entries = append(entries, Entry{s.Key, PrintOf(s)}) })
 	return entries
 }
 

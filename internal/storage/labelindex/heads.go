@@ -290,8 +290,12 @@ func (b *Builder) advance(ctx context.Context, f *followed) error {
 		recognise(f.bases, series[first:min(first+stepSeries, len(series))], places[first:])
 	}
 	series = f.unplaced(series, places)
-	sortSeries(series, b.giveWay)
-	found, err := b.locate(ctx, lookup{bases: f.bases, hasty: true, width: 1, yield: b.giveWay}, rows.Handles(series))
+	order, l := keyOrder(series, b.giveWay), lookup{bases: f.bases, hasty: true, width: 1, yield: b.giveWay}
+	if l.reads() { // in the order of their arrival, series lie side by side
+		l.entries = inOrder(labelfile.AppendEntriesOf(make([]labelfile.Entry, 0, len(series)), series, b.giveWay), order, b.giveWay)
+	}
+	series = inOrder(series, order, b.giveWay)
+	found, err := b.locate(ctx, l, rows.Handles(series))
 	if err != nil {
 		return err
 	}
@@ -340,7 +344,7 @@ func (b *Builder) merge(ctx context.Context, f *followed) bool {
 	for _, s := range f.own[from:] {
 		series = append(series, s.series...)
 	}
-	sortSeries(series, b.giveWay)
+	series = inOrder(series, keyOrder(series, b.giveWay), b.giveWay)
 	merged, err := b.newSegment(ctx, series, math.MaxInt64) // it is smaller than those that it replaces
 	if err == nil {
 		merged.from, merged.to = f.own[from].from, f.own[len(f.own)-1].to
@@ -374,30 +378,29 @@ func (b *Builder) newSegment(ctx context.Context, sorted []*rows.Handle, maxByte
 	return s, nil
 }
 
-// sortSeries puts series in key order. It sorts copies of the keys, since the series lie all over memory.
-func sortSeries(series []*rows.Handle, yield func()) {
-	type keyed struct {
-		key    extent.Key
-		series *rows.Handle
-	}
-	all := make([]keyed, len(series))
-	var steps int
-	step := func() {
-		if steps++; steps%stepSeries == 0 {
+// keyOrder returns the positions of some series, in key order. It sorts copies of the keys, since the series lie all over memory.
+func keyOrder(series []*rows.Handle, yield func()) []rows.Rank[uint32] {
+	order := make([]rows.Rank[uint32], len(series))
+	for i, s := range series {
+		if i%stepSeries == 0 {
 			yield()
 		}
+		order[i] = rows.RankOf(s.Key, uint32(i))
 	}
-	for i, s := range series {
-		step()
-		all[i] = keyed{s.Key, s}
+	rows.SortRanks(order, func(a, b rows.Rank[uint32]) int { return series[a.ID].Key.Compare(series[b.ID].Key) }, yield)
+	return order
+}
+
+// inOrder returns the items at those positions.
+func inOrder[T any](items []T, order []rows.Rank[uint32], yield func()) []T {
+	sorted := make([]T, len(order))
+	for i, r := range order {
+		if i%stepSeries == 0 {
+			yield()
+		}
+		sorted[i] = items[r.ID]
 	}
-	slices.SortFunc(all, func(a, b keyed) int {
-		step()
-		return a.key.Compare(b.key)
-	})
-	for i, k := range all {
-		series[i] = k.series
-	}
+	return sorted
 }
 
 // setHeads shows queries the indexes of some heads, and forgets those of all others.

@@ -54,6 +54,14 @@ type lookup struct {
 	hasty bool
 	width int
 	yield func()
+	// entries, if set, are those of the series, none of which is to be recognised.
+	entries []labelfile.Entry
+}
+
+func (l lookup) passesOver(s base) bool { return l.hasty && s.handles != nil }
+
+func (l lookup) reads() bool {
+	return slices.ContainsFunc(l.bases, func(s base) bool { return !l.passesOver(s) })
 }
 
 // located is the outcome of a lookup.
@@ -67,8 +75,7 @@ type located struct {
 
 // locate looks for some sorted series. A file that cannot be read lists nothing more.
 func (b *Builder) locate(ctx context.Context, l lookup, series rows.Sequence) (*located, error) {
-	passed := func(s base) bool { return l.hasty && s.handles != nil }
-	reads := slices.ContainsFunc(l.bases, func(s base) bool { return !passed(s) })
+	reads := l.reads()
 	places := make([]int16, series.Len())
 	found := &located{places: places, read: make([]atomic.Int64, len(l.bases))}
 	failed := make([]atomic.Bool, len(l.bases))
@@ -81,6 +88,13 @@ func (b *Builder) locate(ctx context.Context, l lookup, series rows.Sequence) (*
 		)
 		err := pace.Compute(ctx, func() error {
 			l.yield()
+			if l.entries != nil {
+				left, entries = make([]int, 0, end-first), l.entries[first:end]
+				for i := first; i < end; i++ {
+					places[i], left = nowhere, append(left, i)
+				}
+				return nil
+			}
 			some := series.Slice(first, end)
 			recognise(l.bases, some, places[first:end])
 			for i := first; reads && i < end; i++ {
@@ -88,11 +102,11 @@ func (b *Builder) locate(ctx context.Context, l lookup, series rows.Sequence) (*
 					left, strangers = append(slices.Grow(left, end-i), i), append(slices.Grow(strangers, end-i), some[i-first])
 				}
 			}
-			entries = labelfile.AppendEntriesOf(make([]labelfile.Entry, 0, len(left)), strangers)
+			entries = labelfile.AppendEntriesOf(make([]labelfile.Entry, 0, len(left)), strangers, func() {})
 			return nil
 		})
 		for place, s := range slices.Backward(l.bases) {
-			if len(entries) == 0 || passed(s) || failed[place].Load() {
+			if len(entries) == 0 || l.passesOver(s) || failed[place].Load() {
 				continue
 			}
 			l.yield()

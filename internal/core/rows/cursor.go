@@ -1,6 +1,7 @@
 package rows
 
 import (
+	"encoding/binary"
 	"errors"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
@@ -13,3 +14,25 @@ var ErrMalformed = errors.New("malformed rows")
 type cursor struct{ fields.Cursor }
 
 func newCursor(buf []byte) *cursor { return &cursor{fields.Cursor{Rest: buf}} }
+
+// edit reads what appendEdit wrote. A definition has little else, so it moves the cursor only once.
+func (c *cursor) edit() (prefix, suffix uint64, middle []byte) {
+	var numbers [3]uint64
+	rest := c.Rest
+	for i := range numbers {
+		var n int
+		if len(rest) > 0 && rest[0] < 0x80 {
+			numbers[i], n = uint64(rest[0]), 1
+		} else if numbers[i], n = binary.Uvarint(rest); n <= 0 {
+			c.Fail()
+			return 0, 0, nil
+		}
+		rest = rest[n:]
+	}
+	if numbers[2] > uint64(len(rest)) {
+		c.Fail()
+		return 0, 0, nil
+	}
+	c.Rest = rest[numbers[2]:]
+	return numbers[0], numbers[1], rest[:numbers[2]]
+}

@@ -224,7 +224,7 @@ func (d *Decoder) define(tenant string, chunk *definitionChunk, unnumbered []*Ha
 
 // edit reads what appendEdit wrote, and returns the edited text in buf's memory.
 func edit[Text string | []byte](c *cursor, buf []byte, from Text) []byte {
-	prefix, suffix, middle := c.Uvarint(), c.Uvarint(), c.Sized()
+	prefix, suffix, middle := c.edit()
 	size := uint64(len(from))
 	if prefix > size || suffix > size-prefix {
 		c.Fail()

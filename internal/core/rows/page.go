@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 	"github.com/corvane-telemetry/stemma/internal/sys/prefetch"
 )
 
@@ -125,10 +126,14 @@ type pageWriter struct {
 	symbols symbol
 	// byHash is a hash table with linear probing of the page's symbols, each plus one.
 	byHash [2 * (maxSymbols + 1)]symbol
+	// last ends with the labels of the last series, and tails has how much of them is left at each of its symbols.
+	last  [maxPagedBytes]byte
+	tails [handleSymbols]int
 }
 
 func (w *pageWriter) begin(p *page) {
-	*w = pageWriter{page: p}
+	w.page, w.symbols = p, 0
+	clear(w.byHash[:])
 	p.starts[0] = uint16(unsafe.Offsetof(p.starts) - strideBytes)
 }
 
@@ -147,13 +152,22 @@ func (w *pageWriter) add(key extent.Key, tenant, labels string) *Handle {
 	index, textFrom := w.count.Load(), w.starts[w.symbols]
 	h, previous := &w.handles[index], &w.handles[max(index, 1)-1]
 	h.Key, h.index, h.tenant = key, uint8(index), w.symbolOf(tenant, previous.tenant)
+	all := labels
 	for ; labels != ""; h.count++ {
+		// Neighbours usually end in the same labels.
+		if h.count < previous.count && len(labels) == w.tails[h.count] && labels == fields.View(w.last[maxPagedBytes-len(labels):]) {
+			copy(h.symbols[h.count:], previous.symbols[h.count:])
+			h.count = previous.count
+			break
+		}
+		w.tails[h.count] = len(labels)
 		_, rest, _ := cutField(labels, labelTag) // what is malformed is one text
 		if h.count == handleSymbols-1 {
 			rest = ""
 		}
 		h.symbols[h.count], labels = w.symbolOf(labels[:len(labels)-len(rest)], previous.symbols[h.count]), rest
 	}
+	copy(w.last[maxPagedBytes-len(all):], all[:len(all)-len(labels)])
 	added := int(textFrom - w.starts[w.symbols])
 	h.added = uint8((added + addedUnit - 1) / addedUnit)
 	w.bytes.Add(int32(handleBytes + added))

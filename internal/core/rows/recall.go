@@ -46,7 +46,7 @@ func eachRef(batch []byte, visit func(ref uint64)) (*cursor, error) {
 	for i := 0; i < count && !c.Failed; i++ {
 		ref += uint64(c.Varint())
 		for range 2 { // the edits of the tenant and of the labels
-			_, _, _ = c.Uvarint(), c.Uvarint(), c.Sized()
+			c.edit()
 		}
 		visit(ref)
 	}

@@ -35,20 +35,32 @@ func (r Rank[ID]) ComparePrefix(other Rank[ID]) int {
 	return cmp.Compare(r.Mid, other.Mid)
 }
 
-// SortRanks sorts by those bits, and where they are equal by tie. It calls yield now and then.
+// SortRanks sorts by those bits, and leaves it to the caller to order each [NextTie]. It calls yield, if set, now and then.
 //
 // Keys are hashes of a tenant, a metric and the labels, so a deal by the first bits that differ
 // leaves buckets of like size at each of those levels. That takes a quarter of the time of a sort by comparison.
-func SortRanks[ID ~uint32](ranks []Rank[ID], tie func(a, b Rank[ID]) int, yield func()) {
-	s := rankSort[ID]{tie: tie, yield: yield}
+func SortRanks[ID ~uint32](ranks []Rank[ID], yield func()) {
+	s := rankSort[ID]{yield: yield}
 	if len(ranks) > fewRanks {
 		s.spare = make([]Rank[ID], len(ranks))
 	}
 	s.sort(ranks)
 }
 
+// NextTie returns the first stretch of sorted ranks whose bits are equal, or nil, and the ranks after it.
+func NextTie[ID ~uint32](sorted []Rank[ID]) (tied, rest []Rank[ID]) {
+	for first, end := 0, 0; first < len(sorted); first = end {
+		for end < len(sorted) && sorted[end].Mid == sorted[first].Mid && sorted[end].Hi == sorted[first].Hi {
+			end++
+		}
+		if end-first > 1 {
+			return sorted[first:end], sorted[end:]
+		}
+	}
+	return nil, nil
+}
+
 type rankSort[ID ~uint32] struct {
-	tie   func(a, b Rank[ID]) int
 	yield func()
 	spare []Rank[ID]
 	// work counts the ranks that were passed over since the last yield.
@@ -59,7 +71,7 @@ type rankSort[ID ~uint32] struct {
 func (s *rankSort[ID]) steps(ranks []Rank[ID], f func([]Rank[ID])) {
 	for some := range slices.Chunk(ranks, stepRanks) {
 		f(some)
-		if s.work += len(some); s.work >= stepRanks {
+		if s.work += len(some); s.work >= stepRanks && s.yield != nil {
 			s.work = 0
 			s.yield()
 		}
@@ -81,7 +93,6 @@ func (s *rankSort[ID]) sort(ranks []Rank[ID]) {
 		hi, mid = someHi, someMid
 	})
 	if hi == 0 && mid == 0 {
-		slices.SortFunc(ranks, s.tie)
 		return
 	}
 	d := digit{width: min(bits.Len(uint(len(ranks)))-1, dealtBits), inMid: hi == 0}
@@ -136,7 +147,7 @@ func (s *rankSort[ID]) insert(ranks []Rank[ID]) {
 		r, j := ranks[i], i
 		for ; j > 0; j-- {
 			before := ranks[j-1]
-			if before.Hi < r.Hi || before.Hi == r.Hi && (before.Mid < r.Mid || before.Mid == r.Mid && s.tie(before, r) <= 0) {
+			if before.Hi < r.Hi || before.Hi == r.Hi && before.Mid <= r.Mid {
 				break
 			}
 			ranks[j] = before

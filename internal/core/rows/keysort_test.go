@@ -27,7 +27,10 @@ func TestSortRanksAgreesWithASortByComparison(t *testing.T) {
 		}
 		tie := func(a, b rank) int { return cmp.Compare(a.ID, b.ID) }
 		want := slices.SortedFunc(slices.Values(ranks), func(a, b rank) int { return cmp.Or(a.ComparePrefix(b), tie(a, b)) })
-		rows.SortRanks(ranks, tie, func() {})
+		rows.SortRanks(ranks, func() {})
+		for tied, rest := rows.NextTie(ranks); tied != nil; tied, rest = rows.NextTie(rest) {
+			slices.SortFunc(tied, tie)
+		}
 		require.True(t, slices.Equal(want, ranks))
 	})
 }

@@ -35,7 +35,10 @@ type seriesOf func(columnID) *rows.Handle
 // sorted returns runs that have the arrivals too.
 func (o keyOrder) sorted(series seriesOf) [][]entry {
 	runs, run := o.runs, slices.Clone(o.arrivals)
-	rows.SortRanks(run, series.compare, never)
+	rows.SortRanks(run, nil)
+	for tied, rest := rows.NextTie(run); tied != nil; tied, rest = rows.NextTie(rest) {
+		slices.SortFunc(tied, series.compare)
+	}
 	for last := len(runs) - 1; last >= 0 && len(runs[last]) < min(runRatio*len(run), shortRun); last-- {
 		run, runs = series.merge(runs[last], run, never), runs[:last]
 	}

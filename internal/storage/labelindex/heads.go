@@ -387,7 +387,10 @@ func keyOrder(series []*rows.Handle, yield func()) []rows.Rank[uint32] {
 		}
 		order[i] = rows.RankOf(s.Key, uint32(i))
 	}
-	rows.SortRanks(order, func(a, b rows.Rank[uint32]) int { return series[a.ID].Key.Compare(series[b.ID].Key) }, yield)
+	rows.SortRanks(order, yield)
+	for tied, rest := rows.NextTie(order); tied != nil; tied, rest = rows.NextTie(rest) {
+		slices.SortFunc(tied, func(a, b rows.Rank[uint32]) int { return series[a.ID].Key.Compare(series[b.ID].Key) })
+	}
 	return order
 }
 

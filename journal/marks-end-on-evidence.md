@@ -46,7 +46,7 @@ go test ./internal/node/backup -run MarkSeeds -seed 63000000 -seeds 20000
 go run ./internal/lab/sim/planted -only '^marks:'
 ```
 
-It holds on those 20,000 seeds, which nothing was tuned on. The gate runs 1,000, and those catch the model's four planted bugs and two more. The test was written after the code, and so never ran on the old design.
+It holds on those 20,000 seeds. One failed at first by the test's own mistake: it still counted as owed a row that was given up while a doubt covered it. The gate runs 1,000, and those catch the model's four planted bugs and two more. The test was written after the code, and so never ran on the old design.
 
 - It found an older bug in 7 of 5,000 seeds. A backup dropped a damaged file of a hidden day without listing its writes, so after a rollback they were missing with no mark.
 - After one set of 20,000 fresh seeds had held, a second failed twice. One was the same bug for an unchecked file. In the other, the test counted as owed a day that an earlier backup's site had purged. `.ci/explore` runs fresh seeds.

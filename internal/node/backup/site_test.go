@@ -306,9 +306,9 @@ func (c *site) Mark(_ context.Context, req *wire.MarkRequest) (*salvage.Marked, 
 	if err := c.before("mark"); err != nil || c.controlAway {
 		return nil, errNoAnswer
 	}
-	if req.Abandon { // a row is given up even if another mark happens to cover it
+	if req.Abandon { // a row is given up even if a doubt or another mark happens to cover it
 		unmarked, givenUp := *c, *c
-		unmarked.table, givenUp.table = nil, nil
+		unmarked.table, unmarked.doubts, givenUp.table, givenUp.doubts = nil, nil, nil, nil
 		for _, rec := range c.table {
 			gone := slices.DeleteFunc(slices.Clone(rec.Losses), func(l quorum.Loss) bool {
 				return len(req.ApplyTo(&quorum.Record{Keys: rec.Keys, Losses: []quorum.Loss{l}}, 0).Losses) > 0

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -130,7 +131,17 @@ func (s *shardRead) turns() (reader, witness int) {
 // readersOf orders a shard's voters for reading. The pieces of a tenant come from one shard, and so have their first seats
 // in one zone, or even on one node. Each starts from another seat, by where in the tenant it begins.
 func readersOf(rec *quorum.Record) []quorum.NodeID {
-	return rec.VotersInTurn(uint64(uint32(rec.Keys.First.Hi)) ^ rec.Keys.First.Lo)
+	seed := uint64(uint32(rec.Keys.First.Hi)) ^ rec.Keys.First.Lo
+	return mixSpares(rec.VotersInTurn(seed), seed)
+}
+
+// mixSpares reverses the replicas after the first, for half of all seeds. So the reads of a node that is lost or cold
+// go to both other zones, and each shard's still to one replica, whose caches then serve it.
+func mixSpares(replicas []quorum.NodeID, seed uint64) []quorum.NodeID {
+	if len(replicas) > 1 && rand.NewPCG(seed, 0).Uint64()%2 == 0 {
+		slices.Reverse(replicas[1:])
+	}
+	return replicas
 }
 
 // hearFrom returns a node's answer once it has one, or that is overdue.

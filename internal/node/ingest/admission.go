@@ -76,7 +76,7 @@ type ticketKey struct{}
 // on. It fails once maxWait has passed or ctx has ended, which is when the sender has given up.
 // The caller passes admitted to Write at most once, and then calls leave.
 func (r *Router) Admit(ctx context.Context, tenant string, rows int, mayWait bool) (admitted context.Context, leave func(), err error) {
-	a, t := &r.admission, &ticket{tenant: tenant, rows: rows, turn: r.cfg.Shares.Turn(tenant)}
+	a, t := &r.admission, &ticket{tenant: tenant, rows: rows, turn: r.cfg.Shares.WriteTurn(tenant)}
 	if err := r.checkSender(ctx); err != nil {
 		return nil, nil, err
 	}

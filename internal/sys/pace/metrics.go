@@ -28,6 +28,12 @@ func newMetrics(b *Budget) (m metrics) {
 			return l.rate.limit
 		})
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_overloaded", Help: "1 while the node's processors are so full that heavy tenants' queries are shed."}, func() float64 {
+		if b.Shares.Overloaded() {
+			return 1
+		}
+		return 0
+	})
 	limit("read", b.reads)
 	limit("write", b.writes)
 	return m

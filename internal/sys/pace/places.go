@@ -9,14 +9,22 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// maxLine bounds the requests that one tenant can keep waiting, each of which has a connection and its buffers.
-const maxLine = 1024
+const (
+	// maxLine bounds the requests that one tenant can keep waiting, each of which has a connection and its buffers.
+	maxLine = 1024
+	// lookAfter is how often a request that waits with a limit works out whether its place will come in time.
+	lookAfter = 900 * time.Millisecond
+	// leastMoves is how far its line must have moved for that. One that stands still may only be waiting out a fault.
+	leastMoves = 4
+)
 
 // Places is a semaphore that tenants share. Each waits in a line of its own, and the one that
 // has used the node least goes first. A nil Places has room for all.
 type Places struct {
 	shares *Shares
 	rule   rule
+	// lends, if set, reports whether a line may have a place that the rule refuses.
+	lends func(l *line, now time.Duration) bool
 	// counted is the number of places held, less those that the rule did not count.
 	counted int
 	// surplus is those of them that tenants hold beyond share each, if that is set. They took them while alone.
@@ -44,13 +52,18 @@ type line struct {
 	places  *Places
 	account *account
 	held    int
-	waiters list.List // of *waiter, oldest first
+	waiters list.List // of *waiter, the next to be served first
+	// formed is the uptime since which someone has waited, and moves counts the waiters that were served.
+	formed time.Duration
+	moves  int
 }
 
 type waiter struct {
 	// place is set before ready is closed.
 	place Place
 	ready chan struct{}
+	// urgent says that it goes before its tenant's others.
+	urgent bool
 }
 
 // Place is one of some Places. The zero Place is not held.
@@ -128,8 +141,12 @@ func (p *Places) Take(ctx context.Context, tenant string) (Place, error) {
 }
 
 // TakeWithin is Take, but returns a Place that is not held once it has waited for limit,
-// or at once if maxLine of the tenant's wait already.
+// or as soon as its line moves too slowly for that, or at once if maxLine of the tenant's wait already.
 func (p *Places) TakeWithin(ctx context.Context, tenant string, limit time.Duration) (Place, error) {
+	return p.take(ctx, tenant, limit, false)
+}
+
+func (p *Places) take(ctx context.Context, tenant string, limit time.Duration, urgent bool) (Place, error) {
 	if p == nil {
 		return Place{verdict: uncounted}, nil
 	}
@@ -146,24 +163,58 @@ func (p *Places) TakeWithin(ctx context.Context, tenant string, limit time.Durat
 			defer s.mu.Unlock()
 			return l.grant(v, now), nil
 		}
-		p.waiting = append(p.waiting, l)
+		p.waiting, l.formed = append(p.waiting, l), now
 	}
-	w := &waiter{ready: make(chan struct{})}
-	at := l.waiters.PushBack(w)
+	w := &waiter{ready: make(chan struct{}), urgent: urgent}
+	at, moves := l.join(w), l.moves
 	p.serve(now) // the tenant's standing may have changed
 	s.mu.Unlock()
 
-	if s.rt.Wait(ctx, w.ready, limit) {
-		return w.place, nil
+	// At first it must expect its place well within the limit, so that a later look seldom finds otherwise.
+	for within := limit * 3 / 4; ; within = limit {
+		step := limit
+		if limit != sched.Forever {
+			step = max(min(now+limit-s.rt.Uptime(), lookAfter), 0)
+		}
+		if s.rt.Wait(ctx, w.ready, step) {
+			return w.place, nil
+		}
+		s.mu.Lock()
+		place, waited := w.place, s.rt.Uptime()-now // it may have been granted as the wait ended
+		ahead := timeAhead(at, l.moves-moves, waited)
+		givesUp := !place.Held() && (ctx.Err() != nil || step < lookAfter || ahead > 0 && waited+ahead > within)
+		if givesUp {
+			l.remove(at)
+			l.dropIfIdle()
+		}
+		if s.mu.Unlock(); givesUp {
+			return Place{}, ctx.Err()
+		} else if place.Held() {
+			return place, nil
+		}
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if w.place.Held() { // it was granted as the wait ended
-		return w.place, nil
+}
+
+// timeAhead returns how long those before a waiter will take, if its line goes on as it has while that waited, or zero if that cannot be told.
+func timeAhead(at *list.Element, moves int, waited time.Duration) time.Duration {
+	if moves < leastMoves {
+		return 0
 	}
-	l.remove(at)
-	l.dropIfIdle()
-	return Place{}, ctx.Err()
+	before := 0
+	for e := at.Prev(); e != nil; e = e.Prev() {
+		before++
+	}
+	return waited * time.Duration(before) / time.Duration(moves)
+}
+
+// join adds a waiter to the end of the line, or after the urgent ones.
+func (l *line) join(w *waiter) *list.Element {
+	for e := l.waiters.Front(); w.urgent && e != nil; e = e.Next() {
+		if !e.Value.(*waiter).urgent {
+			return l.waiters.InsertBefore(w, e)
+		}
+	}
+	return l.waiters.PushBack(w)
 }
 
 // Taken returns how many places are held, less those that a tenant took beyond its share while it was alone.
@@ -187,25 +238,34 @@ func (p *Places) lineOf(a *account) *line {
 func (p *Places) serve(now time.Duration) {
 	for {
 		var next *line
+		var allowed verdict
 		for _, l := range p.waiting {
-			if (next == nil || !p.inTurn && l.account.use(now) < next.account.use(now)) && l.verdict(now) != refused {
-				next = l
+			if next == nil || !p.inTurn && l.account.use(now) < next.account.use(now) {
+				if v := l.verdict(now); v != refused {
+					next, allowed = l, v
+				}
 			}
 		}
 		if next == nil {
 			return
 		}
 		w := next.remove(next.waiters.Front())
+		next.moves++
 		if i := slices.Index(p.waiting, next); i >= 0 && p.inTurn {
 			p.waiting = append(slices.Delete(p.waiting, i, i+1), next)
 		}
-		w.place = next.grant(next.verdict(now), now)
+		w.place = next.grant(allowed, now)
 		close(w.ready)
 	}
 }
 
 func (l *line) verdict(now time.Duration) verdict {
-	return l.places.rule(l.places.shares.standing(l.account, now), l.held, l.places.counted-l.places.surplus)
+	p := l.places
+	v := p.rule(p.shares.standing(l.account, now), l.held, p.counted-p.surplus)
+	if v == refused && p.lends != nil && p.lends(l, now) {
+		return granted
+	}
+	return v
 }
 
 func (l *line) grant(v verdict, now time.Duration) Place {
@@ -251,6 +311,9 @@ func (p *Place) Leave() {
 
 func (p *Place) leave(now time.Duration) {
 	l := p.line
+	if l == nil {
+		return
+	}
 	if l.hasSurplus() {
 		l.places.surplus--
 	}

@@ -45,13 +45,17 @@ const (
 //
 // Go's scheduler has no priorities, and on a node with no idle processor every hop of a request waits out a time slice.
 // So requests compute in turns, and while several tenants are present the turns leave half of the processors to the rest.
+// That half is lent to them, a turn at a time, while no task waits for a processor.
 // A light tenant can always have one turn at once. Nobody holds a turn while waiting for a client, a peer or storage.
 //
 // It is safe for concurrent use. A nil Shares holds nobody back.
 type Shares struct {
 	rt         sched.Runtime
 	processors int
-	turns      *Places
+	// turns are held while computing. A write holds one of paces too, and keeps that while it waits off its replicas' work.
+	turns, paces *Places
+	// crowded reports whether tasks have just had to wait for a processor.
+	crowded func() bool
 	// expectedTill is the uptime until which more requests of tenants are expected.
 	expectedTill atomic.Int64
 
@@ -61,6 +65,7 @@ type Shares struct {
 	latest, previous, top *account
 	// sweepAt is the uptime at which the accounts of absent tenants are next dropped.
 	sweepAt time.Duration
+	load    load
 }
 
 // account is one tenant's use of the node.
@@ -87,7 +92,11 @@ func (a *account) use(now time.Duration) float64 {
 // NewShares returns the shares of a node. A Budget has its own.
 func NewShares(rt sched.Runtime, processors int) *Shares {
 	s := &Shares{rt: rt, processors: processors, accounts: map[string]*account{}}
-	s.turns = s.newPlaces(s.turnRule)
+	s.crowded = func() bool { return sched.Crowded(rt) }
+	s.load = load{cpuTime: func() time.Duration { return sched.CPUTime(rt) }, used: sched.CPUTime(rt), readAt: rt.Uptime()}
+	s.turns, s.paces = s.newPlaces(s.turnRule), s.newPlaces(s.turnRule)
+	// Paces are not lent: they stand for work on other nodes, which could not be taken back.
+	s.turns.lends = func(*line, time.Duration) bool { return s.turns.counted < processors && !s.crowded() }
 	return s
 }
 
@@ -107,6 +116,7 @@ func (s *Shares) turnRule(standing Standing, own, counted int) verdict {
 // see returns a tenant's account, and notes that it is present. The caller holds mu.
 func (s *Shares) see(tenant string, now time.Duration) *account {
 	s.expectedTill.Store(int64(now + period))
+	s.load.update(now)
 	if now >= s.sweepAt {
 		s.sweepAt = now + presentFor
 		maps.DeleteFunc(s.accounts, func(_ string, a *account) bool { return a.lines == 0 && now-a.seen > presentFor })
@@ -170,8 +180,13 @@ func (s *Shares) Standing(tenant string) Standing {
 type Turn struct {
 	shares *Shares
 	tenant string
-	place  Place
-	began  time.Duration
+	writes bool
+	// place is one of the turns, and pace one of the paces.
+	place, pace Place
+	// account and standing are the tenant's as the turn began. The account is nil unless the turn lasts.
+	account  *account
+	standing Standing
+	began    time.Duration
 	// used is the time that it had before it last began.
 	used time.Duration
 }
@@ -179,33 +194,55 @@ type Turn struct {
 // Turn returns a turn that has not begun.
 func (s *Shares) Turn(tenant string) Turn { return Turn{shares: s, tenant: tenant} }
 
-// Begin waits for a processor, unless the turn has one. It fails only when ctx ends.
-func (t *Turn) Begin(ctx context.Context) (err error) {
-	if t.shares != nil && !t.place.Held() {
-		t.place, err = t.shares.turns.Take(ctx, t.tenant)
-		t.began = t.shares.rt.Uptime()
-		t.GiveWay()
-	}
-	return err
+// WriteTurn is Turn for a write, which goes before its tenant's queries.
+func (s *Shares) WriteTurn(tenant string) Turn {
+	return Turn{shares: s, tenant: tenant, writes: true}
 }
+
+// Begin waits for a processor, unless the turn has begun. It fails only when ctx ends.
+func (t *Turn) Begin(ctx context.Context) (err error) {
+	s := t.shares
+	if s == nil || t.lasts() {
+		return nil
+	}
+	if t.writes {
+		if t.pace, err = s.paces.Take(ctx, t.tenant); !t.pace.Held() {
+			return err
+		}
+	}
+	if t.place, err = s.turns.take(ctx, t.tenant, sched.Forever, t.writes); !t.place.Held() {
+		t.pace.Leave()
+		return err
+	}
+	t.account, t.standing, t.began = t.place.line.account, t.place.standing, s.rt.Uptime()
+	t.GiveWay()
+	return nil
+}
+
+// lasts reports whether the turn has begun, and not ended.
+func (t *Turn) lasts() bool { return t.account != nil }
 
 // End gives up the processor, if the turn has one, and charges the tenant for it.
 func (t *Turn) End() {
-	if !t.place.Held() {
+	if !t.lasts() {
 		return
 	}
 	s := t.shares
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.rt.Uptime()
-	s.charge(t.place.line.account, now-t.began, now)
-	t.used += now - t.began
+	s.charge(t.account, now-t.began, now)
+	if t.used += now - t.began; t.standing == Heavy && !t.writes {
+		s.load.heavySince += now - t.began
+	}
+	t.account = nil
 	t.place.leave(now)
+	t.pace.leave(now)
 }
 
 // Pause is End, and returns a function that undoes it. If ctx has ended by then, the task goes on without a turn.
 func (t *Turn) Pause(ctx context.Context) (resume func()) {
-	held := t.place.Held()
+	held := t.lasts()
 	t.End()
 	return func() {
 		if held {
@@ -216,7 +253,7 @@ func (t *Turn) Pause(ctx context.Context) (resume func()) {
 
 // Took returns how long the turn has lasted.
 func (t *Turn) Took() time.Duration {
-	if !t.place.Held() {
+	if !t.lasts() {
 		return 0
 	}
 	return t.shares.rt.Uptime() - t.began
@@ -233,11 +270,11 @@ func (t *Turn) Yield(ctx context.Context) {
 // GiveWay keeps the turn, but lets all other requests go before work that is beyond a fair share.
 // The wait is not charged.
 func (t *Turn) GiveWay() {
-	if !t.place.Held() || t.place.standing == Alone {
+	if !t.lasts() || t.standing == Alone {
 		return
 	}
 	rt := t.shares.rt
-	if before := rt.Uptime(); t.used+before-t.began > shortWork[t.place.standing] {
+	if before := rt.Uptime(); t.used+before-t.began > shortWork[t.standing] {
 		rt.GiveWay(sliceTime)
 		if waited := rt.Uptime() - before; waited > sliceTime/100 {
 			t.began += waited
@@ -259,12 +296,12 @@ func (s *Shares) Yielder(tenant string) func() {
 }
 
 // Spend charges for work that the task has set off elsewhere, and that will take about so long.
-// A heavy tenant keeps its processor idle meanwhile, but not once done is closed.
+// A heavy tenant waits meanwhile, but not once done is closed. A write then holds up only other writes: it leaves its processor.
 func (t *Turn) Spend(ctx context.Context, work time.Duration, done <-chan struct{}) {
-	if !t.place.Held() {
+	if !t.lasts() {
 		return
 	}
-	s, a := t.shares, t.place.line.account
+	s, a := t.shares, t.account
 	var delay time.Duration
 	s.mu.Lock()
 	if now := s.rt.Uptime(); s.standing(a, now) != Heavy {
@@ -275,6 +312,9 @@ func (t *Turn) Spend(ctx context.Context, work time.Duration, done <-chan struct
 	s.mu.Unlock()
 	if delay == 0 {
 		return
+	}
+	if t.writes {
+		t.place.Leave()
 	}
 	due := s.rt.Uptime() + delay
 	s.rt.Wait(ctx, done, delay)

@@ -39,6 +39,8 @@ type Call struct {
 	origin context.Context
 	reader *query.Reader
 	tenant string
+	// ofRule says that the ruler asks.
+	ofRule bool
 	// tenants is set if it reads several, and mixedPairs if those differ in how they join twins.
 	tenants    []View
 	mixedPairs bool

@@ -57,6 +57,7 @@ type Engine struct {
 	engines sync.Map // by sample limit, which is fixed when an upstream engine is made
 
 	conflicts prometheus.Counter
+	shed      shedCounters
 	slowLines *rate.Limiter
 }
 
@@ -78,7 +79,8 @@ func New(cfg Config) *Engine {
 	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, DefaultMemoryBytes)
 	return &Engine{
 		cfg: cfg, usage: newUsage(cfg.Memory, cfg.MemoryBytes, cfg.Metrics), places: newPlaces(cfg.Shares, cfg.MemoryBytes),
-		conflicts: newConflictCounter(cfg.Metrics), slowLines: rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond),
+		conflicts: newConflictCounter(cfg.Metrics), shed: newShedCounters(cfg.Metrics),
+		slowLines: rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond),
 		options: promql.EngineOpts{
 			Logger:                   slog.New(sched.NotingMistakes(slog.DiscardHandler)),
 			Timeout:                  maxTimeout,

@@ -26,12 +26,12 @@ type Query struct {
 	Lookback time.Duration
 }
 
-// Evaluate runs a tenant's query under its limits and in its fair share, and never in part, so an unfinished
+// Evaluate runs a rule's query under its tenant's limits and in its fair share, and never in part, so an unfinished
 // restore refuses it. It passes use the result, with the warnings of any accepted loss. A matrix is valid, and the result charged for, only until use returns.
 func (e *Engine) Evaluate(ctx context.Context, tenant string, q Query, use func(result parser.Value, warnings []string)) error {
 	began, c := time.Now(), e.NewCall(ctx, tenant)
 	defer c.Finish()
-	c.Texts = []string{q.Text}
+	c.Texts, c.ofRule = []string{q.Text}, true
 	err := c.Run(func() error {
 		return c.Evaluate(q, func(result parser.Value) error {
 			if slices.ContainsFunc(c.gaps.List, func(gap query.Gap) bool { return gap.Pending }) {

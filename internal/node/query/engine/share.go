@@ -7,7 +7,12 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/hangup"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
@@ -21,7 +26,7 @@ const (
 	maxPlaceWait = 10 * time.Second
 )
 
-// newPlaces returns the places of running queries. Those of a heavy tenant are just enough to keep its share of
+// newPlaces returns the places of running queries. A heavy tenant's own are just enough to keep its share of
 // the processors busy. Its other queries wait where they hold nothing, on this node or on any replica.
 func newPlaces(shares *pace.Shares, memoryBytes int64) *pace.Places {
 	few := 2 * shares.Room()
@@ -30,14 +35,39 @@ func newPlaces(shares *pace.Shares, memoryBytes int64) *pace.Places {
 }
 
 // awaitPlace waits until the call may run. Its life has begun.
+// A rule's query is not shed, and waits for as long as it may run.
 func (c *Call) awaitPlace() (err error) {
-	if c.place, err = c.places.TakeWithin(c.life, c.tenant, maxPlaceWait); err != nil {
-		return context.Cause(c.life)
+	limit, shed := maxPlaceWait, c.engine.shed
+	if c.ofRule {
+		limit = sched.Forever
+	} else if c.places.Sheds(c.tenant) {
+		shed.overload.Inc()
+		return &Error{http.StatusTooManyRequests, "unavailable",
+			fmt.Errorf("this node is overloaded, and tenant %q is asking for more than its share of it", c.tenant)}
 	}
-	if !c.place.Held() {
+	c.place, err = c.places.TakeWithin(c.life, c.tenant, limit)
+	switch {
+	case err != nil:
+		return context.Cause(c.life)
+	case !c.place.Held():
+		shed.line.Inc()
 		return tooManyWaiting(c.tenant)
+	case hangup.Check(c.life) != nil: // on a busy node, the server may notice only after the query has run
+		shed.gone.Inc()
+		return context.Canceled
 	}
 	return nil
+}
+
+// shedCounters count the queries that were not run, by the reason.
+type shedCounters struct{ overload, line, gone prometheus.Counter }
+
+func newShedCounters(metrics prometheus.Registerer) shedCounters {
+	all := promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "stemma_query_shed_total",
+		Help: "Queries that were not run: a heavy tenant's on an overloaded node, those whose tenant's line was too long, and those whose client had gone.",
+	}, []string{"reason"})
+	return shedCounters{all.WithLabelValues("overload"), all.WithLabelValues("long_line"), all.WithLabelValues("client_gone")}
 }
 
 // mostPresent returns how many queries a node lets run or wait. One that waits holds its connection's buffers and stacks.

@@ -1,0 +1,61 @@
+package pace
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// The process's CPU time is read once in loadGap at most, and forgotten with a time constant of loadTime.
+	loadGap, loadTime = 50 * time.Millisecond, 250 * time.Millisecond
+	// fullShare is how busy processors are when they count as full.
+	fullShare = 0.9
+	// burstLasts is how long a line may stand and still be a burst, such as the panels of one dashboard.
+	burstLasts = 500 * time.Millisecond
+)
+
+// load is how a node's processors have lately been used. It goes by the process's own CPU time,
+// which neither a slow disk nor a crowded host can raise. Shares.mu guards it.
+type load struct {
+	cpuTime func() time.Duration
+	// used is what that returned at the uptime readAt. heavySince is the time of heavy tenants' turns since, apart from writes'.
+	used, readAt, heavySince time.Duration
+	// busy and heavy are the processors that the process, and those turns, have kept busy.
+	busy, heavy float64
+}
+
+func (l *load) update(now time.Duration) {
+	if now < l.readAt+loadGap {
+		return
+	}
+	used, passed := l.cpuTime(), float64(now-l.readAt)
+	weight := 1 - math.Exp(-passed/float64(loadTime))
+	l.busy += weight * (float64(used-l.used)/passed - l.busy)
+	l.heavy += weight * (float64(l.heavySince)/passed - l.heavy)
+	l.used, l.readAt, l.heavySince = used, now, 0
+}
+
+// overloaded reports whether the processors are full, and mostly of other work than heavy tenants' queries.
+// Those give way to all the rest, so while they have half, nothing else is short. The caller holds mu.
+func (s *Shares) overloaded(now time.Duration) bool {
+	s.load.update(now)
+	return s.load.busy >= fullShare*float64(s.processors) && s.load.heavy < float64(s.processors)/2
+}
+
+// Overloaded reports whether heavy tenants are held to their shares, and have queries shed.
+func (s *Shares) Overloaded() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.overloaded(s.rt.Uptime())
+}
+
+// Sheds reports whether a tenant's next request should be refused at once: the node is overloaded,
+// the tenant is heavy, and its line has stood for longer than a burst. Those in the line keep their places.
+func (p *Places) Sheds(tenant string) bool {
+	s := p.shares
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.rt.Uptime()
+	l := p.lines[s.accounts[tenant]]
+	return l != nil && l.waiters.Len() > 0 && now-l.formed >= burstLasts && s.standing(l.account, now) == Heavy && s.overloaded(now)
+}

@@ -1,0 +1,174 @@
+package pace
+
+import (
+	"math"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// withHeavy is onSixProcessors once the tenant "heavy" has used much beside another.
+func withHeavy(t *testing.T, test func(tenants)) {
+	onSixProcessors(t, func(n tenants) {
+		n.use("other", 0)
+		turn := n.Shares.Turn("heavy")
+		require.NoError(t, turn.Begin(t.Context()))
+		turn.Spend(t.Context(), time.Hour, nil)
+		turn.End()
+		test(n)
+	})
+}
+
+// keepBusy has the process use so many processors from now on.
+func (n tenants) keepBusy(processors float64) {
+	n.Shares.mu.Lock()
+	defer n.Shares.mu.Unlock()
+	used, since := n.Shares.load.cpuTime(), time.Now()
+	n.Shares.load.cpuTime = func() time.Duration { return used + time.Duration(processors*float64(time.Since(since))) }
+}
+
+// queue has a tenant ask for so many places, and returns those that it gets.
+func (n tenants) queue(places *Places, tenant string, count int) chan Place {
+	got := make(chan Place, count)
+	for range count {
+		go func() {
+			if place, err := places.Take(n.t.Context(), tenant); err == nil {
+				got <- place
+			}
+		}()
+	}
+	synctest.Wait()
+	return got
+}
+
+func TestAWriteThatWaitsOffItsWorkHoldsUpOnlyWrites(t *testing.T) {
+	withHeavy(t, func(n tenants) {
+		var begun atomic.Int32
+		for range 10 {
+			go func() {
+				if turn := n.Shares.WriteTurn("heavy"); turn.Begin(n.t.Context()) == nil {
+					begun.Add(1)
+					turn.Spend(n.t.Context(), time.Second, nil)
+				}
+			}()
+		}
+		synctest.Wait()
+		require.Len(t, n.ask("heavy", 10), 3)
+		require.EqualValues(t, 3, begun.Load())
+	})
+}
+
+func TestAWriteGoesBeforeItsTenantsQueries(t *testing.T) {
+	withHeavy(t, func(n tenants) {
+		queries, write := n.ask("heavy", 100), n.Shares.WriteTurn("heavy")
+		go (<-queries).End()
+		synctest.Wait()
+		time.AfterFunc(time.Millisecond, (<-queries).End)
+		require.NoError(t, write.Begin(n.t.Context()))
+		require.Len(t, queries, 2)
+	})
+}
+
+func TestIdleProcessorsAreLentForOneTurn(t *testing.T) {
+	withHeavy(t, func(n tenants) {
+		var crowded atomic.Bool
+		n.Shares.crowded = crowded.Load
+		turns := n.ask("heavy", 100)
+		require.Len(t, turns, 6)
+		crowded.Store(true)
+		for range 6 {
+			(<-turns).End()
+			synctest.Wait()
+		}
+		require.Len(t, turns, 3)
+	})
+}
+
+func TestQueriesThatWaitForNoProcessorAreLentPlaces(t *testing.T) {
+	for name, c := range map[string]struct {
+		busy        float64
+		turns, want int
+	}{"calm": {5, 3, 8}, "in line for a processor": {3, 4, 2}, "overloaded": {6, 0, 2}} {
+		t.Run(name, func(t *testing.T) {
+			withHeavy(t, func(n tenants) {
+				n.keepBusy(c.busy)
+				time.Sleep(time.Second)
+				n.ask("heavy", c.turns)
+				require.Len(t, n.queue(n.Shares.NewAssured(100, 4, Most{100, 32, 2}), "heavy", 20), c.want)
+			})
+		})
+	}
+}
+
+func TestOnlyAHeavyTenantsStandingLineIsShedAndOnlyInAnOverload(t *testing.T) {
+	withHeavy(t, func(n tenants) {
+		places := n.Shares.NewPlaces(math.MaxInt, Most{1, 1, 1})
+		n.keepBusy(3) // as when a disk or the host is slow
+		held := n.queue(places, "heavy", 2)
+		n.queue(places, "other", 2)
+		time.Sleep(time.Second)
+		require.False(t, places.Sheds("heavy"))
+
+		n.keepBusy(6)
+		time.Sleep(time.Second)
+		require.True(t, places.Sheds("heavy"))
+		require.False(t, places.Sheds("other"))
+
+		first := <-held
+		first.Leave()
+		n.queue(places, "heavy", 30)
+		require.False(t, places.Sheds("heavy"), "a burst may wait")
+		time.Sleep(burstLasts)
+		require.True(t, places.Sheds("heavy"))
+
+		n.keepBusy(3)
+		time.Sleep(2 * loadGap)
+		require.False(t, places.Sheds("heavy"))
+	})
+}
+
+func TestProcessorsThatAHeavyTenantsQueriesFillAreNoOverload(t *testing.T) {
+	withHeavy(t, func(n tenants) {
+		n.Shares.crowded = func() bool { return false }
+		n.keepBusy(6)
+		for range 100 {
+			turns := n.ask("heavy", 5)
+			time.Sleep(10 * time.Millisecond)
+			for range 5 {
+				(<-turns).End()
+			}
+		}
+		require.False(t, n.Shares.Overloaded())
+		time.Sleep(time.Second)
+		require.True(t, n.Shares.Overloaded())
+	})
+}
+
+func TestThoseWhoWouldWaitTooLongAreToldWithinASecond(t *testing.T) {
+	onSixProcessors(t, func(n tenants) {
+		const requests, each, limit = 300, 100 * time.Millisecond, 10 * time.Second
+		places, began := n.Shares.NewPlaces(math.MaxInt, Most{1, 1, 1}), time.Now()
+		refusedAfter := make(chan time.Duration, requests)
+		for range requests {
+			go func() {
+				place, _ := places.TakeWithin(n.t.Context(), "t", limit)
+				if !place.Held() {
+					refusedAfter <- time.Since(began)
+					return
+				}
+				time.Sleep(each)
+				place.Leave()
+			}()
+		}
+		time.Sleep(2 * limit)
+		synctest.Wait()
+		close(refusedAfter)
+		require.InDelta(t, 0.8*float64(limit/each), requests-len(refusedAfter), 15)
+		for took := range refusedAfter {
+			require.Less(t, took, time.Second)
+		}
+	})
+}

@@ -35,6 +35,12 @@ func (l *load) update(now time.Duration) {
 	l.used, l.readAt, l.heavySince = used, now, 0
 }
 
+// hasIdleProcessor reports whether another turn would keep nobody waiting. Turns that take longer than all
+// the process's CPU time show that other processes have the cores, which only seem idle. The caller holds mu.
+func (s *Shares) hasIdleProcessor(*line, time.Duration) bool {
+	return s.turns.counted < s.processors && s.load.busy >= fullShare*s.load.heavy && !s.crowded()
+}
+
 // overloaded reports whether the processors are full, and mostly of other work than heavy tenants' queries.
 // Those give way to all the rest, so while they have half, nothing else is short. The caller holds mu.
 func (s *Shares) overloaded(now time.Duration) bool {

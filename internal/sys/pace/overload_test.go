@@ -172,3 +172,16 @@ func TestThoseWhoWouldWaitTooLongAreToldWithinASecond(t *testing.T) {
 		}
 	})
 }
+
+func TestNothingIsLentOnAHostThatWithholdsTheCores(t *testing.T) {
+	withHeavy(t, func(n tenants) {
+		n.Shares.crowded = func() bool { return false }
+		n.keepBusy(1)
+		turns := n.ask("heavy", 3)
+		time.Sleep(time.Second)
+		for range 3 {
+			(<-turns).End()
+		}
+		require.Len(t, n.ask("heavy", 100), 3)
+	})
+}

@@ -96,7 +96,7 @@ func NewShares(rt sched.Runtime, processors int) *Shares {
 	s.load = load{cpuTime: func() time.Duration { return sched.CPUTime(rt) }, used: sched.CPUTime(rt), readAt: rt.Uptime()}
 	s.turns, s.paces = s.newPlaces(s.turnRule), s.newPlaces(s.turnRule)
 	// Paces are not lent: they stand for work on other nodes, which could not be taken back.
-	s.turns.lends = func(*line, time.Duration) bool { return s.turns.counted < processors && !s.crowded() }
+	s.turns.lends = s.hasIdleProcessor
 	return s
 }
 

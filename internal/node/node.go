@@ -234,6 +234,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	n.Fetcher = fetch.New(fetch.Config{
 		Runtime: background, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Table: n.Table, Log: log, Metrics: cfg.Metrics,
 		Budget: n.Budget, CycleBytes: cfg.RepairCycleBytes, FlushRows: cfg.RepairFlushRows, ShareBytes: cfg.RepairShareBytes,
+		Processors: cmp.Or(cfg.Workers, store.DefaultWorkers),
 		Overloaded: cfg.Overloaded,
 	})
 	n.Keeper = keep.New(keep.Config{

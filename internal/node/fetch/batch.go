@@ -78,6 +78,8 @@ func (f *Fetcher) runBatch(ctx, reading context.Context, b *batch) {
 		err = f.copySlices(ctx, reading, b)
 	case byID:
 		err = f.copyBatchOfWrites(ctx, reading, b)
+	case shipped:
+		err = f.copyShipments(ctx, reading, b)
 	case flushing:
 		err = f.flushFor(reading, b)
 	}
@@ -123,6 +125,7 @@ func (f *Fetcher) answered(b *batch, bytes int64, err error) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	b.got, b.waited = b.got+bytes, b.waited+now-b.waitingSince
+	f.queue.intake.add(bytes)
 	if b.state != stopped {
 		b.state = working
 	} else if err != nil {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
@@ -40,6 +41,8 @@ type cycle struct {
 	outcome  outcome
 	// withdrawn says that the want is no longer listed.
 	withdrawn bool
+	// outdated says that it has gained a holder, so that what has not started is better planned again.
+	outdated bool
 	// settledTill is the uptime until which no idle source looks at its jobs again.
 	settledTill time.Duration
 }
@@ -56,7 +59,7 @@ const (
 // add queues jobs, until they pass budget bytes.
 func (c *cycle) add(jobs []job, budget int64) {
 	for _, j := range jobs {
-		if c.withdrawn || budget <= 0 {
+		if c.withdrawn || c.outdated || budget <= 0 {
 			return
 		}
 		j.cycle, budget = c, budget-j.bytes
@@ -73,6 +76,7 @@ func (f *Fetcher) begin(ctx context.Context, cycles []*cycle, wants []Want) {
 	}
 	offers := f.collectOffers(ctx, wants)
 	offered := f.rt.Uptime()
+	f.allowShipping(offers)
 	f.mu.Lock()
 	load := f.queue.load()
 	f.mu.Unlock()
@@ -142,6 +146,7 @@ func (f *Fetcher) collectOffers(ctx context.Context, wants []Want) [][]*source {
 	for _, q := range inquiries {
 		tasks.Go(func() {
 			req := &offerRequest{Terms: q.terms(max(min(maxBytes, q.offerBytes)/int64(len(wants)), 1))}
+			req.Terms.Ship = f.view.ClusterVersion() >= compat.V8
 			for _, i := range q.wants {
 				req.Wants = append(req.Wants, f.asked(&wants[i]))
 			}

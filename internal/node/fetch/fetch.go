@@ -2,7 +2,7 @@
 //
 // It does not decide what a node should hold. Others tell it what is wanted and who has it (list.go).
 // For each want it asks those holders for offers (cycle.go), and picks the cheapest source of each piece
-// (plan.go). The pieces of many wants are copied together (queue.go, batch.go, copy.go, byid.go), and
+// (plan.go). The pieces of many wants are copied together (queue.go, batch.go, copy.go, ship.go, byid.go), and
 // a source that has room takes work from one that is behind (relieve.go). supply.go is the other end.
 package fetch
 
@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -91,7 +92,9 @@ type Config struct {
 	// CycleBytes is what one cycle may fetch, and the most that is planned ahead or under way.
 	// A cycle moves at least one block, and the next starts at once, so this is not a rate.
 	CycleBytes int64
-	// FlushRows is how many unflushed rows are cheaper to flush and copy as blocks than to send by id.
+	// Processors is how many the node has, and so how many its peers are taken to have.
+	Processors int
+	// FlushRows is how many unflushed rows are cheaper to ship, or to flush and copy as blocks, than to send by id.
 	FlushRows int64
 	// ShareBytes is the size above which a want is fetched from two sources at once.
 	ShareBytes int64
@@ -130,7 +133,7 @@ func New(cfg Config) *Fetcher {
 		cfg: cfg, rt: cfg.Runtime, view: cfg.View, store: cfg.Store,
 		work: sched.NewSignal(), changed: sched.NewSignal(), healing: sched.NewSignal(),
 		servingLog: sched.NewSemaphore(cfg.Runtime, servedAtOnce), offering: sched.NewSemaphore(cfg.Runtime, servedAtOnce),
-		queue: queue{budget: cfg.CycleBytes, records: map[quorum.NodeID]*record{}, mayLack: true, repairing: true, repairBegan: cfg.Runtime.Uptime()},
+		queue: queue{budget: cfg.CycleBytes, records: map[quorum.NodeID]*record{}, unshipped: map[route]time.Duration{}, mayLack: true, repairing: true, repairBegan: cfg.Runtime.Uptime()},
 	}
 	for u := range f.serving {
 		f.serving[u], f.servingLarge[u] = sched.NewSemaphore(cfg.Runtime, servedAtOnce), sched.NewSemaphore(cfg.Runtime, largeServedAtOnce)
@@ -143,6 +146,8 @@ func New(cfg Config) *Fetcher {
 	offer.Handle(cfg.Endpoint, f.serveOffer)
 	fetchBlocks.Handle(cfg.Endpoint, f.serveBlocks)
 	fetchWrites.Handle(cfg.Endpoint, f.serveWrites)
+	manifests.Handle(cfg.Endpoint, f.serveManifests)
+	fetchParcel.Handle(cfg.Endpoint, f.serveParcel)
 	verifyBlock.Handle(cfg.Endpoint, f.serveVerify)
 	flush.Handle(cfg.Endpoint, f.serveFlush)
 	return f

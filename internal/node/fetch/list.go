@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -116,6 +117,9 @@ func (q *queue) setWants(wants []*Want) {
 			q.waiting = append(q.waiting, w)
 		} else if (w.Urgency == Bulk) == (c.want.Urgency == Bulk) && w.Extent.Overlaps(c.want.Extent) {
 			c.want.Urgency = w.Urgency
+			if slices.ContainsFunc(w.Holders, func(h quorum.NodeID) bool { return !slices.Contains(c.want.Holders, h) }) {
+				c.outdated, c.jobs = true, nil
+			}
 			delete(unlisted, w.cell())
 		}
 	}

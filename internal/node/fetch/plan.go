@@ -41,6 +41,8 @@ type source struct {
 	mayFlush bool
 	// slow says that it is known to be slow, here or by the fleet.
 	slow bool
+	// shipping is when its log is worth shipping.
+	shipping shipping
 	// origin checks the offer's chain, once for all its jobs.
 	origin func() (*store.Origin, error)
 }
@@ -68,6 +70,8 @@ type job struct {
 	flush  extent.Extent // to have flushed, and then copy
 	// piece says that flush is only some keys of a head.
 	piece bool
+	// cargo, if set, has writes shipped as log records, and not sent by id.
+	cargo *cargo
 	// patience is how long its batch runs before it may be overtaken.
 	patience time.Duration
 }
@@ -77,6 +81,7 @@ type jobKind string
 const (
 	copying  jobKind = "blocks"
 	byID     jobKind = "writes"
+	shipped  jobKind = "log"
 	flushing jobKind = "flush"
 )
 
@@ -84,6 +89,8 @@ func (j job) kind() jobKind {
 	switch {
 	case j.slice != nil:
 		return copying
+	case j.cargo != nil:
+		return shipped
 	case j.flush.IsEmpty():
 		return byID
 	default:
@@ -97,14 +104,14 @@ func plan(want extent.Extent, sources []*source) []job {
 	if jobs := asOffered(want, sources); jobs != nil {
 		return jobs
 	}
-	jobs := flushes(want, sources)
-	for _, j := range jobs {
-		want = want.Subtract(j.flush)
+	var jobs []job
+	if j, ok := shipmentFor(want, sources); ok {
+		jobs, want = append(jobs, j), want.Subtract(j.writes)
 	}
-	var cheap extent.Extent
-	for _, s := range richIn(want, sources) {
-		cheap = cheap.Union(s.covered())
+	for _, j := range flushes(want, sources) {
+		jobs, want = append(jobs, j), want.Subtract(j.flush)
 	}
+	cheap := inRichParts(want, sources)
 	for _, s := range sources {
 		// What a short offer left out is neither covered nor unflushed, and waits for a later one.
 		if byID := s.covered().Union(s.Unflushed).Subtract(cheap).Intersect(s.Logged).Intersect(want); !byID.IsEmpty() {
@@ -173,14 +180,12 @@ func flushes(want extent.Extent, sources []*source) (jobs []job) {
 		if unflushed.IsEmpty() {
 			continue
 		}
-		only := unflushed
-		for _, other := range richIn(unflushed, sources) {
-			only = only.Subtract(other.covered())
-		}
+		// A part that is fetched for the rest of want brings these rows too.
+		only := unflushed.Subtract(inRichParts(want, sources))
 		for _, other := range sources[i+1:] {
 			only = only.Subtract(other.Unflushed)
 		}
-		if s.mayFlush && (s.paysToFlush(only) || !s.Logged.Contains(only)) {
+		if s.mayFlush && (s.paysToFlush(only) && !s.hasFewRows(only) || !s.Logged.Contains(only)) {
 			unflushed = s.sharedOf(unflushed, sources)
 			jobs, want = append(jobs, s.flushesOf(unflushed)...), want.Subtract(unflushed)
 		}
@@ -243,6 +248,14 @@ func richIn(e extent.Extent, sources []*source) []*source {
 		})
 	}
 	return rich
+}
+
+// inRichParts returns what the parts of richIn hold.
+func inRichParts(e extent.Extent, sources []*source) (held extent.Extent) {
+	for _, s := range richIn(e, sources) {
+		held = held.Union(s.covered())
+	}
+	return held
 }
 
 // logIsCheaper reports whether so many wanted rows, of some size in the log, are better sent by id than as a part of so many rows and bytes.

@@ -39,6 +39,9 @@ type queue struct {
 	batches []*batch
 	records map[quorum.NodeID]*record
 	flight  flight
+	intake  intake
+	// unshipped has the uptime until which a cell is not shipped from a source.
+	unshipped map[route]time.Duration
 	// stored adds up what the batches that have ended added to the store. A source that sifts reads far more.
 	stored int64
 	// mayLack says that the last listing had rows that are short of a copy, or came too early to tell.
@@ -69,7 +72,7 @@ func (q *queue) endCycles(now time.Duration) (unsupplied []quorum.NodeID, relist
 		if c.outcome == fruitless && !c.withdrawn {
 			unsupplied = append(unsupplied, c.want.Holders...)
 		}
-		relist = relist || c.withdrawn || len(q.waiting) == 0 || byUrgency(&c.want, q.waiting[0]) < 0
+		relist = relist || c.withdrawn || c.outdated || len(q.waiting) == 0 || byUrgency(&c.want, q.waiting[0]) < 0
 		return true
 	})
 	if len(unsupplied) > 0 && now >= q.pausedTill {
@@ -129,6 +132,7 @@ func (q *queue) nextBatches(now time.Duration, least Urgency) []*batch {
 	d := q.newDeal(least)
 	d.small = q.inFlight(now)
 	d.handFlushes(now)
+	d.handShipments(now)
 	d.hand(batchesPerSource, maxBatches)
 	if q.relieve(now, d) {
 		d.hand(batchesPerSource, maxBatches)
@@ -237,7 +241,7 @@ func (d *deal) give(j job, perSource, inAll int) bool {
 // batchFor returns a new batch that can take j, if there is or may be one.
 func (d *deal) batchFor(j job, perSource, inAll int) *batch {
 	node, kind, urgency := j.from.node, j.kind(), j.cycle.want.Urgency
-	if left := d.room - d.bytes - j.bytes; kind != byID && left < 0 || urgency == Bulk && left < d.bulkFloor {
+	if left := d.room - d.bytes - j.bytes; kind != byID && kind != shipped && left < 0 || urgency == Bulk && left < d.bulkFloor {
 		return nil
 	}
 	for _, b := range d.batches {

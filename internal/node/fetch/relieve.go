@@ -44,22 +44,43 @@ func (q *queue) relieve(now time.Duration, d *deal) (gave bool) {
 	return q.overtake(now, d) || len(taken) > 0
 }
 
-// handFlushes starts the waiting flushes, the largest first, each at the source that has the fewest.
-// A head of a million series takes seconds, so one that began last would be most of a heal.
-func (d *deal) handFlushes(now time.Duration) {
-	var waiting []job
+// takeWaiting takes the jobs of one kind out of their cycles, the largest of each urgency first.
+// Such a job can take seconds, so one that began last would be most of a heal.
+func (d *deal) takeWaiting(kind jobKind) (waiting []job) {
 	for _, c := range d.cycles {
 		c.jobs = slices.DeleteFunc(c.jobs, func(j job) bool {
-			if j.kind() == flushing {
+			if j.kind() == kind {
 				waiting = append(waiting, j)
 			}
-			return j.kind() == flushing
+			return j.kind() == kind
 		})
 	}
 	slices.SortStableFunc(waiting, func(a, b job) int {
 		return cmp.Or(cmp.Compare(a.cycle.want.Urgency, b.cycle.want.Urgency), cmp.Compare(b.bytes, a.bytes))
 	})
-	for _, j := range waiting {
+	return waiting
+}
+
+// handShipments starts the waiting shipments, each at the source that has the fewest batches.
+func (d *deal) handShipments(now time.Duration) {
+	for _, j := range d.takeWaiting(shipped) {
+		taken := j
+		for _, s := range j.cycle.sources {
+			if d.copies[s.node] < min(d.copies[taken.from.node], batchesPerSource) && d.mayRelieve(s, now) {
+				if other, ok := s.shipmentLike(j); ok {
+					taken = other
+				}
+			}
+		}
+		if !d.give(taken, batchesPerSource, maxBatches) {
+			j.cycle.jobs = append(j.cycle.jobs, j)
+		}
+	}
+}
+
+// handFlushes starts the waiting flushes, each at the source that has the fewest.
+func (d *deal) handFlushes(now time.Duration) {
+	for _, j := range d.takeWaiting(flushing) {
 		taken := j
 		for _, s := range j.cycle.sources {
 			if d.flushes[s.node] < d.flushes[taken.from.node] && d.mayRelieve(s, now) && s.canFlush(j) {
@@ -171,6 +192,11 @@ func replace(old []job, usable func(*source) bool) (jobs []job, ok bool) {
 // inPlaceOf returns jobs for s that bring all that some jobs of one cycle do, or nil if it cannot at a fair price.
 // It may have in its log what the other source has flushed.
 func (s *source) inPlaceOf(old []job) (jobs []job) {
+	if old[0].cargo != nil { // a cycle has only one
+		if j, ok := s.shipmentLike(old[0]); ok {
+			return []job{j}
+		}
+	}
 	needed := broughtBy(old)
 	if old[0].slice != nil || !s.Logged.Contains(needed) {
 		jobs, needed = cover(needed.Intersect(s.covered()), s), needed.Subtract(s.covered())

@@ -17,6 +17,8 @@ var (
 	offer       = rpc.NewMethod[offerRequest, offerReply]("repair.offer").On(rpc.Rows)
 	fetchBlocks = rpc.NewMethod[blocksRequest, blocksReply]("repair.blocks").On(rpc.Bulk)
 	fetchWrites = rpc.NewMethod[writesRequest, writesReply]("repair.writes").On(rpc.Bulk)
+	manifests   = rpc.NewMethod[manifestRequest, []store.Manifest]("repair.manifests").On(rpc.Bulk)
+	fetchParcel = rpc.NewMethod[parcelRequest, parcelReply]("repair.parcel").On(rpc.Bulk)
 	verifyBlock = rpc.NewMethod[read, struct{}]("repair.verify").On(rpc.Bulk)
 	flush       = rpc.NewMethod[flushRequest, store.Offer]("repair.flush")
 )
@@ -39,6 +41,8 @@ type (
 	offerReply struct {
 		rpc.Payload `cbor:"-"`
 		Offers      []store.Offer
+		// Shippable is empty, or has the field of that name for each offer.
+		Shippable []store.Shippable `cbor:",omitempty"`
 	}
 
 	blocksRequest struct {
@@ -99,6 +103,24 @@ type (
 		Keys extent.Range
 		Day  extent.Day
 		Size int
+	}
+
+	manifestRequest struct {
+		Wants       extent.ByDay
+		ParcelBytes int64
+	}
+	parcelRequest struct {
+		Order   store.ParcelOrder
+		Urgency Urgency
+		// Rules is the Mark of the asker's rules for tenants.
+		Rules tenant.Rules
+	}
+	// parcelReply's payload is the Bytes of a segment.Parcel.
+	parcelReply struct {
+		rpc.Payload `cbor:"-"`
+		Tenants     []string `cbor:",omitempty"`
+		// News has the rules that the asker lacks, if any.
+		News *tenant.News `cbor:",omitempty"`
 	}
 
 	// flushRequest asks for a want to be flushed, and then offered.

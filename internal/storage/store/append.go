@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -133,7 +134,7 @@ func (s *Store) commit(writes []rows.Write) commit.Outcome {
 		seg.grow(s.writer.Length())
 		for i := range entries {
 			seg.note(&entries[i])
-			s.addToHead(seg.Number, &entries[i], writes[i].Batch)
+			s.addToHead(seg, &entries[i], writes[i].Batch)
 		}
 		s.lastCommit = seg.lastCommit
 	})
@@ -158,7 +159,7 @@ func (s *Store) log(writes []rows.Write) ([]segment.Entry, error) {
 }
 
 // addToHead makes a durable write readable. It returns the head, or nil if the day has expired.
-func (s *Store) addToHead(segment uint64, e *segment.Entry, batch *rows.Packed) *dayHead {
+func (s *Store) addToHead(seg *logSegment, e *segment.Entry, batch *rows.Packed) *dayHead {
 	if e.Day < s.horizon {
 		return nil
 	}
@@ -167,13 +168,14 @@ func (s *Store) addToHead(segment uint64, e *segment.Entry, batch *rows.Packed) 
 	if i < 0 {
 		due := s.rt.Uptime() + s.headWait()
 		i, d.heads = len(d.heads), append(d.heads, &dayHead{
-			Head: head.New(), day: e.Day, keys: e.Keys, segment: segment, due: due, minTime: e.MinTime, maxTime: e.MaxTime,
+			Head: head.New(), day: e.Day, keys: e.Keys, segment: math.MaxUint64, due: due, minTime: e.MinTime, maxTime: e.MaxTime,
 		})
 		s.wakeFlusher.Notify()
 	}
 	h := d.heads[i]
 	h.Add(batch)
-	h.ids, h.dirty, h.segment = h.ids.Add(e.ID), true, min(h.segment, segment)
+	h.ids, h.dirty = h.ids.Add(e.ID), true
+	h.needs(seg)
 	h.times.Add(e.ID, e.MinTime, e.MaxTime)
 	h.minTime, h.maxTime, h.idle = min(h.minTime, e.MinTime), max(h.maxTime, e.MaxTime), false
 	if h.shown.Swap(new(h.ids)) == nil {

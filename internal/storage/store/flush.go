@@ -191,8 +191,8 @@ func (s *Store) runFlusher(ctx context.Context) {
 func (s *Store) dueHeads() (due []*dayHead, next time.Duration) {
 	var urgent uint64
 	for _, seg := range s.segments {
-		if seg.haste >= hurried && seg.stage != active && !s.replaying {
-			urgent = seg.Number
+		if seg.haste >= hurried && seg.stage != active && !seg.adopted && !s.replaying {
+			urgent = max(urgent, seg.Number)
 		}
 	}
 	type sized struct {
@@ -203,7 +203,7 @@ func (s *Store) dueHeads() (due []*dayHead, next time.Duration) {
 	var restBytes int64
 	next, now := sched.Forever, s.rt.Uptime()
 	for _, h := range s.allHeads() {
-		if at := s.dueAt(h); (h.frozen && !h.unhurried) || at <= now || (h.segment <= urgent && (!h.pieced.Load() || !s.restCanWait(h))) {
+		if at := s.dueAt(h); (h.frozen && !h.unhurried) || at <= now || h.holdsUpAdopted() || (h.segment <= urgent && (!h.pieced.Load() || !s.restCanWait(h))) {
 			due = append(due, h)
 		} else {
 			rest, next = append(rest, sized{h, h.Bytes()}), sooner(next, at-now)

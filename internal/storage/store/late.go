@@ -9,7 +9,7 @@ func (s *Store) Unflushed(keys extent.Range, before extent.Day) (writes extent.B
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, d := range s.daysIn(extent.MinDay, before-1) {
-		if len(d.heads) > 0 {
+		if len(d.heads) > 0 || !d.unreplayed.IsEmpty() {
 			d.settle(keys)
 			writes = writes.With(d.number, d.held.Clip(keys).Subtract(d.inParts))
 		}

@@ -89,17 +89,17 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 		for _, d := range s.days {
 			d.show()
 		}
-		s.isReplayed.Store(!s.replaying)
+		s.noteReplaying()
 		s.isBegun.Store(true)
 		s.isAtWork.Store(true)
 	})
 	for _, task := range []func(context.Context){
 		s.pipeline.Run, s.runIndexer, s.runFlusher, s.runJanitor, s.runRechecker, s.runRereader, s.runScrubber, s.runOpener,
-		s.runCheckpointer,
+		s.runCheckpointer, s.runReplayer,
 	} {
 		s.tasks.Go(func() { task(ctx) })
 	}
-	s.tasks.Go(func() { s.replay(ctx, jobs) })
+	s.tasks.Go(func() { s.replay(ctx, jobs, func() { s.replaying = false }) })
 	if unlisted != nil {
 		s.tasks.Go(func() { s.squareLater(ctx) })
 	}

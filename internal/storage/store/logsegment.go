@@ -54,6 +54,11 @@ type logSegment struct {
 	startAt, flushedAt     time.Duration
 	rows, rowsBeforeOutage int64
 
+	// adopted says that this process has copied it from a peer, and pending that it still grows or has yet to be replayed.
+	adopted, pending bool
+	// tenants has, sorted, those whose series an adopted segment spells out.
+	tenants []string
+
 	// unread says that it may have writes which no part has, in bytes that could not be read, or were bad.
 	unread bool
 	// taken has the offsets of those writes of an unread segment that this process has taken into account. Store.mu guards it.

@@ -82,7 +82,7 @@ func open(ctx context.Context, cfg Config, contradictory bool) (*Store, error) {
 		piecing:   sched.NewSemaphore(rt, piecesAtOnce),
 		scrubbing: lock(), flushing: lock(), logging: lock(), shrinking: lock(), editing: lock(), mirroring: lock(),
 		wakeIndexer: sched.NewSignal(), wakeFlusher: sched.NewSignal(), wakeJanitor: sched.NewSignal(),
-		wakeRechecker: sched.NewSignal(), wakeRereader: sched.NewSignal(), wakeCheckpointer: sched.NewSignal(),
+		wakeRechecker: sched.NewSignal(), wakeRereader: sched.NewSignal(), wakeCheckpointer: sched.NewSignal(), wakeReplayer: sched.NewSignal(),
 		horizon: extent.MinDay, files: map[fileKey]*file{}, aliases: map[fileKey]*file{},
 		mirror: mirror.NewWriter(nil, rt, quorum.Seal{}, nil),
 	}

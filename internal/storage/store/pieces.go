@@ -139,7 +139,7 @@ func (s *Store) putOffRest(h *dayHead) {
 // restCanWait reports whether a head that is due may stay for a repair. It may not
 // if memory would be short, or its log is not to be trusted. The caller holds s.mu.
 func (s *Store) restCanWait(h *dayHead) bool {
-	return s.headBytes < s.shortBytesInRepair() &&
+	return s.headBytes < s.shortBytesInRepair() && !h.holdsUpAdopted() &&
 		!slices.ContainsFunc(s.segments, func(seg *logSegment) bool { return seg.haste == distrusted && seg.Number >= h.segment })
 }
 

@@ -20,11 +20,7 @@ type Remnant struct{ Tenant, File string }
 // LoggedRemnants returns the log's remnants of some purges. Every row of a head is in the log too.
 // With unopened set it includes the segments that are not read any more, if the store ever had the tenant.
 func (s *Store) LoggedRemnants(ctx context.Context, purges tenant.Purges, unopened bool) (remnants []Remnant, err error) {
-	err = s.await(ctx, func() (done bool) {
-		s.locked(func() { done = !s.replaying })
-		return done
-	})
-	if err != nil {
+	if err := s.awaitReadable(ctx, nil); err != nil {
 		return nil, err
 	}
 	var readable, blind []*logSegment
@@ -37,6 +33,9 @@ func (s *Store) LoggedRemnants(ctx context.Context, purges tenant.Purges, unopen
 			}
 		}
 	})
+	if err := s.awaitReadable(ctx, readable); err != nil {
+		return nil, err
+	}
 	for _, seg := range readable {
 		for _, p := range seg.Purged(purges) {
 			remnants = append(remnants, Remnant{p.Tenant, segment.Name(seg.Number)})

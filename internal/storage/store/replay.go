@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/storage/wal"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
@@ -21,12 +22,14 @@ const (
 	stepWrites = 16
 )
 
-// replayJob is one segment that an earlier process wrote.
+// replayJob is one segment that another process wrote.
 type replayJob struct {
 	segment *logSegment
 	entries []segment.Entry
 	// unflushed runs parallel to entries.
 	unflushed []bool
+	// planned is the writes of those entries.
+	planned []mirror.Day
 }
 
 // planReplay counts as held the logged writes that are in no part. They have
@@ -48,37 +51,52 @@ func (s *Store) planReplay(jobs []replayJob) {
 			}
 			job.unflushed[j] = !e.Lost && !last.inParts.HasWrite(e.Keys, e.ID) && s.counts(e)
 		}
-		for _, cell := range knownOf(job.entries, func(j int) bool { return job.unflushed[j] }) {
-			d := s.day(cell.Day)
-			d.unreplayed, d.held = d.unreplayed.Union(cell.Known.Extent), d.held.Union(cell.Known.Extent)
-		}
+		s.holdUnreplayed(job, knownOf(job.entries, func(j int) bool { return job.unflushed[j] }))
 	}
 }
 
+// holdUnreplayed counts some writes as held until a job has replayed them. The caller holds s.mu.
+func (s *Store) holdUnreplayed(job *replayJob, cells []mirror.Day) {
+	job.planned = append(job.planned, cells...)
+	for _, cell := range cells {
+		d := s.day(cell.Day)
+		d.unreplayed, d.held = d.unreplayed.Union(cell.Known.Extent), d.held.Union(cell.Known.Extent)
+	}
+}
+
+// noteReplaying follows every change of replaying and pendingSegments.
+func (s *Store) noteReplaying() { s.isReplayed.Store(!s.replaying && s.pendingSegments == 0) }
+
 // counts reports whether a logged write belongs in known.
 func (s *Store) counts(e *segment.Entry) bool {
-	return e.Day >= s.horizon && !s.dayIfAny(e.Day).buried(e.Keys, e.ID, e.Commit)
+	return !e.LabelsOnly && e.Day >= s.horizon && !s.dayIfAny(e.Day).buried(e.Keys, e.ID, e.Commit)
 }
 
 // replay decodes the planned writes into heads. It also learns the labels of
-// flushed writes, so that the segments can serve wants.
-func (s *Store) replay(ctx context.Context, jobs []replayJob) {
+// flushed writes, so that the segments can serve wants. At the end it runs finish under s.mu.
+func (s *Store) replay(ctx context.Context, jobs []replayJob, finish func()) {
 	ctx = s.cfg.Budget.ForAwaited(ctx, s.replayClass, s.replayIsAwaited)
 	failures := sched.Each(s.rt, len(jobs), s.cfg.Workers, func(i int) error { return s.replaySegment(ctx, jobs[i]) })
 	if ctx.Err() != nil {
 		return
 	}
 	s.locked(func() {
+		for _, job := range jobs {
+			for _, cell := range job.planned {
+				d := s.dayIfAny(cell.Day)
+				d.shrunk, d.unreplayed = true, d.unreplayed.Subtract(cell.Known.Extent)
+			}
+		}
 		for _, d := range s.days {
-			d.shrunk, d.unreplayed = d.shrunk || !d.unreplayed.IsEmpty(), extent.Extent{}
 			d.show()
 		}
 		if failures != nil {
 			s.losses, s.mishaps = s.losses+1, s.mishaps+1
 		}
-		s.replaying = false
-		s.isReplayed.Store(true)
+		finish()
+		s.noteReplaying()
 	})
+	s.grew.Notify() // what goes by the heads has more to look at
 	s.drained.Notify()
 	s.wakeFlusher.Notify()
 	s.wakeRereader.Notify()
@@ -180,7 +198,7 @@ func (s *Store) addWave(ctx context.Context, seg *logSegment, wave []replayed) {
 				if r.batch == nil {
 					continue
 				}
-				if h := s.addToHead(seg.Number, r.Entry, r.batch); h != nil && !slices.Contains(grown, h) {
+				if h := s.addToHead(seg, r.Entry, r.batch); h != nil && !slices.Contains(grown, h) {
 					grown = append(grown, h)
 				}
 			}
@@ -215,12 +233,22 @@ func (s *Store) Replayed(keys extent.Range, from, to extent.Day) bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return !s.replaying || !slices.ContainsFunc(s.daysIn(from, to), func(d *day) bool { return !d.unreplayed.Clip(keys).IsEmpty() })
+	return !slices.ContainsFunc(s.daysIn(from, to), func(d *day) bool { return !d.unreplayed.Clip(keys).IsEmpty() })
 }
 
 // awaitReplay waits until Replayed is true.
 func (s *Store) awaitReplay(ctx context.Context, keys extent.Range, from, to extent.Day) error {
 	return s.await(ctx, func() bool { return s.Replayed(keys, from, to) })
+}
+
+// awaitReadable waits until the writes of some segments can be read in any order.
+func (s *Store) awaitReadable(ctx context.Context, segments []*logSegment) error {
+	return s.await(ctx, func() (done bool) {
+		s.locked(func() {
+			done = !s.replaying && !slices.ContainsFunc(segments, func(seg *logSegment) bool { return seg.pending })
+		})
+		return done
+	})
 }
 
 // await waits for something that replay brings about, unless the store closes first.

@@ -169,7 +169,7 @@ func (s *Store) recommit(ctx context.Context, file *segment.Scanned, wanted func
 		err := pace.Compute(ctx, func() error {
 			switch want := wanted(e); {
 			case e.Lost:
-			case want.Overlaps(extent.OfWrite(e.Keys, e.ID)):
+			case !e.LabelsOnly && want.Overlaps(extent.OfWrite(e.Keys, e.ID)):
 				batch, err := file.Read(e.Place, &scratch)
 				if err != nil {
 					return err

@@ -34,7 +34,7 @@ func (s *Store) addSegment(file *segment.Segment, at stage, length int64) *logSe
 
 // logEdit returns the edit that lists the segments, without those in leaving.
 func (s *Store) logEdit(leaving ...*logSegment) *index.Edit {
-	list := &index.Log{Last: s.listed.Last, Commit: s.listed.Commit}
+	list := &index.Log{Last: max(s.listed.Last, s.lastSegment), Commit: s.listed.Commit}
 	edit := &index.Edit{Log: list}
 	for _, seg := range s.segments {
 		if seg.unread && (!seg.listed() || slices.Contains(leaving, seg)) {
@@ -175,14 +175,21 @@ func (s *Store) planLog() logPlan {
 		}
 		return at <= now
 	}
-	needed := uint64(math.MaxUint64)
+	oldest, adopted := uint64(math.MaxUint64), map[*logSegment]bool{}
 	for _, h := range s.allHeads() {
-		needed = min(needed, h.segment)
+		oldest = min(oldest, h.segment)
+		for _, seg := range h.adopted {
+			adopted[seg] = true
+		}
 	}
 	var live int
 	var keptBytes int64
 	for _, seg := range slices.Backward(s.segments) {
-		if seg.Number < needed && !s.replaying && !seg.flushed() {
+		needed := seg.Number >= oldest || s.replaying
+		if seg.adopted {
+			needed = seg.pending || adopted[seg]
+		}
+		if !needed && !seg.flushed() {
 			seg.flushedAt = now
 		}
 		stale := seg.stage != dormant && seg.Stale()
@@ -204,7 +211,7 @@ func (s *Store) planLog() logPlan {
 			}
 		case seg.flushed():
 			plan.retire = append(plan.retire, seg)
-		default:
+		case !seg.adopted: // a heal adopts dozens, and they have no more than the heads that it would flush
 			if live++; live >= maxLiveSegments && seg.haste == unhurried {
 				seg.hurry(hurried)
 				plan.next = 0

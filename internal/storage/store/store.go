@@ -2,7 +2,7 @@
 // state is kept for each UTC day over the whole key space.
 //
 // A write is committed to the log (package commit, append.go) and waits in a head until a flush
-// writes it into parts (flush.go). Every other change is an edit of the index
+// writes it into parts (flush.go). Writes that were missed may come as a peer's log records (ship.go, adopt.go). Every other change is an edit of the index
 // (edit.go). Both become durable first, then are mirrored, and only then show
 // in memory. So at all times, for each day:
 //
@@ -82,13 +82,13 @@ type Store struct {
 	tasks *sched.Group
 	stop  context.CancelFunc
 	// Each of these wakes one background task.
-	wakeIndexer, wakeFlusher, wakeJanitor, wakeRechecker, wakeRereader, wakeCheckpointer sched.Signal
+	wakeIndexer, wakeFlusher, wakeJanitor, wakeRechecker, wakeRereader, wakeCheckpointer, wakeReplayer sched.Signal
 	// grew is notified when held grows, and drained when heads shrink or replay ends.
 	grew, drained sched.Broadcast
 	// rereadDone is notified after each of the rereader's attempts.
 	rereadDone sched.Broadcast
 
-	// shownDays, isBegun, isAtWork and isReplayed follow days, state and replaying, for readers that take no lock (view.go).
+	// shownDays, isBegun, isAtWork and isReplayed follow days, state, replaying and pendingSegments, for readers that take no lock (view.go).
 	shownDays                     atomic.Pointer[[]*day]
 	isBegun, isAtWork, isReplayed atomic.Bool
 	readers                       readers
@@ -118,7 +118,13 @@ type Store struct {
 	lastCommit, lastNumber uint64
 	// The estimated memory of heads, and of the share of heads not yet indexed.
 	headBytes, unindexedBytes int64
-	replaying                 bool
+	// replaying says that the segments which the start found are being replayed. pendingSegments counts
+	// the adopted ones that have yet to be, and toReplay has those of them that no longer grow.
+	replaying       bool
+	pendingSegments int
+	toReplay        []replayJob
+	// lastSegment is the highest number that an adoption has taken. It changes only under logging.
+	lastSegment uint64
 	// unsquared is found, kept until the index has been squared with a bucket that was away at the start.
 	unsquared *found
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -22,10 +23,18 @@ func (p *Part) MayHave(tenant string) bool {
 	return rows.TenantRange(tenant).Overlaps(p.Keys) && !p.tenants.Lacks(tenant)
 }
 
-// UnflushedTenants returns the tenants that have series on keys in heads, in no order and with repeats.
+// UnflushedTenants returns the tenants that have series on keys in heads, or in adopted segments that are still needed, in no order and with repeats.
 func (s *Store) UnflushedTenants(keys extent.Range) (tenants []string) {
 	var heads []*dayHead
-	s.locked(func() { heads = s.allHeads() })
+	s.locked(func() {
+		heads = s.allHeads()
+		for _, seg := range s.segments {
+			if !seg.flushed() {
+				tenants = append(tenants, seg.tenants...)
+			}
+		}
+	})
+	tenants = slices.DeleteFunc(tenants, func(t string) bool { return !rows.TenantRange(t).Overlaps(keys) })
 	for _, h := range heads {
 		for _, series := range h.HandlesIn(keys) {
 			if len(tenants) == 0 || tenants[len(tenants)-1] != series.Tenant() {

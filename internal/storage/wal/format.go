@@ -20,8 +20,11 @@ import (
 // Magic is the four bytes that say what a file's records mean.
 type Magic string
 
-// IndexMagic opens a node's index.
-const IndexMagic Magic = "STIX"
+// IndexMagic opens a node's index, and LogMagic a segment of its log.
+const IndexMagic, LogMagic Magic = "STIX", "STLG"
+
+// LogFormatAdopted is the version of a segment that was shipped from another node.
+const LogFormatAdopted = 3
 
 // The versions of an index, by the cluster version at which they are written.
 const (
@@ -40,8 +43,11 @@ func (m Magic) version() uint32 {
 
 // newest returns the last version that is read.
 func (m Magic) newest() uint32 {
-	if m == IndexMagic {
+	switch m {
+	case IndexMagic:
 		return IndexFormatV8
+	case LogMagic:
+		return LogFormatAdopted
 	}
 	return m.version()
 }

@@ -27,11 +27,56 @@ func (r *Reader) Body(p Place, scratch *[]byte) ([]byte, error) {
 	if err := readAt(r.file, record, p.Offset); err != nil {
 		return nil, fmt.Errorf("offset %d: %w: %w", p.Offset, ErrUnreadable, err)
 	}
+	_, body, err := r.verify(record, p)
+	return body, err
+}
+
+func (r *Reader) verify(record []byte, p Place) (head, body []byte, err error) {
 	h := recordHeader(record)
 	if !h.plausible(p.Size) || !headIntact(record, r.salt, p.Offset) || !bodyIntact(record) {
-		return nil, fmt.Errorf("offset %d: %w", p.Offset, ErrCorrupt)
+		return nil, nil, fmt.Errorf("offset %d: %w", p.Offset, ErrCorrupt)
 	}
-	return record[h.headEnd():h.size()], nil
+	return record[recordHeaderBytes:h.headEnd()], record[h.headEnd():h.size()], nil
+}
+
+// Visit verifies the records at some places, which are in order, and passes each to visit, which may overwrite it.
+// Records that lie close together share a read into *scratch.
+func (r *Reader) Visit(places []Place, scratch *[]byte, visit func(i int, head, body []byte) error) error {
+	const nearBytes = 4 << 10 // copying them costs about as much as another call
+	for i := 0; i < len(places); {
+		end, from := i+1, places[i].Offset
+		for end < len(places) && places[end].Offset-places[end-1].End() <= nearBytes && places[end].End()-from <= windowBytes {
+			end++
+		}
+		size := int(places[end-1].End() - from)
+		*scratch = slices.Grow((*scratch)[:0], size)
+		span := (*scratch)[:size]
+		if err := readAt(r.file, span, from); err != nil {
+			return fmt.Errorf("offset %d: %w: %w", from, ErrUnreadable, err)
+		}
+		for ; i < end; i++ {
+			head, body, err := r.verify(span[places[i].Offset-from:places[i].End()-from], places[i])
+			if err == nil {
+				err = visit(i, head, body)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Salt returns the number that tells the file from any other of its name.
+func (r *Reader) Salt() uint64 { return r.salt }
+
+// Reopen returns another Reader of the file, which has the given name in dir.
+func (r *Reader) Reopen(dir disk.Dir, name string) (*Reader, error) {
+	file, err := dir.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return &Reader{file: file, salt: r.salt}, nil
 }
 
 // Close closes the file.

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -117,6 +118,9 @@ func (c *Contents) Resume() (*Writer, error) {
 	}
 	return w, w.Commit()
 }
+
+// Pace has all further writes made at the pace of the background work of ctx. The Writer can then no longer be read.
+func (w *Writer) Pace(ctx context.Context) { w.file = disk.Bulk(ctx, w.file) }
 
 // Add buffers a record and returns where it will lie. The head must not be empty.
 func (w *Writer) Add(head, body []byte) (Place, error) {

@@ -13,10 +13,13 @@ import (
 
 const (
 	// Magic opens a segment.
-	Magic wal.Magic = "STLG"
+	Magic = wal.LogMagic
 
 	nameFormat = "%016x.log"
 	entryBytes = 77
+
+	// These are the values of an entry's last byte, other than 0.
+	defines, labelsOnly = 1, 2
 )
 
 var (
@@ -46,6 +49,8 @@ type Entry struct {
 	Rows   uint32
 	// Defines says that later entries may need the labels in this one's body.
 	Defines bool
+	// LabelsOnly says that the record is no write, and was shipped only for those labels. Nothing may go by its ID.
+	LabelsOnly bool
 
 	// Place and Lost are not stored. Lost means that the rows cannot be read.
 	Place wal.Place
@@ -60,8 +65,11 @@ func (e *Entry) append(b []byte) []byte {
 		b = le.AppendUint64(b, n)
 	}
 	b = le.AppendUint32(le.AppendUint32(le.AppendUint32(b, e.ID.Seq), uint32(e.Day)), e.Rows)
-	if e.Defines {
-		return append(b, 1)
+	switch {
+	case e.LabelsOnly:
+		return append(b, labelsOnly)
+	case e.Defines:
+		return append(b, defines)
 	}
 	return append(b, 0)
 }
@@ -83,6 +91,8 @@ func parseEntry(r wal.Record) (Entry, error) {
 		Defines: b[76] != 0,
 		Place:   r.Place,
 		Lost:    r.BodyLost,
+
+		LabelsOnly: b[76] == labelsOnly,
 	}, nil
 }
 
@@ -92,6 +102,8 @@ func Dump(w io.Writer, file disk.File) error {
 		e, err := parseEntry(r)
 		if err != nil {
 			return err.Error()
+		} else if e.LabelsOnly {
+			return fmt.Sprintf("commit=%d keys=%v labels only", e.Commit, e.Keys)
 		}
 		return fmt.Sprintf("commit=%d write=%v day=%v keys=%v rows=%d times=[%d,%d] defines=%t",
 			e.Commit, e.ID, e.Day, e.Keys, e.Rows, e.MinTime, e.MaxTime, e.Defines)

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
-	"github.com/corvane-telemetry/stemma/internal/storage/wal"
 )
 
 // Purged returns those of the purges of which the segment has rows, or may have in a write that cannot be read. It is bound as Read is.
@@ -22,7 +21,7 @@ func (s *Segment) Purged(purges tenant.Purges) (found tenant.Purges) {
 			return !p.During(l.day.Start(), l.day.End()) || slices.Contains(found, p)
 		})
 		for i := 0; i < len(l.writes) && len(open) > 0; i++ {
-			packed, err := s.Read(wal.Place{Offset: l.writes[i].offset, Size: int64(l.writes[i].size)}, &scratch)
+			packed, err := s.Read(l.writes[i].place(), &scratch)
 			if err != nil {
 				found = append(found, open...)
 				break

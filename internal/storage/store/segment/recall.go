@@ -49,7 +49,7 @@ func (s *Segment) recall(body []byte) (*rows.Packed, error) {
 	}
 	var scratch []byte
 	for _, n := range r.Batches {
-		earlier, err := s.file.Body(places[n], &scratch)
+		earlier, err := s.body(places[n], &scratch)
 		if err == nil {
 			err = r.Skim(earlier)
 		}

@@ -21,7 +21,7 @@ type Segment struct {
 	file     *wal.Reader
 	table    *rows.SeriesTable
 	decoder  *rows.Decoder
-	definers *definers // nil unless an earlier process wrote the segment
+	definers *definers // nil unless another process wrote the segment
 
 	mu    sync.Mutex
 	lanes []*lane // in order of first use
@@ -33,6 +33,8 @@ type Segment struct {
 type lane struct {
 	laneKey
 	writes []located
+	// defining has the records that spell out series, whether they are writes or not.
+	defining []wal.Place
 }
 
 type laneKey struct {
@@ -46,6 +48,9 @@ type located struct {
 	offset          int64
 	seq, size, rows uint32
 }
+
+func (w located) id() extent.WriteID { return extent.WriteID{Stream: w.stream, Seq: w.seq} }
+func (w located) place() wal.Place   { return wal.Place{Offset: w.offset, Size: int64(w.size)} }
 
 func newSegment(number uint64, file *wal.Reader, table *rows.SeriesTable) *Segment {
 	return &Segment{Number: number, file: file, table: table, decoder: rows.NewDecoder(table), byDay: map[extent.Day][]*lane{}, byKey: map[laneKey]*lane{}}
@@ -137,7 +142,12 @@ func (s *Segment) locate(entries []Entry) {
 			l = &lane{laneKey: key}
 			s.lanes, s.byDay[key.day], s.byKey[key] = append(s.lanes, l), append(s.byDay[key.day], l), l
 		}
-		l.writes = append(l.writes, located{e.ID.Stream, e.Place.Offset, e.ID.Seq, uint32(e.Place.Size), e.Rows})
+		if e.Defines {
+			l.defining = append(l.defining, e.Place)
+		}
+		if !e.LabelsOnly {
+			l.writes = append(l.writes, located{e.ID.Stream, e.Place.Offset, e.ID.Seq, uint32(e.Place.Size), e.Rows})
+		}
 	}
 }
 
@@ -183,8 +193,8 @@ func (s *Segment) Find(day extent.Day, want extent.Extent) []Found {
 		}
 		found := Found{Keys: l.keys}
 		for _, w := range l.writes {
-			if id := (extent.WriteID{Stream: w.stream, Seq: w.seq}); ids.Has(id) {
-				found.Writes = append(found.Writes, Write{id, int64(w.rows), wal.Place{Offset: w.offset, Size: int64(w.size)}})
+			if ids.Has(w.id()) {
+				found.Writes = append(found.Writes, Write{w.id(), int64(w.rows), w.place()})
 			}
 		}
 		if len(found.Writes) > 0 {
@@ -197,7 +207,7 @@ func (s *Segment) Find(day extent.Day, want extent.Extent) []Found {
 // Read returns the rows of the write at p. In a scanned segment it may fail with
 // rows.ErrUnknownSeries until every earlier entry that Defines has been through Read or Learn.
 func (s *Segment) Read(p wal.Place, scratch *[]byte) (*rows.Packed, error) {
-	body, err := s.file.Body(p, scratch)
+	body, err := s.body(p, scratch)
 	if err != nil {
 		return nil, err
 	}
@@ -217,7 +227,7 @@ func (s *Segment) Read(p wal.Place, scratch *[]byte) (*rows.Packed, error) {
 
 // Learn reads only the labels of the write at p.
 func (s *Segment) Learn(p wal.Place, scratch *[]byte) error {
-	body, err := s.file.Body(p, scratch)
+	body, err := s.body(p, scratch)
 	if err != nil {
 		return err
 	}

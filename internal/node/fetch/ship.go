@@ -1,0 +1,173 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// parcelsAhead is how many calls for parcels a batch has under way.
+	parcelsAhead = 3
+	// A shipment is committed every slicesPerCommit slices' worth of bytes, and at least every commitEvery.
+	// Each commit holds up the node's own writes for an fsync.
+	slicesPerCommit, commitEvery = 4, time.Second
+)
+
+// copyShipments does a batch of shipments. Each of the source's segments that has some of their writes becomes one here.
+func (f *Fetcher) copyShipments(ctx, reading context.Context, b *batch) (err error) {
+	if b.urgency != Bulk {
+		f.countShipment(1)
+		defer f.countShipment(-1)
+	}
+	defer func() {
+		if err != nil && !errors.Is(err, errStopped) {
+			f.barShipping(b, func(job) bool { return true })
+		}
+	}()
+	var wants extent.ByDay
+	for _, j := range b.jobs {
+		w := j.from.want // an overtaken batch may have committed some of it
+		wants = extent.UnionByDay(wants, extent.ByDay{}.With(w.Day, j.writes).Subtract(f.store.Held(w.Within, w.Day, w.Day)))
+	}
+	if err := f.awaiting(b, 0); err != nil {
+		return err
+	}
+	all, err := call(reading, f, manifests, b.node, &manifestRequest{wants, min(b.jobs[0].from.sliceBytes, callBytes)})
+	if err = f.answered(b, 0, err); err != nil {
+		return err
+	} else if len(*all) == 0 && len(wants) > 0 {
+		return errors.New("the writes have left the peer's log")
+	}
+	for _, m := range *all {
+		if err := f.adopt(ctx, reading, b, wants.ClipTo(m.Keys), m); err != nil {
+			return err
+		}
+	}
+	clear(b.errs) // what has left the log is still wanted afterwards
+	return nil
+}
+
+func (f *Fetcher) countShipment(by int) {
+	now := f.rt.Uptime()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.queue.intake.change(by, now)
+}
+
+// adopt copies one segment's share of a batch. Whatever has come is committed, even if the source then fails.
+func (f *Fetcher) adopt(ctx, reading context.Context, b *batch, wants extent.ByDay, m store.Manifest) error {
+	if len(m.Ends) != len(m.Bytes) {
+		return errors.New("malformed manifest")
+	}
+	adoption, err := f.store.Adopt(ctx, wants, m.Records)
+	if err != nil {
+		return err
+	}
+	defer adoption.Close()
+	committedAt := f.rt.Uptime()
+	commit := func() error {
+		bytes := adoption.Uncommitted()
+		err := adoption.Commit()
+		if committedAt = f.rt.Uptime(); err == nil {
+			b.stored += bytes
+		}
+		return err
+	}
+	read := func(ctx context.Context, i int) (*parcelReply, error) {
+		order := store.ParcelOrder{Number: m.Number, Salt: m.Salt, Wants: wants, To: m.Ends[i]}
+		if i > 0 {
+			order.From = m.Ends[i-1]
+		}
+		return call(ctx, f, fetchParcel, b.node, &parcelRequest{order, b.urgency, f.view.Tenants().Mark()})
+	}
+	purges, left, cutShort := f.view.Tenants().Purges(), m.Bytes, f.awaiting(b, 0)
+	if cutShort != nil {
+		return cutShort
+	}
+	for reply, err := range sched.Ahead(reading, f.rt, len(m.Ends), parcelsAhead, read) {
+		if err != nil {
+			cutShort = f.answered(b, 0, err)
+			break
+		}
+		_ = f.answered(b, left[0], nil) // it fails only with an error
+		f.bytesIn.Add(int64(len(reply.Bytes)))
+		if reply.News != nil {
+			f.view.OverhearTenants(reply.News)
+			purges = f.view.Tenants().Purges()
+		}
+		if cutShort = f.refusePurged(b, purges, reply.Tenants); cutShort != nil {
+			break
+		}
+		err = adoption.Add(reply.Bytes, reply.Tenants)
+		rpc.FreeBuffer(reply.Bytes)
+		if left = left[1:]; err == nil && len(left) > 0 && (adoption.Uncommitted() >= slicesPerCommit*b.jobs[0].from.sliceBytes || f.rt.Uptime() >= committedAt+commitEvery) {
+			err = commit()
+		}
+		if err != nil {
+			return err
+		} else if len(left) > 0 {
+			if cutShort = cmp.Or(f.mayGoOn(b, adoption), f.awaiting(b, 0)); cutShort != nil {
+				break
+			}
+		}
+	}
+	return cmp.Or(commit(), cutShort)
+}
+
+// refusePurged stops a batch before it stores the labels or rows of a tenant whose rows of those days are purged.
+// The cells with that tenant then come as parts or by id, in which ways the eraser finds every such row.
+func (f *Fetcher) refusePurged(b *batch, purges tenant.Purges, tenants []string) error {
+	for _, name := range tenants {
+		p, purged := purges.Of(name)
+		reached := func(j job) bool { return p.Reaches(j.from.want.Day) && p.Keys().Overlaps(j.writes.Hull()) }
+		if purged && slices.ContainsFunc(b.jobs, func(j job) bool { return p.Reaches(j.from.want.Day) }) {
+			all := !slices.ContainsFunc(b.jobs, reached) // the labels have come from before a split
+			f.barShipping(b, func(j job) bool { return all || reached(j) })
+			return errStopped
+		}
+	}
+	return nil
+}
+
+// mayGoOn stops a batch if this node is so slow that a flush would be done sooner. It also stops one
+// that has had its time or its bytes, once it has brought enough to pay for shipping the labels again.
+func (f *Fetcher) mayGoOn(b *batch, adoption *store.Adoption) error {
+	now := f.rt.Uptime()
+	f.mu.Lock()
+	got, speed := b.got, f.queue.intake.speed(now)
+	f.mu.Unlock()
+	var labelBytes int64
+	for _, j := range b.jobs {
+		labelBytes += j.cargo.labelBytes
+	}
+	slow := func(j job) bool {
+		return b.urgency != Bulk && j.cargo.tooSlowAt(speed, 1-float64(got)/float64(b.bytes+1))
+	}
+	if slices.ContainsFunc(b.jobs, slow) {
+		f.barShipping(b, slow)
+		return errStopped
+	}
+	if (now > b.began+batchTime || got >= f.cfg.CycleBytes) && got >= 3*labelBytes && adoption.HasWrites() {
+		return errStopped
+	}
+	return nil
+}
+
+// barShipping has some of a batch's cells come in another way from its source, for a while.
+func (f *Fetcher) barShipping(b *batch, barred func(job) bool) {
+	jobs, till := slices.DeleteFunc(slices.Clone(b.jobs), func(j job) bool { return !barred(j) }), f.rt.Uptime()+unshippedFor
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, j := range jobs {
+		f.queue.unshipped[route{j.from.want.cell(), b.node}] = till
+	}
+}

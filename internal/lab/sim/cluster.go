@@ -198,9 +198,18 @@ func (c *Cluster) Intercept(f Interceptor) (remove func()) {
 	}
 }
 
+// ParcelAsked is the kind of event that shows that a log was shipped.
+const ParcelAsked = "repair asked for a parcel"
+
+// countedCalls show that seeds reach each way in which unflushed writes are repaired.
+var countedCalls = map[string]string{"repair.parcel": ParcelAsked, "repair.flush": "repair asked for a flush", "repair.writes": "repair asked by id"}
+
 func (c *Cluster) onPacket(p simnet.Packet) (delay time.Duration, drop bool) {
 	if !slices.Contains(c.methods, p.Method) {
 		c.methods = append(c.methods, p.Method)
+	}
+	if kind, counted := countedCalls[p.Method]; counted && !p.Reply {
+		c.Stats.Events[kind]++
 	}
 	for _, f := range c.interceptors {
 		more, lose := (*f)(p)

@@ -49,7 +49,7 @@ func TestASourceThatFallsSilentAfterItsFlushIsLeft(t *testing.T) {
 		s.Sleep(30 * time.Second)
 		s.NotEmpty(flusher)
 		s.True(holdsAll(s.c, s.a))
-	}, idleCompactor, func(s *sim.Settings) {
+	}, idleCompactor, beforeTheFinish, func(s *sim.Settings) {
 		s.SeriesPerTenant, s.Tuning.MaxPartBytes, s.Tuning.RepairFlushRows = 400, 1500, 5
 	})
 }
@@ -73,7 +73,7 @@ func TestALargeFlushIsWaitedFor(t *testing.T) {
 		s.Sleep(15 * time.Second)
 		s.Equal(1, flushes)
 		s.True(holdsAll(s.c, s.a))
-	})
+	}, beforeTheFinish)
 }
 
 // Nothing that a node does by itself after a start may count as a reader that waits for replay.

@@ -11,7 +11,11 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-func largeHeads(s *sim.Settings) { s.SeriesPerTenant, s.Tuning.RepairFlushRows = 400, 5 }
+// largeHeads has repair ask for flushes, which at the newest cluster version only a slow receiver does.
+func largeHeads(s *sim.Settings) {
+	beforeTheFinish(s)
+	s.SeriesPerTenant, s.Tuning.RepairFlushRows = 400, 5
+}
 
 func rowsInParts(h *sim.Host) (rows int) {
 	for _, p := range h.Parts() {

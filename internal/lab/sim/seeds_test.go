@@ -106,6 +106,11 @@ func explore(t *testing.T, count int, tweaks ...func(*sim.Settings)) []sim.Stats
 func TestSeeds(t *testing.T) {
 	runs := explore(t, *seedCount)
 	requireService(t, runs)
+	shipping := len(slices.DeleteFunc(slices.Clone(runs), func(run sim.Stats) bool { return run.Events[sim.ParcelAsked] == 0 }))
+	t.Logf("%d of %d seeds shipped a log", shipping, len(runs))
+	if len(runs) >= steadySeeds {
+		require.Greater(t, shipping, len(runs)/5)
+	}
 	if len(runs) > steadySeeds { // so that a longer run checks all that the usual one does
 		requireService(t, runs[:steadySeeds])
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -89,7 +88,7 @@ func (f *Fetcher) adopt(ctx, reading context.Context, b *batch, wants extent.ByD
 		}
 		return call(ctx, f, fetchParcel, b.node, &parcelRequest{order, b.urgency, f.view.Tenants().Mark()})
 	}
-	purges, left, cutShort := f.view.Tenants().Purges(), m.Bytes, f.awaiting(b, 0)
+	left, cutShort := m.Bytes, f.awaiting(b, 0)
 	if cutShort != nil {
 		return cutShort
 	}
@@ -100,11 +99,8 @@ func (f *Fetcher) adopt(ctx, reading context.Context, b *batch, wants extent.ByD
 		}
 		_ = f.answered(b, left[0], nil) // it fails only with an error
 		f.bytesIn.Add(int64(len(reply.Bytes)))
-		if reply.News != nil {
-			f.view.OverhearTenants(reply.News)
-			purges = f.view.Tenants().Purges()
-		}
-		if cutShort = f.refusePurged(b, purges, reply.Tenants); cutShort != nil {
+		f.view.OverhearTenants(reply.News)
+		if cutShort = f.refusePurged(b, reply.Tenants); cutShort != nil {
 			break
 		}
 		err = adoption.Add(reply.Bytes, reply.Tenants)
@@ -125,7 +121,11 @@ func (f *Fetcher) adopt(ctx, reading context.Context, b *batch, wants extent.ByD
 
 // refusePurged stops a batch before it stores the labels or rows of a tenant whose rows of those days are purged.
 // The cells with that tenant then come as parts or by id, in which ways the eraser finds every such row.
-func (f *Fetcher) refusePurged(b *batch, purges tenant.Purges, tenants []string) error {
+func (f *Fetcher) refusePurged(b *batch, tenants []string) error {
+	if len(tenants) == 0 {
+		return nil
+	}
+	purges := f.view.Tenants().Purges()
 	for _, name := range tenants {
 		p, purged := purges.Of(name)
 		reached := func(j job) bool { return p.Reaches(j.from.want.Day) && p.Keys().Overlaps(j.writes.Hull()) }

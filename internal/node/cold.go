@@ -60,7 +60,7 @@ func (n *Node) warmUp() {
 			if end = n.rt.Uptime() + longestWarmUp; n.rt.Uptime()-began >= coldFor {
 				n.labeller.CatchUp(ctx, n.View.History().Open) // a long heal's heads would index all their series again without those files
 			}
-		case !n.Store.Replayed(extent.All, extent.MinDay, extent.MaxDay): // the heal has shipped log records
+		case !n.replayed(): // the heal has shipped log records
 			n.sayCold()
 			end = n.rt.Uptime() + longestWarmUp
 		case n.labeller.CatchUp(ctx, n.View.History().Open), float64(n.labeller.Followed()-before) >= fillingSeries*look.Seconds():

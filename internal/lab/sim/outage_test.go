@@ -28,7 +28,7 @@ func TestWhatAMemberMissesIsOnePart(t *testing.T) {
 		}
 		s.c.AwaitServing()
 		s.unaided()
-	}, idleCompactor)
+	}, idleCompactor, beforeTheFinish)
 }
 
 // The flush makes dozens of parts. Repair must not wait out a timeout for each.

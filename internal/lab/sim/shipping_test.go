@@ -33,6 +33,7 @@ func (s *story) missWrites(n int) {
 	for range n {
 		s.save(s.a)
 	}
+	s.Sleep(3 * time.Second) // for a to stop sending them
 }
 
 // shipped requires that c catches up from the others' logs alone, and that nobody flushes for that.
@@ -99,6 +100,7 @@ func TestFlushedWritesComeAsPartsAndTheRestIsShipped(t *testing.T) {
 		for range 3 {
 			s.save(s.a)
 		}
+		s.Sleep(3 * time.Second)
 		s.shipped()
 		s.Equal(3*len(s.Series), rowsInParts(s.c))
 		s.Equal(3*len(s.Series), rowsInParts(s.a))
@@ -336,17 +338,15 @@ func TestADayClosesBetweenAShipmentAndItsReplay(t *testing.T) {
 func TestLabelsAreShippedFromOtherCells(t *testing.T) {
 	play(t, func(s *story) {
 		s.NoError(s.Write(s.a, s.NewRows(s.World.Now().Add(-24*time.Hour), s.Series...)))
-		for shards := len(s.Table()); len(s.Table()) == shards; s.Sleep(200 * time.Millisecond) {
-			s.save(s.a)
-		}
+		s.scatter()
 		s.Converge()
+		s.a, s.b, s.c = s.Members()
 		s.missWrites(5)
 		parcels := s.countCalls("repair.parcel")
-		s.heal()
-		s.awaitHealed()
+		s.unaided()
 		s.Positive(*parcels)
 		s.RequireThreeCopies()
-	}, shipsAll, restless)
+	}, shipsAll, nodes(5), restless)
 }
 
 func TestAMovedSeatIsShipped(t *testing.T) {

@@ -36,8 +36,7 @@ func (r *Repairer) Stopped(peer quorum.NodeID) {
 	}
 }
 
-// cutOnSilence ends the shared shards' heads when a partner begins to miss writes, so
-// that the parts it will fetch hold little that it already has.
+// cutOnSilence notes what is held when a partner begins to miss writes, so that merges keep it apart from the parts that the partner will fetch.
 func (r *Repairer) cutOnSilence(p *partner) {
 	var gap time.Duration
 	for cutAt := time.Duration(-1); r.rt.Wait(p.life, p.silence, sched.Forever) && p.life.Err() == nil; {
@@ -49,25 +48,13 @@ func (r *Repairer) cutOnSilence(p *partner) {
 		}
 		gap = nextCutGap(gap, r.rt.Uptime()-cutAt)
 		cutAt = r.rt.Uptime()
-		for _, rec := range shared {
-			r.store.BeginOutage(rec.Keys, r.flushDelay(p.id))
-		}
+		r.cutHeadsFor(p.id, shared)
 		cut := r.openCells(extent.All)
 		r.mu.Lock()
 		p.cut = cut
 		r.mu.Unlock()
 		sched.Sleep(p.life, r.rt, gap)
 	}
-}
-
-// flushDelay returns how long a head that is cut for a silent partner may wait for its flush. When a zone is lost
-// every head of every node is cut, just as that zone's clients arrive. Nothing waits for those flushes, so they trickle.
-func (r *Repairer) flushDelay(silent quorum.NodeID) time.Duration {
-	const least, spread = 10 * time.Second, 2 * time.Minute
-	if !r.cfg.Endpoint.CutOff(silent) {
-		return 0
-	}
-	return least + time.Duration(r.rt.Uint64()%uint64(spread))
 }
 
 // Lacking sorts extents for the merge barrier. It has a bit for each seat whose

@@ -397,6 +397,21 @@ func TestNothingIsShippedBeforeTheFinish(t *testing.T) {
 	}, shipsAll, beforeTheFinish)
 }
 
+func TestAnAdoptedSegmentStaysUntilItIsFlushed(t *testing.T) {
+	play(t, func(s *story) {
+		s.missWrites(5)
+		s.NoError(s.c.Flush())
+		release := s.holdReplay(s.c)
+		s.shipped()
+		for range 2 { // before its replay, and after
+			s.c.Node.Store.Cut(extent.Range{}) // has it look at its log
+			s.Sleep(time.Second)
+			s.RequireThreeCopies()
+			release()
+		}
+	}, shipsAll, partsOnly)
+}
+
 // An adopted segment has a higher number than the one that takes the node's own writes, and must not wait for that to end.
 func TestAnAdoptedSegmentGoesOnceItIsFlushed(t *testing.T) {
 	play(t, func(s *story) {

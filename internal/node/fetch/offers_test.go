@@ -39,7 +39,7 @@ func requireAllSet(t *testing.T, v reflect.Value, name string) {
 		requireAllSet(t, v.Index(0), name)
 	case v.Kind() == reflect.Struct && v.Type() != reflect.TypeFor[extent.Range]():
 		for field, value := range v.Fields() {
-			if field.IsExported() {
+			if field.IsExported() && field.Tag.Get("cbor") != "-" { // those travel apart
 				requireAllSet(t, value, name+"."+field.Name)
 			}
 		}

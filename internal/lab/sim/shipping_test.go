@@ -385,6 +385,7 @@ func TestASlowReceiverIsSentAFlush(t *testing.T) {
 
 func TestNothingIsShippedBeforeTheFinish(t *testing.T) {
 	play(t, func(s *story) {
+		s.missWrites(1) // which is flushed as the outage begins
 		s.missWrites(5)
 		parcels := s.countCalls("repair.parcel")
 		s.heal()

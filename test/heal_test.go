@@ -70,6 +70,22 @@ func TestNodeHealsWithTLSAndTokens(t *testing.T) {
 	healAndProve(t, harness.Config{TLS: true}, faults["killed"])
 }
 
+// The victim is killed again as soon as it counts as a copy, whether or not it has replayed what it was shipped.
+func TestManyMissedRowsAreShippedWithoutAFlush(t *testing.T) {
+	f := start(t, harness.Config{}, uneven)
+	f.write(5)
+	f.must(f.victim.Kill(f.ctx))
+	f.write(80)
+	f.must(f.victim.Start())
+	f.converge()
+	for _, n := range f.Nodes {
+		parts, err := n.PartSizes(f.ctx)
+		require.NoError(t, err)
+		require.Empty(t, parts)
+	}
+	f.must(f.Prove(f.ctx, f.d, f.victim))
+}
+
 // healAndProve inflicts a fault under checked load, has the peers reshape their
 // parts meanwhile, and then demands every row of the victim alone.
 func healAndProve(t *testing.T, cfg harness.Config, strike fault) {

@@ -171,7 +171,9 @@ func calls(h *sim.Host, prefixes ...string) func(simnet.Packet) bool {
 }
 
 // fetches selects the calls by which a host gets rows that it missed.
-func fetches(h *sim.Host) func(simnet.Packet) bool { return calls(h, "repair.blocks", "repair.writes", "repair.parcel") }
+func fetches(h *sim.Host) func(simnet.Packet) bool {
+	return calls(h, "repair.blocks", "repair.writes", "repair.parcel")
+}
 
 // delay holds the selected packets until the story heals the network.
 func (s *story) delay(by time.Duration, selected func(simnet.Packet) bool) (lift func()) {

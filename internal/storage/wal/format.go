@@ -20,8 +20,11 @@ import (
 // Magic is the four bytes that say what a file's records mean.
 type Magic string
 
-// IndexMagic opens a node's index, and LogMagic a segment of its log.
-const IndexMagic, LogMagic Magic = "STIX", "STLG"
+// These open a node's index, and a segment of its log.
+const (
+	IndexMagic Magic = "STIX"
+	LogMagic   Magic = "STLG"
+)
 
 // LogFormatAdopted is the version of a segment that was shipped from another node.
 const LogFormatAdopted = 3

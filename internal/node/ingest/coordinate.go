@@ -209,7 +209,9 @@ func (r *Router) serveForward(ctx context.Context, msg *shipment) (*receipt, err
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := r.rt.WithTimeout(ctx, replicateTimeout)
+	ctx, cancel := r.step(ctx, replicateTimeout, func() bool {
+		return slices.ContainsFunc(parcels, func(p parcel) bool { return r.isShort(p.record, "") })
+	})
 	defer cancel()
 	started := make([]*coordination, len(parcels))
 	errs := make([]error, len(parcels))

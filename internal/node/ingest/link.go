@@ -248,7 +248,9 @@ func (l *link) finish(parcels []*parcel, abandon bool) (abandoned []*parcel) {
 
 // call delivers parcels. A peer that has forgotten their labels is sent them again.
 func (l *link) call(parcels []*parcel, gap bool) (*receipt, error) {
-	ctx, cancel := l.rt.WithTimeout(l.life, l.timeout)
+	ctx, cancel := l.step(l.life, l.timeout, func() bool {
+		return slices.ContainsFunc(parcels, func(p *parcel) bool { return l.isShort(p.record, l.peer) })
+	})
 	defer cancel()
 	answer, err := l.callWith(ctx, l.labels, parcels, gap)
 	if errors.Is(err, rows.ErrUnknownSeries) {

@@ -85,13 +85,13 @@ func (r *Router) relay(ctx context.Context, p piece) error {
 	req := newRelayRequest(p.batch)
 	req.Lines, req.Tenants = r.view.Lines(), new(r.view.Tenants().Mark())
 	hand := func(a *attempt, report func(error)) error {
-		to, busy := r.view.Addr(a.node), &r.peer(a.node).busyRelay
+		node, to, busy := a.node, r.view.Addr(a.node), &r.peer(a.node).busyRelay
 		if busy.On(r.rt, req.Tenant) {
 			return errRelayBusy
 		}
 		r.rt.Go(func() {
 			// The call outlives a request that another relay saves, so that a silent one is noticed.
-			ctx, cancel := r.rt.WithTimeout(r.life, forwardTimeout)
+			ctx, cancel := r.step(r.life, forwardTimeout, func() bool { return r.isShort(p.record, node) })
 			defer cancel()
 			answer, err := relay.Call(ctx, r.endpoint, to, req)
 			if err == nil {
@@ -196,11 +196,14 @@ func (r *Router) empty(tenant string, p *pool) {
 	}
 	r.pools.mu.Unlock()
 
-	ctx, cancel := r.rt.WithTimeout(r.life, replicateTimeout)
-	defer cancel()
-	for _, in := range cut(r.view.Shards(hull(&p.batch)), &p.batch) {
+	pieces := cut(r.view.Shards(hull(&p.batch)), &p.batch)
+	for _, in := range pieces {
 		p.pieces = append(p.pieces, pooledPiece{piece: in, done: make(chan struct{})})
 	}
+	ctx, cancel := r.step(r.life, replicateTimeout, func() bool {
+		return slices.ContainsFunc(pieces, func(in piece) bool { return r.isShort(in.record, "") })
+	})
+	defer cancel()
 	close(p.begun)
 	_ = sched.Each(r.rt, len(p.pieces), cellsAtOnce, func(i int) error { // each piece keeps its own outcome
 		in := &p.pieces[i]

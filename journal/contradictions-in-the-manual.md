@@ -12,7 +12,7 @@ The stronger promise stands where a test shows that it holds. The tests that are
 | An overloaded node works at its full rate. | A bulk load was saved at a third of it. | The promise stays. It was a bug, and has left the known issues. |
 | Cores may be half busy. | Keep them under a third. | Half stands, and the other advice is gone. |
 | A gap is as narrow as 15 minutes. | It is a day if the members learned of the writes from keepers, or they predate 0.7.0. | [**Does not hold**](bugs/gap-a-day-wide.md) there. It refuses too much, and never too little. Both pages say so. |
-| A failure during a move costs up to 3 s. | Beside a swamped member a move has nine. | [**Does not hold**](bugs/swamped-move-waits-longer.md): `TestAMoveBesideASwampedMemberHasMoreTime`. It is the price of relieving such a member at all, and the table of guarantees has both figures. |
+| A failure during a move costs up to 3 s. | Beside a swamped member a move has nine. | [**Does not hold**](bugs/swamped-move-waits-longer.md): `TestAMoveBesideASwampedMemberHasMoreTime`. It is the price of relieving such a member at all, and the table of guarantees had both figures until control learnt to tell a member that is slow from one that has stopped. |
 | A rule never acts on a short answer. | Rules run over accepted losses, and over another group's missing recordings. | A rule waits for recordings that are being filled in. An accepted loss is the operator's word, and gives a warning. As in Prometheus, a recording that is merely due is not waited for. |
 | Rule groups have the guarantees of rows. | An expired doubt left them short and unmarked. | Holds: `TestADoubtCoversGroupsAndLimitsPastTheRetention`. |
 | A tenant's command survives the loss of control's disks. | It "may be lost". | Holds: `TestADeletionSurvivesTheLossOfControlsData`. It is lost only [with every copy](bugs/what-a-rollback-leaves-no-trace-of.md). |

@@ -34,3 +34,18 @@ failure, is 8 minutes. The rates that involve rot are also in proportion to T₁
 A verdict of `unreachable` takes over eight seconds, and a new node counted as well until then. So an idle fleet's balancing, a drain or a
 stand-in could seat it. Now it is given nothing until its watchers have had an answer. That delays a sound new node by up to about ten seconds, less than balancing waits anyway.
 Having control call the node would be quicker, but an address such as 127.0.0.1 can work from a control process and from no other node.
+
+## What may start a wait again
+
+Three things restarted it that should not have, and status named the wrong one at first.
+
+| Bug | Cause | Change |
+|---|---|---|
+| With another node rebooting every 25 s, a wait of 40 s took 171. | The brake counted as company, and so did the absence of the rest of the zone. | Both only hold the rebuild back. Once a node has been away alone for 75 s, the end of its wait is fixed. |
+| A node whose link was up for 2 s in every 15 was never replaced. | Absences added up only across restarts, and the first was left out. | They add up across any silence, until the node has been in touch for `--stand-in-after`. |
+| A pause of control, or a silence of half the nodes, restarted every wait. | One line reset all timers. | A node that was away already keeps its time. The outage itself is not counted. |
+| For the first 15 s, status named the wait of three hours. | The short one was chosen only once the node was quiet. | Each node has the wait that it would get if it stayed away. |
+
+The time of a clean stop is not added, or one bad start after a long maintenance would begin a rebuild at once.
+
+**A failover of control still restarts every wait,** since silences are not stored. The next step is to store each quiet node's time in its record about once a minute, and to give it `--stand-in-after` to call the new control.

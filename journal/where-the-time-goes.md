@@ -74,7 +74,7 @@ Five had it on a machine that also ran a control process, and the very last wait
 
 **The cut hurt clients far more than the return did.** One machine of a surviving zone lost 72% of its CPU just then, and control evicted its eight nodes. With a zone away, every write needs both other members,
 and each request of the largest tenant touches all its shards. So that tenant stood still for 50 s. This is `slow-node-in-a-zones-outage`, at full size.
-The evictions' moves were slow, and 186 moves were abandoned. The lost zone's stand-ins came from 27 to 44 s after the cut, where the timers alone would give 15 to 30 s. The abandoned moves probably narrowed control's window, but that was not confirmed.
+The evictions' moves were slow, and 186 moves were abandoned. The lost zone's stand-ins came from 27 to 44 s after the cut, where the timers alone would give 15 to 30 s. The first guess was that the abandoned moves had narrowed control's window. [It was wrong](late-stand-ins.md).
 A balancing of 792 moves had also begun 12 s before the cut.
 
 After the cluster had converged, 439 of the largest tenant's 71,000 queries failed, and some took 20 s. Control was splitting shelves then. The cause is not traced.

@@ -122,7 +122,7 @@ func (t *term) register(ctx context.Context, reg *wire.Registration) (*wire.Regi
 			return err
 		}
 		if entry = d.nodes[id]; before == nil || before.Start != entry.Start {
-			p.loop.restart(now, p.heard, t.Policy.StandInAfter)
+			p.comebacks.note(now, p.heard, t.Policy.StandInAfter, before == nil || before.Stop != nil)
 			p.hear(now)
 			p.beat, p.waiting = nil, false
 			if entry.Wiped {
@@ -230,6 +230,9 @@ func (t *term) arrive(s *state, hb *wire.Heartbeat) *presence {
 	if p.beat == nil || !slices.EqualFunc(p.beat.Shards, hb.Shards, func(a, b wire.ShardReport) bool { return a.Shard == b.Shard && a.Proven == b.Proven }) ||
 		!p.live(t.Runtime.Uptime()) {
 		t.replan.Notify()
+	}
+	if now := t.Runtime.Uptime(); p.beat != nil && now-p.heard >= t.Policy.StandInAfter {
+		p.comebacks.note(now, p.heard, t.Policy.StandInAfter, false)
 	}
 	p.hear(t.Runtime.Uptime())
 	p.clocks = reading{wall: hb.Clock, carried: hb.Time.Carried, at: t.Runtime.Uptime()}

@@ -49,7 +49,7 @@ func (t *term) count(_ context.Context, c *wire.CommitCount) (*wire.Counted, err
 // noteCommits takes a count that a node has reported. The caller holds t.mu.
 func (t *term) noteCommits(id quorum.NodeID, commits uint64) {
 	if p := t.presence(id); commits > p.commits {
-		p.commits = commits
+		p.commits, p.committedAt = commits, t.Runtime.Uptime()
 		t.counted.Notify()
 	}
 }

@@ -139,10 +139,14 @@ func (u *upkeep) seatsDealt(seats placement.Fleet, id quorum.NodeID) bool {
 }
 
 // planShelves returns a plan for shelves, and the fleet that it is for. It is empty unless one is due.
-func (u *upkeep) planShelves(s *state, seats placement.Fleet, copying map[quorum.NodeID]int64) (shelving.Fleet, shelving.Plan) {
+func (u *upkeep) planShelves(s *state, seats placement.Fleet, steps []placement.Step, copying map[quorum.NodeID]int64) (shelving.Fleet, shelving.Plan) {
 	fleet, due := u.observeShelves(s, seats, copying)
 	if !due {
 		return shelving.Fleet{}, shelving.Plan{}
+	}
+	restoring := seats.Restoring(steps)
+	for i, n := range fleet.Nodes {
+		fleet.Nodes[i].RestoredSeatBytes = restoring[n.ID]
 	}
 	plan := shelving.Decide(fleet, u.Policy)
 	k := &u.keepers
@@ -206,6 +210,10 @@ func (u *upkeep) takeShelves(ctx context.Context, s *state, fleet shelving.Fleet
 	for _, why := range slices.Sorted(maps.Keys(taken)) {
 		u.metrics.steps.WithLabelValues("shelve", why).Add(float64(taken[why]))
 		u.Log.Info("placement", "action", "shelve", "why", why, "shelves", taken[why])
+	}
+	for _, share := range plan.Shares {
+		u.Log.Info("dealt a share of a rebuild", "node", share.Node, "shelves", share.Shelves, "bytes", share.Bytes,
+			"earlier_bytes", share.EarlierBytes, "seat_bytes", share.SeatBytes, "no_more_because", share.Why)
 	}
 }
 

@@ -25,8 +25,8 @@ type presence struct {
 	// heard is when the node last called, or when its timer was restarted.
 	heard time.Duration
 	// called is the same, but only control's own absence restarts it, and not that of other nodes.
-	called time.Duration
-	loop   crashLoop
+	called    time.Duration
+	comebacks comebacks
 	// The node is live while it has a beat waiting, and until liveUntil.
 	waiting   bool
 	liveUntil time.Duration
@@ -41,8 +41,9 @@ type presence struct {
 	compared bool
 	// bound says that it has also stored this era, and so takes no more records from the tenures before (rule 16).
 	bound bool
-	// commits is the highest count that it has reported.
-	commits uint64
+	// commits is the highest count that it has reported, and committedAt when that last grew.
+	commits     uint64
+	committedAt time.Duration
 	// verdict is how well the node works.
 	verdict    health.Verdict
 	evictedFor time.Duration

@@ -102,7 +102,7 @@ func (u *upkeep) round(ctx context.Context, s *state) {
 	steps, stuck := placement.Plan(fleet, u.Policy)
 	u.window = placement.NextWindow(u.window, steps)
 	copying := fleet.Copying(steps)
-	shelves, plan := u.planShelves(s, fleet, copying)
+	shelves, plan := u.planShelves(s, fleet, steps, copying)
 	u.shareBulk(s, copying)
 	u.noteProgress(fleet, len(copying) > 0)
 	u.noteStuck(s, stuck)
@@ -217,9 +217,9 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 		p, entry := u.presence(id), s.nodes[id]
 		away, looping := p.quiet(now)
 		n := placement.Node{
-			ID: id, Zone: entry.Node.Zone, Live: p.live(now) && p.beat != nil && !looping, Overdue: max(now-p.liveUntil, 0), Quiet: away,
+			ID: id, Zone: entry.Node.Zone, Live: p.live(now) && p.beat != nil && !looping, Overdue: max(now-p.liveUntil, 0), Quiet: away, Unsteady: p.isUnsteady(),
 			Draining: entry.Draining && !slices.Contains(needed, id), Forgotten: entry.Node.Forgotten, Wiped: entry.Wiped, Mending: u.keepers.mending[id],
-			Start: entry.Start, Stopped: entry.Stop != nil, Drained: s.drained(id),
+			Start: entry.Start, Stopped: entry.Stop != nil, Drained: s.drained(id), Committing: now-p.committedAt < u.Policy.MoveTimeout,
 		}
 		if p.beat != nil {
 			n.FreeBytes, n.TotalBytes, n.RemoteBucket = p.beat.FreeBytes, p.beat.TotalBytes, p.beat.RemoteBucket
@@ -250,7 +250,8 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 	if u.braked = placement.Braked(fleet.Nodes, u.Policy); u.braked || u.paidUntil > now || fleet.Surging() || len(s.ids) != u.registered {
 		u.lastSurge, u.registered = now, len(s.ids)
 	}
-	if u.keepers.rebuilding { // or balance would hand the wiped node its seats straight back
+	// In a rebuild, balance would hand the wiped node its seats straight back.
+	if u.keepers.rebuilding || u.judge.Congested() {
 		u.lastSurge = now
 	}
 	fleet.Rested, fleet.Stalled, fleet.Arrivals = now-u.lastSurge, now-u.lastArrival, u.arrivals
@@ -271,7 +272,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 	return fleet, due
 }
 
-// excuseOutage restarts every node's timer if control itself was paused, or is cut off from most nodes.
+// excuseOutage stops every node's timer if control itself was paused, or is cut off from most nodes.
 func (u *upkeep) excuseOutage(s *state, now time.Duration) {
 	var live, all int
 	for _, id := range s.ids {
@@ -284,7 +285,7 @@ func (u *upkeep) excuseOutage(s *state, now time.Duration) {
 	}
 	if paused := now-u.lastRound > outageGap; paused || live*2 < all {
 		for _, p := range u.nodes {
-			if p.heard = now; paused {
+			if p.excuse(now, now-u.lastRound, u.Policy.StandInAfter); paused {
 				p.called = now
 			}
 		}

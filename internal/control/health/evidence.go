@@ -45,11 +45,13 @@ type evidence struct {
 	answered map[quorum.NodeID]int
 	// usualSync and usualRoundTrip are those of the median node.
 	usualSync, usualRoundTrip time.Duration
+	// usualAnswer is the median round trip of all sightings, credible or not.
+	usualAnswer time.Duration
 }
 
 func gather(nodes []Node) evidence {
 	e := evidence{sightings: map[quorum.NodeID][]Sighting{}, answered: map[quorum.NodeID]int{}}
-	var syncs, roundTrips []time.Duration
+	var syncs, roundTrips, answers []time.Duration
 	for _, n := range nodes {
 		if n.Report == nil {
 			continue
@@ -60,6 +62,7 @@ func gather(nodes []Node) evidence {
 		for _, s := range n.Report.Sightings {
 			if !s.Silent {
 				e.answered[s.Node]++
+				answers = append(answers, s.RoundTrip)
 			}
 			if credible(s, n.Report.Sightings) {
 				e.sightings[s.Node] = append(e.sightings[s.Node], s)
@@ -71,7 +74,7 @@ func gather(nodes []Node) evidence {
 			roundTrips = append(roundTrips, roundTrip)
 		}
 	}
-	e.usualSync, e.usualRoundTrip = Usual(syncs), Usual(roundTrips)
+	e.usualSync, e.usualRoundTrip, e.usualAnswer = Usual(syncs), Usual(roundTrips), Usual(answers)
 	return e
 }
 

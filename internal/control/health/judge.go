@@ -24,6 +24,7 @@ const (
 // Judge turns the evidence of many moments into verdicts. Its zero value has found every node OK.
 type Judge struct {
 	cases map[quorum.NodeID]*nodeCase
+	congestion
 }
 
 // nodeCase is what the judge remembers of a node.
@@ -81,7 +82,8 @@ func (j *Judge) Review(nodes []Node, passed, evictAfter time.Duration) []Verdict
 		c.answers, c.stuck = e.answers(n.ID), c.Hung && n.Report.Disk.Hung && !n.Refilling
 		inTouch = append(inTouch, c)
 	}
-	evict(inTouch, len(nodes), evictAfter)
+	j.observe(e.usualAnswer, min(passed, maxStep))
+	evict(inTouch, len(nodes), evictAfter, j.Congested())
 
 	var verdicts []Verdict
 	for _, n := range nodes {
@@ -148,10 +150,12 @@ func (c *nodeCase) hear(f finding, step, evictAfter time.Duration) {
 }
 
 // evict chooses which of the nodes in touch are out. If there are too many, those that do not work at all come first.
-func evict(cases []*nodeCase, nodes int, evictAfter time.Duration) {
+// In a congested fleet none is newly evicted for being slow: requests already avoid it, and moving its seats would slow the next.
+func evict(cases []*nodeCase, nodes int, evictAfter time.Duration, congested bool) {
 	var due []*nodeCase
 	for _, c := range cases {
-		if c.Evicted || (c.State != OK && (c.unwellFor >= evictAfter || c.hangsAlone(cases)) && !c.sharesFault(cases)) {
+		excused := c.State == OK || c.State == Slow && congested
+		if c.Evicted || (!excused && (c.unwellFor >= evictAfter || c.hangsAlone(cases)) && !c.sharesFault(cases)) {
 			due = append(due, c)
 		}
 	}

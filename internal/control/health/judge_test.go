@@ -177,3 +177,17 @@ func TestADiskWithNoRoomHasFailedBeforeAnyWriteHas(t *testing.T) {
 	f.nodes[0].Exhausted = true
 	require.Equal(t, []quorum.NodeID{"n0"}, f.after(15))
 }
+
+func TestACongestedFleetEvictsNoNodeForBeingSlow(t *testing.T) {
+	f := newFleet(30)
+	f.after(10)
+	for _, n := range f.nodes {
+		for i := range n.Report.Sightings {
+			n.Report.Sightings[i].RoundTrip = 100 * ms
+		}
+	}
+	f.disk(0).Sync, f.disk(1).Failure = time.Second, "read-only"
+	require.Equal(t, []quorum.NodeID{"n1"}, f.after(300))
+	require.True(t, f.Congested())
+	require.Len(t, f.after(900), 2, "its links have only become longer")
+}

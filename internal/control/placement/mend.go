@@ -52,6 +52,15 @@ func (p *planner) whyAbandon(s *shard) string {
 	if leaver.Live && !leaver.DiskFails && s.isHampered(leaver) {
 		return "a staying member cannot work"
 	}
+	// Such a move will never finish, and it keeps another from beginning.
+	if joiner := p.byID[s.Move.Joining]; !joiner.Live && joiner.Overdue >= p.MoveTimeout/2 {
+		return "the joining node is down"
+	}
+	// The time that a swamped member is given must not be spent on one that has stopped, since writes wait meanwhile.
+	stopped := func(n *node) bool { return n != leaver && !n.Committing && (s.Recent > 0 || n.isSwamped()) }
+	if slowed && leaver.Live && leaver.Health.Works() && s.Age >= p.MoveTimeout && slices.ContainsFunc(s.members[:], stopped) {
+		return "a staying member commits nothing"
+	}
 	if slowed || !leaver.Live || !leaver.Health.Works() {
 		timeouts *= deadLeaverPatience
 	}

@@ -82,13 +82,29 @@ func TestAMoveBesideASwampedMemberHasMoreTime(t *testing.T) {
 	s := &f.Shards[0]
 	s.Members, s.Move = [3]quorum.Member{{Node: "n0"}, {Node: "n1"}, {Node: "n2"}}, &quorum.Move{Leaving: "n0", Joining: "n3"}
 	s.Load, s.Age = steady(1e6, 1e5), 2*policy.MoveTimeout
+	f.node("n1").Committing, f.node("n2").Committing = true, true
 	f.silence("n1", time.Second)
 	require.Empty(t, f.plan())
+	f.node("n2").Committing = false
+	require.Equal(t, placement.Abandon, f.plan()[0].Action, "writes need both")
+	f.node("n2").Committing = true
 	f.node("n1").Overdue = policy.MoveTimeout
 	require.Equal(t, placement.Abandon, f.plan()[0].Action, "it is dead after all")
 	f.silence("n1", 0)
 	s.Age = 3 * policy.MoveTimeout
 	require.Equal(t, placement.Abandon, f.plan()[0].Action)
+}
+
+// A staying member that beats but commits nothing holds up the shard's writes for as long as the move lasts.
+func TestAStalledMoveEndsInTimeBesideASwampedMember(t *testing.T) {
+	f := newFleet(30)
+	f.Shards = f.Shards[:1]
+	s := &f.Shards[0]
+	s.Members, s.Move = [3]quorum.Member{{Node: "n0"}, {Node: "n1"}, {Node: "n2"}}, &quorum.Move{Leaving: "n0", Joining: "n3"}
+	s.Age = policy.MoveTimeout
+	require.NotEmpty(t, f.plan(), "without the load it is abandoned")
+	s.Load = steady(1e6, 1e5)
+	require.NotEmpty(t, f.plan(), "the move goes on")
 }
 
 func TestAnUnwellLeaverIsNeededOnceAStayingMemberIsDown(t *testing.T) {

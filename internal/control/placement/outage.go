@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -14,13 +15,16 @@ import (
 // would cost every client seconds, twice over. So an operator may have a zone's seats spared for Policy.ZoneWait. That is a bet
 // that no other node fails meanwhile, and it is off as soon as one has: failures come in runs.
 type Outages struct {
-	// out has the time at which each zone was last seen to be away.
-	out map[string]time.Duration
+	// out has the last outage of each zone.
+	out map[string]outage
 	// absent has the time at which each node was last seen to be away with its zone.
 	absent map[quorum.NodeID]time.Duration
 	// starts has the last start of each node.
 	starts map[quorum.NodeID]start
 }
+
+// outage is when a zone was first and last seen to be away.
+type outage struct{ first, last time.Duration }
 
 type start struct {
 	count uint64
@@ -28,18 +32,23 @@ type start struct {
 	worriesUntil time.Duration
 }
 
-// Spare sets ZoneAway for the nodes in an outage, Spared for those whose seats may wait for them, and Returned for those that were in one.
+// Spare sets ZoneAway and Unheard for the nodes in an outage, Spared for those whose seats may wait for them, and Returned for those that were in one.
 func (o *Outages) Spare(nodes []Node, now time.Duration, p Policy) {
 	if o.out == nil {
-		o.out, o.absent, o.starts = map[string]time.Duration{}, map[quorum.NodeID]time.Duration{}, map[quorum.NodeID]start{}
-	}
-	for _, zone := range zonesAway(nodes) {
-		o.out[zone] = now
+		o.out, o.absent, o.starts = map[string]outage{}, map[quorum.NodeID]time.Duration{}, map[quorum.NodeID]start{}
 	}
 	// A zone's nodes come back one by one, and the last must not lose their seats for being the last.
+	maps.DeleteFunc(o.out, func(_ string, out outage) bool { return now-out.last >= p.StandInAfter })
+	for _, zone := range zonesAway(nodes) {
+		out, known := o.out[zone]
+		if out.last = now; !known {
+			out.first = now
+		}
+		o.out[zone] = out
+	}
 	inOutage := func(n Node) bool {
-		at, ok := o.out[n.Zone]
-		return ok && now-at < p.StandInAfter
+		_, ok := o.out[n.Zone]
+		return ok
 	}
 	var troubled bool
 	for _, n := range nodes {
@@ -49,6 +58,7 @@ func (o *Outages) Spare(nodes []Node, now time.Duration, p Policy) {
 	}
 	for i, n := range nodes {
 		nodes[i].ZoneAway = inOutage(n)
+		nodes[i].Unheard = inOutage(n) && n.Quiet > now-o.out[n.Zone].first
 		nodes[i].Spared = !troubled && inOutage(n)
 		if inOutage(n) && n.Quiet >= p.StandInAfter {
 			o.absent[n.ID] = now

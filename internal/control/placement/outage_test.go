@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
 // outage is a fleet whose first zone can be taken away, watched as control does.
@@ -139,4 +141,48 @@ func TestNoShardIsSplitUntilASilentZoneHasItsStandIns(t *testing.T) {
 	o.settle(t)
 	heat()
 	require.Equal(t, placement.Split, o.plan()[0].Action)
+}
+
+// Control holds a heartbeat for some seconds, so the nodes of a zone that is cut off do not all seem gone at once.
+func TestNoEarlyStandInIsInTheZoneThatIsAway(t *testing.T) {
+	o := newOutage(201, 1000)
+	o.Nodes[1].Health = health.Slow
+	for n := 0; n < len(o.Nodes); n += 3 {
+		o.Nodes[n].Live, o.Nodes[n].Quiet = n > 150, 3*time.Second
+	}
+	o.outages.Spare(o.Nodes, o.now, policy)
+	steps := o.plan()
+	require.NotEmpty(t, steps)
+	for _, step := range steps {
+		require.NotEqual(t, "a", o.node(step.Move.Joining).Zone)
+	}
+
+	// Those that have called since have only lost their neighbours.
+	for _, step := range o.pass(2 * time.Second) {
+		require.Equal(t, "a", o.node(step.Move.Joining).Zone)
+	}
+}
+
+func TestAMoveToANodeThatIsDownIsSoonAbandoned(t *testing.T) {
+	o := newOutage(201, 1000)
+	o.cutZone()
+	s := &o.Shards[0]
+	seat := slices.IndexFunc(s.Members[:], func(m quorum.Member) bool { return !o.node(m.Node).Live })
+	joiner := o.node("n198")
+	s.Move, s.Age = &quorum.Move{Leaving: s.Members[seat].Node, Joining: joiner.ID}, 2*time.Second
+	require.Empty(t, o.plan(), "it may only beat late")
+	joiner.Overdue = policy.MoveTimeout / 2
+	steps := o.plan()
+	require.Len(t, steps, 1)
+	require.Equal(t, placement.Abandon, steps[0].Action)
+}
+
+func TestNoSeatMovesByChoiceWhileAZoneFallsSilent(t *testing.T) {
+	f := newFleet(60)
+	f.weigh()
+	require.True(t, slices.ContainsFunc(f.plan(), func(s placement.Step) bool { return s.Action == placement.Begin }))
+	for n := 0; n < 21; n += 3 {
+		f.silence(f.Nodes[n].ID, 2*time.Second)
+	}
+	require.Empty(t, f.plan())
 }

@@ -93,12 +93,16 @@ type Node struct {
 	// Quiet is the time since it was last heard.
 	Live           bool
 	Overdue, Quiet time.Duration
+	// Unsteady says that it is back, but not for long enough. If it goes again, Quiet carries on from before.
+	Unsteady bool
 	// Stopped says that its last start ended cleanly. Patience, if set, takes the place of Policy.ReplaceAfter for it.
 	Stopped  bool
 	Patience time.Duration
 	// Start counts its starts. ZoneAway says that most of its zone is away, and Spared that its seats may wait for it.
 	Start            uint64
 	ZoneAway, Spared bool
+	// Unheard says that it has not called since its zone was found to be away. It may seem Live, but has probably gone too.
+	Unheard bool
 	// Returned says that it has been away with its zone, until BackFor ago.
 	Returned bool
 	BackFor  time.Duration
@@ -113,6 +117,8 @@ type Node struct {
 	Refilling bool
 	// DiskFails says that it last reported a failing disk, which Health shows only once that has lasted.
 	DiskFails bool
+	// Committing says that it has been heard to commit something within Policy.MoveTimeout.
+	Committing bool
 	// RemoteBucket says that its parts are elsewhere, so that its disk limits only its log.
 	RemoteBucket bool
 	// Health is how well it works, if it runs. An Evicted node gives its seats to stand-ins, and has been so for EvictedFor.

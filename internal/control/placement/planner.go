@@ -33,12 +33,14 @@ func Plan(f Fleet, policy Policy) (steps []Step, stuck map[quorum.NodeID]string)
 		p.spreadSeats(f)
 	}
 	// Splits come before moves, since a piece that moves after every cut is copied many times.
-	if !p.manySeatsSilent() {
+	falling := p.manySeatsSilent()
+	if !falling {
 		for _, s := range p.shards {
 			p.split(s)
 		}
 	}
-	if !p.braked && !p.pace.held {
+	// The brake takes StandInAfter to come on, and a move that begins meanwhile keeps its shard from getting a stand-in.
+	if !p.braked && !falling && !p.pace.held {
 		for _, s := range p.shards {
 			p.evict(s)
 		}
@@ -66,8 +68,8 @@ type planner struct {
 	stalled        time.Duration
 	steps          []Step
 	splits         int
-	// rushing counts those of the moves that are to or from a stand-in, and hampered those of them beside a member that cannot work.
-	rushing, hampered int
+	// rushing counts those of the moves that are to or from a stand-in, and dragging those of them beside a member that is unwell.
+	rushing, dragging int
 	arrivals          float64
 }
 
@@ -221,8 +223,8 @@ func (p *planner) lastingCrowd(s *shard, seat int, zone string) int {
 	return count
 }
 
-// isAiling reports whether n fails to keep up with the seats that it has.
-func (n *node) isAiling() bool { return !n.Well() || n.behind*ailingShare > len(n.seats) }
+// isAiling reports whether n fails to keep up with the seats that it has, or may be gone.
+func (n *node) isAiling() bool { return !n.Well() || n.Unheard || n.behind*ailingShare > len(n.seats) }
 
 func (n *node) isFilling() bool { return n.fills > 0 }
 

@@ -25,7 +25,7 @@ func (s Shard) Missing(seat int) int64 { return max(s.Bytes-s.Held[seat], 0) }
 
 // spreadSeats keeps each receiver of a rebuild from having more than its share of seats to fill.
 func (p *planner) spreadSeats(f Fleet) {
-	limit, toCopy := max(int64(seatShare*float64(f.receiverShare())), leastSeatBytes), f.Copying(p.steps)
+	limit, toCopy := max(int64(seatShare*float64(f.receiverShare())), leastSeatBytes), f.Restoring(p.steps)
 	for _, s := range p.shards {
 		for seat, n := range s.members {
 			missing := s.Missing(seat)

@@ -46,3 +46,22 @@ func TestALargeSeatIsCutAndSharedInARebuild(t *testing.T) {
 	}
 	require.Len(t, takers, 3)
 }
+
+func TestOnlyTheSeatsOfALostDiskCountInARebuild(t *testing.T) {
+	f := newFleet(30)
+	f.Shards = f.Shards[:1]
+	s := &f.Shards[0]
+	s.Members = [3]quorum.Member{{Node: "n3", Since: 2}, {Node: "n1"}, {Node: "n2"}}
+	s.Load, s.Lagging[0], s.Former = steady(1e9, 0), true, []quorum.NodeID{"n0"}
+	filling := map[quorum.NodeID]int64{"n3": 1e9}
+	require.Equal(t, filling, f.Copying(nil))
+	require.Empty(t, f.Restoring(nil), "the former holder has the rows")
+
+	f.node("n0").Refilling = true
+	require.Equal(t, filling, f.Restoring(nil), "it has lost them")
+	f.node("n0").Refilling = false
+	f.silence("n0", policy.ReplaceAfter)
+	require.Equal(t, filling, f.Restoring(nil), "it is gone")
+	s.Former = nil
+	require.Equal(t, filling, f.Restoring(nil), "it is forgotten")
+}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control/health"
 )
 
 // A zone that goes or returns has a seat of every shard to move. A fleet that is short of CPU finishes no more
@@ -22,11 +24,11 @@ func FadeArrivals(arrivals float64, passed time.Duration) float64 {
 }
 
 // mayRush reports whether a seat may begin to move to a stand-in, or back from one.
-// Hampered moves may never finish, so they hold up only each other.
+// Moves beside an unwell member take long however idle the fleet is, so they hold up only each other.
 func (p *planner) mayRush(s *shard, seat int) bool {
 	ahead := p.rushing
-	if !s.isHampered(s.members[seat]) {
-		ahead -= p.hampered
+	if !s.drags(s.members[seat]) {
+		ahead -= p.dragging
 	}
 	if ahead >= max(leastRush, len(p.nodes)/nodesPerRush)+int(p.arrivals) {
 		p.pace.held = true
@@ -36,9 +38,14 @@ func (p *planner) mayRush(s *shard, seat int) bool {
 }
 
 func (p *planner) countRush(s *shard, leaver *node) {
-	if p.rushing++; s.isHampered(leaver) {
-		p.hampered++
+	if p.rushing++; s.drags(leaver) {
+		p.dragging++
 	}
+}
+
+// drags reports whether a member that would stay in a move is slow, or cannot work.
+func (s *shard) drags(leaver *node) bool {
+	return s.isHampered(leaver) || slices.ContainsFunc(s.members[:], func(n *node) bool { return n != leaver && n.Health == health.Slow })
 }
 
 // isHampered reports whether a member that would stay in a move cannot work.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
@@ -32,9 +33,18 @@ func lostZoneBesideHung() (f *fleet, sound int) {
 }
 
 func TestMovesBesideFailedDisksHoldUpNoOtherStandIn(t *testing.T) {
+	requireOthersGetStandIns(t, func(n *placement.Node) { n.DiskFails = true })
+}
+
+func TestMovesBesideSlowNodesHoldUpNoOtherStandIn(t *testing.T) {
+	requireOthersGetStandIns(t, func(n *placement.Node) { n.Health = health.Slow })
+}
+
+// requireOthersGetStandIns lets no move finish that is beside a spoiled node.
+func requireOthersGetStandIns(t *testing.T, spoil func(*placement.Node)) {
 	f, sound := lostZoneBesideHung()
 	for _, id := range hung {
-		f.node(id).DiskFails = true
+		spoil(f.node(id))
 	}
 	for steps := f.plan(); len(steps) > 0; steps = f.plan() {
 		for _, step := range steps {

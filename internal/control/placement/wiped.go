@@ -95,6 +95,20 @@ func (f Fleet) Copying(steps []Step) map[quorum.NodeID]int64 {
 	return copying
 }
 
+// Restoring is Copying without the seats that a rebuild pauses. Those move by choice, so that their rows have three copies meanwhile.
+func (f Fleet) Restoring(steps []Step) map[quorum.NodeID]int64 {
+	holds := map[quorum.NodeID]bool{}
+	for _, n := range f.Nodes {
+		holds[n.ID] = n.Works() && !n.Wiped && !n.Refilling
+	}
+	f.Shards = slices.DeleteFunc(slices.Clone(f.Shards), func(s Shard) bool {
+		return (len(s.Former) > 0 || s.Move != nil) &&
+			!slices.ContainsFunc(s.Members[:], func(m quorum.Member) bool { return !holds[m.Node] }) &&
+			!slices.ContainsFunc(s.Former, func(id quorum.NodeID) bool { return !holds[id] })
+	})
+	return f.Copying(steps)
+}
+
 // DrainingBytes returns the size of the seats that draining nodes still have.
 func (f Fleet) DrainingBytes() (bytes int64) {
 	for _, n := range f.Nodes {

@@ -47,9 +47,10 @@ type node struct {
 	mending bool
 	// finishing says that it still lacks some of a shelf that is moving to it, however little.
 	finishing bool
-	// dealt counts the vacancies that the plan has given it.
-	dealt int
-	sets  []*set
+	// dealt counts the vacancies that the plan has given it, and dealtBytes is their size.
+	dealt      int
+	dealtBytes int64
+	sets       []*set
 	// newest is the highest version of the shelves that it keeps, and tasks those of them that it is rebuilding.
 	newest quorum.Epoch
 	tasks  []task

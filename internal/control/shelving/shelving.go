@@ -63,8 +63,9 @@ type Node struct {
 	Report *Report
 	// Returned says that it has come back after being quiet. That, like Wiped, is to be acted on once: see Plan.Weighed.
 	Returned bool
-	// SeatBytes is what it has yet to copy as a member of shards.
-	SeatBytes int64
+	// SeatBytes is what it has yet to copy as a member of shards. All of it needs room,
+	// but only RestoredSeatBytes takes time from a rebuild, which pauses the rest.
+	SeatBytes, RestoredSeatBytes int64
 	// Copying is from its last heartbeat.
 	Copying Copying
 }
@@ -90,6 +91,8 @@ type Plan struct {
 	Undealt Undealt
 	// Replacing says that the plan fills the places of lost keepers.
 	Replacing bool
+	// Shares then has one for each node of the zones that receive.
+	Shares []Share
 	// Advancing says that some receiver of a rebuild is getting on with it.
 	Advancing bool
 	// Mending has the sources and receivers of shelves that are short of a copy.
@@ -164,7 +167,7 @@ func (p *planner) improve(f Fleet) {
 	}
 	// A lost machine is usually replaced, and balance then restores the sets at no further cost.
 	if f.IsSteady(p.policy) && f.Rested >= p.policy.ReplaceAfter {
-		kinds = append(kinds, p.gather)
+		kinds = append(kinds, p.gather, p.tidy)
 	}
 	for _, plan := range kinds {
 		before := len(p.Steps)

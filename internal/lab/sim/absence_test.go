@@ -43,6 +43,33 @@ func TestANodeThatFallsSilentAloneIsSoonReplaced(t *testing.T) {
 	}, twoWaits)
 }
 
+func TestANodeWhoseLinkFlickersIsReplaced(t *testing.T) {
+	playSpread(t, func(s *spread) {
+		for range 4 {
+			s.x.Isolate()
+			s.Sleep(loneWait - 10*time.Second)
+			s.heal()
+			s.Sleep(3 * time.Second)
+		}
+		s.False(s.keepsShelves(s.x))
+	}, twoWaits)
+}
+
+func TestAnOutageOfMostNodesRestartsNoWait(t *testing.T) {
+	playSpread(t, func(s *spread) {
+		s.x.Stop()
+		s.Sleep(longWait - 30*time.Second)
+		for _, h := range s.Hosts {
+			h.Isolate()
+		}
+		s.Sleep(10 * time.Second)
+		s.heal()
+		s.Sleep(time.Minute)
+		s.False(s.keepsShelves(s.x))
+		s.x.Start()
+	}, twoWaits)
+}
+
 func TestANodeThatWasStoppedHasTheLongWait(t *testing.T) {
 	playSpread(t, func(s *spread) {
 		s.x.Stop()

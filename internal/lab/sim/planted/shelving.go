@@ -18,13 +18,19 @@ var shelvingBugs = []bug{
 		{"control/shelving/replace.go", "} else if n.standing.Away {", "} else if false {"},
 	}},
 	{"waits: a lone node has the long one", "TestANodeThatFallsSilentAloneIsSoonReplaced", []edit{
-		{"control/placement/absence.go", "if braked || wholeZone", "if true || braked || wholeZone"},
+		{"control/placement/absence.go", "if braked || together", "if true || braked || together"},
 	}},
 	{"waits: a clean stop has the short one", "TestANodeThatWasStoppedHasTheLongWait", []edit{
 		{"control/placement/absence.go", " || n.Stopped", ""},
 	}},
 	{"waits: the last to return has none", "TestTheLastOfSeveralNodesToReturnIsNotReplacedAtOnce", []edit{
-		{"control/placement/absence.go", "min(accompanied[n.ID]+p.", "min(p."},
+		{"control/placement/absence.go", "min(past.accompanied+p.", "min(p."},
+	}},
+	{"waits: a moment's contact ends one", "TestANodeWhoseLinkFlickersIsReplaced", []edit{
+		{"control/calls.go", "p.beat != nil && now-p.heard >=", "false && now-p.heard >="},
+	}},
+	{"waits: an outage of most nodes restarts them", "TestAnOutageOfMostNodesRestartsNoWait", []edit{
+		{"control/comebacks.go", "quiet < patience || p.live(now)", "true || quiet < patience || p.live(now)"},
 	}},
 	{"waits: a hung disk is rebuilt at once", "TestAHungDiskLosesItsSeatsLongBeforeItsShelves", []edit{
 		{"control/shelving/replace.go", " && !n.Hung", ""},

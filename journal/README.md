@@ -46,6 +46,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Checking an import against its source](checking-an-import.md) |
 | | [Timing a lost disk](lost-disk.md) |
 | | [Dealing a rebuild again](dealing-a-rebuild-again.md) |
+| | [Using the whole zone for a rebuild](using-the-whole-zone.md) |
 | | [Why dealing again had made a rebuild slower](rebuild-on-slow-disks.md) |
 | | [How long to wait for a node](waiting-for-a-node.md) |
 | | [What a zone's outage costs](zone-outage.md) |

@@ -46,6 +46,6 @@ Three things restarted it that should not have, and status named the wrong one a
 | A pause of control, or a silence of half the nodes, restarted every wait. | One line reset all timers. | A node that was away already keeps its time. The outage itself is not counted. |
 | For the first 15 s, status named the wait of three hours. | The short one was chosen only once the node was quiet. | Each node has the wait that it would get if it stayed away. |
 
-The time of a clean stop is not added, or one bad start after a long maintenance would begin a rebuild at once.
+With these, that wait of 40 s takes 39 or 40, and the flickering node is replaced by its second absence. The time of a clean stop is not added, or one bad start after a long maintenance would begin a rebuild at once.
 
 **A failover of control still restarts every wait,** since silences are not stored. The next step is to store each quiet node's time in its record about once a minute, and to give it `--stand-in-after` to call the new control.

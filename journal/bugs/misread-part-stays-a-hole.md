@@ -12,5 +12,5 @@
 - **Options that lost.** Reading twice before the quarantine only makes the needed fault longer, and delays the repair of real damage. Reading the whole part again would cost a gigabyte every ten minutes, for as long as an accepted loss lasts, and a large part would not fit in the search's wait. So only the blocks that were given up are read.
 - **A trap.** Each reading of an unread segment commits whatever the node does not hold, whatever the tombstones say. With damage that lasts, that would bring released and purged writes back every minute. A process now does it once for each write.
 - **Cost.** Nothing is read again once the writes have been repaired. A drain or a purge on a node whose log was damaged now waits until status shows three copies.
-- **Left.** Zeros after a segment's last sync point look like a torn write, and are cut off. The same goes for a local file that seems shorter than it is.
+- **Left at first.** Zeros to the end of a segment looked like a torn write: see [misread-log-tail-is-cut](misread-log-tail-is-cut.md).
 - **Tests.** `misread_test.go` in the store, and `TestALossIsNotAcceptedOverPartsThatWereMisread`.

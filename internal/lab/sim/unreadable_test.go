@@ -1,6 +1,8 @@
 package sim_test
 
 import (
+	"bytes"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
 // The rechecker's pauses have grown to minutes by the time that the disks work again.
@@ -58,4 +61,31 @@ func TestALossIsNotAcceptedOverPartsThatWereMisread(t *testing.T) {
 		s.ErrorContains(s.Accept(s.a, adminapi.AcceptRequest{IDs: []string{holes[0].ID}, Reason: "no copy was found"}), "is not open")
 		s.unaided()
 	}, partsOnly)
+}
+
+func TestALastCopyOutlivesAMisreadTail(t *testing.T) {
+	play(t, func(s *story) {
+		s.c.Kill()
+		for range 20 {
+			s.save(s.a)
+		}
+		s.a.Kill()
+		s.b.Wipe()
+		files := slices.DeleteFunc(s.a.Disk.Files(sim.DataDir), func(f disk.Entry) bool { return !strings.HasSuffix(f.Name, ".log") })
+		name := files[len(files)-1].Name
+		right := s.a.Disk.Bytes(sim.DataDir, name)
+		misread := slices.Clone(right)
+		clear(misread[len(bytes.TrimRight(right, "\x00"))/2:])
+		s.a.Disk.Put(sim.DataDir, name, misread)
+		for _, h := range s.Hosts {
+			h.Start()
+		}
+		s.Sleep(5 * time.Minute)
+		s.NotEmpty(s.Holes(s.a).Holes)
+		s.True(bytes.Equal(misread, s.a.Disk.Bytes(sim.DataDir, name)), "the file was cut or deleted")
+
+		s.a.Disk.Put(sim.DataDir, name, right)
+		s.Sleep(time.Minute)
+		s.unaided()
+	})
 }

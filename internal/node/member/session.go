@@ -186,6 +186,7 @@ func (s *Session) Join(ctx context.Context) error {
 		return err
 	}
 	start := store.Start{Disk: req.NewDisk, Commits: registered.Commits, UseMirror: registered.UseMirror, Seal: registered.Seal}
+	start.BehindMirror = s.Store.BehindMirror(s.ownKeys(registered.Update))
 	start.Formed, start.Cluster = len(registered.Update.Records) > 0, registered.Update.Cluster
 	for _, n := range registered.Update.Nodes {
 		if n.ID == s.Self.ID {

@@ -20,6 +20,8 @@ type Start struct {
 	Disk uint64
 	// Commits is the highest count that any witness saw.
 	Commits uint64
+	// BehindMirror is what the method of that name said of the node's own keys.
+	BehindMirror bool
 	// UseMirror says that the mirror which Open found is of the node's latest start. Only then are its unpromised writes abandoned.
 	UseMirror bool
 	// Formed says that the cluster has formed. Any mirror of the node's own is then merged into known, however old or damaged.
@@ -46,6 +48,9 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	}()
 	if err := s.requireListing(ctx, start); err != nil {
 		return err
+	}
+	if s.boot.Commits < start.Commits || start.BehindMirror {
+		s.doubtTails()
 	}
 	if err := s.secureFound(); err != nil {
 		return fmt.Errorf("sync the log: %w", err)
@@ -118,6 +123,9 @@ func (s *Store) secureFound() error {
 	return sched.Each(s.rt, len(scanned)+1, s.cfg.Workers, func(i int) error {
 		if i == len(scanned) {
 			return s.cfg.Dir.Sync()
+		}
+		if s.found.replay[i].segment.short {
+			return scanned[i].Secure()
 		}
 		return scanned[i].Sync()
 	})

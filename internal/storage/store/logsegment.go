@@ -61,6 +61,8 @@ type logSegment struct {
 
 	// unread says that it may have writes which no part has, in bytes that could not be read, or were bad.
 	unread bool
+	// short is one cause of that, which no reading can clear: a start found commits missing, and they may lie beyond its seeming end.
+	short bool
 	// taken has the offsets of those writes of an unread segment that this process has taken into account. Store.mu guards it.
 	taken map[int64]bool
 	// spared says that it would have been deleted, but may have writes that were lost here.

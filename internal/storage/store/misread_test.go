@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -204,4 +205,46 @@ func TestAKeptLogWithTheLastCopyOutlivesAMisreading(t *testing.T) {
 		w.sleep(2 * time.Minute)
 		n.checkWhole()
 	})
+}
+
+// The sync points are among the misread bytes, so the file alone passes for one with a torn tail.
+func TestATailThatAStartMisreadsIsKeptIfCommitsAreMissing(t *testing.T) {
+	half := func(b []byte) []byte { return b[:len(bytes.TrimRight(b, "\x00"))/2] }
+	for name, test := range map[string]struct {
+		spoil  func([]byte) []byte
+		bySeal bool
+	}{
+		"zeros, and control's count": {func(b []byte) []byte { clear(b[len(half(b)):]); return b }, false},
+		"too short, and the seal":    {half, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(w *world) {
+				n := w.started(store.Config{})
+				n.write(10)
+				start := store.Start{Disk: 1, Commits: n.Commits()}
+				n.kill()
+				name := n.files("data", ".log")[0]
+				mend := n.misread("data", name, test.spoil)
+				misread := n.disk.Bytes("data", name)
+				require.NoError(t, n.tryOpen())
+				require.False(t, n.Boot().Damaged)
+				if test.bySeal {
+					start = store.Start{Disk: 1, BehindMirror: true}
+				}
+				require.NoError(t, n.Begin(ctx, start))
+				for range 2 { // with the segment on the index's list, and then off it
+					n.start()
+					w.sleep(time.Hour)
+					require.Equal(t, misread, n.disk.Bytes("data", name))
+					require.Equal(t, []string{name}, n.Unread())
+				}
+				mend()
+				w.sleep(2 * time.Minute)
+				n.checkWhole()
+				n.dropUnread()
+				w.sleep(time.Second)
+				require.NotContains(t, n.files("data", ".log"), name)
+			})
+		})
+	}
 }

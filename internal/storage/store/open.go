@@ -169,7 +169,7 @@ func (s *Store) readDir(ctx context.Context, contradictory bool) error {
 			keepOnlyKnown(e)
 		}
 		if e.Log != nil {
-			s.listed, s.unread = *e.Log, e.Unread
+			s.listed, s.unread, s.short = *e.Log, e.Unread, e.Short
 		}
 	}
 	if s.boot.Damaged = loaded.Damaged; loaded.Damaged {
@@ -340,7 +340,8 @@ func (s *Store) scanPatiently(ctx context.Context, seg index.Segment) (file *seg
 
 // addUnopened keeps a segment that may have writes which are in no part, for the rereader.
 func (s *Store) addUnopened(number uint64, length int64) {
-	s.addSegment(&segment.Segment{Number: number}, dormant, length).unread = true
+	seg := s.addSegment(&segment.Segment{Number: number}, dormant, length)
+	seg.unread, seg.short = true, slices.Contains(s.short, number)
 }
 
 // addScanned adds a segment's writes to known, also those whose rows are lost.
@@ -349,6 +350,9 @@ func (s *Store) addScanned(file *segment.Scanned) {
 	if seg.unread = file.Fault() != nil; file.Damaged {
 		seg.hurry(hurried) // the scan has found which writes are intact, so it can still serve those
 		seg.noteTaken(file)
+	}
+	if slices.Contains(s.short, seg.Number) {
+		seg.markShort(file)
 	}
 	for i := range file.Entries {
 		seg.note(&file.Entries[i])

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"time"
@@ -37,6 +38,27 @@ type backoff struct {
 
 func (b *backoff) tried(began, now time.Duration) {
 	b.at, b.soonest = now+b.pause.Next(retryInterval, lastReread), began+10*(now-began)
+}
+
+var errShort = fmt.Errorf("%w: a start found commits missing, which may lie beyond the end of what can be read", wal.ErrCorrupt)
+
+// doubtTails keeps the segments whose length the index had not recorded, for a start that lacks commits.
+// Zeros or a wrong size hide the sync points too, so what seems a torn tail may be those commits.
+func (s *Store) doubtTails() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, file := range s.found.scanned {
+		if !slices.ContainsFunc(s.listed.Segments, func(o index.Segment) bool { return o.Number == file.Number && o.Length > 0 }) {
+			s.found.replay[i].segment.markShort(file)
+		}
+	}
+}
+
+// markShort has a segment flushed soon, after which it is read again.
+func (seg *logSegment) markShort(file *segment.Scanned) {
+	seg.unread, seg.short = true, true
+	seg.hurry(hurried)
+	seg.noteTaken(file)
 }
 
 // spare reports whether a segment that is due for deletion has to stay. The caller holds s.mu.
@@ -124,10 +146,15 @@ func (s *Store) rescan(ctx context.Context, seg *logSegment, wanted func(*segmen
 	postpone := func(seg *logSegment) { seg.reread.tried(began, s.rt.Uptime()) }
 	file, err := s.scan(index.Segment{Number: seg.Number})
 	if err == nil {
+		fault := file.Fault()
 		if err = s.recommit(ctx, file, wanted); err == nil {
-			s.locked(func() { seg.noteTaken(file) })
+			s.locked(func() {
+				if seg.noteTaken(file); seg.short {
+					fault = cmp.Or(fault, errShort)
+				}
+			})
 		}
-		if err = cmp.Or(err, file.Fault()); err != nil || !s.replaceSegment(seg, newLogSegment(file.Segment, retired, seg.length), postpone) {
+		if err = cmp.Or(err, fault); err != nil || !s.replaceSegment(seg, newLogSegment(file.Segment, retired, seg.length), postpone) {
 			_ = file.Close() // it was only read
 		}
 	} else if errors.Is(err, fs.ErrNotExist) {

@@ -40,6 +40,9 @@ func (s *Store) logEdit(leaving ...*logSegment) *index.Edit {
 		if seg.unread && (!seg.listed() || slices.Contains(leaving, seg)) {
 			edit.Unread = append(edit.Unread, seg.Number)
 		}
+		if seg.short {
+			edit.Short = append(edit.Short, seg.Number)
+		}
 		switch {
 		case !seg.listed():
 		case slices.Contains(leaving, seg):
@@ -136,7 +139,7 @@ func (s *Store) tidyLog() (next time.Duration, err error) {
 	}
 	for _, seg := range plan.rest {
 		s.replaceSegment(seg, newLogSegment(&segment.Segment{Number: seg.Number}, dormant, seg.length), func(resting *logSegment) {
-			resting.unread, resting.taken = seg.unread, seg.taken
+			resting.unread, resting.short, resting.taken = seg.unread, seg.short, seg.taken
 		})
 	}
 	for _, seg := range plan.remove {

@@ -108,6 +108,7 @@ type Store struct {
 	distrusted  *extent.Day // nil only while Open reads
 	listed      index.Log
 	unread      []uint64
+	short       []uint64
 	editCount   uint64
 	// losses and mishaps are what Losses and Mishaps return.
 	losses, mishaps uint64

@@ -108,7 +108,7 @@ func (s *Store) dropUnreadSegments(ctx context.Context) error {
 	var edit *index.Edit
 	s.locked(func() {
 		for _, seg := range unread {
-			seg.unread = false
+			seg.unread, seg.short = false, false
 			seg.hurry(distrusted)
 		}
 		edit = s.logEdit()

@@ -2,6 +2,12 @@ package main
 
 // diskBugs each remove one guard against a disk that rots, cannot be read or is full.
 var diskBugs = []bug{
+	{"misread: a start cuts off a tail that may have its missing commits", "TestALastCopyOutlivesAMisreadTail", []edit{
+		{"storage/store/lifecycle.go", "\t\ts.doubtTails()\n", ""},
+	}},
+	{"misread: a reading with no fault ends the doubt of a tail", "TestALastCopyOutlivesAMisreadTail", []edit{
+		{"storage/store/rescue.go", "fault = cmp.Or(fault, errShort)", "_ = errShort"},
+	}},
 	{"disks: a leaver deletes a copy that it cannot read", "TestALeaverKeepsTheLastCopyThatItCannotRead", []edit{
 		{"node/repair/release.go", "f.record.Unaccepted(r.store.Custody(", "f.record.Unaccepted(r.store.Held("},
 		{"storage/store/release.go", "s.dropping(d, c.Held.Clip(keys))", "s.dropping(d, e)"},

@@ -37,6 +37,8 @@ type Edit struct {
 	Distrusted *extent.Day `cbor:"13,keyasint,omitzero" json:"distrusted,omitzero"`
 	// Lodged is opaque to the store, and may be dropped.
 	Lodged []byte `cbor:"14,keyasint,omitzero" json:"lodged,omitzero"`
+	// Short comes with Log. It numbers the segments, on that list or not, that may go on beyond what has been read of them.
+	Short []uint64 `cbor:"15,keyasint,omitzero" json:"short,omitzero"`
 
 	// Bulk is not stored. It says that the edit comes with a heal or a hand-over, which a checkpoint would hold up.
 	Bulk bool `cbor:"-" json:"-"`

@@ -3,6 +3,7 @@ package store_test
 import (
 	"bytes"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -245,6 +246,30 @@ func TestATailThatAStartMisreadsIsKeptIfCommitsAreMissing(t *testing.T) {
 				w.sleep(time.Second)
 				require.NotContains(t, n.files("data", ".log"), name)
 			})
+		})
+	}
+}
+
+func TestBesideAnAcceptedLossOnlyALogThatGivesErrorsStays(t *testing.T) {
+	for _, givesErrors := range []bool{false, true} {
+		simulate(t, 1, func(w *world) {
+			n := w.started(store.Config{})
+			n.write(3)
+			n.kill()
+			name := n.files("data", ".log")[0]
+			n.misread("data", name, misreadings["one byte"])
+			n.start()
+			w.sleep(time.Minute)
+			n.disk.SetHook(func(op simdisk.Op) error {
+				if givesErrors && op.Kind == simdisk.Read && op.Name == name {
+					return syscall.EIO
+				}
+				return nil
+			})
+			require.NoError(t, n.DropUnread(ctx, extent.Period{MinTime: today.Start(), MaxTime: today.End()}))
+			w.sleep(time.Second)
+			require.Equal(t, givesErrors, slices.Contains(n.files("data", ".log"), name))
+			require.Equal(t, givesErrors, len(n.Unread()) > 0)
 		})
 	}
 }

@@ -154,6 +154,9 @@ func (s *Store) rescan(ctx context.Context, seg *logSegment, wanted func(*segmen
 				}
 			})
 		}
+		if errors.Is(err, wal.ErrCorrupt) { // it matters more that some bytes could not be read at all
+			err = cmp.Or(file.Unreadable, err)
+		}
 		if err = cmp.Or(err, fault); err != nil || !s.replaceSegment(seg, newLogSegment(file.Segment, retired, seg.length), postpone) {
 			_ = file.Close() // it was only read
 		}

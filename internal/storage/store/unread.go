@@ -77,37 +77,39 @@ func (s *Store) fileNamed(name string) *file {
 // DropUnread tries once more to read the Unread files, and deletes those that it still cannot.
 // The caller has just seen three copies of every saved row in the cluster, except at the times that are lost.
 // A file that may have rows of those times stays. Only a part's name says which day its rows are of.
+// A segment that the disk reads to its end goes all the same, since it would keep every later purge from ending.
 func (s *Store) DropUnread(ctx context.Context, lost ...extent.Period) error {
 	if !s.isRunning() {
 		return ErrClosed
 	}
-	if len(lost) == 0 {
-		return errors.Join(s.dropUnreadSegments(ctx), s.dropUnreadObjects(ctx, func(string) bool { return true }))
-	}
-	return s.dropUnreadObjects(ctx, func(name string) bool {
+	return errors.Join(s.dropUnreadSegments(ctx, len(lost) > 0), s.dropUnreadObjects(ctx, func(name string) bool {
 		day, _, isPart := part.ParseName(name)
-		return isPart && !slices.ContainsFunc(lost, func(p extent.Period) bool { return p.MinTime <= day.End() && day.Start() <= p.MaxTime })
-	})
+		return len(lost) == 0 ||
+			isPart && !slices.ContainsFunc(lost, func(p extent.Period) bool { return p.MinTime <= day.End() && day.Start() <= p.MaxTime })
+	}))
 }
 
-func (s *Store) dropUnreadSegments(ctx context.Context) error {
-	var unread []*logSegment
+func (s *Store) dropUnreadSegments(ctx context.Context, keepUnreadable bool) error {
+	var unread, going []*logSegment
 	s.locked(func() {
 		unread = slices.DeleteFunc(slices.Clone(s.segments), func(seg *logSegment) bool { return !seg.unread || seg.listed() || s.replaying })
 	})
-	if len(unread) == 0 {
-		return nil
-	}
 	for _, seg := range unread {
-		if err := s.rescue(ctx, seg); err != nil && !disk.Unreadable(err) && !errors.Is(err, wal.ErrCorrupt) {
+		err := s.rescue(ctx, seg)
+		if err != nil && !disk.Unreadable(err) && !errors.Is(err, wal.ErrCorrupt) {
 			return err
+		} else if !keepUnreadable || !disk.Unreadable(err) {
+			going = append(going, seg)
 		}
+	}
+	if len(going) == 0 {
+		return nil
 	}
 	defer s.wakeFlusher.Notify()
 	defer hold(s.logging)()
 	var edit *index.Edit
 	s.locked(func() {
-		for _, seg := range unread {
+		for _, seg := range going {
 			seg.unread, seg.short = false, false
 			seg.hurry(distrusted)
 		}

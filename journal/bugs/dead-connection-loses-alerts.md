@@ -7,5 +7,5 @@
 - **Fix.** Package `outbound` gives these clients keep-alive probes and `TCP_USER_TIMEOUT`, so the kernel ends every dead connection after 10 s, idle or not. They speak only HTTP/1.1. The client of the key services keeps no connection, since it calls about once an hour.
 - **Operators' commands** speak only HTTP/1.1 too, and keep their own limit of a silent minute. The kernel's timeout would also end an upload that a node leaves unread until its turn.
 - **Options that lost.** HTTP/2's pings do nothing for S3 or for a plain Alertmanager, and would be a second mechanism. HTTP/1.1 alone leaves the idle connections.
-- **Cost.** A probe every 5 s on each idle connection. An upload that S3 stops reading for 10 s is sent again.
+- **Cost.** A probe every 5 s on each idle connection. At first it also [ended uploads that S3 had queued](slow-s3-uploads-never-end.md).
 - **Tests.** `TestAnAlertArrivesAfterEveryConnectionHasDied`, `TestS3IsReadAfterEveryConnectionHasDied`, `TestKeysAreRenewedAfterEveryConnectionHasDied` and `TestACallThatIsGivenUpTakesItsDeadConnectionWithIt`. A socket filter on the test's own server drops the packets, so they need no root.

@@ -87,8 +87,8 @@ type cloudKeys struct {
 func newCloudKeys() *cloudKeys {
 	// The client is not S3's, which refuses the replies of any other server. It keeps no connection,
 	// since it calls seldom, and would give up on a dead one before the kernel does.
-	transport := outbound.Watched(&http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true})
-	iam := &credentials.IAM{Client: &http.Client{Transport: transport, Timeout: keyServiceTimeout}}
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
+	iam := &credentials.IAM{}
 	switch {
 	case os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE") != "":
 		iam.Endpoint = os.Getenv("AWS_ENDPOINT_URL_STS")
@@ -98,6 +98,7 @@ func newCloudKeys() *cloudKeys {
 	default:
 		transport.Proxy = nil // a proxy would reach its own machine's service
 	}
+	iam.Client = &http.Client{Transport: outbound.Watched(transport), Timeout: keyServiceTimeout}
 	return &cloudKeys{IAM: iam}
 }
 

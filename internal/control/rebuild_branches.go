@@ -76,21 +76,41 @@ func (s *state) prevails(r, over *quorum.Record, tenures []wire.Tenure) bool {
 	return slices.ContainsFunc(tenures, func(t wire.Tenure) bool { return t.BranchesOff(r, over) })
 }
 
-// passedOver returns, for each record of a table, those for its keys that are known not to have led to it.
+// passedOver returns, for each record of a table, those for its keys that are not known to have led to it.
 func (ts testimonies) passedOver(s *state, table quorum.Table) map[*quorum.Record][]*quorum.Record {
 	records, tenures := ts.history(s)
-	others := map[*quorum.Record][]*quorum.Record{}
+	others, holders := map[*quorum.Record][]*quorum.Record{}, ts.provisionalHolders(s)
+	// A provisional record names no era, and counts as one of the era that its holder follows.
+	placed := func(r *quorum.Record) *quorum.Record {
+		if r.Era != wire.ProvisionalEra {
+			return r
+		}
+		return &quorum.Record{Epoch: r.Epoch, Era: holders[r.Ref()].Era}
+	}
 	for _, o := range records {
 		for _, r := range table.Overlapping(o.Keys) {
-			if o.Era == r.Era || r.Epoch >= o.Epoch+quorum.RebuildGap {
+			if (o.Era == r.Era && (o.Epoch == r.Epoch || r.Era != wire.ProvisionalEra)) || r.Epoch >= o.Epoch+quorum.RebuildGap {
 				continue
 			}
-			if o.Epoch >= r.Epoch || slices.ContainsFunc(tenures, func(t wire.Tenure) bool { return t.Includes(r) && t.Excludes(o) }) {
+			if o.Epoch >= r.Epoch || !slices.ContainsFunc(tenures, func(t wire.Tenure) bool { return t.Includes(placed(r)) && t.Includes(placed(o)) }) {
 				others[r] = append(others[r], o)
 			}
 		}
 	}
 	return others
+}
+
+// provisionalHolders returns, for each provisional record, the tenure that one of its holders follows.
+func (ts testimonies) provisionalHolders(s *state) map[quorum.Ref]wire.Tenure {
+	holders := map[quorum.Ref]wire.Tenure{}
+	for _, holder := range append(ts.witnesses(), &wire.Testimony{Identity: wire.Identity{Tenure: s.Tenure}, Records: s.table}) {
+		for _, r := range holder.Records {
+			if r.Era == wire.ProvisionalEra {
+				holders[r.Ref()] = holder.Tenure
+			}
+		}
+	}
+	return holders
 }
 
 // keepLosses gives r the doubts and losses of a record that it was chosen over. Disks are lost on every branch, whichever recorded it.

@@ -52,7 +52,7 @@ func TestARebuildPassesOverNoAncestorOfARecord(t *testing.T) {
 		want          bool
 	}{
 		"it was inherited":                {15, 30, 2, false},
-		"it is older than the known past": {5, 30, 9, false},
+		"it is older than the known past": {5, 30, 9, true},
 		"it is of the same era":           {25, 30, 3, false},
 		"it is provisional":               {25, 30, wire.ProvisionalEra, false},
 		"a rebuild came after it":         {25, 25 + quorum.RebuildGap, 2, false},
@@ -62,8 +62,20 @@ func TestARebuildPassesOverNoAncestorOfARecord(t *testing.T) {
 	} {
 		chosen := &quorum.Record{Keys: extent.All, Epoch: c.chosen, Era: 3}
 		s := &state{table: quorum.Table{chosen}, head: head{Tenure: tenure}}
-		ts := testimonies{"n0": {Records: []*quorum.Record{{Keys: extent.All, Epoch: c.epoch, Era: c.era}}}}
+		ts := testimonies{"n0": {Identity: wire.Identity{Tenure: tenure}, Records: []*quorum.Record{{Keys: extent.All, Epoch: c.epoch, Era: c.era}}}}
 		require.Equal(t, c.want, len(ts.passedOver(s, s.table)) > 0, name)
+	}
+}
+
+func TestARebuildKeepsTheDoubtsOfASiblingWithLowerEpochs(t *testing.T) {
+	witness := func(era, recorded uint64, epoch, parted quorum.Epoch) *wire.Testimony {
+		tenure := wire.Tenure{ID: era, Era: era, Past: []wire.PastEra{{Era: 1, Until: parted}}}
+		return &wire.Testimony{Identity: wire.Identity{Tenure: tenure}, Records: []*quorum.Record{{Keys: extent.All, Epoch: epoch, Era: recorded}}}
+	}
+	for _, eras := range [][2]uint64{{2, 3}, {wire.ProvisionalEra, 3}, {2, wire.ProvisionalEra}, {wire.ProvisionalEra, wire.ProvisionalEra}} {
+		s, ts := &state{}, testimonies{"former": witness(2, eras[0], 207, 206), "member": witness(3, eras[1], 180, 170)}
+		table := ts.latestRecords(s)
+		require.Equal(t, ts["member"].Records, ts.passedOver(s, table)[table[0]], eras)
 	}
 }
 

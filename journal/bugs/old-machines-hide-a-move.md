@@ -15,7 +15,7 @@ era is on another branch, and is rebuilt. A node takes no record from a peer in 
 
 **A first version** let any older record take the place of one of era 0 when control had lost its data. An independent test showed that this dropped a doubt, so that answers were short.
 `TestARebuildFromNothingKeepsTheDoubtOfAProvisionalRecord` shows that.
-Such a record now yields only in the tenure that made it (`TestAProvisionalRecordYieldsOnlyToABranchThatBeganAfterTheTakeover`). If control has lost that tenure too, the epochs decide.
+Such a record now yields only in the tenure that made it (`TestAProvisionalRecordYieldsOnlyToABranchThatBeganAfterTheTakeover`). If control has lost that tenure too, the epochs decide, and [the other record's doubts are kept](rebuild-drops-a-siblings-doubt.md).
 The order of eras now comes from a tenure's true past, and not from the tenures that it has outranked (`TestOnlyATenuresOwnPastShowsARecordToBeOfADeadBranch`). So no record can take the place of one that it led to.
 
 **Cost.** One optional field in a node's calls. What only the old machines recorded of a shard that the new ones have changed is dropped, but for a member's own mark, [doubts and losses](rebuild-drops-a-branchs-doubt.md).

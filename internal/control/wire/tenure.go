@@ -33,11 +33,6 @@ func (t Tenure) Includes(r *quorum.Record) bool {
 	return r.Era != ProvisionalEra && (r.Era == t.Era || t.Inherits(r))
 }
 
-// Excludes reports whether r is known not to be: the tenure's past reaches back to before it, and lacks it.
-func (t Tenure) Excludes(r *quorum.Record) bool {
-	return len(t.Past) > 0 && r.Epoch > t.Past[len(t.Past)-1].Until && r.Era != ProvisionalEra && !t.Includes(r)
-}
-
 // Postdates reports whether r seems to be of a later era than o. The order of Ended may be wrong, so that is only a reason to ask control.
 func (t Tenure) Postdates(r, o *quorum.Record) bool {
 	earlier := slices.Index(t.Ended, o.Era)

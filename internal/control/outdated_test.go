@@ -20,8 +20,12 @@ func rulesAt(version quorum.Epoch, acme tenant.Rule) tenant.Rules {
 
 // rebuiltRule returns acme's rule after a rebuild from one witness.
 func rebuiltRule(own, witness tenant.Rules) tenant.Rule {
+	return rebuiltRuleFrom(own, &wire.Testimony{Tenants: &witness, Sealed: true})
+}
+
+func rebuiltRuleFrom(own tenant.Rules, witness *wire.Testimony) tenant.Rule {
 	s := &state{tenants: own}
-	r := *s.newestRules(testimonies{"n": &wire.Testimony{Tenants: &witness}}, verdict{}).Of("acme")
+	r := *s.newestRules(testimonies{"n": witness}, verdict{}).Of("acme")
 	r.Name, r.Version, r.By = "", 0, tenant.Stamp{}
 	return r
 }
@@ -56,6 +60,13 @@ func TestARebuildConfirmsNothingOnWhichOldTablesDiffer(t *testing.T) {
 	}
 	require.Equal(t, rule{Floor: 7, Purged: 7, Unconfirmed: &tenant.Claim{Deletion: purged}},
 		rebuiltRule(rulesAt(20, rule{Version: 20}), rulesAt(12, gone)), "what a node has purged stays purged")
+}
+
+func TestARebuildFromOldTablesSpreadsNoPurgeThatMayHaveBeenLeftBehind(t *testing.T) {
+	gone := rulesAt(12, tenant.Rule{Version: 12, Deletion: purged, Floor: 7, Purged: 7})
+	kept := tenant.Rule{Unconfirmed: &tenant.Claim{Deletion: purged, Floor: 7}}
+	require.Equal(t, kept, rebuiltRule(tenant.Rules{Version: 30, Base: 30}, gone), "a rebuild has overruled it")
+	require.Equal(t, kept, rebuiltRuleFrom(tenant.Rules{Version: 20}, &wire.Testimony{Tenants: &gone}), "its disk may be old or foreign")
 }
 
 func TestAStoredEarlyUndoHidesNoLaterRules(t *testing.T) {

@@ -63,17 +63,13 @@ func (d *draft) makeFirm() {
 
 // newestRules returns the table that a rebuild is to have. The caller has yet to change the state.
 func (s *state) newestRules(ts testimonies, v verdict) tenant.Rules {
-	var tables []tenant.Rules
-	seen := map[*tenant.Rules]bool{nil: true}
-	for _, w := range ts.witnesses() {
-		if !seen[w.Tenants] {
-			tables, seen[w.Tenants] = append(tables, *w.Tenants), true
-		}
-	}
-	tables = append(tables, s.tenants.Facing(tables))
+	tables := tablesOf(ts.witnesses())
+	own := s.tenants.Facing(tables)
+	tables = append(tables, own)
 	joined := tenant.Join(tables...)
 	if !slices.ContainsFunc(tables, tenant.Rules.Stamped) {
-		joined = joined.Disputed(tables)
+		current := slices.DeleteFunc(ts.witnesses(), func(w *wire.Testimony) bool { return !w.Current() })
+		joined = joined.Disputed(append(tablesOf(current), own), true).Disputed(tables, false)
 	}
 	if !ts.recallEveryCommand(v) {
 		joined.List = slices.Clone(joined.List)
@@ -82,6 +78,17 @@ func (s *state) newestRules(ts testimonies, v verdict) tenant.Rules {
 		}
 	}
 	return joined
+}
+
+// tablesOf returns the witnesses' tables, each once.
+func tablesOf(witnesses []*wire.Testimony) (tables []tenant.Rules) {
+	seen := map[*tenant.Rules]bool{nil: true}
+	for _, w := range witnesses {
+		if !seen[w.Tenants] {
+			tables, seen[w.Tenants] = append(tables, *w.Tenants), true
+		}
+	}
+	return tables
 }
 
 // recallEveryCommand reports whether some witness has each command that succeeded. Two voters of most shards

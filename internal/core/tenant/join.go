@@ -77,7 +77,8 @@ func Join(tables ...Rules) (joined Rules) {
 
 // Disputed returns the join of tables that have no History. Their versions do not show which commands succeeded,
 // so where they differ the rule keeps the rows, and what any of them would hide is unconfirmed.
-func (rs Rules) Disputed(tables []Rules) Rules {
+// The purges of a table hold only if they are trusted, and no rebuild has overruled it.
+func (rs Rules) Disputed(tables []Rules, trusted bool) Rules {
 	for _, t := range tables {
 		if t.Version == 0 {
 			continue
@@ -85,7 +86,11 @@ func (rs Rules) Disputed(tables []Rules) Rules {
 		var changed []*Rule
 		for _, r := range rs.With(rs.Version, t.List).List {
 			if ours, theirs := rs.Of(r.Name), t.Of(r.Name); !reflect.DeepEqual(ours, theirs) {
-				kept := ours.lesser(theirs, max(ours.Purged, theirs.Purged), max(ours.AnnexPurged, theirs.AnnexPurged))
+				purged, annexPurged := ours.Purged, ours.AnnexPurged
+				if trusted && t.Version >= rs.Base {
+					purged, annexPurged = max(purged, theirs.Purged), max(annexPurged, theirs.AnnexPurged)
+				}
+				kept := ours.lesser(theirs, purged, annexPurged)
 				changed = append(changed, kept.claiming(ours, theirs))
 			}
 		}

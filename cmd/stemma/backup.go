@@ -88,7 +88,7 @@ func (c *listBackupsCmd) Run(ctx context.Context, b *backupCmd) error {
 
 type verifyBackupCmd struct {
 	placeArg
-	Backup string `placeholder:"ID" help:"Check only this backup."`
+	Backup string `one:"name" placeholder:"ID" help:"Check only this backup."`
 }
 
 func (c *verifyBackupCmd) Run(ctx context.Context, b *backupCmd) error {

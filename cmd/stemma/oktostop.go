@@ -16,7 +16,7 @@ import (
 type okToStopCmd struct {
 	operator
 	Nodes []string      `arg:"" name:"node" optional:"" help:"The nodes to stop together."`
-	Zone  string        `help:"Ask about every node of a zone instead."`
+	Zone  string        `one:"name" help:"Ask about every node of a zone instead."`
 	Wait  time.Duration `help:"Wait up to this long for a yes."`
 }
 

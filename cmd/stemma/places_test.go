@@ -35,6 +35,8 @@ func TestSeveralPlacesAreRefusedWhereOneIsExpected(t *testing.T) {
 		"up --bucket=s3://one --bucket=s3://two":              "--bucket is given twice",
 		"backup create a,b":                                   "<place> takes one place",
 		"restore place --tenant=a --tenant=b":                 "--tenant is given twice",
+		"restore place --backup=a --backup=b":                 "--backup is given twice",
+		"ok-to-stop --zone=a --zone=b":                        "--zone is given twice",
 		"credentials init a,b":                                "<dir> takes one place",
 		"tenants --addr=a:1 delete t --reason=why --addr=b:1": "--addr is given twice",
 	} {

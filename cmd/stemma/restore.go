@@ -16,7 +16,7 @@ import (
 type restoreCmd struct {
 	operator
 	Place  string    `one:"place" arg:"" optional:"" help:"A directory on this machine, or an s3:// URL."`
-	Backup string    `placeholder:"ID" help:"The backup, as 'stemma backup list' names it. Without this, the newest."`
+	Backup string    `one:"name" placeholder:"ID" help:"The backup, as 'stemma backup list' names it. Without this, the newest."`
 	Tenant *string   `one:"name" placeholder:"NAME" help:"Restore only this tenant."`
 	From   startFlag `placeholder:"TIME" help:"Restore only rows from this time (RFC 3339, Unix seconds or a UTC date)."`
 	To     endFlag   `placeholder:"TIME" help:"Restore only rows up to this time, or to the end of this date."`

@@ -145,3 +145,21 @@ The planted bugs in making up went with it. Others were planted in the counting,
 | [takeover-skips-a-quiet-rule](bugs/takeover-skips-a-quiet-rule.md) | `TestWhatAQuietRuleMissesInATakeoverIsCounted` |
 
 The pages in `bugs/` name their tests as they were then. The tables above lead to the present ones.
+
+## What an independent tester found
+
+Each of these gave a wrong recording or a false alert on real processes, and 0.7.1 did not. Their stories are in `ruler_resuming_test.go`.
+
+| Find | Cause | Fix |
+|---|---|---|
+| A reader with a `query_offset` read its source's gap once the source had changed hands | The time of resuming was only in the evaluator's memory. | It travels with the group's progress. An evaluator that lacks it takes its own first slot. |
+| A reader of `ALERTS` took another group's wait for an absence | Only recordings were sources. | Every rule is one. |
+| A sender's series was not watched if a rule recorded its name | Inputs were left out by name. | All are watched, and rows at a recording group's own instants are ignored. |
+| A replay of series with a row a minute passed for silence | The rows came less often than the wait lasted. | The wait allows for the time between an input's last two rows. Each look also moves its question forward, which costs a second query. |
+
+Two other ways were weighed for the last one. Watching the tenant's `up` would let one slow sender hold every group. Waiting for as long as the sender was last seen to lag would miss the first late row.
+
+The new stories showed one more. A rule such as `vector(1)` runs during the wait, and after a quick takeover its row hid the outage, so the group did not wait at all. Such rows now count only if they are from before the shard began to serve.
+
+The tester also showed that later rules run after one that `active_series`, `query_series` or `query_samples` has failed, as in 0.7.1 and Prometheus. The manual had just begun to say otherwise, and is corrected.
+Holding them would blind every alert on that recording for as long as the tenant stays at its limit.

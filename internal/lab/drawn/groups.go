@@ -114,7 +114,7 @@ func Draw(random *rand.Rand, place Place, n int) *Groups {
 	for _, name := range names {
 		for pod := range 2 {
 			seed, lasts := random.Uint64(), 5+random.Int64N(25)
-			g.Inputs = append(g.Inputs, Input{labels.FromStrings(rows.MetricName, "load", "service", name, "pod", fmt.Sprint(pod)), func(at time.Time) float64 {
+			g.Inputs = append(g.Inputs, Input{Labels: labels.FromStrings(rows.MetricName, "load", "service", name, "pod", fmt.Sprint(pod)), Value: func(at time.Time) float64 {
 				if v := rand.NewPCG(seed, uint64(int64(min(at.Sub(g.Begin), g.Changing)/time.Second)/lasts)).Uint64() % 12; v < 11 && !at.Before(g.Begin) {
 					return float64(v) + float64(pod)/4
 				}

@@ -1,6 +1,7 @@
 package drawn
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -48,6 +49,8 @@ func MatchesAll(set labels.Labels, matchers []*labels.Matcher) bool {
 type Input struct {
 	Labels labels.Labels
 	Value  func(at time.Time) float64
+	// Every, if set, takes the place of the second.
+	Every time.Duration
 }
 
 // Inputs are what senders would write.
@@ -60,7 +63,8 @@ func (inputs Inputs) In(from, to int64, matchers []*labels.Matcher) (all []promq
 			continue
 		}
 		series := promql.Series{Metric: in.Labels}
-		for at := (from + 999) / 1000 * 1000; at <= to; at += 1000 {
+		every := cmp.Or(in.Every, time.Second).Milliseconds()
+		for at := (from + every - 1) / every * every; at <= to; at += every {
 			v := in.Value(time.UnixMilli(at))
 			if math.IsNaN(v) {
 				v = math.Float64frombits(value.StaleNaN)

@@ -143,9 +143,9 @@ func (p *pass) conclude(i int, again bool) {
 	if r.outage.note(now, result); !again {
 		p.r.metrics.count(result.err)
 	}
-	held := r.recording != nil && r.lacks != nil && (r.lacks.holds || r.lacks.lasts || r.outage.away || now < p.resumesAt(r))
+	held := r.lacks != nil && (r.lacks.holds || r.lacks.lasts || r.outage.away || now < p.resumesAt(r))
 	p.locked(func() {
-		if r.held && result.saved && !held {
+		if result.saved && !held && (r.held || r.resumed < p.rowTime(p.slotAt(p.wait.OutageEnded()))) {
 			r.resumed = p.rowTime(p.slot)
 		}
 		r.outcome, r.held = result.outcome, held

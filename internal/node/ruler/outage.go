@@ -35,7 +35,12 @@ func (g *group) waitAfter(began, ended, lasted int64) lease.Wait {
 	if lasted < silenceLimit.Milliseconds() {
 		return lease.Wait{}
 	}
-	return lease.Wait{From: ended, For: min(2*lasted, cmp.Or(g.r.OutageWait(g.Tenant), DefaultOutageWait).Milliseconds()), Began: began}
+	return lease.Wait{From: ended, For: min(2*lasted, g.fullWait()), Began: began}
+}
+
+// fullWait returns the wait after a long outage, in milliseconds.
+func (g *group) fullWait() int64 {
+	return cmp.Or(g.r.OutageWait(g.Tenant), DefaultOutageWait).Milliseconds()
 }
 
 // extendWait takes another wait, if that ends later. One that lies far ahead is from before the time was set back.
@@ -102,9 +107,11 @@ func (g *group) noteAnswer(r *rule, now int64) {
 func (g *group) noteOutage(now, ran, changed int64, known lease.Progress) {
 	g.extendWait(now, waitAfterTakeover(known, now))
 	g.sourcesWait = max(g.sourcesWait, known.SourcesWait)
-	for _, r := range g.rules {
-		r.sourcesResumed = max(r.sourcesResumed, known.SourcesResumed)
-	}
+	g.locked(func() {
+		for _, r := range g.rules {
+			r.sourcesResumed, r.resumed = max(r.sourcesResumed, known.SourcesResumed), max(r.resumed, known.Resumed)
+		}
+	})
 	// The members of a shard also begin together when it gets its first group, which may be an old one from a backup.
 	if since := g.r.servingSince(g.key); ran != 0 || (g.r.resumed.Load() && since-changed > newFor.Milliseconds()) {
 		g.extendWait(now, g.waitAfter(max(ran, changed), since, since-max(ran, changed)))

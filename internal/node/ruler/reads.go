@@ -131,7 +131,7 @@ func (m matching) link(rules []*rule) {
 	for i, r := range rules {
 		named := r.named()
 		for _, j := range r.readsAhead {
-			if j > i && rules[j].recording != nil && m.reads(named, rules[j].output) && !dependsOn(rules, j, i, make([]bool, len(rules))) {
+			if j > i && m.reads(named, rules[j].output) && !dependsOn(rules, j, i, make([]bool, len(rules))) {
 				r.laterSources = append(r.laterSources, j)
 			}
 		}

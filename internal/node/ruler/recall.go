@@ -56,6 +56,8 @@ func (g *group) recall(ctx context.Context) error {
 	g.done, g.ended = max(g.slotAt(changed), g.slotAt(now)-g.interval()), nil
 	g.inherited, g.orphans = g.slotAt(now), nil
 	ran, due := max(g.evaluated, known.Evaluated), g.rowTime(g.inherited)
+	// A rule that reads no series runs in the wait after an outage too. Its rows from then must not hide that outage.
+	ranBefore, serving := ran, g.slotAt(g.r.servingSince(g.key))
 	// An empty answer leaves no row. It must not be asked for again once later rules have theirs, which it may read.
 	passed, unclaimed := known.Finished == g.inherited, seriesSet{}
 	failed := new(big.Int).SetBytes(known.Failed)
@@ -80,6 +82,9 @@ func (g *group) recall(ctx context.Context) error {
 		if r.failedThen && len(r.readsAhead) == 0 && last != due {
 			r.done = 0
 		}
+		if len(r.selectors) > 0 || own.slot() < serving {
+			ranBefore = max(ranBefore, own.slot())
+		}
 		if ran = max(ran, own.slot()); r.alerting != nil {
 			own.restoreAlerts(ctx)
 		}
@@ -101,7 +106,7 @@ func (g *group) recall(ctx context.Context) error {
 	if g.hasState = g.hasState || t.latest != 0; unsure == nil && g.lease.IsHeld() {
 		g.countTakeover(t, known, ran, !slices.ContainsFunc(wholeAt, func(slot int64) bool { return slot < ran }))
 	}
-	g.noteOutage(now, ran, changed, known)
+	g.noteOutage(now, ranBefore, changed, known)
 	return unsure
 }
 

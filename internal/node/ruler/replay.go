@@ -27,6 +27,8 @@ const (
 	lateBy = 10 * time.Second
 	// maxBacklog is how far back it looks. Prometheus keeps no more.
 	maxBacklog = 2 * time.Hour
+	// maxSpacing is the longest time between a series' rows that it allows for.
+	maxSpacing = 2 * time.Minute
 	// maxWatchedMetrics bounds those of one selector that it asks about.
 	maxWatchedMetrics = 64
 	// Past the outage's rows, senders must gain leastGain in one of every two rounds. One that is always late does not.
@@ -42,12 +44,16 @@ type replay struct {
 	listed bool
 	// lag is the longest of the round that began at roundFrom, least is the shortest of those, and gained is when that last fell.
 	roundFrom, lag, least, gained int64
+	// spacing is the longest time between the rows of an input, up to maxSpacing.
+	spacing int64
 }
 
 // input is the series of one metric that a recording rule selects.
 type input struct {
 	selector string
-	// newest has how many of them had their newest row in each second, as of the time at. It is nil until that is known.
+	// writers are the schedules of the rules that may record some of them. Rows at those instants are no sender's.
+	writers []schedule
+	// newest has how many of them had their newest row at each time, as of the time at. It is nil until that is known.
 	at     int64
 	newest map[int64]float64
 }
@@ -109,24 +115,58 @@ func (w *replay) isWorthWaitingFor(reached int64) bool {
 	if w.lag = max(w.lag, w.looked-reached); reached <= w.ended {
 		w.least, w.gained = w.looked-reached, w.looked
 	}
-	return w.looked-w.gained <= (2*round + lookEvery).Milliseconds()
+	return w.looked-w.gained <= (2*round+lookEvery).Milliseconds()+2*w.spacing
 }
 
 // look returns the time up to which the slowest of an input's series has come that has had late rows. With none, or no answer, that is the highest.
 func (g *group) look(ctx context.Context, in *input) (reached int64) {
-	reached = math.MaxInt64
-	if in.newest != nil {
-		for second, series := range g.newestRows(ctx, in.selector, in.at) {
-			if series > in.newest[second] {
-				reached = min(reached, second*1000)
-			}
+	// The next look's question is asked first, so that no row arrives unseen between the two.
+	next := *in
+	next.at = g.rowTime(g.r.wallTime().Add(-lateBy).UnixMilli())
+	next.newest = g.newestRows(ctx, &next)
+	if in.newest == nil {
+		g.allowForSpacing(ctx, in)
+		*in = next
+		return math.MaxInt64
+	}
+	reached, now := math.MaxInt64, g.newestRows(ctx, in)
+	for at, series := range now {
+		if series > in.newest[at] {
+			reached = min(reached, at)
 		}
 	}
-	if in.newest == nil || reached != math.MaxInt64 {
-		in.at = g.rowTime(g.r.wallTime().Add(-lateBy).UnixMilli())
-		in.newest = g.newestRows(ctx, in.selector, in.at)
+	if now != nil && next.newest != nil {
+		*in = next
 	}
 	return reached
+}
+
+// allowForSpacing lengthens a full wait to the time between an input's last two rows before the outage. A replay brings them at least that often.
+func (g *group) allowForSpacing(ctx context.Context, in *input) {
+	if g.wait.For < g.fullWait() {
+		return
+	}
+	timeOf := func(text string, at int64) int64 {
+		samples, _, _ := g.query(ctx, text, time.UnixMilli(at))
+		if len(samples) == 0 || in.isRecordedAt(inMillis(samples[0].F)) {
+			return 0
+		}
+		return inMillis(samples[0].F)
+	}
+	last := timeOf(fmt.Sprintf("max(timestamp(%s))", in.selector), g.wait.Began)
+	if last == 0 {
+		return
+	}
+	if before := timeOf(fmt.Sprintf("max(timestamp(%s offset 1ms) and timestamp(%[1]s) == time())", in.selector), last); before != 0 {
+		g.replay.spacing = max(g.replay.spacing, min(last-before, maxSpacing.Milliseconds()))
+		g.wait.For = max(g.wait.For, (g.replay.spacing+2*lookEvery.Milliseconds())*4/3)
+	}
+}
+
+func inMillis(seconds float64) int64 { return int64(math.Round(seconds * 1000)) }
+
+func (in *input) isRecordedAt(at int64) bool {
+	return slices.ContainsFunc(in.writers, func(s schedule) bool { return s.dates(at) })
 }
 
 // backlogAt returns how long before a time the outage began.
@@ -134,54 +174,59 @@ func (g *group) backlogAt(at int64) time.Duration {
 	return min(time.Duration(max(at-g.wait.Began, 0))*time.Millisecond, maxBacklog)
 }
 
-// newestRows counts some series by the second of their newest row up to a time. It returns nil if that cannot be read.
-func (g *group) newestRows(ctx context.Context, selector string, at int64) map[int64]float64 {
+// newestRows counts an input's series by the time of their newest row, if that is a sender's. It returns nil if that cannot be read.
+func (g *group) newestRows(ctx context.Context, in *input) map[int64]float64 {
 	const step = lookback - time.Minute
-	times := "timestamp(" + selector + ")"
-	if backlog := g.backlogAt(at); backlog > step {
+	times := "timestamp(" + in.selector + ")"
+	if backlog := g.backlogAt(in.at); backlog > step {
 		times = fmt.Sprintf("%s or max_over_time(%[1]s[%dms:%dms])", times, backlog.Milliseconds(), step.Milliseconds())
 	}
-	samples, _, err := g.query(ctx, `count_values("second", floor(`+times+`))`, time.UnixMilli(at))
+	if len(in.writers) == 0 { // whole seconds keep the answer small
+		times = "floor(" + times + ")"
+	}
+	samples, _, err := g.query(ctx, `count_values("second", `+times+`)`, time.UnixMilli(in.at))
 	if err != nil {
 		return nil
 	}
 	counts := make(map[int64]float64, len(samples))
 	for _, s := range samples {
-		second, _ := strconv.ParseInt(s.Metric.Get("second"), 10, 64) // it is a whole number
-		counts[second] = s.F
+		second, _ := strconv.ParseFloat(s.Metric.Get("second"), 64) // the engine has printed it
+		if at := inMillis(second); !in.isRecordedAt(at) {
+			counts[at] = s.F
+		}
 	}
 	return counts
 }
 
-// listInputs returns what the group's recording rules read from senders. Each has one metric, since timestamp refuses series that differ only in their names.
+// listInputs returns what the group's recording rules read. Each has one metric, since timestamp refuses series that differ only in their names.
 func (g *group) listInputs(ctx context.Context, now int64) (inputs []input, _ error) {
 	others, err := g.r.outlinesOf(ctx, g.Tenant)
 	if err != nil {
 		return nil, err
 	}
-	written, selectors := map[string]bool{}, map[string]bool{}
-	for _, o := range others {
-		for _, output := range o.outputs {
-			for _, metric := range output.metrics {
-				written[metric] = true
-			}
-		}
-	}
+	selectors := map[string]selector{}
 	for _, r := range g.rules {
 		for _, s := range r.selectors {
 			if r.recording == nil {
 				break
 			}
 			for _, metric := range g.metricsOf(ctx, s, now) {
-				if !written[metric] {
-					selectors[s.narrowedTo(metric).text()] = true
-				}
+				narrowed := s.narrowedTo(metric)
+				selectors[narrowed.text()] = narrowed
 			}
 		}
 	}
-	for _, text := range slices.Sorted(maps.Keys(selectors)) {
-		inputs = append(inputs, input{selector: text})
-	}
+	g.match(ctx, func(match matching) {
+		for _, text := range slices.Sorted(maps.Keys(selectors)) {
+			in := input{selector: text}
+			for _, o := range others {
+				if slices.ContainsFunc(o.outputs, func(written output) bool { return match.mayRead(selectors[text], written) }) {
+					in.writers = append(in.writers, o.schedule)
+				}
+			}
+			inputs = append(inputs, in)
+		}
+	})
 	return inputs, ctx.Err()
 }
 
@@ -206,5 +251,5 @@ func namesOneMetric(m labels.Matcher) bool {
 // narrowedTo returns the selector for one of its metrics.
 func (s selector) narrowedTo(metric string) selector {
 	rest := slices.DeleteFunc(slices.Clone(s.matchers), func(m labels.Matcher) bool { return m.Name == rows.MetricName })
-	return selector{matchers: append(rest, labels.Matcher{Name: rows.MetricName, Value: metric})}
+	return selector{matchers: append(rest, labels.Matcher{Name: rows.MetricName, Value: metric}), query: new(byte)}
 }

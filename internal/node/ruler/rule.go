@@ -29,7 +29,7 @@ type rule struct {
 	selectors []selector
 	// reads has the earlier rules whose series it may select, and readsAhead the others, itself included.
 	reads, readsAhead []int
-	// laterSources has those of readsAhead whose recordings it names, and that do not depend on it.
+	// laterSources has those of readsAhead whose series it names, and that do not depend on it.
 	laterSources []int
 	// One of these two is set.
 	recording *rules.RecordingRule

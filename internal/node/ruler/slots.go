@@ -91,6 +91,11 @@ func (g *group) noteProgress() {
 	if !slices.ContainsFunc(g.rules, func(r *rule) bool { return r.sourcesResumed != g.wait.OutageEnded() }) {
 		p.SourcesResumed = g.wait.OutageEnded()
 	}
+	if !slices.ContainsFunc(g.rules, func(r *rule) bool { return r.held }) {
+		for _, r := range g.rules {
+			p.Resumed = max(p.Resumed, r.resumed)
+		}
+	}
 	var failed big.Int
 	g.locked(func() {
 		g.reportedWait = g.waitEnd()

@@ -9,8 +9,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 )
 
-// A recording has a gap where its rule has waited, and its readers must not take that for an absence. One that stands after it in
-// its group waits with it. For any other reader it is a source: after an outage, the reader resumes once its sources have rows again.
+// A recording, and an alert's rows in ALERTS, have a gap where the rule has waited. Its readers must not take that for an absence. One that
+// stands after it in its group waits with it. For any other reader it is a source: after an outage, the reader resumes once its sources have rows again.
 
 // maxSourcesLate is how long readers wait once no group that they depend on waits for senders. It ends the wait of rules that read each other.
 const maxSourcesLate = 5 * time.Minute
@@ -20,13 +20,13 @@ var (
 	errSourceGap  = &RefusedError{Err: errors.New("an outage has left a gap at that time in a recording that the rule reads"), waits: true, holds: true, lasts: true}
 )
 
-// source is a recording rule, by its place in its group.
+// source is a rule, by its place in its group.
 type source struct {
 	groups.ID
 	rule int
 }
 
-// standing is how far a recording rule has come, in Unix milliseconds. It is zero if no node runs the rule.
+// standing is how far a rule has come, in Unix milliseconds. It is zero if no node runs the rule.
 type standing struct {
 	// next is the time of the first rows that it may yet record. worked is when its last evaluation began, unless that failed.
 	next, worked int64
@@ -99,7 +99,7 @@ func (p *pass) awaitsSources(ctx context.Context, i int, now int64) (gap error) 
 	return gap
 }
 
-// sourcesOf returns the rules of other groups whose recordings a rule names.
+// sourcesOf returns the rules of other groups whose series a rule names.
 func (p *pass) sourcesOf(ctx context.Context, i int) (sources []source, err error) {
 	r, named := p.rules[i], p.rules[i].named()
 	if len(named) == 0 {
@@ -114,7 +114,7 @@ func (p *pass) sourcesOf(ctx context.Context, i int) (sources []source, err erro
 		for _, o := range p.others {
 			for j, written := range o.outputs {
 				// Namesakes that may read their own series would all wait for each other.
-				if o.ID == p.ID || written.metrics[0] != written.name || (written.name == r.name && slices.Contains(r.readsAhead, i) && written.overlaps(r.output)) {
+				if o.ID == p.ID || (written.name == r.name && slices.Contains(r.readsAhead, i) && written.overlaps(r.output)) {
 					continue
 				}
 				if match.reads(named, written) {

@@ -17,6 +17,8 @@ type Progress struct {
 	SourcesWait int64 `cbor:"10,keyasint,omitempty"`
 	// SourcesResumed is that of its rules, if none waits for its sources.
 	SourcesResumed int64 `cbor:"12,keyasint,omitempty"`
+	// Resumed is the time of the first rows after an outage, of the rule that resumed last. It is 0 while one has yet to.
+	Resumed int64 `cbor:"13,keyasint,omitempty"`
 	// Finished is the last slot whose evaluation came to every rule, and Failed has a bit for each rule that failed in it.
 	Finished int64  `cbor:"5,keyasint,omitempty"`
 	Failed   []byte `cbor:"9,keyasint,omitempty"`

@@ -1,0 +1,76 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	promrules "github.com/prometheus/prometheus/rules"
+)
+
+func TestAReaderWithAnOffsetWaitsForASourceThatHasChangedHands(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.gauge("up", 1)
+		q.load(`{name: source, interval: 5s, rules: [{record: all, expr: sum(up)}]}`)
+		q.Sleep(3 * time.Minute)
+		for i := range 4 {
+			q.load(`{name: reader%d, interval: 5s, query_offset: 2m, rules: [{alert: Unrecorded, expr: absent(all)}]}`, i)
+		}
+		q.silenceIn(8 * time.Minute)
+		q.delivered = q.World.Now
+		q.Sleep(80 * time.Second)
+		q.evaluatorOf("source").Kill()
+		q.Sleep(3 * time.Minute)
+		q.Empty(q.notices)
+		q.Empty(q.stateOf("reader0").Rules[0].Error)
+	})
+}
+
+func TestAReaderOfAlertsWaitsForAnotherGroupsAlert(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.gauge("up", 1)
+		q.load(`{name: works, interval: 5s, rules: [{record: all, expr: sum(up)}, {alert: Maintenance, expr: up >= 0 or vector(1)}]}`)
+		q.Sleep(20 * time.Second)
+		q.load(`{name: reader, interval: 5s, rules: [{alert: Unplanned, expr: 'absent(ALERTS{alertname="Maintenance"})'}]}`)
+		q.silenceIn(6 * time.Minute)
+		q.Sleep(q.replayAt(3) + 2*time.Minute)
+		q.NotContains(fmt.Sprint(q.sentAs(promrules.StateFiring)), "Unplanned")
+		q.Empty(q.stateOf("reader").Rules[0].Error)
+	})
+}
+
+func TestASendersSeriesIsWatchedThoughARuleRecordsItsName(t *testing.T) {
+	for _, selector := range []string{`sum{of!="all"}`, `sum`} {
+		t.Run(selector, func(t *testing.T) {
+			playQueried(t, func(q *queried) {
+				q.input(`sum{of="a"}`, func(at time.Time) float64 { return float64(at.Unix()) })
+				q.load(`{name: g, interval: 5s, rules: [{record: age, expr: 'time() - max(%s)'}, {record: sum, expr: vector(0), labels: {of: all}}]}`, selector)
+				q.silenceInAnOutage()
+				q.Sleep(q.replayAt(1.4) + time.Minute)
+				q.oneAtEverySlot("age", 5*time.Second)
+				for _, v := range q.valuesOf("age") {
+					q.Less(v.F, 1.0)
+				}
+			})
+		})
+	}
+}
+
+func TestRecordingsWaitForASenderThatScrapesRarely(t *testing.T) {
+	for _, every := range []time.Duration{time.Minute, 2 * time.Minute} {
+		t.Run(every.String(), func(t *testing.T) {
+			playQueried(t, func(q *queried) {
+				q.input("m", func(at time.Time) float64 { return float64(at.Unix()) })
+				q.inputs[0].Every = every
+				q.load(`{name: g, interval: 5s, rules: [{record: age, expr: 'time() - max(m)'}]}`)
+				q.silenceIn(150 * time.Second)
+				q.Sleep(q.replayAt(1.25) + every + 20*time.Second)
+				values := q.valuesOf("age")
+				q.WithinDuration(q.World.Now(), time.UnixMilli(values[len(values)-1].T), 10*time.Second)
+				for _, v := range values {
+					q.LessOrEqual(v.F, every.Seconds())
+				}
+			})
+		})
+	}
+}

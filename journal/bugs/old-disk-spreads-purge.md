@@ -7,3 +7,6 @@ The code that replaced the joining of version 6's tables took a purge from any w
 `TestARebuildFromOldTablesSpreadsNoPurgeThatMayHaveBeenLeftBehind` has both cases, which the removed tests of version 6 had had.
 
 From version 7 on, a purge is meant to outlive its branch (`History.Firm`), so the same steps do erase the tenant, as in 0.7.1. The operator did order that purge. The guarantees now say so.
+
+One thing stays as in 0.7.1. If the operator then undoes the deletion, the old disk still lacks the rows that it erased, under the same extents. In one of three runs, and one of five of 0.7.1, a query through that node had none of them.
+Those answers were marked partial, but only because the same events had raised a doubt. So the guarantees say to empty such a disk.

@@ -149,7 +149,7 @@ func TestProcessorsThatAHeavyTenantsQueriesFillAreNoOverload(t *testing.T) {
 
 func TestThoseWhoWouldWaitTooLongAreToldWithinASecond(t *testing.T) {
 	onSixProcessors(t, func(n tenants) {
-		const requests, each, limit = 300, 100 * time.Millisecond, 10 * time.Second
+		const requests, each, limit = 600, 50 * time.Millisecond, 10 * time.Second
 		places, began := n.Shares.NewPlaces(math.MaxInt, Most{1, 1, 1}), time.Now()
 		refusedAfter := make(chan time.Duration, requests)
 		for range requests {
@@ -183,5 +183,25 @@ func TestNothingIsLentOnAHostThatWithholdsTheCores(t *testing.T) {
 			(<-turns).End()
 		}
 		require.Len(t, n.ask("heavy", 100), 3)
+	})
+}
+
+func TestALineThatHasStalledRefusesNobodyEarly(t *testing.T) {
+	onSixProcessors(t, func(n tenants) {
+		const requests = 60
+		places := n.Shares.NewPlaces(math.MaxInt, Most{1, 1, 1})
+		var served atomic.Int32
+		for range requests {
+			go func() {
+				if place, _ := places.TakeWithin(n.t.Context(), "t", 3*time.Second); place.Held() {
+					if time.Sleep(time.Millisecond); served.Add(1) == 10 {
+						time.Sleep(2 * time.Second)
+					}
+					place.Leave()
+				}
+			}()
+		}
+		time.Sleep(time.Minute)
+		require.EqualValues(t, requests, served.Load())
 	})
 }

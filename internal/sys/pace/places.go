@@ -15,7 +15,9 @@ const (
 	// lookAfter is how often a request that waits with a limit works out whether its place will come in time.
 	lookAfter = 900 * time.Millisecond
 	// leastMoves is how far its line must have moved for that. One that stands still may only be waiting out a fault.
-	leastMoves = 4
+	leastMoves = 8
+	// longestMove is the most that counts of the time between two moves, so that a stall does not pass for a slow pace.
+	longestMove = 100 * time.Millisecond
 )
 
 // Places is a semaphore that tenants share. Each waits in a line of its own, and the one that
@@ -53,9 +55,9 @@ type line struct {
 	account *account
 	held    int
 	waiters list.List // of *waiter, the next to be served first
-	// formed is the uptime since which someone has waited, and moves counts the waiters that were served.
-	formed time.Duration
-	moves  int
+	// formed is the uptime since which someone has waited, and movedAt that at which one was last served.
+	formed, movedAt time.Duration
+	progress        progress
 }
 
 type waiter struct {
@@ -166,7 +168,7 @@ func (p *Places) take(ctx context.Context, tenant string, limit time.Duration, u
 		p.waiting, l.formed = append(p.waiting, l), now
 	}
 	w := &waiter{ready: make(chan struct{}), urgent: urgent}
-	at, moves := l.join(w), l.moves
+	at, joined := l.join(w), l.progress
 	p.serve(now) // the tenant's standing may have changed
 	s.mu.Unlock()
 
@@ -181,7 +183,7 @@ func (p *Places) take(ctx context.Context, tenant string, limit time.Duration, u
 		}
 		s.mu.Lock()
 		place, waited := w.place, s.rt.Uptime()-now // it may have been granted as the wait ended
-		ahead := timeAhead(at, l.moves-moves, waited)
+		ahead := l.timeAhead(at, joined)
 		givesUp := !place.Held() && (ctx.Err() != nil || step < lookAfter || ahead > 0 && waited+ahead > within)
 		if givesUp {
 			l.remove(at)
@@ -195,16 +197,23 @@ func (p *Places) take(ctx context.Context, tenant string, limit time.Duration, u
 	}
 }
 
-// timeAhead returns how long those before a waiter will take, if its line goes on as it has while that waited, or zero if that cannot be told.
-func timeAhead(at *list.Element, moves int, waited time.Duration) time.Duration {
+// progress is how far a line has moved.
+type progress struct {
+	// moves counts the waiters that were served, and took adds up the times between them.
+	moves int
+	took  time.Duration
+}
+
+// timeAhead returns how long those before a waiter will take, if its line goes on as it has, or zero if that cannot be told.
+func (l *line) timeAhead(at *list.Element, since progress) time.Duration {
+	moves, before := l.progress.moves-since.moves, 0
 	if moves < leastMoves {
 		return 0
 	}
-	before := 0
 	for e := at.Prev(); e != nil; e = e.Prev() {
 		before++
 	}
-	return waited * time.Duration(before) / time.Duration(moves)
+	return (l.progress.took - since.took) * time.Duration(before) / time.Duration(moves)
 }
 
 // join adds a waiter to the end of the line, or after the urgent ones.
@@ -250,7 +259,8 @@ func (p *Places) serve(now time.Duration) {
 			return
 		}
 		w := next.remove(next.waiters.Front())
-		next.moves++
+		next.progress = progress{next.progress.moves + 1, next.progress.took + min(now-max(next.movedAt, next.formed), longestMove)}
+		next.movedAt = now
 		if i := slices.Index(p.waiting, next); i >= 0 && p.inTurn {
 			p.waiting = append(slices.Delete(p.waiting, i, i+1), next)
 		}

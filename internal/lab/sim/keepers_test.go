@@ -9,6 +9,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
@@ -121,6 +122,28 @@ func TestLateRowsReachTheKeepers(t *testing.T) {
 		s.Sleep(2 * time.Minute)
 		s.requireHolders(s.x, s.y, s.z)
 		s.Equal(known(s.a), held(s.x))
+	})
+}
+
+// A coordinator sends a write again when a move ends, although the member may have handed it over meanwhile.
+func TestALateWriteThatComesBackAtOnceIsDeletedAgain(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		s.handOver()
+		s.Await("a has no rows", func() bool { return held(s.a) == 0 })
+		s.saveLate(s.a)
+		late := s.a.Node.Store.Unflushed(extent.All, s.History().Open)[0]
+		var writes []rows.Write
+		s.NoError(s.a.Do(func(ctx context.Context, n *node.Node) (err error) {
+			writes, err = n.Store.ReadWrites(ctx, late.Day, late.Extent, 1<<20)
+			return err
+		}))
+		s.NotEmpty(writes)
+		for range 3 {
+			s.soon(2*time.Minute, "a has deleted the rows", func() bool { return held(s.a) == 0 })
+			s.Sleep(time.Second)
+			s.NoError(s.a.Do(func(ctx context.Context, n *node.Node) error { return n.Store.Commit(ctx, writes) }))
+			s.NotZero(held(s.a))
+		}
 	})
 }
 

@@ -74,6 +74,8 @@ type Keeper struct {
 	restTill time.Duration
 	// recheck asks for the store to be looked at now, and not at the next interval.
 	recheck bool
+	// dropped is the keys on which rows were deleted since the store was last looked at. They may be back by the next look.
+	dropped extent.Ranges
 }
 
 // New returns a Keeper that already answers its peers.

@@ -141,18 +141,27 @@ func (r *releaser) drop(ctx context.Context, shelves []heard) error {
 	}
 	return r.Delete(ctx, func(history quorum.History) error {
 		var doomed []extent.ByDay
+		var keys []extent.Range
 		for _, h := range shelves {
 			confirmed, ok := h.confirmed(history, r.rt.Uptime())
 			if ok && r.custody(history, h.Keys).Overlaps(confirmed) && !r.View.StaysForZone(h.Keepers[:]...) {
-				doomed = append(doomed, confirmed)
+				doomed, keys = append(doomed, confirmed), append(keys, h.Keys)
 			}
 		}
 		if len(doomed) == 0 {
 			return nil
 		}
 		defer r.Untidy.Notify()
+		defer r.noteDropped(keys)
 		return r.Store.Drop(ctx, extent.UnionByDay(doomed...))
 	})
+}
+
+// noteDropped has the shelves on some keys examined after the next look at the store, even if that finds no change.
+func (k *Keeper) noteDropped(keys []extent.Range) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.dropped = k.dropped.Union(extent.RangesOf(keys...))
 }
 
 // Delete runs f, which deletes rows if their owners have confirmed them as of the history that it

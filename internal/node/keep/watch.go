@@ -89,6 +89,9 @@ type storeChanges struct {
 
 // compareStore costs little for a day that has not changed, whose extents are the very same values.
 func (w *watch) compareStore(history quorum.History) (changes storeChanges) {
+	w.mu.Lock()
+	changes.any, w.dropped = w.dropped, nil
+	w.mu.Unlock()
 	days := w.Store.Days(extent.All, w.View.PurgeLine(), history.Open-1)
 	for _, now := range days {
 		before := store.CellOn(w.days, now.Day)

@@ -77,6 +77,33 @@ func TestRecordingsWaitForAsLongAsASenderGains(t *testing.T) {
 	}
 }
 
+// The check of gaps leaves room for a takeover, which would hide a wait that is somewhat too long.
+func TestTheWaitAfterAnOutageIsAsLongAsStated(t *testing.T) {
+	for _, outage := range []time.Duration{12 * time.Second, 2 * time.Minute} {
+		t.Run(outage.String(), func(t *testing.T) {
+			playQueried(t, func(q *queried) {
+				q.gauge("up", 1)
+				q.load(`{name: clock, interval: 1s, rules: [{record: steady, expr: vector(1)}]}`)
+				q.load(`{name: g, interval: 1s, rules: [{record: all, expr: sum(up)}, {alert: Up, expr: up}]}`)
+				q.Sleep(20 * time.Second)
+				q.down(outage, q.Hosts...)
+				q.Sleep(2 * time.Minute)
+				gapOf := func(selector string) (seconds float64) {
+					values := q.valuesOf(selector)
+					for i := 1; i < len(values); i++ {
+						seconds = max(seconds, float64(values[i].T-values[i-1].T)/1000)
+					}
+					return seconds
+				}
+				lasted := gapOf("steady") // it reads no series, and so does not wait
+				wait := min(2*lasted, 60)
+				q.InDelta(lasted+wait*3/4, gapOf("all"), 4)
+				q.InDelta(lasted+wait, gapOf("ALERTS"), 4)
+			})
+		})
+	}
+}
+
 // Until a sender returns, nothing tells it from one that has gone for good.
 func TestRecordingsAreWholeIfASilentSenderReturnsWithinTheTenantsLimit(t *testing.T) {
 	for _, c := range []struct{ limit, silence, recordsFrom time.Duration }{

@@ -69,6 +69,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Relays for a large tenant's writes](relays.md) |
 | | [Holding requests back at the router](overload.md) |
 | | [Fair shares, with no limits configured](fair-shares.md) |
+| | [Lending idle cores, and shedding in order](lending-and-shedding.md) |
 | | [Cheaper calls for small requests](cheaper-calls.md) |
 | | [Keeping one tenant from hurting the rest](limits.md) |
 | | [Limits for the whole cluster](cluster-limits.md) |

@@ -54,7 +54,7 @@ That points at the collector, whose workers and assists take no turns, and at th
 ## Decided without building the alternative
 
 - **A fixed share, not one steered by late wake-ups** as background work's is. Steering probes by making requests late, which is what a p99 counts.
-  The price is that heavy tenants leave processors idle even when the only other tenant is tiny.
+  The price is that heavy tenants leave processors idle even when the only other tenant is tiny. Their queries now [borrow those](lending-and-shedding.md).
 - **A heavy writer is paced by an estimate of processor time, not by writes under way.** A limit on those would tie its rate to the disk's latency.
 - **At the router, not at the replicas.** A replica that held one tenant's write back would hold up the link behind it.
 - **Heavy means at least half of the heaviest.** Otherwise one wide query would put a victim in the customer's queue.

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// parcelsAhead is how many calls for parcels a batch has under way.
-	parcelsAhead = 3
+	// A batch has a call under way for every parcelsPerCall that it has to make, within these bounds. One cell
+	// may have a third of a node's rows, and would end long after the others if it had only its share of the calls.
+	leastParcelsAhead, mostParcelsAhead, parcelsPerCall = 2, 12, 24
 	// A shipment is committed every slicesPerCommit slices' worth of bytes, and at least every commitEvery.
 	// Each commit holds up the node's own writes for an fsync.
 	slicesPerCommit, commitEvery = 4, time.Second
@@ -92,7 +93,8 @@ func (f *Fetcher) adopt(ctx, reading context.Context, b *batch, wants extent.ByD
 	if cutShort != nil {
 		return cutShort
 	}
-	for reply, err := range sched.Ahead(reading, f.rt, len(m.Ends), parcelsAhead, read) {
+	ahead := min(max(len(m.Ends)/parcelsPerCall, leastParcelsAhead), mostParcelsAhead)
+	for reply, err := range sched.Ahead(reading, f.rt, len(m.Ends), ahead, read) {
 		if err != nil {
 			cutShort = f.answered(b, 0, err)
 			break

@@ -6,6 +6,7 @@ package segment
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -166,9 +167,15 @@ type Write struct {
 
 // Extent returns what the writes cover.
 func (f Found) Extent() extent.Extent {
-	runs := make([]extent.Run, len(f.Writes))
-	for i, w := range f.Writes {
-		runs[i] = extent.Run{Stream: w.ID.Stream, First: w.ID.Seq, Last: w.ID.Seq}
+	const recentRuns = 4 // a cell has a stream for each member, whose writes are nearly in order
+	var runs []extent.Run
+	for _, w := range f.Writes {
+		recent := runs[max(len(runs)-recentRuns, 0):]
+		if at := slices.IndexFunc(recent, func(r extent.Run) bool { return r.Stream == w.ID.Stream && r.Last+1 == w.ID.Seq && w.ID.Seq > 0 }); at >= 0 {
+			recent[at].Last++
+		} else {
+			runs = append(runs, extent.Run{Stream: w.ID.Stream, First: w.ID.Seq, Last: w.ID.Seq})
+		}
 	}
 	return extent.Of(f.Keys, extent.IDsOf(runs...))
 }

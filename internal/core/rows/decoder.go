@@ -49,10 +49,15 @@ func (d *Decoder) ForgetIfStale() bool {
 	if !d.Stale() {
 		return false
 	}
+	d.Forget()
+	return true
+}
+
+// Forget lets go of every definition.
+func (d *Decoder) Forget() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.known = dictionary{}
-	return true
 }
 
 // Bytes returns the memory of the definitions, without that of their series.

@@ -413,6 +413,42 @@ func TestAnAdoptedSegmentStaysUntilItIsFlushed(t *testing.T) {
 	}, shipsAll, partsOnly)
 }
 
+func TestAFlappingLinkLeavesFewFilesOpen(t *testing.T) {
+	play(t, func(s *story) {
+		for range 300 {
+			s.missWrites(1)
+			s.heal()
+			s.awaitHealed()
+		}
+		s.Greater(len(segmentsOf(s.c)), 256, "most were shipped")
+		s.Less(s.c.Disk.OpenFiles(), int64(100))
+	}, shipsAll, func(s *sim.Settings) {
+		s.SeriesPerTenant, s.Tuning.FlushInterval, s.Tuning.KeepLog = 8, time.Hour, time.Hour
+	})
+}
+
+func TestWritesAreReadByIDFromAnAdoptedSegment(t *testing.T) {
+	play(t, func(s *story) {
+		s.missWrites(5)
+		release := s.holdReplay(s.c)
+		s.shipped()
+		cell := s.c.Node.Store.Cells(extent.All, extent.MinDay, extent.MaxDay)[0]
+		read := func() {
+			s.NoError(s.c.Do(func(ctx context.Context, n *node.Node) error {
+				writes, err := n.Store.ReadWrites(ctx, cell.Day, cell.Held, 1<<20)
+				s.Len(writes, 6)
+				return err
+			}))
+		}
+		waited := s.Go(read)
+		s.Sleep(time.Second)
+		release()
+		waited()
+		s.Sleep(time.Second)
+		read() // its series have left memory by now
+	}, shipsAll)
+}
+
 // An adopted segment has a higher number than the one that takes the node's own writes, and must not wait for that to end.
 func TestAnAdoptedSegmentGoesOnceItIsFlushed(t *testing.T) {
 	play(t, func(s *story) {

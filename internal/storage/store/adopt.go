@@ -185,6 +185,7 @@ func (s *Store) runReplayer(ctx context.Context) {
 			tasks.Go(func() {
 				defer turns.Release()
 				s.replay(ctx, []replayJob{job}, func() { job.segment.pending, s.pendingSegments = false, s.pendingSegments-1 })
+				job.segment.ForgetSeries() // a flapping link brings them all again each time
 			})
 		}
 	}

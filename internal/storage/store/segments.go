@@ -23,6 +23,8 @@ const (
 	maxSegmentBytes, bytesPerSeries = 1 << 30, 512
 	// maxLiveSegments bounds what a start reads: the heads of older segments are flushed.
 	maxLiveSegments = 4
+	// maxAdoptedSegments is the same for adopted ones, of which one heal makes one or two for each cell.
+	maxAdoptedSegments = 256
 )
 
 func (s *Store) addSegment(file *segment.Segment, at stage, length int64) *logSegment {
@@ -163,7 +165,7 @@ type logPlan struct {
 	end            *logSegment
 	endWith        haste
 	retire, remove []*logSegment
-	// rest is the retired segments whose series take memory that is needed.
+	// rest is the retired segments whose series take memory that is needed, and the adopted ones, which may be too many to keep open.
 	rest []*logSegment
 	next time.Duration
 }
@@ -185,7 +187,7 @@ func (s *Store) planLog() logPlan {
 			adopted[seg] = true
 		}
 	}
-	var live int
+	var own, copied int
 	var keptBytes int64
 	for _, seg := range slices.Backward(s.segments) {
 		needed := seg.Number >= oldest || s.replaying
@@ -201,7 +203,7 @@ func (s *Store) planLog() logPlan {
 		case !seg.listed():
 			if keptBytes += seg.length; (expired || keptBytes > max(s.cfg.KeepLogBytes, seg.length)) && !s.spare(seg) {
 				plan.remove = append(plan.remove, seg)
-			} else if stale && !seg.spared {
+			} else if (stale || seg.adopted) && !seg.spared {
 				plan.rest = append(plan.rest, seg)
 			}
 		case seg.stage == active:
@@ -214,8 +216,12 @@ func (s *Store) planLog() logPlan {
 			}
 		case seg.flushed():
 			plan.retire = append(plan.retire, seg)
-		case !seg.adopted: // a heal adopts dozens, and they have no more than the heads that it would flush
-			if live++; live >= maxLiveSegments && seg.haste == unhurried {
+		default:
+			live, most := &own, maxLiveSegments
+			if seg.adopted {
+				live, most = &copied, maxAdoptedSegments
+			}
+			if *live++; *live >= most && seg.haste == unhurried {
 				seg.hurry(hurried)
 				plan.next = 0
 			}

@@ -63,6 +63,9 @@ func TestAParcelBringsTheLabelsOfEarlierWrites(t *testing.T) {
 		require.Len(t, scanned.Entries, 4)
 		var scratch []byte
 		for i, e := range scanned.Entries {
+			if i == 3 { // whose own definitions are read with it
+				scanned.ForgetSeries()
+			}
 			require.Equal(t, i < 2, e.LabelsOnly)
 			require.Equal(t, uint64(10+i), e.Commit)
 			packed, err := scanned.Read(e.Place, &scratch)

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/wal"
@@ -14,6 +15,8 @@ type definers struct {
 	refs   rows.Definers
 	places []wal.Place    // of the writes that refs has noted
 	noted  map[int64]bool // their offsets
+	// alone says that the decoder has been emptied, though it is not stale.
+	alone atomic.Bool
 }
 
 // note reads which series a write defines, unless it has been noted.
@@ -35,7 +38,13 @@ func (s *Segment) outgrown(p wal.Place, body []byte) (bool, error) {
 	if s.definers == nil {
 		return false, nil
 	}
-	return s.decoder.ForgetIfStale(), s.definers.note(p, body)
+	return s.definers.alone.Load() || s.decoder.ForgetIfStale(), s.definers.note(p, body)
+}
+
+// ForgetSeries frees the memory of a copied segment's series. Every entry that Defines must have been through Read or Learn.
+func (s *Segment) ForgetSeries() {
+	s.definers.alone.Store(true)
+	s.decoder.Forget()
 }
 
 // recall decodes a write with the labels that it needs from earlier ones.

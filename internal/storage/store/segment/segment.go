@@ -226,7 +226,7 @@ func (s *Segment) Read(p wal.Place, scratch *[]byte) (*rows.Packed, error) {
 		return s.recall(body)
 	}
 	batch, err := s.decoder.Decode(body)
-	if errors.Is(err, rows.ErrUnknownSeries) && s.definers != nil && s.Stale() { // another reader has just emptied it
+	if errors.Is(err, rows.ErrUnknownSeries) && s.definers != nil && (s.Stale() || s.definers.alone.Load()) { // another reader has just emptied it
 		return s.recall(body)
 	}
 	return batch, err

@@ -281,6 +281,20 @@ func TestDamageToAnAdoptedSegmentIsRepaired(t *testing.T) {
 	}
 }
 
+func TestANodeThatCannotReadItsLogIsNotShippedAgain(t *testing.T) {
+	play(t, func(s *story) {
+		s.missWrites(5)
+		mend := s.c.FailReads(simdisk.Read, []string{".log"})
+		manifests := s.countCalls("repair.manifests")
+		s.heal()
+		s.Sleep(20 * time.Second)
+		s.Equal(1, *manifests)
+		s.Equal(5*len(s.Series), rowsInParts(s.c)-len(s.Series), "the rows have come as parts, beside the write that it had")
+		mend()
+		s.unaided()
+	}, shipsAll, idleCompactor)
+}
+
 // The parcel was packed before the purge. The node that gets it has heard of that, and has nothing left to erase.
 func TestAPurgedRowIsNotShipped(t *testing.T) {
 	play(t, func(s *story) {

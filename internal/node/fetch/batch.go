@@ -125,7 +125,6 @@ func (f *Fetcher) answered(b *batch, bytes int64, err error) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	b.got, b.waited = b.got+bytes, b.waited+now-b.waitingSince
-	f.queue.intake.add(bytes)
 	if b.state != stopped {
 		b.state = working
 	} else if err != nil {

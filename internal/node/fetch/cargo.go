@@ -2,6 +2,8 @@ package fetch
 
 import (
 	"maps"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -128,7 +130,7 @@ func (f *Fetcher) allowShipping(offers [][]*source) {
 	}
 	// A log takes room for its parts too, and several are shipped at once.
 	const roomShare = 2 * minBatches
-	room, now := f.store.LogRoom()/roomShare, f.rt.Uptime()
+	room, now := f.store.RoomToAdopt()/roomShare, f.rt.Uptime()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	q := &f.queue
@@ -146,28 +148,35 @@ func (f *Fetcher) allowShipping(offers [][]*source) {
 	}
 }
 
+// replanSlowShipments gives up the waiting jobs of the cycles whose shipments a flush would beat, at the speed that has been measured since.
+func (q *queue) replanSlowShipments(now time.Duration) {
+	speed := q.intake.speed(now)
+	for _, c := range q.cycles {
+		if c.want.Urgency != Bulk && slices.ContainsFunc(c.jobs, func(j job) bool { return j.cargo != nil && j.cargo.tooSlowAt(speed, 1) }) {
+			c.outdated, c.jobs = true, nil
+		}
+	}
+}
+
 // intake measures how fast this node takes bytes in, by all batches together, while it has urgent shipments under way.
 type intake struct {
+	// total counts all that has been fetched.
+	total   *atomic.Int64
 	running int
-	bytes   int64
-	// busy is for how long it has, up to the uptime at.
-	busy, at time.Duration
+	// bytes came while it was busy, up to the uptime at, when the total was seen.
+	bytes, seen int64
+	busy, at    time.Duration
 }
 
 // change counts a shipment that begins, or with -1 one that ends.
 func (in *intake) change(by int, now time.Duration) {
+	total := in.total.Load()
 	if in.running > 0 {
-		in.busy += now - in.at
+		in.bytes, in.busy = in.bytes+total-in.seen, in.busy+now-in.at
 	} else if now > in.at+measuredFor {
-		*in = intake{}
+		in.bytes, in.busy = 0, 0
 	}
-	in.running, in.at = in.running+by, now
-}
-
-func (in *intake) add(bytes int64) {
-	if in.running > 0 {
-		in.bytes += bytes
-	}
+	in.running, in.seen, in.at = in.running+by, total, now
 }
 
 // speed returns bytes a second, or 0 if that is not known.

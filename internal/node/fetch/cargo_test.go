@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"math"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -108,6 +109,15 @@ func TestAStalledShipmentIsTakenOver(t *testing.T) {
 	require.Equal(t, shipped, next[0].kind)
 }
 
+func TestWaitingShipmentsArePlannedAgainOnceTheReceiverHasProvedSlow(t *testing.T) {
+	q := newQueue()
+	large, small := q.shipping(1, 1000), q.shipping(2, 100)
+	q.intake = intake{total: new(atomic.Int64), bytes: 50e6, busy: time.Second}
+	q.replanSlowShipments(0)
+	require.Empty(t, large.jobs)
+	require.NotEmpty(t, small.jobs)
+}
+
 func TestAWantThatGainsAHolderIsPlannedAgain(t *testing.T) {
 	q := newQueue()
 	c := q.shipping(1, 1000)
@@ -126,10 +136,10 @@ func TestAWantThatGainsAHolderIsPlannedAgain(t *testing.T) {
 }
 
 func TestTheReceiversSpeedCountsOnlyTheTimeOfItsShipments(t *testing.T) {
-	var in intake
-	in.add(1e9)
+	in := intake{total: new(atomic.Int64)}
+	in.total.Add(1e9)
 	in.change(1, time.Hour)
-	in.add(50e6)
+	in.total.Add(50e6)
 	require.Zero(t, in.speed(time.Hour+measuredAfter/2))
 	in.change(-1, time.Hour+time.Second/2)
 	require.InDelta(t, 100e6, in.speed(time.Hour+10*time.Second), 1)

@@ -41,7 +41,7 @@ type cycle struct {
 	outcome  outcome
 	// withdrawn says that the want is no longer listed.
 	withdrawn bool
-	// outdated says that it has gained a holder, so that what has not started is better planned again.
+	// outdated says that it has gained a holder, or this node has proved slow, so that what has not started is better planned again.
 	outdated bool
 	// settledTill is the uptime until which no idle source looks at its jobs again.
 	settledTill time.Duration

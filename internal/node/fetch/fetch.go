@@ -135,6 +135,7 @@ func New(cfg Config) *Fetcher {
 		servingLog: sched.NewSemaphore(cfg.Runtime, servedAtOnce), offering: sched.NewSemaphore(cfg.Runtime, servedAtOnce),
 		queue: queue{budget: cfg.CycleBytes, records: map[quorum.NodeID]*record{}, unshipped: map[route]time.Duration{}, mayLack: true, repairing: true, repairBegan: cfg.Runtime.Uptime()},
 	}
+	f.queue.intake.total = &f.bytesIn
 	for u := range f.serving {
 		f.serving[u], f.servingLarge[u] = sched.NewSemaphore(cfg.Runtime, servedAtOnce), sched.NewSemaphore(cfg.Runtime, largeServedAtOnce)
 	}

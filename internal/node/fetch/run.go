@@ -45,6 +45,7 @@ func (f *Fetcher) dispatch(ctx context.Context, tasks *sched.Group) time.Duratio
 	if q.throttle.settle(now, bulk.BytesPerSecond); q.throttle.wait() > 0 {
 		toCopy = TwoCopies
 	}
+	q.replanSlowShipments(now)
 	unsupplied, relist := q.endCycles(now)
 	for _, b := range q.nextBatches(now, toCopy) {
 		var reading context.Context

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
@@ -15,6 +16,9 @@ import (
 // Records that a peer ships keep its refs, so they go into a segment of their own. The index lists that with a length, which
 // each commit raises after the fsync. A start ignores what lies beyond, and otherwise takes it for any other segment.
 // The writes are held from their commit on, as a start's are before their replay.
+
+// adoptionPause is how long nothing is adopted after a replay of an adopted segment has failed.
+const adoptionPause = 10 * time.Minute
 
 // Adoption takes in the parcels of one Manifest. It is for one task, which must end with Close.
 type Adoption struct {
@@ -184,17 +188,26 @@ func (s *Store) runReplayer(ctx context.Context) {
 			jobs[0], jobs = replayJob{}, jobs[1:]
 			tasks.Go(func() {
 				defer turns.Release()
-				s.replay(ctx, []replayJob{job}, func() { job.segment.pending, s.pendingSegments = false, s.pendingSegments-1 })
+				s.replay(ctx, []replayJob{job}, func(failed bool) {
+					if job.segment.pending, s.pendingSegments = false, s.pendingSegments-1; failed {
+						s.adoptsAgainAt = s.rt.Uptime() + adoptionPause
+					}
+				})
 				job.segment.ForgetSeries() // a flapping link brings them all again each time
 			})
 		}
 	}
 }
 
-// LogRoom returns how many more bytes the log's disk can take.
-func (s *Store) LogRoom() int64 {
+// RoomToAdopt returns how many bytes of log the node may be shipped. It is 0 while the log is not known to be
+// readable, since each new copy would count until its replay had failed too, and would then be kept as unread.
+func (s *Store) RoomToAdopt() int64 {
+	var refused bool
+	s.locked(func() {
+		refused = s.reserve.short || s.rt.Uptime() < s.adoptsAgainAt || slices.ContainsFunc(s.segments, func(seg *logSegment) bool { return seg.unread })
+	})
 	free, _, err := s.reserve.space()
-	if err != nil || s.isShort(s.reserve) {
+	if refused || err != nil {
 		return 0
 	}
 	return free

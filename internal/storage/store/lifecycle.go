@@ -104,7 +104,7 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	} {
 		s.tasks.Go(func() { task(ctx) })
 	}
-	s.tasks.Go(func() { s.replay(ctx, jobs, func() { s.replaying = false }) })
+	s.tasks.Go(func() { s.replay(ctx, jobs, func(bool) { s.replaying = false }) })
 	if unlisted != nil {
 		s.tasks.Go(func() { s.squareLater(ctx) })
 	}

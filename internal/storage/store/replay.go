@@ -74,7 +74,7 @@ func (s *Store) counts(e *segment.Entry) bool {
 
 // replay decodes the planned writes into heads. It also learns the labels of
 // flushed writes, so that the segments can serve wants. At the end it runs finish under s.mu.
-func (s *Store) replay(ctx context.Context, jobs []replayJob, finish func()) {
+func (s *Store) replay(ctx context.Context, jobs []replayJob, finish func(failed bool)) {
 	ctx = s.cfg.Budget.ForAwaited(ctx, s.replayClass, s.replayIsAwaited)
 	failures := sched.Each(s.rt, len(jobs), s.cfg.Workers, func(i int) error { return s.replaySegment(ctx, jobs[i]) })
 	if ctx.Err() != nil {
@@ -93,7 +93,7 @@ func (s *Store) replay(ctx context.Context, jobs []replayJob, finish func()) {
 		if failures != nil {
 			s.losses, s.mishaps = s.losses+1, s.mishaps+1
 		}
-		finish()
+		finish(failures != nil)
 		s.noteReplaying()
 	})
 	s.grew.Notify() // what goes by the heads has more to look at

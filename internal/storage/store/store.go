@@ -124,6 +124,8 @@ type Store struct {
 	replaying       bool
 	pendingSegments int
 	toReplay        []replayJob
+	// adoptsAgainAt is the uptime at which an adoptionPause ends.
+	adoptsAgainAt time.Duration
 	// lastSegment is the highest number that an adoption has taken. It changes only under logging.
 	lastSegment uint64
 	// unsquared is found, kept until the index has been squared with a bucket that was away at the start.

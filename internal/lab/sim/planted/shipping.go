@@ -27,6 +27,9 @@ var shippingBugs = []bug{
 	{"shipping: a source keeps a damaged segment", "TestASourceFindsDamageInTheLogThatItShips", []edit{
 		{"storage/store/ship.go", "s.distrust(seg, err)", ""},
 	}},
+	{"shipping: a node that cannot read its log is shipped it again and again", "TestANodeThatCannotReadItsLogIsNotShippedAgain", []edit{
+		{"storage/store/adopt.go", "if refused || err != nil {", "if _ = refused; err != nil {"},
+	}},
 	{"shipping: a slow receiver is never sent a flush", "TestASlowReceiverIsSentAFlush", []edit{
 		{"node/fetch/cargo.go", "return speed > 0 &&", "return speed < 0 &&"},
 	}},

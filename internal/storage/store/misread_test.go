@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
@@ -250,7 +251,7 @@ func TestATailThatAStartMisreadsIsKeptIfCommitsAreMissing(t *testing.T) {
 	}
 }
 
-func TestBesideAnAcceptedLossOnlyALogThatGivesErrorsStays(t *testing.T) {
+func TestBesideAnAcceptedLossADamagedLogGoesOnlyForAPurge(t *testing.T) {
 	for _, givesErrors := range []bool{false, true} {
 		simulate(t, 1, func(w *world) {
 			n := w.started(store.Config{})
@@ -259,6 +260,7 @@ func TestBesideAnAcceptedLossOnlyALogThatGivesErrorsStays(t *testing.T) {
 			name := n.files("data", ".log")[0]
 			n.misread("data", name, misreadings["one byte"])
 			n.start()
+			n.write(1)
 			w.sleep(time.Minute)
 			n.disk.SetHook(func(op simdisk.Op) error {
 				if givesErrors && op.Kind == simdisk.Read && op.Name == name {
@@ -267,6 +269,12 @@ func TestBesideAnAcceptedLossOnlyALogThatGivesErrorsStays(t *testing.T) {
 				return nil
 			})
 			require.NoError(t, n.DropUnread(ctx, extent.Period{MinTime: today.Start(), MaxTime: today.End()}))
+			require.NoError(t, n.DropUnreadForPurges(ctx, tenant.Purges{{Tenant: "stranger", Before: today.End()}}))
+			w.sleep(time.Second)
+			require.Equal(t, []string{name}, n.Unread())
+
+			purged, _ := testSeries(0)
+			require.NoError(t, n.DropUnreadForPurges(ctx, tenant.Purges{{Tenant: purged, Before: today.End()}}))
 			w.sleep(time.Second)
 			require.Equal(t, givesErrors, slices.Contains(n.files("data", ".log"), name))
 			require.Equal(t, givesErrors, len(n.Unread()) > 0)

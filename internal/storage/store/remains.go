@@ -42,11 +42,16 @@ func (s *Store) LoggedRemnants(ctx context.Context, purges tenant.Purges, unopen
 		}
 	}
 	for _, p := range purges {
-		if len(blind) > 0 && (slices.Contains(s.Tenants(p.Keys()), p.Tenant) || slices.Contains(s.UnflushedTenants(p.Keys()), p.Tenant)) {
+		if len(blind) > 0 && s.hadTenantOf(p) {
 			remnants = append(remnants, Remnant{p.Tenant, segment.Name(blind[0].Number)})
 		}
 	}
 	return remnants, nil
+}
+
+// hadTenantOf reports whether a segment that cannot be searched may have rows of a purge.
+func (s *Store) hadTenantOf(p tenant.Purge) bool {
+	return slices.Contains(s.Tenants(p.Keys()), p.Tenant) || slices.Contains(s.UnflushedTenants(p.Keys()), p.Tenant)
 }
 
 // StoredRemnants returns the bucket's remnants of some purges. It goes by a listing, since the index leaves out the files that

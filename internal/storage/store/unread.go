@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
@@ -77,16 +78,26 @@ func (s *Store) fileNamed(name string) *file {
 // DropUnread tries once more to read the Unread files, and deletes those that it still cannot.
 // The caller has just seen three copies of every saved row in the cluster, except at the times that are lost.
 // A file that may have rows of those times stays. Only a part's name says which day its rows are of.
-// A segment that the disk reads to its end goes all the same, since it would keep every later purge from ending.
 func (s *Store) DropUnread(ctx context.Context, lost ...extent.Period) error {
 	if !s.isRunning() {
 		return ErrClosed
 	}
-	return errors.Join(s.dropUnreadSegments(ctx, len(lost) > 0), s.dropUnreadObjects(ctx, func(name string) bool {
+	if len(lost) == 0 {
+		return errors.Join(s.dropUnreadSegments(ctx, false), s.dropUnreadObjects(ctx, func(string) bool { return true }))
+	}
+	return s.dropUnreadObjects(ctx, func(name string) bool {
 		day, _, isPart := part.ParseName(name)
-		return len(lost) == 0 ||
-			isPart && !slices.ContainsFunc(lost, func(p extent.Period) bool { return p.MinTime <= day.End() && day.Start() <= p.MaxTime })
-	}))
+		return isPart && !slices.ContainsFunc(lost, func(p extent.Period) bool { return p.MinTime <= day.End() && day.Start() <= p.MaxTime })
+	})
+}
+
+// DropUnreadForPurges follows a DropUnread that has kept segments for accepted losses. If they may have purged rows,
+// it deletes those that the disk reads without an error. The purges would otherwise wait for as long as the losses last.
+func (s *Store) DropUnreadForPurges(ctx context.Context, purges tenant.Purges) error {
+	if !slices.ContainsFunc(purges, s.hadTenantOf) {
+		return nil
+	}
+	return s.dropUnreadSegments(ctx, true)
 }
 
 func (s *Store) dropUnreadSegments(ctx context.Context, keepUnreadable bool) error {

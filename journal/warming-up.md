@@ -1,0 +1,75 @@
+# Rolling restarts, and what a warm-up costs
+
+## The problem
+
+`ok-to-stop` said yes as soon as a restarted node held every row on its disk. It was still replaying its log, so with the next node gone, reads and writes waited for that.
+
+All runs below are at a fifth of the dense size, on a machine that was several times oversubscribed. Three nodes of one core each shared four cores with the load.
+
+```sh
+stemma bench heal --dense --fault roll --series 1500000 --live 75000 --writes 300 --queries 150 --requests 500 --node-cores 1 \
+  --node-flag=--memory-bytes=4GiB --backlog 12 --window 8s --after 12s --check-rows 300000 --skip-proof
+```
+
+| Build | Failed | Write p99 until warm (calm), ms | Its worst ten seconds | Query p99 (calm) | Until all are warm, s |
+|---|---|---|---|---|---|
+| f018b79c | 626 | 6,533 (34) | 8,318 | 5,173 (13) | 31 |
+| f018b79c | 607 | 7,030 (9) | 7,562 | 7,566 (9) | 16 |
+| Only the wait | 0 | 69 (64) | 110 | 32 (16) | 52 |
+| All of this, and shipped logs | 0 | 22 (14) | 52 | 16 (12) | 40 |
+| The same, with another seed | 0 | 51 (108) | 71 | 20 (12) | 50 |
+
+A roll takes longer, since the warm-ups no longer overlap. Where the writes' p99 was above 50 ms, so was the calm's.
+
+## Who counts as cold
+
+| Option | Outcome |
+|---|---|
+| The flag by which requests go round a node | It lasts two seconds after any start, however small the node. Four stories that ask soon after a start failed, and a fleet's restart would pay that for every node. It is kept for 0.7.1, whose messages all carry it. |
+| **Replaying, or that flag with much data** | Chosen. Much is what the warm-up itself would wait for: 250,000 series in heads, or 16 MiB of open parts. An idle node's flag ends by itself. |
+
+Kubernetes evicts by readiness alone, so readiness waits too. But the same probe fills the clients' Service, which would be empty while a whole site replays.
+So a node waits only while most of its partners are warm, and never becomes unready again for this. Otherwise the first node to warm up would get all the clients.
+
+## Where a warm-up's time goes
+
+Three starts of 1.5 M series took 17.5 CPU-seconds in their first eight seconds. The profile is flat, so no change here is large.
+
+| Work | CPU-s |
+|---|---|
+| Reading definitions and interning | 4.6 |
+| Filling heads | 2.2 |
+| Sorting and merging their series | 1.7 |
+| The label index: sorting again, hashing, and finding series in the last flush's file | 1.0, 0.9 and 0.8 |
+
+| Change | Gain by itself |
+|---|---|
+| Sort by dealing on the keys' bits (`rows.SortRanks`) | In profiles of `BenchmarkWarmUp`, the index's sort fell from 0.83 s to 0.27 and 0.36, and the head's from 0.33 s to 0.08 and 0.13. |
+| Hash series in their order of arrival | Together with that sort, the index takes 345 to 356 ns a series, against 493 to 724, in three alternating runs. |
+| Read an edit in one step, and reuse the last series' trailing symbols | In `BenchmarkAMillionSeries`, a new series took 1,304, 983, 791 and 724 ns, against 1,288, 1,155, 1,046 and 844. |
+| All three, on the whole replay | **Nothing that showed above the noise:** 1,175 to 1,694 ns a series, against 1,220 to 1,624. |
+| Index the heads that queries miss most first | Not measured. It changes only the order. |
+
+## Stand-ins
+
+A stand-in's head is indexed only once queries have checked four times its series, which is about what the index costs. So a second failure needs no rule of its own.
+A follower waits only while it heals, since it would otherwise index just as its seat and its clients came back.
+
+These runs of `bench fleet zone-cut` had six nodes, 900,000 series and a cut of a minute. They were made before logs were shipped.
+
+| | Before | After |
+|---|---|---|
+| The survivors' index of heads, 15 to 45 s into the cut, in CPU-s | 3.46 of 16.1 | 0.56 of 12.9 |
+| Survivors' CPU ÷ calm in the cut | 1.59 and 1.76 | 1.61 and 1.52 |
+| Its worst ten seconds | 2.58 and 2.87 | 2.28 and 2.14 |
+| The same two in the return | 1.68 and 2.01; 3.16 and 3.92 | 2.16 and 1.88; 3.34 and 3.04 |
+
+The label file of a small flush that a repair waits for is now put off. **That gained almost nothing here:** it moved 0.12 of the return's 2.07 CPU-s of label files.
+The rest were of larger heads or of routine flushes. It is meant for fleets of small nodes, and was not measured on one.
+
+## What was not built
+
+- **Replay cell by cell.** The study expected it to shorten the cold time. A segment's definitions serve all its cells, and are half of the replay, so they would be read in a pass of their own first.
+  Coldness is also said of a whole node. Clients would gain only while all three members are cold, since they otherwise go round: after two kills with `--admit serving`, no request failed,
+  and until the node was warm the p99s were 28 ms for writes and 22 for queries, against 26 and 10 in the calm.
+- **All processors for a cold node's replay.** It gets half of them while writes arrive, though those are only third copies. Nodes of one core cannot show the gain, so this is the next thing to try.

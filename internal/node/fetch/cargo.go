@@ -109,6 +109,23 @@ func shipmentFor(want extent.Extent, sources []*source) (best job, found bool) {
 	return best, found
 }
 
+// bySegment cuts a large shipment where its source's segments end, so that several batches and both sources can share it.
+// That costs little, since each segment has its own labels. The pieces share what a flush would take, by their size.
+func (j job) bySegment() (jobs []job) {
+	if j.bytes <= slicesPerCommit*j.from.sliceBytes {
+		return []job{j}
+	}
+	left := j.writes
+	for _, stock := range j.from.Shippable.Stocks {
+		if writes, c := j.from.cargoOf(left.Intersect(stock.Writes)); !writes.IsEmpty() {
+			share := float64(c.bytes) / float64(max(j.cargo.bytes, 1))
+			c.flushTime, c.partBytes = time.Duration(share*float64(j.cargo.flushTime)), int64(share*float64(j.cargo.partBytes))
+			jobs, left = append(jobs, job{from: j.from, writes: writes, cargo: &c, bytes: c.bytes + c.labelBytes}), left.Subtract(writes)
+		}
+	}
+	return jobs
+}
+
 // route is one cell from one source.
 type route struct {
 	cell

@@ -97,6 +97,23 @@ func TestTheLargestShipmentsGoFirstToWhicheverSourceIsFree(t *testing.T) {
 	require.Equal(t, quorum.NodeID("c"), next[0].node)
 }
 
+func TestBothSourcesShipTheSegmentsOfOneLargeCell(t *testing.T) {
+	q, sources := newQueue(), []*source{dense("b", 4000), dense("c", 4000)}
+	for i, s := range sources {
+		whole := s.Shippable.Stocks[0]
+		s.Shippable.Stocks = nil
+		for _, ends := range [][2]uint32{{1, 1000}, {1001, 2000 + uint32(i)}, {2001 + uint32(i), 3000}, {3001, 4000}} {
+			s.Shippable.Stocks = append(s.Shippable.Stocks, segment.Stock{Writes: writes(ends[0], ends[1]), Rows: whole.Rows / 4, Bytes: whole.Bytes / 4})
+		}
+	}
+	c := &cycle{want: Want{Extent: writes(1, 4000)}, sources: sources, ends: cycleTime}
+	c.add(plan(c.want.Extent, sources), math.MaxInt64)
+	q.cycles = append(q.cycles, c)
+	got, bytes := fetched(jobsOf(q.start(0)))
+	require.Equal(t, writes(1, 4000), got)
+	require.InEpsilon(t, bytes["b"], bytes["c"], 0.01)
+}
+
 func TestAStalledShipmentIsTakenOver(t *testing.T) {
 	q := newQueue()
 	q.shipping(1, 1000)

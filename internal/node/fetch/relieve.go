@@ -192,10 +192,15 @@ func replace(old []job, usable func(*source) bool) (jobs []job, ok bool) {
 // inPlaceOf returns jobs for s that bring all that some jobs of one cycle do, or nil if it cannot at a fair price.
 // It may have in its log what the other source has flushed.
 func (s *source) inPlaceOf(old []job) (jobs []job) {
-	if old[0].cargo != nil { // a cycle has only one
-		if j, ok := s.shipmentLike(old[0]); ok {
-			return []job{j}
+	for _, j := range old {
+		if j.cargo == nil {
+			break
+		} else if like, ok := s.shipmentLike(j); ok {
+			jobs = append(jobs, like)
 		}
+	}
+	if len(jobs) > 0 { // any others are left to the next cycle
+		return jobs
 	}
 	needed := broughtBy(old)
 	if old[0].slice != nil || !s.Logged.Contains(needed) {

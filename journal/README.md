@@ -97,6 +97,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Both sources flush for a repair, in pieces](flush-in-pieces.md) |
 | | [The last of the clients' tail](last-of-the-tail.md) |
 | | [Healing a dense node](dense-heals.md) |
+| | [Shipping the log in place of a flush](shipping-the-log.md) |
 | | [Rolling restarts, and what a warm-up costs](warming-up.md) |
 | | [A merge barrier, and no write id on rows](barrier-or-row-ids.md) |
 | | [Backups by extent, restores by block](backups.md) |

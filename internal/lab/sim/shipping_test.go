@@ -108,6 +108,19 @@ func TestFlushedWritesComeAsPartsAndTheRestIsShipped(t *testing.T) {
 	}, shipsAll, idleCompactor)
 }
 
+func TestANodeThatReturnsAfterTheLogHasGoneCopiesAtMostOneFlushAgain(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(4, s.a, s.b, s.c)
+		s.missWrites(1)
+		s.saveParts(3, s.a, s.b)
+		s.compact(s.a, s.b)
+		s.heal()
+		s.awaitHealed()
+		const had, missed, inTheSameFlush = 4, 4, 1
+		s.LessOrEqual(rowsInParts(s.c), (had+missed+inTheSameFlush)*len(s.Series))
+	}, partsOnly, idleCompactor)
+}
+
 // Whatever a node counts as held must be on its disk at that instant.
 func TestAShippedCopyCountsOnlyOnceItIsSynced(t *testing.T) {
 	play(t, func(s *story) {

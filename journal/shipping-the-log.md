@@ -49,6 +49,8 @@ These are single runs of `stemma bench heal --dense` at a quarter of its size: 1
 
 The node is cold for longer, as the study found. It has to decode what it used to get as parts: in one profile the replay was 11.8 of its 21 CPU-seconds in the first 16 s.
 
+At an eighth of the size, both sources were wiped 0.04 s after status said `three_copies`, and the receiver was killed with them. All 42.7 M rows came back.
+
 | Change | By itself |
 |---|---|
 | Shipping, with three calls under way for each batch | 4.1 s to 1.13 s. The largest cell had 35% of the bytes, and ended 0.12 s after all others. |

@@ -127,7 +127,7 @@ func plan(want extent.Extent, sources []*source) []job {
 		if !slices.ContainsFunc(sources, func(s *source) bool { return s.rowsOf(rest.Intersect(s.Logged)) > s.flushRows }) {
 			// A remainder that is a small share of its parts may come cheaper in the next cycle.
 			jobs, sources, want = append(jobs, shared...), richIn(rest, sources), rest
-		} else if all := append(shared, cover(rest, sources...)...); aboutAsCheap(bytesOf(all), bytesOf(cover(want, sources...))) {
+		} else if all := slices.Concat(shared, cover(rest, sources...)); aboutAsCheap(bytesOf(all), bytesOf(cover(want, sources...))) {
 			// One source has flushed more. That is a little of every series on half the keys, which cannot be shipped and is too much to send by id.
 			return append(jobs, all...)
 		}

@@ -157,7 +157,7 @@ Each of these gave a wrong recording or a false alert on real processes, and 0.7
 | A sender's series was not watched if a rule recorded its name | Inputs were left out by name. | All are watched, and rows at a recording group's own instants are ignored. |
 | A replay of series with a row a minute passed for silence | The rows came less often than the wait lasted. | The wait allows for the time between an input's last two rows. Each look also moves its question forward, which costs a second query. |
 
-Two other ways were weighed for the last one. Watching the tenant's `up` would let one slow sender hold every group. Waiting for as long as the sender was last seen to lag would miss the first late row.
+A series with a single row before the outage shows no spacing, and still failed on real processes, so it gets the longest. Two other ways were weighed for the last one. Watching the tenant's `up` would let one slow sender hold every group. Waiting for as long as the sender was last seen to lag would miss the first late row.
 
 The new stories showed one more. A rule such as `vector(1)` runs during the wait, and after a quick takeover its row hid the outage, so the group did not wait at all. Such rows now count only if they are from before the shard began to serve.
 

@@ -1,11 +1,18 @@
 package sim_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"math"
+	"strings"
 	"testing"
 	"time"
 
 	promrules "github.com/prometheus/prometheus/rules"
+
+	bugs "github.com/corvane-telemetry/stemma/internal/lab/known"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 )
 
 func TestAReaderWithAnOffsetWaitsForASourceThatHasChangedHands(t *testing.T) {
@@ -57,10 +64,21 @@ func TestASendersSeriesIsWatchedThoughARuleRecordsItsName(t *testing.T) {
 }
 
 func TestRecordingsWaitForASenderThatScrapesRarely(t *testing.T) {
-	for _, every := range []time.Duration{time.Minute, 2 * time.Minute} {
-		t.Run(every.String(), func(t *testing.T) {
+	for _, c := range []struct {
+		every      time.Duration
+		rowsBefore int
+	}{{time.Minute, 5}, {2 * time.Minute, 5}, {time.Minute, 1}, {2 * time.Minute, 1}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			playQueried(t, func(q *queried) {
-				q.input("m", func(at time.Time) float64 { return float64(at.Unix()) })
+				every := c.every
+				q.Sleep(q.World.Now().Truncate(every).Add(every).Sub(q.World.Now()))
+				first := q.World.Now().Add(-time.Duration(c.rowsBefore-1) * every).Truncate(time.Second)
+				q.input("m", func(at time.Time) float64 {
+					if at.Before(first) {
+						return math.NaN()
+					}
+					return float64(at.Unix())
+				})
 				q.inputs[0].Every = every
 				q.load(`{name: g, interval: 5s, rules: [{record: age, expr: 'time() - max(m)'}]}`)
 				q.silenceIn(150 * time.Second)
@@ -73,4 +91,22 @@ func TestRecordingsWaitForASenderThatScrapesRarely(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownRecordingsWaitThoughTheLookForLateRowsIsTooLarge(t *testing.T) {
+	bugs.Fails(t, "refused-look-passes-for-silence", "a recording is short", func(t *testing.T) {
+		playQueried(t, func(q *queried) {
+			q.gauge("up", 1)
+			q.load(seenGroup)
+			q.onAnswer = func(_ context.Context, _ *sim.Host, text string) error {
+				if strings.Contains(text, "timestamp(") {
+					return errors.New("the query would load too many samples")
+				}
+				return nil
+			}
+			q.silenceInAnOutage()
+			q.Sleep(q.replayAt(1.4) + time.Minute)
+			q.seenIsWhole()
+		})
+	})
 }

@@ -157,10 +157,10 @@ func (g *group) allowForSpacing(ctx context.Context, in *input) {
 	if last == 0 {
 		return
 	}
-	if before := timeOf(fmt.Sprintf("max(timestamp(%s offset 1ms) and timestamp(%[1]s) == time())", in.selector), last); before != 0 {
-		g.replay.spacing = max(g.replay.spacing, min(last-before, maxSpacing.Milliseconds()))
-		g.wait.For = max(g.wait.For, (g.replay.spacing+2*lookEvery.Milliseconds())*4/3)
-	}
+	// A series with no earlier row may have the longest spacing.
+	before := timeOf(fmt.Sprintf("max(timestamp(%s offset 1ms) and timestamp(%[1]s) == time())", in.selector), last)
+	g.replay.spacing = max(g.replay.spacing, min(last-before, maxSpacing.Milliseconds()))
+	g.wait.For = max(g.wait.For, (g.replay.spacing+2*lookEvery.Milliseconds())*4/3)
 }
 
 func inMillis(seconds float64) int64 { return int64(math.Round(seconds * 1000)) }

@@ -40,6 +40,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [A lost zone and a lost disk on many machines](fleet-on-many-machines.md) |
 | | [Dense nodes on many machines](dense-fleet.md) |
 | | [Where the time of a heal goes](where-the-time-goes.md) |
+| | [Healing in 0.8.0: what stands in the way](healing-0.8.md) |
 | | [Keepers on 405 nodes](keepers-at-400.md) |
 | | [A backfill that is copied once](backfill.md) |
 | | [Importing blocks as an ordinary client](importing-blocks.md) |

@@ -66,4 +66,5 @@ Planning again when a want gains a holder was not measured by itself. Nor was th
 - **The first measure of speed counted the bytes that the source had read.** That was meant to keep the compressing of labels from looking like a slow link. It made a slow link look five times as fast, and the heal took twice as long as before.
 - **A node whose reads failed was shipped the same log a hundred times in 20 s.** Each copy counted until its replay failed, and was then kept as unread, so status said `three_copies`. Such a node is now sent parts.
 - **Each adopted segment kept a dictionary of its series** for as long as the log is kept. A flapping link would have filled the memory with them. They are now freed after the replay, and a later read by id finds its labels in the file.
+- **Shipped records raised the node's count of commits** past its own last writes, so a start that had lost only those would not have been found behind. They now count only as edits of the index.
 - The study expected flushing in pieces to go. A slow receiver still needs a flush, and nothing showed that it does as well without the pieces.

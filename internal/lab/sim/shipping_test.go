@@ -15,6 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
+	"github.com/corvane-telemetry/stemma/internal/storage/wal"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -306,6 +307,23 @@ func TestANodeThatCannotReadItsLogIsNotShippedAgain(t *testing.T) {
 		mend()
 		s.unaided()
 	}, shipsAll, idleCompactor)
+}
+
+// Shipped records take commit numbers above those of the node's own last writes, and must not hide that those are gone.
+func TestTheCountOfCommitsShowsALostTailBehindAnAdoptedSegment(t *testing.T) {
+	play(t, func(s *story) {
+		s.missWrites(5)
+		own := segmentsOf(s.c)[0]
+		s.shipped()
+		s.Sleep(time.Second)
+		s.c.Kill()
+		counted := s.c.Node.Store.Commits()
+		s.c.RotData(own, wal.HeaderBytes)
+		s.c.Disk.Put(sim.DataDir, own, s.c.Disk.Bytes(sim.DataDir, own)[:wal.HeaderBytes])
+		s.c.AwaitServing()
+		s.Less(s.c.Node.Store.Boot().Commits, counted)
+		s.unaided()
+	}, shipsAll)
 }
 
 // The parcel was packed before the purge. The node that gets it has heard of that, and has nothing left to erase.

@@ -131,7 +131,7 @@ func (a *Adoption) Commit() error {
 		for i := range entries {
 			seg.note(&entries[i])
 		}
-		seg.length, s.lastCommit, applied = length, max(s.lastCommit, seg.lastCommit), true
+		seg.length, s.lastShipped, applied = length, max(s.lastShipped, seg.lastCommit), true
 		s.holdUnreplayed(&a.job, cells)
 	}})
 	if applied {

@@ -86,6 +86,9 @@ func (s *Store) Commits() uint64 {
 	return s.lastCommit + s.editCount
 }
 
+// lastLogged returns the number up to which a tombstone buries writes. The caller holds s.mu.
+func (s *Store) lastLogged() uint64 { return max(s.lastCommit, s.lastShipped) }
+
 // storeLog is the store as its commit pipeline sees it.
 type storeLog struct{ *Store }
 

@@ -42,7 +42,7 @@ func (s *Store) Disown(_ context.Context, day extent.Day, e extent.Extent) error
 	s.locked(func() {
 		d := s.dayIfAny(day).settle(extent.All)
 		if e = e.Intersect(d.known.Extent).Subtract(d.held); !e.IsEmpty() {
-			edit.Days = []index.Day{d.forgetting(index.Day{Disowned: index.Region{Keys: e.Keys(), Periods: d.known.Periods(e, day)}}, e, s.lastCommit)}
+			edit.Days = []index.Day{d.forgetting(index.Day{Disowned: index.Region{Keys: e.Keys(), Periods: d.known.Periods(e, day)}}, e, s.lastLogged())}
 		}
 	})
 	return s.shrinkKnown(&pendingEdit{Edit: edit})

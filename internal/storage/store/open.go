@@ -290,7 +290,7 @@ func (s *Store) readLog(ctx context.Context, entries []disk.Entry, loaded index.
 			s.boot.Damaged = true
 		}
 	}
-	s.lastNumber = s.lastCommit
+	s.lastNumber = s.lastLogged()
 	for _, d := range s.days {
 		for _, t := range d.tombstones {
 			s.lastNumber = max(s.lastNumber, t.Commit)
@@ -362,7 +362,11 @@ func (s *Store) addScanned(file *segment.Scanned) {
 		d.known = d.known.Union(cell.Known)
 		s.found.timeless.drop(cell.Day, cell.Known.Extent)
 	}
-	s.lastCommit = max(s.lastCommit, seg.lastCommit)
+	if file.Shipped {
+		s.lastShipped = max(s.lastShipped, seg.lastCommit)
+	} else {
+		s.lastCommit = max(s.lastCommit, seg.lastCommit)
+	}
 	s.found.scanned = append(s.found.scanned, file)
 	s.found.replay = append(s.found.replay, replayJob{segment: seg, entries: file.Entries})
 }

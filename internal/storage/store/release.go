@@ -87,7 +87,7 @@ func (s *Store) Drop(_ context.Context, writes extent.ByDay) error {
 func (s *Store) copyOfDay(number extent.Day) (d *day, commit uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.dayIfAny(number).copied(), s.lastCommit
+	return s.dayIfAny(number).copied(), s.lastLogged()
 }
 
 // dropping returns the edit that takes from a day's parts the keys at which e covers them, and what then stays in files or heads.

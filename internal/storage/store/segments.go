@@ -48,7 +48,9 @@ func (s *Store) logEdit(leaving ...*logSegment) *index.Edit {
 		switch {
 		case !seg.listed():
 		case slices.Contains(leaving, seg):
-			list.Commit = max(list.Commit, seg.lastCommit)
+			if !seg.Shipped {
+				list.Commit = max(list.Commit, seg.lastCommit)
+			}
 		case seg.stage == ended:
 			list.Segments = append(list.Segments, index.Segment{Number: seg.Number, Length: seg.length})
 		default:

@@ -117,6 +117,8 @@ type Store struct {
 	segments []*logSegment  // oldest first
 	// lastCommit numbers the last write committed, and lastNumber the last one tried.
 	lastCommit, lastNumber uint64
+	// lastShipped is lastCommit for adopted records. They count as edits of the index, since their numbers would hide the loss of earlier writes.
+	lastShipped uint64
 	// The estimated memory of heads, and of the share of heads not yet indexed.
 	headBytes, unindexedBytes int64
 	// replaying says that the segments which the start found are being replayed. pendingSegments counts

@@ -37,7 +37,7 @@ func NewCopy(ctx context.Context, dir, readDir disk.Dir, number, salt uint64, ta
 	}
 	log.Pace(ctx)
 	c := &Copy{Segment: newSegment(number, file, table), log: log}
-	c.definers = &definers{noted: map[int64]bool{}}
+	c.definers, c.Shipped = &definers{noted: map[int64]bool{}}, true
 	return c, nil
 }
 

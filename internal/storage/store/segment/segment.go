@@ -18,6 +18,8 @@ import (
 // Segment is a log file open for reading. It is safe for concurrent use.
 type Segment struct {
 	Number uint64
+	// Shipped says that its records came from another node.
+	Shipped bool
 
 	file     *wal.Reader
 	table    *rows.SeriesTable
@@ -85,7 +87,7 @@ func Scan(scanner wal.Scanner, dir disk.Dir, number uint64, length int64, table 
 		Damaged:  len(contents.Damage) > 0,
 		contents: contents, Unreadable: contents.Unreadable,
 	}
-	s.definers = &definers{noted: map[int64]bool{}}
+	s.definers, s.Shipped = &definers{noted: map[int64]bool{}}, contents.Version == wal.LogFormatAdopted
 	var scratch []byte
 	for _, r := range contents.Records {
 		e, err := parseEntry(r)

@@ -38,14 +38,18 @@ In one test that was 6.3 MB in place of 0.59. Cutting some minutes later would n
 
 ## What it gained
 
-These are single runs of `stemma bench heal --dense` at a quarter of its size: 1.875 M series, 94,000 rows a second and two cores a node. The machine had a load of 50 to 70 on 32 cores, so trust bytes and CPU-seconds most.
+These are single runs of `stemma bench heal --dense` at a quarter of its size: 1.875 M series, 94,000 rows a second and two cores a node. The machine had a load of 50 to 80 on 32 cores, so trust bytes and CPU-seconds most.
 
 | Case | Build | Three copies, s | MB | Each source's CPU-s, clients included | Warm, s |
 |---|---|---|---|---|---|
-| A kill, and 75 M missed rows | f018b79c | 4.07 | 147 | 6.2 | 12.3 |
+| A kill, and 75 M missed rows | f018b79c | 4.07, and 2.66† | 147 | 6.2, 4.4† | 12.3, 10.2† |
 | | **Shipping** | **1.13, 1.11, 0.99** | 628 | 1.3, 1.2, 1.3 | 17.7, 18.9, 17.9 |
 | A kill, and 20 s away | f018b79c | 1.82 | 49 | 2.1 | 7.2 |
 | | **Shipping** | **0.50** | 24 | 0.5 | 8.8 |
+| A wipe of 96 M rows | f018b79c | 5.66 | 235 | 7.6 | 29.4 |
+| | **Shipping** | **1.10†** | 665 | 1.5† | 16.5† |
+
+† The machine's load was under 20.
 
 The node is cold for longer, as the study found. It has to decode what it used to get as parts: in one profile the replay was 11.8 of its 21 CPU-seconds in the first 16 s.
 

@@ -135,6 +135,13 @@ The six faults needed that in none of 60 seeds, so `TestDrawnRulesStayRightThoug
 
 The planted bugs in making up went with it. Others were planted in the counting, the retry, the replay, the wait for sources, the annotation and the pledges.
 
+`TestAnOutageBesideTheLastPatchFiresNoAlert` was deleted with the code for 0.7.0, which left no test of rules through a fault beside an older node. It is back as `TestAnOutageBesideThePreviousReleaseFiresNoAlert`, against the real 0.7.1, and now goes on until every rule runs again.
+It passed 3 runs of 3 with `ruler/v7.go` turned off, as the simulator's stories do. Only the new unit tests of that file's three functions fail then.
+
+**Still to do.** The history checker's check of gaps excuses every slot from the first episode on. It takes each episode for an outage, which excuses at least 30 s after its end, and the next episode begins after 1 s.
+It still finds a row that is doubled or off its schedule, and a group that never resumes. To mend it, give a tolerated episode only its faults' spans and a takeover each, and follow some episodes with a calm that outlasts the wait.
+The check should then fail a run in which too few slots were outside all faults.
+
 ### Earlier bugs whose reproductions required a filled slot
 
 | Bug | Now tested by |

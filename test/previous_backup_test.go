@@ -46,17 +46,32 @@ func shareAPlace(t *testing.T, at string) {
 		runAs(nodes)
 	}
 	backUp(old)
-	other := f.another(3)
-	for i, id := range made {
-		succeed(t, other.operator("restore", at, "--backup", string(id)))
-		other.requireRows(map[string]int{"acme": i + 1})
+	restoreFrom := func(first int) {
+		other := f.another(3)
+		for i := first; i < len(made); i++ {
+			succeed(t, other.operator("restore", at, "--backup", string(made[i])))
+			other.requireRows(map[string]int{"acme": i + 1})
+		}
 	}
+	requireKept := func(want []place.ID) {
+		var kept []place.ID
+		for _, s := range ask[place.Backups](f, "backup", "verify", at).Backups {
+			require.Equal(t, place.Whole, s.State, s.ID)
+			kept = append(kept, s.ID)
+		}
+		require.Equal(t, want, kept)
+	}
+	restoreFrom(0)
+	requireKept(made)
+
+	// The old expiry deletes backups of both releases, and nothing that the others need.
+	var expired place.Expired
+	f.must(json.Unmarshal([]byte(succeed(t, old("backup", "expire", at, "--keep=3", "--json"))), &expired))
+	require.Equal(t, made[:4], expired.Backups)
+	requireKept(made[4:])
+	restoreFrom(4)
 
 	succeed(t, f.operator("upgrade", "finish", "--wait=1m"))
 	backUp(f.operator)
-	backups := ask[place.Backups](f, "backup", "verify", at).Backups
-	require.Len(t, backups, len(made))
-	for _, s := range backups {
-		require.Equal(t, place.Whole, s.State, s.ID)
-	}
+	requireKept(made[4:])
 }

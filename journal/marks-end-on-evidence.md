@@ -51,7 +51,7 @@ It holds on those 20,000 seeds. One failed at first by the test's own mistake: i
 - It found an older bug in 7 of 5,000 seeds. A backup dropped a damaged file of a hidden day without listing its writes, so after a rollback they were missing with no mark.
 - After one set of 20,000 fresh seeds had held, a second failed twice. One was the same bug for an unchecked file. In the other, the test counted as owed a day that an earlier backup's site had purged. `.ci/explore` runs fresh seeds.
 - With its first draws, two planted bugs escaped. One needed more kills between the steps of a restore. The other, endings that cross histories, showed in 11 of 5,000 seeds, and in 56 of 1,000 once each backup's endings were checked as it was made.
-- It does not count as owed the rows that an operator has given up, that a backup's site has purged, or that the place which they were to come from has since recorded as deleted. It does not draw rule groups, damaged manifests, `--abandon --gaps` or commands that run at once.
+- It does not count as owed the rows that an operator has given up, that the site had purged before the backup that owes them, or that the place which they were to come from has since recorded as deleted. It does not draw rule groups, damaged manifests, `--abandon --gaps` or commands that run at once.
 
 An independent test then found four bugs that those draws and excuses had let through:
 
@@ -63,6 +63,15 @@ An independent test then found four bugs that those draws and excuses had let th
 | A backup of over 4,096 days had more marks than a record takes. | The days to come have a limit of their own. |
 
 Fresh seeds found a hole in the first of those fixes, once in 20,000: a damaged block of the deleted tenant passed for having no rows.
+
+The same test then found three more. [One is open](bugs/rolled-back-deletion-outranks.md), and two came from that first fix:
+
+| Bug | Fix | Its cost |
+|---|---|---|
+| A backup from after a purge ended the marks of the purged rows, though a rollback had taken the purge back. `TestMarkSeeds` excused them, and no longer does. | In another cluster, every purge of the source counts as one that may be undone. | After an interrupted restore, a later backup leaves the marks of the rows that were purged in between. |
+| With 10,000 new retentions, each day's marks had 20,000 spans. The transaction was over 64 MiB, and the restore failed. | If over 256 tenants lack rows on a day, its writes are named after the one backup, in one piece. | Only that backup ends those marks, and it ends no other's marks of whole writes on that day. |
+
+Smaller transactions would have left the table as large, and every process holds it. Control still takes a transaction that is too large for the loss of its term.
 
 ## What it costs
 

@@ -48,6 +48,8 @@ type cluster struct {
 	onRead func() error
 	// offsets are the times of each series' further rows, from the start of their day.
 	offsets []int64
+	// moreTenants have rows beside the two.
+	moreTenants []string
 }
 
 // scene is a place on a simulated disk, on virtual time.
@@ -140,8 +142,8 @@ func (c *cluster) Read(_ context.Context, need *query.Need) (*backup.Slices, err
 	if slices.Contains(c.lost, need.Day) {
 		return new(backup.Slices), nil
 	}
-	all := make([]parttest.Series, 2)
-	for i, tenant := range []string{"acme", "other"} {
+	all := make([]parttest.Series, 2+len(c.moreTenants))
+	for i, tenant := range append([]string{"acme", "other"}, c.moreTenants...) {
 		all[i].Series = *rows.NewSeries(tenant, rows.EncodeLabels(labels.FromStrings("__name__", "up")))
 		all[i].Append(need.Day.Start(), 1, "")
 		for _, offset := range c.offsets {

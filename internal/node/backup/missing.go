@@ -97,6 +97,24 @@ const leftByPurge = 1
 
 func deletedIn(m *place.Manifest) uint64 { return xxh3.HashString(string(m.ID)) }
 
+// maxLackingTenants is how many tenants a day's marks tell apart, since each adds spans to them.
+// If more lack rows, the day's writes get a name of that one backup, and so end no other backup's marks of those rows.
+const maxLackingTenants = 256
+
+func leftIn(m *place.Manifest) uint64 { return xxh3.HashSeed([]byte(m.ID), leftByPurge) }
+
+func isCrowded(undone []place.Undone, times extent.Period) bool {
+	lacking := map[string]bool{}
+	for _, u := range undone {
+		if u.From <= times.MaxTime && times.MinTime < u.Before {
+			if lacking[rows.OwnerOf(u.Tenant)] = true; len(lacking) > maxLackingTenants {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // share is the rows of some writes between two times.
 type share struct {
 	writes extent.Extent
@@ -108,6 +126,9 @@ func (r *restoration) sharesOf(m *place.Manifest, day extent.Day, files []place.
 	whole := extent.Period{MinTime: day.Start(), MaxTime: day.End()}
 	sure := place.ExtentOf(place.Checked(files))
 	shares := []share{{salted(place.ExtentOf(files).Subtract(sure), leftByPurge), whole}}
+	if isCrowded(r.undone[m.ID], whole) {
+		shares, sure = append(shares, share{salted(sure, leftIn(m)), whole}), extent.Extent{}
+	}
 	for keys, floor := range floorsIn(r.undone[m.ID], whole) {
 		erased := sure.ClipTo(keys)
 		sure = sure.Subtract(erased)

@@ -118,12 +118,12 @@ func (r *restoration) tenantsWithRows(ctx context.Context, files []place.File, i
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(found...))))
 }
 
-// findUndone finds the purges that the sources' files have been through, and that neither the target nor the restore repeats.
-// The cuts that leave out rows of those files count too, since another backup may be from after they were undone.
+// findUndone finds the purges that the sources' files have been through, and the cuts that leave out rows of those files.
+// Another backup may be from after either was undone. Only the purges that their own site still has do not count.
 func (r *restoration) findUndone(ctx context.Context) {
 	now := r.target.lines()
 	if !r.sameCluster() {
-		now.Cuts, now.Purges = r.cuts, r.cuts
+		now.Cuts, now.Purges = r.cuts, nil
 	}
 	r.undone = map[place.ID][]place.Undone{}
 	for _, m := range r.sources {

@@ -381,10 +381,9 @@ func (d *drawing) restoreAs(c *site, b madeBackup, req backup.Request, calm bool
 		cuts, err = d.places[b.place].Cuts(context.Background())
 		d.NoError(err)
 	}
-	// That the source has purged a row is evidence about it too, unless it was asked for all the same.
 	// A restore of the same backup replaces the earlier one, and so does not owe what has been deleted since.
 	c.owed = c.owed.where(func(r row) bool {
-		return !isCut(cuts, r) || d.wanted[r] || r.tenant != "acme" && !d.owedIn[b.place][r]
+		return !isCut(cuts, r) || d.wanted[r] || !d.owedIn[b.place][r]
 	})
 	owed, begun := d.owedBy(b, c, req).where(func(r row) bool { return !isCut(cuts, r) }), false
 	begin := func() {

@@ -13,3 +13,6 @@
 
 Two failures of the simulator showed on a schedule that no commit has, and neither is fixed. A new node whose registration was delivered twice counted as having lost its data, which raised a needless doubt.
 In one of 24 seeds of a story of rule 16, nodes stayed split between two controls. Any change that redraws the schedules may meet them again.
+
+Two gaps in the tests remain. `stemma bench history` flushes so often by default that it seldom ships a log, so one of the gate's runs should have `--flush-interval=10m`.
+The stories that put faults into a repair's flush run only at cluster version 7, although a slow receiver still asks for one at version 8.

@@ -256,7 +256,7 @@ func TestOneLostRaceTurnsWritesAwayFromAMember(t *testing.T) {
 }
 
 func TestAFlappingPeerCostsItsPartnersFewFlushes(t *testing.T) {
-	play(t, func(s *story) {
+	tell := func(s *story) {
 		var parts int
 		s.a.Disk.SetHook(func(op simdisk.Op) error {
 			if op.Kind == simdisk.Create && op.Dir == sim.BucketDir {
@@ -271,5 +271,8 @@ func TestAFlappingPeerCostsItsPartnersFewFlushes(t *testing.T) {
 		}
 		cure()
 		s.LessOrEqual(parts, 5)
-	}, idleCompactor, func(s *sim.Settings) { s.SeriesPerTenant = 2 })
+	}
+	fewSeries := func(s *sim.Settings) { s.SeriesPerTenant = 2 }
+	t.Run("before the finish", func(t *testing.T) { play(t, tell, idleCompactor, fewSeries, beforeTheFinish) })
+	t.Run("after it", func(t *testing.T) { play(t, tell, idleCompactor, fewSeries) })
 }

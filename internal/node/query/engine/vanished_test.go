@@ -40,6 +40,7 @@ func TestAWriteThatCameDuringAScanMayVanishToo(t *testing.T) {
 			if op.Kind == simdisk.Read && strings.Contains(op.Name, ".part") {
 				lone.Disk.SetHook(nil)
 				d.Write(d.rows("unsaved", 90, 90), lone)
+				synctest.Wait() // for the polls that are under way
 				lone.Unproven, d.Nodes[2].Unproven = true, false
 			}
 			return nil

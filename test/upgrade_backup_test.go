@@ -56,7 +56,23 @@ func TestANewBackupFollowsAReleasedOneInItsPlace(t *testing.T) {
 	forEachReleaseWithBackups(t, testFollowingAReleasedBackup)
 }
 
+// Each cluster has a test of its own, so that one's patience does not run on while the other waits for its turn.
 func testFollowingAReleasedBackup(t *testing.T, archive string) {
+	t.Parallel()
+	backups := filepath.Join(t.TempDir(), "backups")
+	var rows map[string][]string
+	if !t.Run("first", func(t *testing.T) { // this returns only once its parallel test has ended
+		t.Run("followed", func(t *testing.T) { rows = followAReleasedBackup(t, archive, backups) })
+	}) {
+		return
+	}
+	t.Run("restored", func(t *testing.T) {
+		start(t, harness.Config{ControlFlags: []string{"--retention", "50y"}}, loadgen.Config{}).restoresExactly(backups, rows)
+	})
+}
+
+// followAReleasedBackup adds a backup to a release's place, and moves that to kept. It returns each tenant's rows.
+func followAReleasedBackup(t *testing.T, archive, kept string) map[string][]string {
 	u := unpackReleased(t, archive, "stopped")
 	u.start(slices.Concat(u.plan.Control, u.plan.Nodes)...)
 	u.checkReplicas()
@@ -83,10 +99,8 @@ func testFollowingAReleasedBackup(t *testing.T, archive string) {
 		require.Contains(t, succeed(t, stemma(t.Context(), "backup", "list", backups)), string(place.Intact), "the release's backup stays")
 	}
 	require.NoError(t, u.plan.Stop())
-
-	t.Run("restored", func(t *testing.T) {
-		start(t, harness.Config{ControlFlags: []string{"--retention", "50y"}}, loadgen.Config{}).restoresExactly(backups, u.rows)
-	})
+	require.NoError(t, os.Rename(backups, kept))
+	return u.rows
 }
 
 // restoresExactly restores the newest backup of a place, and requires each tenant's rows.

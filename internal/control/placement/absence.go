@@ -36,7 +36,7 @@ func (a *Absences) Time(nodes []Node, p Policy) {
 	for i, n := range nodes {
 		quiet := n.Quiet >= p.StandInAfter
 		if n.Evicted && n.Health == health.Failed && !ManyFailed(nodes) {
-			nodes[i].Patience = p.ReplaceLoneAfter
+			nodes[i].Patience = shortWait(n, p)
 		}
 		var past absence
 		if quiet && a.known[n.ID].accompanied <= n.Quiet || n.Unsteady {
@@ -60,13 +60,16 @@ func (a *Absences) Time(nodes []Node, p Policy) {
 		if braked || together {
 			continue
 		}
-		nodes[i].Patience = min(past.accompanied+p.ReplaceLoneAfter, p.ReplaceAfter)
+		nodes[i].Patience = min(past.accompanied+shortWait(n, p), p.ReplaceAfter)
 		if !quiet { // or a very short wait would end between two heartbeats
 			nodes[i].Patience = max(nodes[i].Patience, p.StandInAfter)
 		}
 	}
 	a.known = known
 }
+
+// shortWait returns how long a node that has probably broken is waited for.
+func shortWait(_ Node, p Policy) time.Duration { return p.ReplaceLoneAfter }
 
 // isPresent reports whether a node could take over from another.
 func isPresent(n Node, p Policy) bool { return n.Serves() && n.Quiet < p.StandInAfter }

@@ -24,7 +24,7 @@ var shelvingBugs = []bug{
 		{"control/placement/absence.go", " || n.Stopped", ""},
 	}},
 	{"waits: the last to return has none", "TestTheLastOfSeveralNodesToReturnIsNotReplacedAtOnce", []edit{
-		{"control/placement/absence.go", "min(past.accompanied+p.", "min(p."},
+		{"control/placement/absence.go", "min(past.accompanied+", "min("},
 	}},
 	{"waits: a moment's contact ends one", "TestANodeWhoseLinkFlickersIsReplaced", []edit{
 		{"control/calls.go", "p.beat != nil && now-p.heard >=", "false && now-p.heard >="},

@@ -64,7 +64,7 @@ An independent test then found four bugs that those draws and excuses had let th
 
 Fresh seeds found a hole in the first of those fixes, once in 20,000: a damaged block of the deleted tenant passed for having no rows.
 
-The same test then found three more. [One is open](bugs/rolled-back-deletion-outranks.md), and two came from that first fix:
+The same test then found three more. [One was older](bugs/rolled-back-deletion-outranks.md), and two came from that first fix:
 
 | Bug | Fix | Its cost |
 |---|---|---|

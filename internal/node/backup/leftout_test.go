@@ -1,12 +1,13 @@
 package backup_test
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
 	"testing"
 
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
+	"github.com/corvane-telemetry/stemma/internal/node/backup"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
@@ -70,15 +71,39 @@ func TestAPurgeThatWasRolledBackEndsNoMark(t *testing.T) {
 	})
 }
 
-func TestKnownADeletionThatWasRolledBackLeavesATenantOutOfAPartialBackup(t *testing.T) {
-	known.Fails(t, "rolled-back-deletion-outranks", "acme is neither restored nor marked", func(t *testing.T) {
-		play(t, func(s *scene) {
-			source, target := s.newCluster(threeDays...), s.newCluster()
-			source.outline.Rules, source.outline.Cuts = 2, acmeDeleted
-			source.mustBackUp()
-			source.outline.Rules, source.outline.Cuts, source.outline.Tenure = 1, nil, 2
-			target.mustRestore(source.backUpWithAGap())
-			s.Subset(slices.Concat(target.rows["acme"], target.marked("acme")), threeDays, "acme is neither restored nor marked")
-		})
+// rollBackADeletion backs up a deletion of acme, and then takes it back.
+func (c *cluster) rollBackADeletion() (id string) {
+	c.outline.Rules, c.outline.Cuts = 2, acmeDeleted
+	id = c.mustBackUp()
+	c.outline.Rules, c.outline.Cuts, c.outline.Tenure = 1, nil, 2
+	return id
+}
+
+func TestADeletionThatWasRolledBackLeavesNoTenantOutOfAPartialBackup(t *testing.T) {
+	play(t, func(s *scene) {
+		source, target := s.newCluster(threeDays...), s.newCluster()
+		source.rollBackADeletion()
+		target.mustRestore(source.backUpWithAGap())
+		s.Subset(slices.Concat(target.rows["acme"], target.marked("acme")), threeDays, "acme is neither restored nor marked")
+	})
+}
+
+func TestARestoreRefusesToGoByADeletionThatItsUnconfirmedBackupLacks(t *testing.T) {
+	play(t, func(s *scene) {
+		source, target := s.newCluster(threeDays...), s.newCluster()
+		earlier := source.rollBackADeletion()
+		unconfirmed := source.backUpUnchecked()
+		_, err := target.restore(unconfirmed, "")
+		s.ErrorContains(err, `tenant "acme" that the earlier backup `+earlier)
+		s.Empty(target.rows["other"], "nothing is given")
+
+		req := backup.Request{Backup: unconfirmed, IncludeDeleted: true, MinTime: math.MinInt64, MaxTime: math.MaxInt64}
+		_, err = backup.Restore(context.Background(), s.place, target, req, func(int64) {})
+		s.NoError(err)
+		s.ElementsMatch(threeDays, target.rows["acme"])
+
+		without := s.newCluster()
+		without.mustRestore(earlier)
+		s.Empty(without.rows["acme"])
 	})
 }

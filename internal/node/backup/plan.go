@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -47,7 +48,7 @@ func cutOf(cuts []place.Cut, tenant string) int64 {
 }
 
 // findCuts finds the source's deletions that the restore must apply. A cluster applies its own to whatever it is given.
-func (r *restoration) findCuts(ctx context.Context) (err error) {
+func (r *restoration) findCuts(ctx context.Context) error {
 	req := r.req
 	hidesAll := func(cuts []place.Cut) bool {
 		before := cutOf(cuts, req.Tenant)
@@ -61,15 +62,37 @@ func (r *restoration) findCuts(ctx context.Context) (err error) {
 	case r.sameCluster() || req.IncludeDeleted:
 		return nil
 	}
-	switch r.cuts, err = r.from.Cuts(ctx); {
-	case errors.Is(err, place.ErrDamaged):
+	latest, err := r.from.LatestCuts(ctx)
+	if errors.Is(err, place.ErrDamaged) {
 		return fmt.Errorf("the newest record of deleted tenants cannot be read: %w; "+
 			"to restore all the same, and any such tenants too, add --include-deleted", err)
-	case hidesAll(r.cuts):
+	} else if err != nil {
+		return err
+	}
+	if err := r.checkUndisputed(ctx, latest); err != nil {
+		return err
+	}
+	if r.cuts = latest.Cuts; hidesAll(r.cuts) {
 		return errDeleted(req.Tenant)
 	}
 	r.report.Cuts = r.worthReporting(ctx, r.cuts)
-	return err
+	return nil
+}
+
+// checkUndisputed refuses to leave out rows on the word of an earlier backup, if the restored one does not call them deleted.
+// Either its node was cut off and had not heard of the deletion, or a rollback has taken that back. Nothing shows which.
+func (r *restoration) checkUndisputed(ctx context.Context, latest *place.Manifest) error {
+	if !slices.Contains(r.manifest.Follows, latest.ID) {
+		return nil
+	}
+	own := tenant.Group(r.manifest.Cuts)
+	disputed := r.worthReporting(ctx, slices.DeleteFunc(slices.Clone(latest.Cuts), func(c place.Cut) bool { return c.Before <= own[c.Tenant].Floor() }))
+	if len(disputed) == 0 {
+		return nil
+	}
+	return fmt.Errorf("backup %s could not confirm the cluster's deletions, and lacks one of tenant %q that the earlier backup %s has (%d in all); "+
+		"a rollback may have taken that back, so it is not safe to leave the rows out: "+
+		"add --include-deleted to have them, or restore the earlier backup with --backup", r.manifest.ID, disputed[0].Tenant, latest.ID, len(disputed))
 }
 
 // worthReporting returns those of some cuts that delete a selected tenant, or that take selected rows of the backup.

@@ -378,8 +378,9 @@ func (d *drawing) restoreAs(c *site, b madeBackup, req backup.Request, calm bool
 	d.tell("restore %s into cluster %d: %+v", b.id, c.id, req)
 	var cuts []place.Cut
 	if c != d.own && !req.IncludeDeleted {
-		cuts, err = d.places[b.place].Cuts(context.Background())
+		latest, err := d.places[b.place].LatestCuts(context.Background())
 		d.NoError(err)
+		cuts = latest.Cuts
 	}
 	// A restore of the same backup replaces the earlier one, and so does not owe what has been deleted since.
 	c.owed = c.owed.where(func(r row) bool {

@@ -12,15 +12,19 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
 // A sender may need longer than the wait to replay its backlog. So while a group waits, it asks the same question about the
 // past again and again: how far have the series come that it records from? If the answer changes, late rows have arrived,
 // and the wait begins again. Silence changes no answer, and so is never taken for a slow sender.
+// A question that gets no answer is not taken for silence either.
 
 const (
 	// maxReplay is how long after an outage its wait may begin again.
 	maxReplay = time.Hour
+	// blindOutages bounds that for a group whose looks fail, in lengths of the outage. A sender at 1.25 times its usual pace needs four.
+	blindOutages = 4
 	// lookEvery is how often a waiting group asks, and lookFor how long it goes on from one selector to the next.
 	lookEvery, lookFor = 5 * time.Second, 10 * time.Second
 	// lateBy is the age from which a row counts as late, beyond the group's query_offset.
@@ -64,12 +68,14 @@ func (g *group) nextLook(now int64) int64 {
 	case !slices.ContainsFunc(g.rules, func(r *rule) bool { return r.recording != nil && len(r.selectors) > 0 }):
 		return 0
 	case g.replay.ended == g.wait.OutageEnded() && g.replay.looked != 0 && g.replay.looked < g.wait.End():
-		return g.replay.looked + min(lookEvery.Milliseconds(), g.wait.For/4)
+		return g.replay.looked + g.betweenLooks()
 	case now < g.wait.End():
 		return now
 	}
 	return 0
 }
+
+func (g *group) betweenLooks() int64 { return min(lookEvery.Milliseconds(), g.wait.For/4) }
 
 // watchSenders begins the group's wait again if late rows have arrived since it last looked.
 func (g *group) watchSenders(ctx context.Context, now int64) {
@@ -79,6 +85,7 @@ func (g *group) watchSenders(ctx context.Context, now int64) {
 		}
 		return
 	}
+	ctx = query.Unlimited(ctx) // a look holds several times the samples of the rules
 	place, err := g.r.evaluating.Take(ctx, g.Tenant)
 	if err != nil {
 		return
@@ -92,14 +99,23 @@ func (g *group) watchSenders(ctx context.Context, now int64) {
 		w.inputs, err = g.listInputs(ctx, now)
 		w.listed = err == nil
 	}
-	reached, began := int64(math.MaxInt64), g.r.rt.Uptime()
+	reached, blind, began := int64(math.MaxInt64), !w.listed, g.r.rt.Uptime()
 	for range w.inputs {
 		if g.r.rt.Uptime()-began < lookFor {
-			reached = min(reached, g.look(ctx, &w.inputs[0]))
+			slowest, answered := g.look(ctx, &w.inputs[0])
+			reached, blind = min(reached, slowest), blind || !answered
 			w.inputs = append(w.inputs[1:], w.inputs[0])
 		}
 	}
-	if w.looked = g.r.wallTime().UnixMilli(); reached != math.MaxInt64 && w.isWorthWaitingFor(reached) {
+	w.looked = g.r.wallTime().UnixMilli()
+	switch {
+	case reached != math.MaxInt64 && w.isWorthWaitingFor(reached):
+		g.wait = again(g.wait, w.looked)
+	case !blind || w.looked-w.ended >= blindOutages*(w.ended-g.wait.Began):
+	case w.listed && !slices.ContainsFunc(w.inputs, func(in input) bool { return in.newest == nil }):
+		// The next answer will show whatever has come meanwhile, so the recordings need only wait for that.
+		g.wait = again(g.wait, g.wait.From+w.looked+2*g.betweenLooks()-g.wait.RecordsFrom())
+	default:
 		g.wait = again(g.wait, w.looked)
 	}
 }
@@ -118,8 +134,8 @@ func (w *replay) isWorthWaitingFor(reached int64) bool {
 	return w.looked-w.gained <= (2*round+lookEvery).Milliseconds()+2*w.spacing
 }
 
-// look returns the time up to which the slowest of an input's series has come that has had late rows. With none, or no answer, that is the highest.
-func (g *group) look(ctx context.Context, in *input) (reached int64) {
+// look returns the time up to which the slowest of an input's series has come that has had late rows. With none, that is the highest.
+func (g *group) look(ctx context.Context, in *input) (reached int64, answered bool) {
 	// The next look's question is asked first, so that no row arrives unseen between the two.
 	next := *in
 	next.at = g.rowTime(g.r.wallTime().Add(-lateBy).UnixMilli())
@@ -127,7 +143,7 @@ func (g *group) look(ctx context.Context, in *input) (reached int64) {
 	if in.newest == nil {
 		g.allowForSpacing(ctx, in)
 		*in = next
-		return math.MaxInt64
+		return math.MaxInt64, next.newest != nil
 	}
 	reached, now := math.MaxInt64, g.newestRows(ctx, in)
 	for at, series := range now {
@@ -135,10 +151,10 @@ func (g *group) look(ctx context.Context, in *input) (reached int64) {
 			reached = min(reached, at)
 		}
 	}
-	if now != nil && next.newest != nil {
+	if answered = now != nil && next.newest != nil; answered {
 		*in = next
 	}
-	return reached
+	return reached, answered
 }
 
 // allowForSpacing lengthens a full wait to the time between an input's last two rows before the outage. A replay brings them at least that often.
@@ -210,7 +226,11 @@ func (g *group) listInputs(ctx context.Context, now int64) (inputs []input, _ er
 			if r.recording == nil {
 				break
 			}
-			for _, metric := range g.metricsOf(ctx, s, now) {
+			metrics, err := g.metricsOf(ctx, s, now)
+			if err != nil {
+				return nil, err
+			}
+			for _, metric := range metrics {
 				narrowed := s.narrowedTo(metric)
 				selectors[narrowed.text()] = narrowed
 			}
@@ -230,18 +250,18 @@ func (g *group) listInputs(ctx context.Context, now int64) (inputs []input, _ er
 	return inputs, ctx.Err()
 }
 
-// metricsOf returns those that a selector has had since just before the outage, or none if that cannot be read.
-func (g *group) metricsOf(ctx context.Context, s selector, now int64) (metrics []string) {
+// metricsOf returns those that a selector has had since just before the outage.
+func (g *group) metricsOf(ctx context.Context, s selector, now int64) (metrics []string, _ error) {
 	if i := slices.IndexFunc(s.matchers, namesOneMetric); i >= 0 {
-		return []string{s.matchers[i].Value}
+		return []string{s.matchers[i].Value}, nil
 	}
 	text := fmt.Sprintf("group by (%s) (last_over_time(%s[%dms]))", rows.MetricName, s.text(), (g.backlogAt(now) + lookback).Milliseconds())
-	found, _, _ := g.query(ctx, text, time.UnixMilli(now))
+	found, _, err := g.query(ctx, text, time.UnixMilli(now))
 	for _, metric := range found {
 		metrics = append(metrics, metric.Metric.Get(rows.MetricName))
 	}
 	slices.Sort(metrics)
-	return metrics[:min(len(metrics), maxWatchedMetrics)]
+	return metrics[:min(len(metrics), maxWatchedMetrics)], err
 }
 
 func namesOneMetric(m labels.Matcher) bool {

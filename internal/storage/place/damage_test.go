@@ -98,10 +98,10 @@ func TestAnUnreadManifestStopsOnlyWhatNeedsIt(t *testing.T) {
 		x.Equal([]State{Whole, Damaged}, x.states(x.Verify(x.ctx, "")), name)
 		_, _, err := x.Choose(x.ctx, string(older.ID))
 		x.NoError(err, name)
-		_, err = x.Cuts(x.ctx)
+		_, err = x.LatestCuts(x.ctx)
 		x.ErrorIs(err, ErrDamaged, "%s: it may record a deletion", name)
 		x.Equal(Whole, x.backUp(2, 2).State, name)
-		_, err = x.Cuts(x.ctx)
+		_, err = x.LatestCuts(x.ctx)
 		x.NoError(err, name)
 	}
 }
@@ -113,9 +113,9 @@ func TestAPartialBackupWithOldRulesRevivesNobody(t *testing.T) {
 	x.NoError(err)
 	_, err = x.begin().Finish(x.ctx, []Gap{{Cause: "nobody answered"}}, nil, 8)
 	x.NoError(err)
-	found, err := x.Cuts(x.ctx)
+	found, err := x.LatestCuts(x.ctx)
 	x.NoError(err)
-	x.Equal(cuts, found)
+	x.Equal(cuts, found.Cuts)
 }
 
 func TestDamagedBackupsStayUntilEnoughAreWhole(t *testing.T) {
@@ -268,9 +268,9 @@ func TestTheLatestCutsMayBeThoseOfABackupThatBeganEarlier(t *testing.T) {
 	x.NoError(err)
 	_, err = slow.Finish(x.ctx, nil, cuts, 9)
 	x.NoError(err)
-	found, err := x.Cuts(x.ctx)
+	found, err := x.LatestCuts(x.ctx)
 	x.NoError(err)
-	x.Equal(cuts, found)
+	x.Equal(cuts, found.Cuts)
 }
 
 func TestTheCutsOfASiteThatWasPutBackOverruleHigherVersions(t *testing.T) {
@@ -281,9 +281,9 @@ func TestTheCutsOfASiteThatWasPutBackOverruleHigherVersions(t *testing.T) {
 	for _, gaps := range [][]Gap{{{Cause: "unconfirmed"}}, nil} {
 		_, err = x.begin().Finish(x.ctx, gaps, nil, 8)
 		x.NoError(err)
-		found, err := x.Cuts(x.ctx)
+		found, err := x.LatestCuts(x.ctx)
 		x.NoError(err)
-		x.Len(found, len(gaps), "only a backup that is not partial overrules them")
+		x.Len(found.Cuts, len(gaps), "only a backup that is confirmed or not partial overrules them")
 	}
 }
 
@@ -298,7 +298,7 @@ func TestAnEarlierReleasesCutsOverruleAllBeforeThem(t *testing.T) {
 	x := newTester(t)
 	x.finishAsAnEarlierRelease(x.begin(), []Cut{{Tenant: "gone", Before: math.MaxInt64}}, 9)
 	x.finishAsAnEarlierRelease(x.begin(), nil, 8)
-	found, err := x.Cuts(x.ctx)
+	found, err := x.LatestCuts(x.ctx)
 	x.NoError(err)
-	x.Empty(found)
+	x.Empty(found.Cuts)
 }

@@ -293,6 +293,9 @@ func RootClaim(id lineage.PartID, writes extent.Extent, from string) lineage.Cla
 	return lineage.Claim{Kind: lineage.Fold, Roots: writes, Outputs: []lineage.Output{{Part: id, Keys: writes.Keys()}}, Node: from}
 }
 
+// NoteConfirmed records whether the members have vouched for the cuts that the draft is finished with.
+func (d *Draft) NoteConfirmed(confirmed bool) { d.manifest.Confirmed = confirmed }
+
 // Finish makes the backup one that can be restored. The cuts are from some version of the tenants' rules.
 func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum.Epoch) (Summary, error) {
 	if err := d.untold.Err(); err != nil && len(gaps) == 0 {

@@ -69,6 +69,8 @@ type Manifest struct {
 	Untold []string `json:"untold,omitempty" cbor:"18,keyasint,omitempty"`
 	// Ended has the gaps, of any place's backups, that this one's files and gaps replace.
 	Ended quorum.Endings `json:"ended,omitempty" cbor:"20,keyasint,omitempty"`
+	// Confirmed says that the shards' members vouched for its cuts after it had copied. Release 0.7.1 and earlier did not say.
+	Confirmed bool `json:"confirmed,omitempty" cbor:"21,keyasint,omitempty"`
 }
 
 // Cut is rows that the cluster had deleted, whether it only hid them or had purged them. Files may still have them.

@@ -186,9 +186,9 @@ func (p Place) Choose(ctx context.Context, named string) (Summary, *Manifest, er
 	return s, m, nil
 }
 
-// Cuts returns the latest that the place has heard of the cluster's deletions. They apply to older backups too.
+// LatestCuts returns the manifest with the latest that the place has heard of the cluster's deletions. They apply to older backups too.
 // It fails with ErrDamaged if the newest record of them cannot be read.
-func (p Place) Cuts(ctx context.Context) ([]Cut, error) {
+func (p Place) LatestCuts(ctx context.Context) (*Manifest, error) {
 	l, err := p.list(ctx)
 	if err != nil {
 		return nil, err
@@ -210,7 +210,7 @@ func (p Place) Cuts(ctx context.Context) ([]Cut, error) {
 		if newest == nil || m.Rules > newest.Rules {
 			newest = m
 		}
-		if IsPartial(m.Gaps) {
+		if IsPartial(m.Gaps) && !m.Confirmed {
 			continue // it may have come through a node that was cut off, and had old rules
 		}
 		if m.PurgeLine == nil { // release 0.5.0 and earlier did not say which they follow, and took that to be all
@@ -224,7 +224,7 @@ func (p Place) Cuts(ctx context.Context) ([]Cut, error) {
 	if newest == nil {
 		return nil, errEmpty
 	}
-	return newest.Cuts, nil
+	return newest, nil
 }
 
 // latest returns the newest intact manifest of a finished backup, or an empty one.

@@ -85,7 +85,10 @@ var rulerBugs = []bug{
 		{"node/ruler/recall.go", "g.takeOn(open)", ""},
 	}},
 	{"ruler: a replay does not prolong the wait", "TestRecordingsWaitForAsLongAsASenderGains", []edit{
-		{"node/ruler/replay.go", "g.wait = again(g.wait, w.looked)", ""},
+		{"node/ruler/replay.go", "case reached != math.MaxInt64 &&", "case reached == math.MinInt64 &&"},
+	}},
+	{"ruler: a look that fails passes for silence", "TestRecordingsWaitForFourOutagesIfEveryLookFails", []edit{
+		{"node/ruler/replay.go", "blindOutages = 4", "blindOutages = 0"},
 	}},
 	{"ruler: a replay is seen only within the lookback", "TestRecordingsWaitForAsLongAsASenderGains", []edit{
 		{"node/ruler/replay.go", "backlog > step {", "backlog < 0 {"},

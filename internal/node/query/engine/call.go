@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -95,9 +96,13 @@ type findings struct {
 
 // NewCall returns a call that asks for nothing but the tenant's defaults. The caller must finish it.
 func (e *Engine) NewCall(ctx context.Context, tenant string) *Call {
+	limits := e.cfg.Limits(tenant)
+	if query.IsUnlimited(ctx) {
+		limits.MaxSamples, limits.MaxSeries = math.MaxInt32, 0
+	}
 	c := &Call{
 		engine: e, origin: query.AsOneRead(ctx), reader: e.cfg.Reader, tenant: tenant,
-		budget: e.usage.newBudget(tenant, e.cfg.Limits(tenant)), shares: e.cfg.Shares, places: e.places, turn: e.cfg.Shares.Turn(tenant),
+		budget: e.usage.newBudget(tenant, limits), shares: e.cfg.Shares, places: e.places, turn: e.cfg.Shares.Turn(tenant),
 	}
 	c.Timeout = c.limits.Timeout
 	c.JoinTwins(!c.limits.SeparateReplicas)

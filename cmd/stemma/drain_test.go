@@ -20,7 +20,7 @@ func TestADrainEndsOnlyOnTheNodesOwnWord(t *testing.T) {
 		"n0 is starting":   {ID: "n0", Up: true},
 		"and 0 to release": {ID: "n0", Up: true, Proven: true, Unread: []string{"1.log"}},
 	} {
-		left, err := (&drainCmd{Node: "n0"}).left(adminapi.Status{Shards: 1, Control: adminapi.ControlStatus{Up: true}, Nodes: []adminapi.NodeStatus{node}})
+		left, err := leftOn("n0", adminapi.Status{Shards: 1, Control: adminapi.ControlStatus{Up: true}, Nodes: []adminapi.NodeStatus{node}})
 		require.NoError(t, err)
 		require.Contains(t, left, want)
 		require.Equal(t, want == "", left == "", "%+v", node)
@@ -41,7 +41,7 @@ func (*emptyNode) Status(context.Context) (adminapi.Status, error) {
 
 func TestADrainThatHasEndedSaysIfItIsStillProvisional(t *testing.T) {
 	for answers, want := range []bool{false, false, true} {
-		done, err := (&drainCmd{Node: "n0"}).drain(t.Context(), new(emptyNode(answers)))
+		done, err := (&drainCmd{target: target{Node: "n0"}}).drain(t.Context(), new(emptyNode(answers)))
 		require.NoError(t, err)
 		require.Contains(t, done.Message, "holds nothing")
 		require.Equal(t, want, done.Provisional)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
@@ -9,11 +10,26 @@ import (
 
 type forgetCmd struct {
 	operator
-	Node  quorum.NodeID `arg:"" help:"The node's id."`
-	Force bool          `help:"Forget it even if it may have the last copy of saved rows."`
+	target
+	Force bool `help:"Forget it even if it may have the last copy of saved rows."`
 }
 
 func (c *forgetCmd) Run(ctx context.Context) error {
-	_, err := operate(c.operator, func(client *adminapi.Client) (adminapi.Done, error) { return client.Forget(ctx, c.Node, c.Force) })
+	_, err := operate(c.operator, func(client *adminapi.Client) (adminapi.Done, error) {
+		ids, err := c.nodes(ctx, client, checkAllDown)
+		if err != nil {
+			return adminapi.Done{}, err
+		}
+		return each(ids, func(id quorum.NodeID) (adminapi.Done, error) { return client.Forget(ctx, id, c.Force) })
+	})
 	return err
+}
+
+func checkAllDown(own, _ []adminapi.NodeStatus) error {
+	for _, n := range own {
+		if n.Up {
+			return fmt.Errorf("%s is running; drain the machine and stop it first, or forget only the nodes that are gone", n.ID)
+		}
+	}
+	return nil
 }

@@ -15,18 +15,20 @@ import (
 
 type okToStopCmd struct {
 	operator
-	Nodes []string      `arg:"" name:"node" optional:"" help:"The nodes to stop together."`
-	Zone  string        `one:"name" help:"Ask about every node of a zone instead."`
-	Wait  time.Duration `help:"Wait up to this long for a yes."`
+	Nodes   []string      `arg:"" name:"node" optional:"" help:"The nodes to stop together."`
+	Zone    string        `one:"name" help:"Ask about every node of a zone instead."`
+	Machine string        `one:"name" env:"-" help:"Ask about every node of a machine instead."`
+	Wait    time.Duration `help:"Wait up to this long for a yes."`
 }
 
 func (c *okToStopCmd) Validate(parsed *kong.Context) error {
 	typed := slices.ContainsFunc(parsed.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == "zone" && !p.Resolved })
-	if len(c.Nodes) > 0 && !typed {
+	named := len(c.Nodes) > 0 || c.Machine != ""
+	if named && !typed {
 		c.Zone = "" // it is the STEMMA_ZONE of a node's environment
 	}
-	if (len(c.Nodes) > 0) == (c.Zone != "") {
-		return errors.New("name either nodes or a --zone")
+	if named == (c.Zone != "") || len(c.Nodes) > 0 && c.Machine != "" {
+		return errors.New("name either nodes or a --zone or a --machine")
 	}
 	return nil
 }
@@ -42,9 +44,12 @@ func (c *okToStopCmd) nodes() (ids []quorum.NodeID) {
 func (c *okToStopCmd) Run(ctx context.Context) error {
 	check, err := operate(c.operator, func(client *adminapi.Client) (adminapi.StopCheck, error) {
 		return poll(ctx, c.Wait, func() (check adminapi.StopCheck, waitingFor string, err error) {
-			if c.Zone != "" {
+			switch {
+			case c.Zone != "":
 				check, err = client.OkToStopZone(ctx, c.Zone)
-			} else {
+			case c.Machine != "":
+				check, err = client.OkToStopMachine(ctx, c.Machine)
+			default:
 				check, err = client.OkToStop(ctx, c.nodes()...)
 			}
 			return check, strings.Join(check.Reasons, "; "), err

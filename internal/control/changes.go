@@ -182,14 +182,17 @@ func (d *draft) drain(req *wire.DrainRequest) error {
 	if _, err := d.entryFor(req.Node); err != nil {
 		return err
 	}
-	var others int
+	others, machines := 0, map[quorum.Site]bool{}
 	for id, n := range d.nodes {
 		if id != req.Node && !n.Draining && !n.Node.Forgotten {
-			others++
+			others, machines[n.Node.Site()] = others+1, true
 		}
 	}
 	if others < quorum.Replicas && !req.Undo {
 		return fmt.Errorf("%w: only %d nodes would be left to hold %d replicas; add a node first", wire.ErrRefused, others, quorum.Replicas)
+	}
+	if old := d.nodes[req.Node]; len(machines) < quorum.Replicas && !machines[old.Node.Site()] && !old.Draining && !old.Node.Forgotten && !req.Undo {
+		return fmt.Errorf("%w: only %d machines would be left to hold %d replicas; add a machine first", wire.ErrRefused, len(machines), quorum.Replicas)
 	}
 	if old := d.nodes[req.Node]; old.Draining == req.Undo && d.changedSince(req.Basis, old.Drained) {
 		return wire.ErrLate

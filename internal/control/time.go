@@ -33,6 +33,9 @@ func (r reading) voter(node quorum.Node, now time.Duration) calendar.Voter {
 	if host, _, err := net.SplitHostPort(node.Addr); err == nil {
 		v.Machine = host
 	}
+	if node.Machine != "" { // its nodes may each have an address, as containers do
+		v.Machine = node.Zone + "/" + node.Machine
+	}
 	if age := now - r.at; r.wall != 0 && age < clockLifetime {
 		v.Wall = r.wall + age.Milliseconds()
 		if r.carried != 0 {

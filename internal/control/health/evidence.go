@@ -20,8 +20,8 @@ const (
 
 // Node is what control knows of one node that is not forgotten.
 type Node struct {
-	ID   quorum.NodeID
-	Zone string
+	ID            quorum.NodeID
+	Zone, Machine string
 	// Report is nil unless the node is in touch with control.
 	Report *Report
 	// Full says that its disk has next to no room, which keeps an evicted node out although it is asked to write nothing.

@@ -13,8 +13,6 @@ const (
 	confirmAfter, clearAfter = 3 * time.Second, 5 * time.Second
 	// maxStep is the most time that one look at the evidence stands for. Control itself may have been paused.
 	maxStep = 2 * time.Second
-	// At most one node in evictOneIn is evicted, or one in a smaller cluster.
-	evictOneIn = 10
 	// maxStrikes ends the doubling of the time for which an evicted node must be well.
 	maxStrikes = 5
 	// pardonAfter is how long a node must have been well for its strikes to be forgotten.
@@ -34,7 +32,7 @@ type Judge struct {
 //	 └◄──────evictAfter, doubled for each strike───┘
 type nodeCase struct {
 	Verdict
-	zone string
+	site quorum.Site
 	// answers says that it is in touch, and that other nodes reach it.
 	answers bool
 	// stuck says that its disk hangs now, and that no rebuild explains it.
@@ -63,7 +61,7 @@ func (j *Judge) Review(nodes []Node, passed, evictAfter time.Duration) []Verdict
 		if c == nil {
 			c = resume(n, evictAfter)
 		}
-		j.cases[n.ID], c.zone = c, n.Zone
+		j.cases[n.ID], c.site = c, n.site()
 		if c.Evicted {
 			c.evictedFor += passed
 		}
@@ -83,7 +81,7 @@ func (j *Judge) Review(nodes []Node, passed, evictAfter time.Duration) []Verdict
 		inTouch = append(inTouch, c)
 	}
 	j.observe(e.usualAnswer, min(passed, maxStep))
-	evict(inTouch, len(nodes), evictAfter, j.Congested())
+	evict(inTouch, allowanceFor(nodes), evictAfter, j.Congested())
 
 	var verdicts []Verdict
 	for _, n := range nodes {
@@ -151,7 +149,7 @@ func (c *nodeCase) hear(f finding, step, evictAfter time.Duration) {
 
 // evict chooses which of the nodes in touch are out. If there are too many, those that do not work at all come first.
 // In a congested fleet none is newly evicted for being slow: requests already avoid it, and moving its seats would slow the next.
-func evict(cases []*nodeCase, nodes int, evictAfter time.Duration, congested bool) {
+func evict(cases []*nodeCase, allowed allowance, evictAfter time.Duration, congested bool) {
 	var due []*nodeCase
 	for _, c := range cases {
 		excused := c.State == OK || c.State == Slow && congested
@@ -160,10 +158,9 @@ func evict(cases []*nodeCase, nodes int, evictAfter time.Duration, congested boo
 		}
 	}
 	slices.SortStableFunc(due, func(a, b *nodeCase) int { return cmp.Compare(b.urgency(), a.urgency()) })
-	limit := min(max(nodes/evictOneIn, 1), nodes-quorum.Replicas)
-	for i, c := range due {
+	for _, c := range due {
 		switch {
-		case i >= limit:
+		case !allowed.take(c):
 			c.Evicted, c.evictedFor = false, 0
 		case !c.Evicted:
 			c.Evicted, c.early, c.Strikes = true, c.unwellFor < evictAfter, min(c.Strikes+1, maxStrikes)
@@ -196,7 +193,7 @@ func (c *nodeCase) sharesFault(cases []*nodeCase) bool {
 		if other.State == c.State {
 			alike++
 		}
-		if other != c && other.zone == c.zone {
+		if other != c && other.site.Zone == c.site.Zone {
 			neighbours++
 			if other.State == c.State {
 				neighboursAlike++

@@ -188,5 +188,5 @@ func (p *planner) mayShift(s *shard, from, to *node, why string) bool {
 	hurried := why == whySwamped && s.Bytes < youngBytes*s.Recent && len(s.Former) < quorum.Replicas && p.seated(s)
 	return (hurried || p.whole(s)) && (why == whySwamped || s.Age >= p.Settle) && p.mayLeave(s, seat) && to.accepts(s, s.Bytes, takesAbove) &&
 		to.ID != s.Failed && !to.isAiling() && !to.Wiped && !to.Mending && !to.Refilling &&
-		!slices.Contains(s.Former, to.ID) && s.crowd(seat, to.Zone) <= s.crowd(seat, from.Zone)
+		!slices.Contains(s.Former, to.ID) && s.crowd(seat, to.Site()) <= s.crowd(seat, from.Site())
 }

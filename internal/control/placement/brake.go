@@ -1,8 +1,11 @@
 package placement
 
-import "github.com/corvane-telemetry/stemma/internal/control/health"
+import (
+	"github.com/corvane-telemetry/stemma/internal/control/health"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
 
-// mass is more trouble at once than chance explains: at least so many nodes, and over one in share.
+// mass is more trouble at once than chance explains: at least so many machines, and over one in share.
 // Such trouble has a common cause and usually passes, so copying on its account would only do harm.
 type mass struct{ least, share int }
 
@@ -14,25 +17,39 @@ var (
 
 func (m mass) reachedBy(some, all int) bool { return some >= m.least && some*m.share > all }
 
-func (m mass) among(nodes []Node, troubled func(Node) bool) bool {
-	var some, all int
+// tally counts the machines. Those with troubled nodes are touched, and each adds the share of its nodes to troubled.
+func tally(nodes []Node, isTroubled func(Node) bool) (troubled float64, touched, all int) {
+	type machine struct{ troubled, nodes int }
+	machines, index := make([]machine, 0, len(nodes)), make(map[quorum.Site]int, len(nodes))
 	for _, n := range nodes {
 		if n.Forgotten || n.Drained {
 			continue
 		}
-		if all++; troubled(n) {
-			some++
+		i, known := index[n.Site()]
+		if !known {
+			i, machines = len(machines), append(machines, machine{})
+			index[n.Site()] = i
+		}
+		if machines[i].nodes++; isTroubled(n) {
+			machines[i].troubled++
 		}
 	}
-	return m.reachedBy(some, all)
+	for _, m := range machines {
+		troubled, touched = troubled+float64(m.troubled)/float64(m.nodes), touched+min(m.troubled, 1)
+	}
+	return troubled, touched, len(machines)
 }
 
-// Braked reports whether so many nodes are quiet that bulk copying should wait.
+func (m mass) exceededBy(some float64, all int) bool { return some*float64(m.share) > float64(all) }
+
+// Braked reports whether so many machines are quiet that bulk copying should wait. A dead disk or two beside one machine are not.
 func Braked(nodes []Node, p Policy) bool {
-	return massSilence.among(nodes, func(n Node) bool { return n.Quiet >= p.StandInAfter })
+	silent, _, all := tally(nodes, func(n Node) bool { return n.Quiet >= p.StandInAfter })
+	return silent >= float64(massSilence.least) && massSilence.exceededBy(silent, all)
 }
 
 // ManyFailed reports whether so many disks have failed that they are most likely overloaded, and their rows still readable.
 func ManyFailed(nodes []Node) bool {
-	return massFailure.among(nodes, func(n Node) bool { return n.Serves() && n.Health == health.Failed })
+	failed, touched, all := tally(nodes, func(n Node) bool { return n.Serves() && n.Health == health.Failed })
+	return touched >= massFailure.least && massFailure.exceededBy(failed, all)
 }

@@ -1,13 +1,17 @@
 package placement
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
 
 // evict moves a seat that should not stay where it is, whatever that does to the balance.
 // A shard that is too large for the room on any disk is split first.
 func (p *planner) evict(s *shard) {
 	for seat, from := range s.members {
 		// The zone that the seat goes to may have at most this many of the other members.
-		crowd, least := s.crowd(seat, from.Zone), p.leastCrowd(s, seat)
+		crowd, least := s.crowd(seat, from.Site()), p.leastCrowd(s, seat)
 		var why string
 		switch {
 		case from.Draining:
@@ -21,7 +25,7 @@ func (p *planner) evict(s *shard) {
 			continue
 		}
 		fits := func(bytes int64) func(*node) bool {
-			return func(n *node) bool { return n.accepts(s, bytes, takesAbove) && s.crowd(seat, n.Zone) <= crowd }
+			return func(n *node) bool { return n.accepts(s, bytes, takesAbove) && s.crowd(seat, n.Site()) <= crowd }
 		}
 		if to := p.bestFor(s, seat, func(n *node) bool { return n.Well() && n.fills < maxFills && fits(s.Bytes)(n) }); to != nil {
 			p.begin(s, seat, to, s.Members[seat].For, why)
@@ -31,7 +35,7 @@ func (p *planner) evict(s *shard) {
 		case slices.ContainsFunc(p.nodes, (*node).isFilling): // the next plan may find a place
 		case slices.ContainsFunc(p.nodes, fits(0)) && p.halve(s):
 		case slices.ContainsFunc(p.nodes, func(n *node) bool {
-			return n.Well() && n.Serves() && !slices.Contains(s.members[:], n) && s.crowd(seat, n.Zone) <= crowd
+			return n.Well() && n.Serves() && !slices.Contains(s.members[:], n) && s.crowd(seat, n.Site()) <= crowd
 		}):
 			p.stuck[from.ID] = NoRoom
 		default:
@@ -40,9 +44,9 @@ func (p *planner) evict(s *shard) {
 	}
 }
 
-// leastCrowd returns the fewest other members that a seat must share its zone with.
+// leastCrowd returns the least crowd that a seat must put up with.
 func (p *planner) leastCrowd(s *shard, seat int) int {
-	return p.zones.LeastCrowd(func(zone string) int { return s.crowd(seat, zone) })
+	return p.zones.LeastCrowd(func(site quorum.Site) int { return s.crowd(seat, site) })
 }
 
 // sheds reports whether n must give s away for lack of space: its largest shard,

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -9,8 +10,8 @@ import (
 
 // Form lays out a new cluster of three or more nodes. The records have no epoch.
 //
-// Each seat goes to the node with the fewest so far, in a zone that the shard
-// uses least. Ties are broken at random, which gives each node many partners.
+// Each seat goes to the node with the fewest so far, of those that crowd the shard's other
+// members least and make a favoured trio of machines. Ties are broken at random, which gives each node many partners.
 func Form(nodes []quorum.Node, shardsPerNode int, seed uint64) []*quorum.Record {
 	random := rand.New(rand.NewPCG(seed, 0))
 	zones := map[string][]int{}
@@ -21,26 +22,34 @@ func Form(nodes []quorum.Node, shardsPerNode int, seed uint64) []*quorum.Record 
 		}
 		zones[n.Zone] = append(zones[n.Zone], i)
 	}
-	seats := make([]int, len(nodes))
+	sites, marks := make([]quorum.Site, len(nodes)), make([]Mark, len(nodes))
+	for i, n := range nodes {
+		sites[i], marks[i] = n.Site(), MarkOf(n.ID, n.Site())
+	}
+	seats, trios := make([]int, len(nodes)), TriosOf(sites)
 	ranges := tenantRanges(shardsPerNode * len(nodes))
 	records := make([]*quorum.Record, len(ranges))
 	for i, keys := range ranges {
 		r := &quorum.Record{Keys: keys}
-		used := map[string]int{}
+		var seated []int
 		for seat := range r.Members {
 			best, least := -1, uint64(0)
 			for _, zone := range names {
-				crowd := uint64(used[zone]) << 56
 				for _, n := range zones[zone] {
-					rank := crowd | uint64(seats[n])<<32 | uint64(random.Uint32())
-					if (best < 0 || rank < least) && r.Member(nodes[n].ID) == nil {
+					rank, trio := uint64(seats[n])<<32|uint64(random.Uint32()), marks[n]
+					for _, other := range seated {
+						rank, trio = rank+uint64(sites[n].Crowding(sites[other]))<<56, trio+marks[other]
+					}
+					if seat == quorum.Replicas-1 && !trios.Favours(trio) {
+						rank |= 1 << 55
+					}
+					if (best < 0 || rank < least) && !slices.Contains(seated, n) {
 						best, least = n, rank
 					}
 				}
 			}
-			r.Members[seat].Node = nodes[best].ID
+			r.Members[seat].Node, seated = nodes[best].ID, append(seated, best)
 			seats[best]++
-			used[nodes[best].Zone]++
 		}
 		records[i] = r
 	}

@@ -87,8 +87,8 @@ type Fleet struct {
 
 // Node is what the controller knows of a node.
 type Node struct {
-	ID   quorum.NodeID
-	Zone string
+	ID            quorum.NodeID
+	Zone, Machine string
 	// Live says that it is in touch right now, and Overdue for how long it has not been.
 	// Quiet is the time since it was last heard.
 	Live           bool
@@ -185,6 +185,9 @@ func (s Step) Pieces() []extent.Range {
 	}
 	return pieces
 }
+
+// Site returns the node's.
+func (n Node) Site() quorum.Site { return quorum.SiteOf(n.ID, n.Zone, n.Machine) }
 
 // Serves reports whether the node is to stay in the cluster.
 func (n Node) Serves() bool { return !n.Draining && !n.Forgotten }

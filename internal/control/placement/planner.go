@@ -198,26 +198,26 @@ func (p *planner) seated(s *shard) bool {
 	return !s.planned && s.Move == nil
 }
 
-// crowd counts the members, other than the one in seat, that are in a zone.
-func (s *shard) crowd(seat int, zone string) int {
+// crowd returns the Crowding of a site with the members, other than the one in seat.
+func (s *shard) crowd(seat int, site quorum.Site) int {
 	var count int
 	for i, n := range s.members {
-		if i != seat && n.Zone == zone {
-			count++
+		if i != seat {
+			count += n.Site().Crowding(site)
 		}
 	}
 	return count
 }
 
 // lastingCrowd is crowd as it will be once the stand-ins have given their seats back.
-func (p *planner) lastingCrowd(s *shard, seat int, zone string) int {
+func (p *planner) lastingCrowd(s *shard, seat int, site quorum.Site) int {
 	var count int
 	for i, n := range s.members {
 		if id := s.Members[i].For; id != "" && p.byID[id] != nil {
 			n = p.byID[id]
 		}
-		if i != seat && n.Zone == zone {
-			count++
+		if i != seat {
+			count += n.Site().Crowding(site)
 		}
 	}
 	return count
@@ -247,14 +247,22 @@ func (n *node) hasFree(share float64, afterBytes int64) bool {
 
 // bestFor returns the node that should take a seat, or nil. It prefers, in this
 // order: neither having just failed to nor ailing, a zone that will be its own, one that is now, and a light load.
+//
+// It returns none on another member's machine while the fleet has a third, even one that is away. The two could save a write between them.
 func (p *planner) bestFor(s *shard, seat int, eligible func(*node) bool) *node {
 	var best *node
 	var bestRank int
 	var bestLoad float64
+	const crowds = 2*quorum.SameMachine + 1
+	apart := p.leastCrowd(s, seat) < quorum.SameMachine
 	for _, n := range p.nodes {
-		rank, load := quorum.Replicas*p.lastingCrowd(s, seat, n.Zone)+s.crowd(seat, n.Zone), n.load.dot(s.weight)
+		crowd := s.crowd(seat, n.Site())
+		if apart && crowd >= quorum.SameMachine {
+			continue
+		}
+		rank, load := crowds*p.lastingCrowd(s, seat, n.Site())+crowd, n.load.dot(s.weight)
 		if n.ID == s.Failed || n.isAiling() {
-			rank += quorum.Replicas * quorum.Replicas
+			rank += crowds * crowds
 		}
 		if (best == nil || rank < bestRank || (rank == bestRank && load < bestLoad)) && eligible(n) {
 			best, bestRank, bestLoad = n, rank, load

@@ -9,6 +9,8 @@ import (
 // Zones are those over which the copies of a shard or a shelf are to be spread.
 type Zones struct {
 	names []string
+	// sites has up to three of each zone. Two other copies leave one of those free.
+	sites []quorum.Site
 	// Lost says that the fleet once had more, and that some copies must now share one.
 	Lost bool
 }
@@ -16,8 +18,13 @@ type Zones struct {
 // ZonesOf returns the zones that the nodes hold.
 func ZonesOf(nodes []Node, p Policy) Zones {
 	var z Zones
+	machines := map[string]int{}
 	for _, n := range nodes {
-		if n.HoldsZone(p) && !slices.Contains(z.names, n.Zone) {
+		if !n.HoldsZone(p) || machines[n.Zone] == quorum.Replicas || slices.Contains(z.sites, n.Site()) {
+			continue
+		}
+		z.sites = append(z.sites, n.Site())
+		if machines[n.Zone]++; machines[n.Zone] == 1 {
 			z.names = append(z.names, n.Zone)
 		}
 	}
@@ -25,11 +32,11 @@ func ZonesOf(nodes []Node, p Policy) Zones {
 	return z
 }
 
-// LeastCrowd returns the fewest other copies with which one must share its zone. crowd counts them in a zone.
-func (z Zones) LeastCrowd(crowd func(zone string) int) int {
-	least := quorum.Replicas
-	for _, zone := range z.names {
-		least = min(least, crowd(zone))
+// LeastCrowd returns the least Crowding with the other copies that one must put up with. crowd returns it for a site.
+func (z Zones) LeastCrowd(crowd func(quorum.Site) int) int {
+	least := quorum.Replicas * quorum.SameMachine
+	for _, site := range z.sites {
+		least = min(least, crowd(site))
 	}
 	return least
 }

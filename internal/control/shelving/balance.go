@@ -145,7 +145,7 @@ func (p *planner) spare(from, to *node) int64 {
 }
 
 // give moves some of one set from a node to another, and reports whether it could.
-// It prefers a set whose other keepers are not yet the taker's partners, and then a large one.
+// It prefers a set that will not stray, then one whose other keepers are not yet the taker's partners, and then a large one.
 func (p *planner) give(from, to *node) bool {
 	partners := p.partners(to)
 	repeats := func(s *set) (count int) {
@@ -156,8 +156,9 @@ func (p *planner) give(from, to *node) bool {
 		}
 		return count
 	}
+	strays := func(s *set) int { return p.strays(s.keepers.with(offer{s, from}.place(), to)) }
 	sets := slices.SortedStableFunc(slices.Values(from.sets), func(a, b *set) int {
-		return cmp.Or(repeats(a)-repeats(b), cmp.Compare(b.bytes, a.bytes))
+		return cmp.Or(strays(a)-strays(b), repeats(a)-repeats(b), cmp.Compare(b.bytes, a.bytes))
 	})
 	for _, s := range sets {
 		if portion := p.portion(offer{s, from}, to); len(portion) > 0 {
@@ -199,7 +200,7 @@ func (p *planner) portion(o offer, to *node) (shelves []*shelf) {
 // mayShift reports whether a node may take a place in a set, and leave it in as many zones.
 func (p *planner) mayShift(o offer, to *node) bool {
 	place := o.place()
-	return !o.keepers.has(to) && o.keepers.crowd(place, to.Zone) <= o.keepers.crowd(place, o.from.Zone)
+	return !o.keepers.has(to) && o.keepers.crowd(place, to.Site()) <= o.keepers.crowd(place, o.from.Site())
 }
 
 func (p *planner) shift(shelves []*shelf, from, to *node, why string) {

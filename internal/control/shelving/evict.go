@@ -27,7 +27,7 @@ const (
 // whyLeave says why the keeper in a place should give it up, or returns "".
 func (p *planner) whyLeave(t trio, place int) string {
 	n := t[place]
-	switch crowd := t.crowd(place, n.Zone); {
+	switch crowd := t.crowd(place, n.Site()); {
 	case n.Draining:
 		return whyDraining
 	case n.Works() && n.PartsOnDisk() && n.Sheds(n.outgoing):
@@ -57,10 +57,10 @@ func (p *planner) evictSet(from *set, leaver *node) {
 		}
 		crowd := p.leastCrowd(s.keepers, place)
 		if why == whyFull {
-			crowd = s.keepers.crowd(place, leaver.Zone)
+			crowd = s.keepers.crowd(place, leaver.Site())
 		}
 		inZone := func(n *node) bool {
-			return n.Works() && n.Serves() && !s.keepers.has(n) && s.keepers.crowd(place, n.Zone) <= crowd
+			return n.Works() && n.Serves() && !s.keepers.has(n) && s.keepers.crowd(place, n.Site()) <= crowd
 		}
 		fits := func(n *node) bool { return inZone(n) && n.hasRoom(s.closed) }
 		if to == nil || !fits(to) || to.load+s.bytes > to.share+p.band(to) {

@@ -21,6 +21,7 @@ type planner struct {
 	shelves []*shelf
 	layout
 	zones              placement.Zones
+	trios              placement.Trios
 	braked, rebuilding bool
 	// spared has the nodes that need not keep a former copy for their zone's sake.
 	spared map[quorum.NodeID]bool
@@ -37,6 +38,8 @@ type node struct {
 	standing Standing
 	// index is its place in planner.nodes, from 1.
 	index int32
+	site  quorum.Site
+	mark  placement.Mark
 	// size is that of its disk, in units of the mean node's.
 	size float64
 	// load is the bytes of the shelves that it keeps, and share what it should be.
@@ -91,11 +94,12 @@ func newPlanner(f Fleet, policy placement.Policy) *planner {
 	p := &planner{policy: policy, rebuilding: f.Rebuilding, byID: make(map[quorum.NodeID]*node, len(f.Nodes))}
 	p.Weighed, p.Mending, p.Stuck = true, map[quorum.NodeID]bool{}, map[quorum.NodeID]string{}
 	plain := make([]placement.Node, len(f.Nodes))
+	var sites []quorum.Site
 	for i, n := range f.Nodes {
-		plain[i], p.byID[n.ID] = n.Node, &node{Node: n, standing: n.Standing(policy), index: int32(i + 1)}
+		plain[i], p.byID[n.ID] = n.Node, &node{Node: n, standing: n.Standing(policy), index: int32(i + 1), site: n.Site(), mark: placement.MarkOf(n.ID, n.Site())}
 		p.nodes = append(p.nodes, p.byID[n.ID])
 		if n.Serves() {
-			p.serving++
+			p.serving, sites = p.serving+1, append(sites, n.Site())
 		}
 		// A controller that has just taken over has yet to hear most nodes.
 		expected := n.Well() || (!n.Live && !n.Forgotten && n.Quiet < policy.StandInAfter)
@@ -103,7 +107,7 @@ func newPlanner(f Fleet, policy placement.Policy) *planner {
 			p.Weighed = false
 		}
 	}
-	p.zones, p.braked = placement.ZonesOf(plain, policy), placement.Braked(plain, policy)
+	p.zones, p.trios, p.braked = placement.ZonesOf(plain, policy), placement.TriosOf(sites), placement.Braked(plain, policy)
 	p.manyFailed, p.spared = placement.ManyFailed(plain), placement.Spared(plain, policy)
 
 	shelves := make([]shelf, len(f.Shelves))
@@ -248,6 +252,9 @@ func (p *planner) welcomes(n *node, bytes int64) bool {
 	return n.Well() && n.Works() && n.Serves() && (p.hurried || !busy) && n.hasRoom(bytes)
 }
 
+// Site returns the node's, without the copy of the node that the embedded method makes.
+func (n *node) Site() quorum.Site { return n.site }
+
 // fill returns the node's load for its size, with some more bytes.
 func (n *node) fill(more int64) float64 { return float64(n.load+more) / n.size }
 
@@ -259,11 +266,11 @@ func (t trio) with(place int, n *node) trio {
 	return t
 }
 
-// crowd counts the keepers, other than the one in a place, that are in a zone.
-func (t trio) crowd(place int, zone string) (count int) {
+// crowd returns the Crowding of a site with the keepers, other than the one in a place.
+func (t trio) crowd(place int, site quorum.Site) (count int) {
 	for i, n := range t {
-		if i != place && n != nil && n.Zone == zone {
-			count++
+		if i != place && n != nil {
+			count += n.Site().Crowding(site)
 		}
 	}
 	return count
@@ -279,14 +286,14 @@ func (t trio) needsZone(zone string) bool {
 		if n.Zone == zone {
 			return false
 		}
-		crowded = crowded || t.crowd(place, n.Zone) > 0
+		crowded = crowded || t.crowd(place, n.Site()) > 0
 	}
 	return crowded
 }
 
-// leastCrowd returns the fewest other keepers with which a place must share its zone.
+// leastCrowd returns the least crowd that a place must put up with.
 func (p *planner) leastCrowd(t trio, place int) int {
-	return p.zones.LeastCrowd(func(zone string) int { return t.crowd(place, zone) })
+	return p.zones.LeastCrowd(func(site quorum.Site) int { return t.crowd(place, site) })
 }
 
 // best returns the eligible node with the lowest score, or nil.

@@ -3,13 +3,13 @@ package shelving
 import (
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
-// A node is in as many sets as its zone has nodes, within these bounds. With maxSets, four nodes of
-// 400 that are destroyed together lose something just under 0.5% of the time. minSets is what a
+// A node is in as many sets as its zone has nodes, within these bounds. minSets is what a
 // new cluster starts with, since its shelves have the keepers that its shards have as members.
-const minSets, maxSets = 24, 72
+const minSets, maxSets = 24, placement.MaxSets
 
 // set is three nodes that keep some shelves together. Sets are not recorded: they are whichever the shelves name.
 type set struct {

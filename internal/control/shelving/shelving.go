@@ -167,7 +167,7 @@ func (p *planner) improve(f Fleet) {
 	}
 	// A lost machine is usually replaced, and balance then restores the sets at no further cost.
 	if f.IsSteady(p.policy) && f.Rested >= p.policy.ReplaceAfter {
-		kinds = append(kinds, p.gather, p.tidy)
+		kinds = append(kinds, p.gather, p.unite, p.tidy)
 	}
 	for _, plan := range kinds {
 		before := len(p.Steps)

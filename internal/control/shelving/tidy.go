@@ -60,15 +60,24 @@ func (p *planner) part(from *set) bool {
 			}
 			for _, with := range other.sets {
 				known := func(o *node) bool { return o == nil || o != other && own[o.index] > 0 }
-				if !slices.ContainsFunc(with.keepers[:], known) && p.maySwap(n, from, other, with) && p.maySwap(other, with, n, from) {
-					p.shift(slices.Clone(with.shelves), other, n, whyStrained)
-					p.shift(slices.Clone(from.shelves), n, other, whyStrained)
+				if !slices.ContainsFunc(with.keepers[:], known) && p.swap(offer{from, n}, offer{with, other}, whyStrained) {
 					return true
 				}
 			}
 		}
 	}
 	return false
+}
+
+// swap has two nodes trade their places in two sets, and reports whether they could. They do not if more sets would then stray.
+func (p *planner) swap(a, b offer, why string) bool {
+	if p.strays(a.keepers.with(a.place(), b.from))+p.strays(b.keepers.with(b.place(), a.from)) > p.strays(a.keepers)+p.strays(b.keepers) ||
+		!p.maySwap(a.from, a.set, b.from, b.set) || !p.maySwap(b.from, b.set, a.from, a.set) {
+		return false
+	}
+	p.shift(slices.Clone(b.shelves), b.from, a.from, why)
+	p.shift(slices.Clone(a.shelves), a.from, b.from, why)
+	return true
 }
 
 // maySwap reports whether a node can leave one set for another node's place in a second, and stay in its band.

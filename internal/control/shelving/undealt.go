@@ -14,7 +14,7 @@ func (p *planner) countUndealt() {
 			case why == whyWiped: // it keeps those that it is not relieved of
 			case why != "":
 				p.Undealt.Short += s.closed
-			case n.Draining, s.keepers.crowd(place, n.Zone) > 0 && p.whyLeave(s.keepers, place) == whyCrowded:
+			case n.Draining, s.keepers.crowd(place, n.Site()) > 0 && p.whyLeave(s.keepers, place) == whyCrowded:
 				p.Undealt.Moving += s.closed
 			}
 		}

@@ -32,6 +32,8 @@ type Node struct {
 	Forgotten bool `cbor:"6,keyasint,omitempty"`
 	// Reuses counts the times that the id was taken again after it had been forgotten.
 	Reuses uint32 `cbor:"7,keyasint,omitempty"`
+	// Machine is empty if the node counts as a machine of its own.
+	Machine string `cbor:"8,keyasint,omitempty"`
 }
 
 // Record is a shard at one epoch. It never changes once published; edit a Clone.

@@ -96,6 +96,9 @@ func newStorm(c *Cluster, badClock []string) *storm {
 	if setOf(s.victims).len() < quorum.Replicas && c.World.Chance(0.12) {
 		s.faults = append(s.faults, (*storm).controlLost)
 	}
+	if c.DisksPerMachine > 0 {
+		s.faults = append(s.faults, (*storm).killMachine, (*storm).killMachine)
+	}
 	if c.RemoteBucket {
 		s.faults = append(s.faults, (*storm).loseBuckets)
 	}

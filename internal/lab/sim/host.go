@@ -139,7 +139,7 @@ func (h *Host) run(ctx context.Context, current *Host) error {
 		controls = c.Control.given
 	}
 	cfg := node.Config{
-		Cluster: clusterID, Self: quorum.Node{ID: h.ID, Zone: fmt.Sprint("zone", h.number%quorum.Replicas), Addr: h.Addr},
+		Cluster: clusterID, Self: quorum.Node{ID: h.ID, Zone: fmt.Sprint("zone", h.number%quorum.Replicas), Machine: h.Machine(), Addr: h.Addr},
 		Controls: controls, Runtime: p, Transport: c.Net.Transport(p, h.Addr), Dir: h.Disk.Dir(p, DataDir),
 		Home: xxh3.HashString(h.Addr), Log: c.logger(h.Addr), Tuning: h.Tuning, Build: h.Build,
 		OnCommit: func(w rows.Write) {

@@ -17,6 +17,8 @@ const day = 24 * time.Hour
 // Settings is the shape of a cluster and of its load. Where the product has a default, zero means it.
 type Settings struct {
 	Nodes, Controls int
+	// DisksPerMachine, if set, puts so many nodes of a zone on each machine, and has storms kill whole machines.
+	DisksPerMachine int
 	// Version, if set, is the cluster version that the run begins at. See Cluster.FinishUpgrade.
 	Version compat.Version
 	// RivalControls has the first storm replace two of three control machines, which go on running.

@@ -63,6 +63,13 @@ func (a *Admin) getOkToStop(ctx context.Context, f *form) (any, error) {
 	for _, id := range f.Form["node"] {
 		nodes = append(nodes, quorum.NodeID(id))
 	}
+	if machine := f.Form.Get("machine"); machine != "" {
+		on, err := a.nodesOn(machine)
+		if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, on...)
+	}
 	return a.OkToStop(ctx, nodes, f.Form.Get("zone"))
 }
 

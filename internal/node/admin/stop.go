@@ -35,7 +35,7 @@ func (a *Admin) OkToStop(ctx context.Context, nodes []quorum.NodeID, zone string
 		}
 	}
 	if len(stopping) == 0 || slices.Contains(stopping, "") {
-		return adminapi.StopCheck{}, adminapi.Refuse(http.StatusBadRequest, "name a node or a zone")
+		return adminapi.StopCheck{}, adminapi.Refuse(http.StatusBadRequest, "name a node or a zone, or a machine")
 	}
 	return censusView{a.cfg.Census.Take(ctx, stopping...)}.okToStop(phrase.SortedSet(stopping)), nil
 }

@@ -157,6 +157,11 @@ func (c *Client) OkToStopZone(ctx context.Context, zone string) (StopCheck, erro
 	return call[StopCheck](ctx, c, http.MethodGet, "ok-to-stop", url.Values{"zone": {zone}})
 }
 
+// OkToStopMachine says whether all the nodes of a machine can stop together.
+func (c *Client) OkToStopMachine(ctx context.Context, machine string) (StopCheck, error) {
+	return call[StopCheck](ctx, c, http.MethodGet, "ok-to-stop", url.Values{"machine": {machine}})
+}
+
 // Drain starts moving every shard off a node, or with undo lets it take shards again.
 // The node is drained once its status no longer Holds anything.
 func (c *Client) Drain(ctx context.Context, node quorum.NodeID, undo bool) (Done, error) {

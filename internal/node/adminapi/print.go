@@ -113,6 +113,7 @@ func (n NodeStatus) notes(withVersion bool) string {
 			notes = append(notes, text)
 		}
 	}
+	note(n.Machine != "", "on "+n.Machine)
 	note(withVersion && n.Version != "", n.Version)
 	note(n.Error != "", n.Error)
 	note(n.HealthReason != n.Error, n.Health+": "+n.HealthReason)

@@ -96,6 +96,7 @@ type ControlStatus struct {
 type NodeStatus struct {
 	ID      quorum.NodeID `json:"id"`
 	Zone    string        `json:"zone"`
+	Machine string        `json:"machine,omitempty"`
 	URL     string        `json:"url"`
 	Up      bool          `json:"up"`
 	Error   string        `json:"error,omitempty"`

@@ -131,6 +131,11 @@ func (r *ring) of(nodes []quorum.Node, self quorum.NodeID) []*quorum.Node {
 	own := xxh3.HashString(string(self))
 	distance := func(n *quorum.Node) uint64 { return xxh3.HashString(string(n.ID)) - own }
 	slices.SortFunc(r.others, func(a, b *quorum.Node) int { return cmp.Compare(distance(a), distance(b)) })
+	// The nodes of its own machine come last. They would answer with the cable pulled.
+	if i := slices.IndexFunc(nodes, func(n quorum.Node) bool { return n.ID == self }); i >= 0 {
+		beside := func(n *quorum.Node) int { return n.Site().Crowding(nodes[i].Site()) / quorum.SameMachine }
+		slices.SortStableFunc(r.others, func(a, b *quorum.Node) int { return beside(a) - beside(b) })
+	}
 	return r.others
 }
 

@@ -18,7 +18,7 @@ var healthBugs = []bug{
 		{"control/health/judge.go", "&nodeCase{Verdict: n.Report.Told}", "&nodeCase{}"},
 	}},
 	{"health: any number are evicted", "TestOnlyOneOfSixIsEvictedAndAFailedOneComesFirst", []edit{
-		{"control/health/judge.go", "case i >= limit:", "case i >= limit && false:"},
+		{"control/health/judge.go", "case !allowed.take(c):", "case !allowed.take(c) && false:"},
 	}},
 	{"health: a fault of all is held against one", "TestAFaultThatAllNodesShareEvictsNone", []edit{
 		{"control/health/judge.go", " && !c.sharesFault(cases)", ""},

@@ -1,0 +1,76 @@
+package shelving_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// house puts node i on machine i modulo some count, which is a multiple of three so that each lies in one zone.
+func (f *fleet) house(machines int) *fleet {
+	for i := range f.Nodes {
+		f.Nodes[i].Machine = fmt.Sprint("m", i%machines)
+	}
+	return f
+}
+
+func (f *fleet) on(machine string) (ids []quorum.NodeID) {
+	for _, n := range f.Nodes {
+		if n.Machine == machine {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
+// machineTrios returns the different machines of each set.
+func (f *fleet) machineTrios() map[[3]string]bool {
+	of, trios := map[quorum.NodeID]string{}, map[[3]string]bool{}
+	for _, n := range f.Nodes {
+		of[n.ID] = n.Machine
+	}
+	for set := range f.sets() {
+		trio := [3]string{of[set[0]], of[set[1]], of[set[2]]}
+		slices.Sort(trio[:])
+		trios[trio] = true
+	}
+	return trios
+}
+
+func TestKeepersLeaveAMachineThatTheyShare(t *testing.T) {
+	f := settled(t, 16, terabyte).house(4)
+	for i := range f.Nodes {
+		f.Nodes[i].Zone = "a"
+	}
+	f.settle()
+	f.forget("n1")
+	f.settle()
+	for trio := range f.machineTrios() {
+		require.Len(t, slices.Compact(trio[:]), 3)
+	}
+}
+
+func TestDenseMachinesShareRowsInFewTrios(t *testing.T) {
+	t.Parallel()
+	const machines, disks, budget = 48, 4, 72 * 48 / 3
+	f := settled(t, machines*disks, terabyte).house(machines) // as when a running cluster is given --machine
+	require.Greater(t, len(f.machineTrios()), 2*budget)
+	f.Rested = policy.ReplaceAfter
+	f.settle()
+	require.Less(t, len(f.machineTrios()), budget*12/10)
+	require.LessOrEqual(t, f.unevenness(), 0.05)
+	require.Greater(t, f.rebuildSpeeds(3, false)[0], 0.75*2/3*(machines*disks/3))
+
+	f.Rested = time.Hour
+	f.forget(f.on("m0")...)
+	f.settle()
+	f.Rested = policy.ReplaceAfter
+	f.settle()
+	require.Less(t, len(f.machineTrios()), budget*12/10)
+	f.requireZones(3)
+}

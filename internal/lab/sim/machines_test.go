@@ -1,0 +1,68 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+)
+
+// machines makes a cluster of so many machines, each with some disks.
+func machines(count, disks int) setting {
+	return func(s *sim.Settings) { s.Nodes, s.DisksPerMachine = count*disks, disks }
+}
+
+func TestMachineSeeds(t *testing.T) {
+	requireService(t, explore(t, max(*seedCount/10, 1), func(s *sim.Settings) { s.Nodes, s.DisksPerMachine = max(s.Nodes+1, 6), 2 }))
+}
+
+func TestAMachineThatIsDestroyedHealsByItself(t *testing.T) {
+	playSpread(t, func(s *spread) {
+		lost := s.Neighbours(s.x)
+		s.Len(lost, 2)
+		for _, h := range lost {
+			h.Destroy()
+		}
+		s.Sleep(20 * time.Second)
+		s.save(s.Hosts[0])
+		s.Sleep(time.Minute)
+		s.False(slices.ContainsFunc(lost, s.keepsShelves))
+		status := s.Status(s.Hosts[0])
+		s.True(status.ThreeCopies && !status.Control.Braked, "%q", status.Reasons)
+		for _, h := range lost {
+			s.Forget(h.ID)
+		}
+	}, machines(6, 2))
+}
+
+// Otherwise both copies that save a write could be in one box.
+func TestNoNodeStandsInBesideAnotherMember(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		seats := func(r *quorum.Record) (machines []string) {
+			for _, h := range s.Hosts {
+				if r.Member(h.ID) != nil {
+					machines = append(machines, h.Machine())
+				}
+			}
+			return machines
+		}
+		away := s.Neighbours(s.a)
+		s.a.PowerCut()
+		s.Sleep(time.Minute)
+		s.False(s.seated(s.a), "its neighbour stands in")
+		for _, h := range away {
+			h.PowerCut()
+		}
+		s.Sleep(time.Minute)
+		s.save(s.b)
+		for _, r := range s.Table() {
+			s.ElementsMatch([]string{"m0-0", "m1-0", "m2-0"}, seats(r))
+		}
+		for _, h := range away {
+			h.Start()
+		}
+	}, machines(3, 2))
+}

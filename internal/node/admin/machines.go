@@ -1,0 +1,54 @@
+package admin
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
+)
+
+// nodesOn returns the nodes of the machines of some name, in whatever zone.
+func (a *Admin) nodesOn(machine string) (ids []quorum.NodeID, err error) {
+	for _, n := range a.peers.Nodes() {
+		if strings.EqualFold(n.Machine, machine) {
+			ids = append(ids, n.ID)
+		}
+	}
+	if len(ids) == 0 && a.cfg.View.Unready() == nil {
+		return nil, adminapi.Refuse(http.StatusNotFound, "the cluster has no machine %q", machine)
+	}
+	return ids, nil
+}
+
+// sharedMachines warns of a machine's name that is used in several zones, and of shards that one machine could take with it.
+func (c censusView) sharedMachines() (lines []string) {
+	sites, zones := make(map[quorum.NodeID]quorum.Site, len(c.Nodes)), map[string][]string{}
+	for _, w := range c.Nodes {
+		if w.Machine != "" {
+			sites[w.ID], zones[w.Machine] = w.Site(), append(zones[w.Machine], w.Zone)
+		}
+	}
+	for _, machine := range slices.Sorted(maps.Keys(zones)) {
+		if in := phrase.SortedSet(zones[machine]); len(in) > 1 {
+			lines = append(lines, fmt.Sprintf("machine %q is named in zones %s, and counts as a different one in each: give each machine one zone and a name of its own",
+				machine, phrase.Inline(in, phrase.MaxInline)))
+		}
+	}
+	var shared phrase.Tally
+	for _, r := range c.Table {
+		seats := map[quorum.Site]int{}
+		for _, m := range r.Members {
+			if site, named := sites[m.Node]; named {
+				if seats[site]++; seats[site] == 2 {
+					shared.Add(fmt.Sprintf("two members share machine %q, whose loss could lose saved rows", site.Machine))
+				}
+			}
+		}
+	}
+	return append(lines, shared.Lines()...)
+}

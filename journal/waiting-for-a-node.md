@@ -48,4 +48,4 @@ Three things restarted it that should not have, and status named the wrong one a
 
 With these, that wait of 40 s takes 39 or 40, and the flickering node is replaced by its second absence. The time of a clean stop is not added, or one bad start after a long maintenance would begin a rebuild at once.
 
-**A failover of control still restarts every wait,** since silences are not stored. The next step is to store each quiet node's time in its record about once a minute, and to give it `--stand-in-after` to call the new control.
+A failover of control still restarted every wait, since silences were not stored. [The next step](starting-a-rebuild-early.md) ended that, and cut the short wait to a minute.

@@ -29,7 +29,7 @@ type clusterFlags struct {
 	StandInAfter     duration  `placeholder:"15s" help:"How long a node may be quiet before others stand in for it."`
 	ZoneWait         duration  `placeholder:"15s" help:"Takes the place of --stand-in-after when a whole zone of a large, busy cluster is quiet. Another failure in a longer wait stops some shards."`
 	ReplaceAfter     duration  `placeholder:"3h" help:"How long a node may be quiet before other nodes copy its rows and take its place for good."`
-	ReplaceLoneAfter duration  `placeholder:"15m" help:"Takes the place of --replace-after, if it is shorter, for a node that falls silent alone without having been stopped, or whose disk hangs."`
+	ReplaceLoneAfter duration  `placeholder:"1m" help:"Takes the place of --replace-after, if it is shorter, for a node that falls silent alone without having been stopped, or whose disk hangs."`
 	CloseAfter       duration  `placeholder:"2h" help:"How long after its end a UTC day is closed, and its rows are spread over the cluster."`
 }
 

@@ -214,6 +214,7 @@ func (t *term) beat(ctx context.Context, hb *wire.Heartbeat) (*wire.Update, erro
 			u := t.updateFor(hb.Identity, s, records)
 			u.Time.Held = held
 			u.ShelvesHeard, u.Spared, u.Controls = t.shelvesHeard(hb.Identity), spared, t.Peers
+			u.GivenUp = s.nodes[hb.Node].GivenUp
 			return u, nil
 		}
 		t.Runtime.Wait(ctx, next, left)

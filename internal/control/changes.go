@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -114,6 +115,8 @@ func (d *draft) take(step placement.Step) bool {
 			r.Move = nil
 		case placement.Keep:
 			r.Member(move.Joining).For = ""
+			owner := d.editNode(move.Leaving)
+			owner.Unseated = owner.Unseated.Union(extent.Ranges{r.Keys})
 		case placement.Reseat:
 			lost := r.Member(move.Leaving).Lost
 			*r.Member(move.Leaving) = quorum.Member{Node: move.Joining, Since: r.Epoch, Fence: d.nodes[move.Joining].Start}

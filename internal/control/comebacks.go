@@ -13,11 +13,13 @@ type comebacks struct {
 	// short counts the returns before it that did not, and absent is the time away since the node was last steady.
 	short  int
 	absent time.Duration
+	// inherited says that there was no return, but a takeover, and that absent is from the term before.
+	inherited bool
 }
 
 // note takes in a new start or the end of a silence, given when the node was last heard before it. A clean stop is no absence.
 func (c *comebacks) note(now, heard, patience time.Duration, stopped bool) {
-	if heard < c.steadyAt {
+	if heard < c.steadyAt && (!stopped || !c.inherited) {
 		c.short++
 	} else {
 		c.short, c.absent = 0, 0
@@ -25,7 +27,7 @@ func (c *comebacks) note(now, heard, patience time.Duration, stopped bool) {
 	if !stopped || c.short > 0 {
 		c.absent += now - heard
 	}
-	c.steadyAt, c.patience = now+patience, patience
+	c.steadyAt, c.patience, c.inherited = now+patience, patience, false
 }
 
 // isUnsteady reports whether the node's last return has yet to last.

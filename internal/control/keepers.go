@@ -40,8 +40,6 @@ type keepers struct {
 	steadyBytes int64
 	shifted     time.Duration
 	reshaping   reshaping
-	// away has the nodes that have been quiet, until a plan has seen them back.
-	away map[quorum.NodeID]bool
 	// wiped has the time at which each node that is Wiped was first seen to be.
 	wiped map[quorum.NodeID]time.Duration
 	// refilling has the time at which each was last seen to be, until it has its seats' rows again.
@@ -101,7 +99,9 @@ func (u *upkeep) observeShelves(s *state, seats placement.Fleet, copying map[quo
 	if u.braked {
 		k.calmAt = now + afterBrakeSettles*u.Policy.Settle
 	}
-	fleet.MendOnly = now < k.calmAt || !k.reshaping.mayImprove(now, len(seats.Nodes))
+	// Until a node that was given up has its shelves back, it seems empty, and balance would give it others.
+	returning := slices.ContainsFunc(seats.Nodes, func(n placement.Node) bool { return s.nodes[n.ID].GivenUp && n.Works() })
+	fleet.MendOnly = now < k.calmAt || returning || !k.reshaping.mayImprove(now, len(seats.Nodes))
 	news.mendOnly, u.reshaping = fleet.MendOnly, k.reshaping.holds(now)
 	var standings []shelving.Standing
 	for _, plain := range seats.Nodes {
@@ -111,10 +111,7 @@ func (u *upkeep) observeShelves(s *state, seats placement.Fleet, copying map[quo
 			n.Copying = p.beat.Copying
 		}
 		n.Wiped = n.Wiped && u.seatsDealt(seats, n.ID)
-		if n.Quiet >= u.Policy.StandInAfter {
-			k.away[n.ID] = true
-		}
-		n.Returned = k.away[n.ID] && n.Live && p.shelvesStart == s.nodes[n.ID].Start
+		n.Returned = s.nodes[n.ID].GivenUp && isBack(plain, p.shelvesStart == s.nodes[n.ID].Start)
 		if n.Cramped() {
 			news.cramped++
 		}
@@ -127,6 +124,11 @@ func (u *upkeep) observeShelves(s *state, seats placement.Fleet, copying map[quo
 		k.planned, k.standings, k.news = now, standings, news
 	}
 	return fleet, due && len(s.shelves) > 0
+}
+
+// isBack reports whether control can decide which shelves a node that was given up gets back. One that is to have none need not wait for that.
+func isBack(n placement.Node, reported bool) bool {
+	return n.Live && (n.Works() && !n.Unsteady && reported || n.Draining || n.Cramped())
 }
 
 // seatsDealt reports whether a wiped node's surplus seats have gone to others, or have been waited for
@@ -181,21 +183,27 @@ func (u *upkeep) planShelves(s *state, seats placement.Fleet, steps []placement.
 
 // takeShelves commits a plan for shelves.
 func (u *upkeep) takeShelves(ctx context.Context, s *state, fleet shelving.Fleet, plan shelving.Plan) {
-	var dealt []quorum.NodeID
+	var dealt, decided []quorum.NodeID
 	for _, n := range fleet.Nodes {
 		if n.Returned && plan.Weighed {
-			delete(u.keepers.away, n.ID)
+			decided = append(decided, n.ID)
 		}
 		if n.Wiped && plan.Weighed {
 			dealt = append(dealt, n.ID)
 			delete(u.keepers.wiped, n.ID)
 		}
 	}
-	if len(plan.Steps)+len(dealt) == 0 {
+	if len(plan.Steps)+len(dealt)+len(decided) == 0 {
 		return
 	}
 	var taken map[string]int
 	_, err := u.amend(ctx, func(d *draft) error {
+		// A step that no longer fits may be one that gives a shelf back, so the next plan decides again.
+		if !slices.ContainsFunc(plan.Steps, d.isStale) {
+			for _, id := range decided {
+				d.editNode(id).GivenUp, d.told[id] = false, true
+			}
+		}
 		taken = d.takeShelves(plan.Steps)
 		for _, id := range dealt {
 			if d.nodes[id].Start == s.nodes[id].Start {
@@ -222,19 +230,27 @@ func (d *draft) takeShelves(steps []shelving.Step) map[string]int {
 	var shelves quorum.Shelves
 	taken := map[string]int{}
 	for _, step := range steps {
-		replaced := slices.ContainsFunc(step.Old, func(old *quorum.Shelf) bool { return d.currentShelf(old.Ref()) == nil })
-		forgotten := slices.ContainsFunc(step.New, func(s *quorum.Shelf) bool {
-			return slices.ContainsFunc(s.Owners(), func(id quorum.NodeID) bool { return d.nodes[id].Node.Forgotten })
-		})
-		if !replaced && !forgotten {
-			shelves = append(shelves, step.New...)
-			taken[step.Why]++
+		if d.isStale(step) {
+			continue
+		}
+		shelves = append(shelves, step.New...)
+		taken[step.Why]++
+		if id := step.GivesUp; id != "" && !d.nodes[id].GivenUp {
+			d.editNode(id).GivenUp = true
 		}
 	}
 	if len(shelves) > 0 {
 		d.putShelves(shelves...)
 	}
 	return taken
+}
+
+// isStale reports whether a step is for a shelf that has changed since, or names a keeper that has been forgotten.
+func (d *draft) isStale(step shelving.Step) bool {
+	return slices.ContainsFunc(step.Old, func(old *quorum.Shelf) bool { return d.currentShelf(old.Ref()) == nil }) ||
+		slices.ContainsFunc(step.New, func(s *quorum.Shelf) bool {
+			return slices.ContainsFunc(s.Owners(), func(id quorum.NodeID) bool { return d.nodes[id].Node.Forgotten })
+		})
 }
 
 // shelvesByNode counts the shelves that each node keeps, and those of which it is a former keeper.

@@ -47,6 +47,8 @@ type presence struct {
 	// verdict is how well the node works.
 	verdict    health.Verdict
 	evictedFor time.Duration
+	// evictedBefore is for how long an earlier term had evicted it. That is forgotten if it is not evicted at the uptime rejudgedBy, or later.
+	evictedBefore, rejudgedBy time.Duration
 	// patience is that of its placement.Node.
 	patience time.Duration
 	// reachedAt is the last address at which other nodes are known to have reached it, or nil.

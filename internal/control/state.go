@@ -114,6 +114,12 @@ type nodeEntry struct {
 	Unsealed quorum.Epoch `cbor:"42,keyasint,omitempty"`
 	// Open has those of such starts for which a partner is still to be heard.
 	Open []openStart `cbor:"43,keyasint,omitempty"`
+	// GivenUp says that shelves were taken from it because it was away, and that control has yet to decide which it gets back.
+	GivenUp bool `cbor:"70,keyasint,omitempty"`
+	// Away is how long it had been waited for when that was last stored.
+	Away storedWait `cbor:"71,keyasint,omitzero"`
+	// Unseated has the keys of the seats that its stand-ins have kept. It is awaited in those again if it returns with its disk.
+	Unseated extent.Ranges `cbor:"72,keyasint,omitempty"`
 }
 
 // cleanStop is evidence against a disk that comes back with another digest. Key 2 is retired.

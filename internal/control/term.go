@@ -118,7 +118,7 @@ func takeOver(ctx context.Context, cfg Config, m *metrics, resume bool) (*term, 
 	t.loaded, t.confirmed = s.Epoch, map[quorum.Ref]bool{}
 	t.state.Store(s)
 	for _, id := range s.ids {
-		t.presence(id) // its timer starts now
+		t.presence(id).inherit(s.nodes[id].Away, cfg.Policy.StandInAfter)
 	}
 	d := s.draft(undated)
 	d.Writer, d.Serial = cfg.Runtime.Uint64(), d.Serial+1

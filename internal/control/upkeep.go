@@ -72,10 +72,8 @@ type note struct {
 func newUpkeep(t *term) *upkeep {
 	return &upkeep{
 		term: t, window: placement.MaxWindow, lastSurge: t.Runtime.Uptime(), lastRound: t.Runtime.Uptime(), notes: map[extent.Key]*note{},
-		keepers: keepers{
-			away: map[quorum.NodeID]bool{}, wiped: map[quorum.NodeID]time.Duration{},
-			refilling: map[quorum.NodeID]time.Duration{},
-		},
+		keepers:  keepers{wiped: map[quorum.NodeID]time.Duration{}, refilling: map[quorum.NodeID]time.Duration{}},
+		absences: recallAbsences(t.state.Load()),
 	}
 }
 
@@ -108,6 +106,8 @@ func (u *upkeep) round(ctx context.Context, s *state) {
 	u.noteStuck(s, stuck)
 	u.takeSeats(ctx, s, steps, due)
 	u.takeShelves(ctx, s, shelves, plan)
+	u.returnSeats(ctx, s, fleet.Nodes)
+	u.storeWaits(ctx, s, fleet.Nodes)
 }
 
 // takeSeats commits the steps for shards, along with the routine work if that is due.
@@ -234,6 +234,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 		fleet.Nodes = append(fleet.Nodes, n)
 	}
 	u.review(fleet.Nodes, passed)
+	u.resumeEvictions(fleet.Nodes, now)
 	u.doubtAddresses(s, fleet.Nodes)
 	u.outages.Spare(fleet.Nodes, now, u.Policy)
 	u.absences.Time(fleet.Nodes, u.Policy)

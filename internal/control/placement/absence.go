@@ -11,6 +11,9 @@ import (
 // togetherWithin, times Policy.StandInAfter, is how close two silences must begin to be taken for one outage.
 const togetherWithin = 4
 
+// noWait is the Patience with a node that is not waited for. Zero would mean the long wait.
+const noWait = time.Nanosecond
+
 // Absences decides how long each node that is away is waited for. Its zero value has seen none.
 //
 // A node that falls silent alone has probably broken, so its rows are soon copied. A node that was stopped, or
@@ -25,6 +28,17 @@ type absence struct {
 	accompanied time.Duration
 	// alone says that it has since been so, for too long to be part of another outage. The end of its short wait is then fixed.
 	alone bool
+}
+
+// Accompanied returns a node's Quiet when it was last away together with others.
+func (a *Absences) Accompanied(id quorum.NodeID) time.Duration { return a.known[id].accompanied }
+
+// Recall takes up what Accompanied returned under an earlier controller.
+func (a *Absences) Recall(id quorum.NodeID, accompanied time.Duration) {
+	if a.known == nil {
+		a.known = map[quorum.NodeID]absence{}
+	}
+	a.known[id] = absence{accompanied: accompanied}
 }
 
 // Time sets Patience for those of the nodes that are waited for less than Policy.ReplaceAfter.
@@ -47,12 +61,13 @@ func (a *Absences) Time(nodes []Node, p Policy) {
 			continue
 		}
 		wentAlong := slices.ContainsFunc(away, func(o Node) bool {
-			return o.ID != n.ID && (!quiet || o.Quiet >= p.StandInAfter) && (o.Quiet-n.Quiet).Abs() <= togetherWithin*p.StandInAfter
+			return o.ID != n.ID && !a.known[o.ID].alone && (!quiet || o.Quiet >= p.StandInAfter) && (o.Quiet-n.Quiet).Abs() <= togetherWithin*p.StandInAfter
 		})
-		together := wentAlong || isLastOfItsZone(n, present, p)
+		together := wentAlong && !past.alone || isLastOfItsZone(n, present, p)
 		if quiet && !past.alone {
 			// A rack's nodes come back one by one, so the last has the whole of the short wait from when it was left alone.
-			if past.alone = !together && n.Quiet > (togetherWithin+1)*p.StandInAfter; together {
+			// A rebuild that has begun is not called off because another node goes.
+			if past.alone = !together && n.Quiet >= min((togetherWithin+1)*p.StandInAfter, past.accompanied+shortWait(n, p)); together {
 				past.accompanied = n.Quiet
 			}
 			known[n.ID] = past
@@ -69,7 +84,16 @@ func (a *Absences) Time(nodes []Node, p Policy) {
 }
 
 // shortWait returns how long a node that has probably broken is waited for.
-func shortWait(_ Node, p Policy) time.Duration { return p.ReplaceLoneAfter }
+func shortWait(n Node, p Policy) time.Duration {
+	if n.HasLostItsDisk() {
+		return noWait
+	}
+	return p.ReplaceLoneAfter
+}
+
+// HasLostItsDisk reports whether the node is evicted because its disk has gone, or refuses writes.
+// One that hangs is often only overloaded, and rebuilding it would overload the next.
+func (n Node) HasLostItsDisk() bool { return n.Evicted && n.Health == health.Failed && !n.Hung }
 
 // isPresent reports whether a node could take over from another.
 func isPresent(n Node, p Policy) bool { return n.Serves() && n.Quiet < p.StandInAfter }

@@ -44,6 +44,13 @@ func TestAnotherNodesOutageOnlyHoldsAWaitBack(t *testing.T) {
 	}
 }
 
+func TestASecondSilenceDoesNotCallOffARebuild(t *testing.T) {
+	w := &watch{fleet: newFleet(60)}
+	w.pass(policy.ReplaceLoneAfter-10*time.Second, "n0")
+	require.Equal(t, policy.ReplaceLoneAfter, w.pass(time.Minute, "n0", "n1"))
+	require.Equal(t, policy.ReplaceLoneAfter, w.node("n1").Patience)
+}
+
 func TestAWaitIsKnownFromTheFirstSecond(t *testing.T) {
 	require.Equal(t, policy.ReplaceLoneAfter, (&watch{fleet: newFleet(6)}).pass(time.Second, "n0"))
 	require.Zero(t, (&watch{fleet: newFleet(6)}).pass(time.Second, "n0", "n1"))

@@ -50,7 +50,7 @@ func (p Policy) WithDefaults() Policy {
 		StandInAfter:       standInAfter,
 		ZoneWait:           cmp.Or(p.ZoneWait, standInAfter),
 		ReplaceAfter:       replaceAfter,
-		ReplaceLoneAfter:   min(cmp.Or(p.ReplaceLoneAfter, 15*time.Minute), replaceAfter),
+		ReplaceLoneAfter:   min(cmp.Or(p.ReplaceLoneAfter, time.Minute), replaceAfter),
 		CloseAfter:         cmp.Or(p.CloseAfter, 2*time.Hour),
 		MoveTimeout:        cmp.Or(p.MoveTimeout, 3*time.Second),
 		Settle:             cmp.Or(p.Settle, 5*time.Second),

@@ -61,7 +61,7 @@ type Node struct {
 	placement.Node
 	// Report is its last, which outlasts the node, or nil.
 	Report *Report
-	// Returned says that it has come back after being quiet. That, like Wiped, is to be acted on once: see Plan.Weighed.
+	// Returned says that it is back after a Step gave it up. That, like Wiped, is to be acted on once: see Plan.Weighed.
 	Returned bool
 	// SeatBytes is what it has yet to copy as a member of shards. All of it needs room,
 	// but only RestoredSeatBytes takes time from a rebuild, which pauses the rest.
@@ -107,6 +107,8 @@ type Step struct {
 	Old, New quorum.Shelves
 	// Why is one of a few fixed phrases, for logs and metrics.
 	Why string
+	// GivesUp is the keeper, if any, that loses its place only for being away. It keeps its copy until it has Returned.
+	GivesUp quorum.NodeID
 }
 
 // maxSteps bounds the steps of a plan that can wait, and so what every node is sent at once.

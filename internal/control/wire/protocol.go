@@ -261,6 +261,8 @@ type Update struct {
 	ShelvesHeard uint64
 	// Spared, in the answer to a heartbeat, lets the node delete a former copy that is the last in its zone.
 	Spared bool
+	// GivenUp, in the answer to a heartbeat, says that the node may yet get its former shelves back, and is to delete nothing of them.
+	GivenUp bool `cbor:",omitempty"`
 	// Controls, in the answer to a heartbeat, has the addresses of the control processes.
 	Controls []string
 	// Tenure is set in the answer to a call that named the node's own.

@@ -16,6 +16,9 @@ const loneWait, longWait = 30 * time.Second, 2 * time.Minute
 
 func twoWaits(s *sim.Settings) { s.Policy.ReplaceLoneAfter, s.Policy.ReplaceAfter = loneWait, longWait }
 
+// patient is for a story in which a node is to stay awaited for some minutes.
+func patient(s *sim.Settings) { s.Policy.ReplaceLoneAfter = 15 * time.Minute }
+
 // awaited reports whether a stand-in keeps a seat for a host.
 func (s *spread) awaited(h *sim.Host) bool {
 	return slices.ContainsFunc(s.Table(), func(r *quorum.Record) bool { return r.Awaits(h.ID) })

@@ -62,7 +62,7 @@ func TestADoubtIsNarrowedOnlyOnceTheMembersKnowWhatEveryHolderHas(t *testing.T) 
 			lift()
 		}
 		s.Await("the doubt can be narrowed", func() bool { return s.narrow(s.c) == nil })
-	}, nodes(4), noSeals)
+	}, nodes(4), noSeals, patient)
 }
 
 func TestADoubtIsNotNarrowedIfNoMemberKeptItsKnowledge(t *testing.T) {
@@ -81,7 +81,7 @@ func TestADoubtIsNotNarrowedIfNoMemberKeptItsKnowledge(t *testing.T) {
 				s.ErrorContains(s.narrow(s.c), "no member is known to have kept its list of the older writes")
 				s.refused(s.c)
 				s.NoError(s.Accept(s.c, adminapi.AcceptRequest{All: true}))
-			}, nodes(4), noSeals)
+			}, nodes(4), noSeals, patient)
 		})
 	}
 }

@@ -208,7 +208,7 @@ func TestANodeThatIsAwayDoesNotKeepAnotherUnready(t *testing.T) {
 		s.a.Start()
 		s.soon(30*time.Second, "a is ready", func() bool { return ready(s.a) })
 		s.False(s.Status(s.a).ThreeCopies)
-	})
+	}, patient)
 }
 
 func TestWritesSinceItsStartDoNotKeepANodeUnready(t *testing.T) {

@@ -267,7 +267,7 @@ func TestAGroupMovesOnceEachWayAndMissesNoSlotWhenAStandInComesAndGoes(t *testin
 			last[e.Group], nodes[e.Node] = e.Slot, true
 		}
 		r.Len(nodes, quorum.Replicas)
-	}, func(s *sim.Settings) { s.Nodes = 6 })
+	}, nodes(6), patient)
 }
 
 func TestGroupsWaitForEachOtherWhileQueriesAreSlow(t *testing.T) {

@@ -113,7 +113,7 @@ func TestLateRowsWaitQuietlyForAKeeperThatIsAway(t *testing.T) {
 		s.heal()
 		s.Sleep(10 * time.Second)
 		s.Equal(known(s.a), held(s.z))
-	})
+	}, patient)
 }
 
 func TestStatusDoesNotCountAgainWhatAnAbsentKeeperHad(t *testing.T) {

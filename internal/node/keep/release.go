@@ -73,7 +73,7 @@ func (k *Keeper) owed(history quorum.History, keys extent.Range) extent.ByDay {
 
 func (r *releaser) release(ctx context.Context, shelves []heard) error {
 	self := r.View.Self()
-	shelves = slices.DeleteFunc(slices.Clone(shelves), func(h heard) bool { return h.Keeps(self) })
+	shelves = slices.DeleteFunc(slices.Clone(shelves), func(h heard) bool { return h.Keeps(self) || r.View.MayGetBack(h.Shelf) })
 	err := errors.Join(r.flush(ctx, shelves), r.drop(ctx, shelves))
 
 	var changes []wire.Change

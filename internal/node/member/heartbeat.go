@@ -103,6 +103,9 @@ func (s *Session) beatOnce(ctx context.Context, calls *beatCalls) error {
 		s.noteTold(update)
 		s.heavy, s.shelvesHeard = update.Heavy, update.ShelvesHeard
 		s.View.spared.Store(update.Spared)
+		if !update.GivenUp {
+			s.View.shelving.letGo.Store(uint64(update.Epoch))
+		}
 		s.learnControls(update.Controls)
 		s.Vitals.Hear(update.Verdicts)
 		sched.Sleep(ctx, s.rt, beatGap)

@@ -23,6 +23,8 @@ type shelving struct {
 	storedChanged    sched.Broadcast
 	// left is what ShelvesLeft returns.
 	left atomic.Uint64
+	// letGo is the epoch of the last answer to a heartbeat in which control did not count this node as given up.
+	letGo atomic.Uint64
 
 	mu sync.Mutex
 	// mine has the shelves that involve this node, and newest is the highest version of any shelf.
@@ -105,6 +107,12 @@ func (v *View) MyShelves() quorum.Shelves {
 
 // ShelvesLeft returns a count that rises before this node ceases to be the keeper of any keys.
 func (v *View) ShelvesLeft() uint64 { return v.shelving.left.Load() }
+
+// MayGetBack reports whether this node is a former keeper of a shelf, and control has yet to say that it will stay one (rule H5).
+// Peers may tell it of the shelf's new keepers first, so an earlier word does not count.
+func (v *View) MayGetBack(s *quorum.Shelf) bool {
+	return slices.Contains(s.Former, v.Self()) && uint64(s.Version) > v.shelving.letGo.Load()
+}
 
 // newestShelf returns the highest version that this node has seen of any shelf.
 func (v *View) newestShelf() quorum.Epoch {

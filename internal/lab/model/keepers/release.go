@@ -43,7 +43,7 @@ func (m model) releaseSteps(s state, to visit) {
 			t.releases[busy.Size()] = release{node: n, version: v, rows: rows, waiting: witnesses}
 			to(step{Format: format, A: n, B: v}, t)
 		}
-		if rows != 0 && !s.owners(v).Has(n) {
+		if rows != 0 && !s.owners(v).Has(n) && m.isLetGo(s, n) {
 			begin("node %d begins a release at version %d", s.owners(v))
 		}
 		if rows != 0 && !members.Has(n) && !m.keeps(onlyKeepers) {
@@ -83,6 +83,9 @@ func (s *state) deleting(n int8) set {
 
 func (m model) delete(s state, r release, to visit) {
 	st := step{Format: "node %d deletes its copy", A: r.node, Shows: search.Released}
+	if s.givenUp.Has(r.node) && r.version == s.latest {
+		st.Shows = search.EarlyDeletion
+	}
 	rows := s.held.at(r.node)
 	if m.keeps(onlyConfirmed) {
 		rows &= r.rows

@@ -25,6 +25,7 @@ const (
 	ShortAnswer
 	TooFewCopies
 	FalseHole
+	EarlyDeletion
 	NeverRests
 )
 
@@ -36,7 +37,7 @@ func (o Outcome) String() string {
 		Nothing: "no failure", WholeAnswer: "a whole answer", Doubted: "a doubt", Released: "a release",
 		Disowned: "a disowned write", Forgotten: "forgotten keys", LeftRecord: "a keeper off the record",
 		TrueHole: "a true hole", ShortAnswer: "a silently short answer", TooFewCopies: "a release below three copies",
-		FalseHole: "a false hole", NeverRests: "repair that never finishes",
+		FalseHole: "a false hole", EarlyDeletion: "a deletion before control has decided", NeverRests: "repair that never finishes",
 	}[o]
 }
 

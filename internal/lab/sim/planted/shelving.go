@@ -33,10 +33,31 @@ var shelvingBugs = []bug{
 		{"control/comebacks.go", "quiet < patience || p.live(now)", "true || quiet < patience || p.live(now)"},
 	}},
 	{"waits: a hung disk is rebuilt at once", "TestAHungDiskLosesItsSeatsLongBeforeItsShelves", []edit{
-		{"control/shelving/replace.go", " && !n.Hung", ""},
+		{"control/placement/absence.go", " && !n.Hung", ""},
 	}},
 	{"waits: a rebuild goes on after a return", "TestARebuildStopsWhenTheNodeComesBack", []edit{
 		{"control/shelving/replace.go", "back.Returned && back.Works()", "false && back.Works()"},
+	}},
+	{"returns: a former keeper deletes before control has decided", "TestANodeThatReturnsAfterItsRebuildHasNothingCopiedAgain", []edit{
+		{"node/keep/release.go", " || r.View.MayGetBack(h.Shelf)", ""},
+	}},
+	{"returns: an earlier word lets it delete", "TestAReturnedNodeDeletesNothingWhileControlIsAway", []edit{
+		{"node/member/history.go", "uint64(s.Version) > v.shelving.letGo.Load()", "v.shelving.letGo.Load() == 0"},
+	}},
+	{"returns: a moment's return ends a rebuild", "TestANodeThatFlapsThroughItsRebuildsKeepsItsRows", []edit{
+		{"control/keepers.go", " && !n.Unsteady", ""},
+	}},
+	{"returns: seats stay with their successors", "TestANodeThatReturnsAfterItsRebuildHasItsSeatsBack", []edit{
+		{"control/unseated.go", "later = d.awaitAgain(n.ID)", "later = nil"},
+	}},
+	{"waits: a failover restarts them", "TestAFailoverOfControlRestartsNoWait", []edit{
+		{"control/waits.go", "if !due {", "if true || !due {"},
+	}},
+	{"waits: one that has ended stays stored", "TestAWaitThatHasEndedIsNotCarriedOverAFailover", []edit{
+		{"control/waits.go", "now < stored || ", ""},
+	}},
+	{"waits: a failed disk's seats have one", "TestTheOpenDaysOfAFailedDiskAreNotWaitedFor", []edit{
+		{"control/placement/absence.go", "if n.HasLostItsDisk() {", "if false {"},
 	}},
 	{"waits: a new address is trusted", "TestANewNodeThatNobodyReachesIsGivenNothing", []edit{
 		{"control/health.go", "if seatedEarlier ||", "if true || seatedEarlier ||"},

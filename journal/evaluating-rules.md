@@ -117,3 +117,19 @@ Each is one run. The cost is that a node keeps up only while its groups' evaluat
   - A tenant at its limit on series could not record `ALERTS`, so a takeover made a firing alert pending. That limit now spares those rows.
   - A takeover took a slot for done if any rule had a row in it. A rule now owes each slot in which its series neither has a row nor has been marked stale.
 - The first comparison with vmalert was made at a rate that it could not reach on those cores, which overstated its cost. The benchmark now reports that as a miss.
+
+## Sharing one witness among groups
+
+A study of lone queries expected a batch with one witness to halve a threshold alert's cost. The ruler already shares a poll among a group's rules, so little of that is left to gain.
+Six nodes of one core made 2,000 evaluations a second for 4,000 tenants, on a machine that was five times oversubscribed. An evaluation took 849 and 879 µs there, and the profile of the second run was flat:
+
+| Work | Share of the nodes' CPU |
+|---|---|
+| Scanning | 11% |
+| Committing the recorded rows and alerts, three times over | 9% |
+| Prometheus's engine | 7% |
+| **Polls, on the asking side, with the node's answers to itself** | **4%** |
+| Pledges of recordings | 3% |
+
+With the witness's side, sharing every poll could save about 7%. Among 400 nodes it would save less: a node has 30 groups and dozens of partners, so two groups seldom need the same witness in one tick.
+It would also let a rule miss a row that was saved just before it began. It was not built.

@@ -75,6 +75,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Cheaper calls for small requests](cheaper-calls.md) |
 | | [Keeping one tenant from hurting the rest](limits.md) |
 | | [Limits for the whole cluster](cluster-limits.md) |
+| | [Relabelling at the door](relabelling.md) |
 | | [Cardinality, metadata, remote read and queries across tenants](mimirs-calls.md) |
 | Storage | [A store that knows nothing of shards](a-store-without-shards.md) |
 | | [Our own log for the index](own-index-log.md) |

@@ -73,7 +73,7 @@ func limitedFront(t *testing.T, file string) *front {
 // loneCounter is a cluster of one, with no limits of its own.
 type loneCounter struct{ client *quota.Client }
 
-func (loneCounter) Settings() map[quota.Setting]uint32        { return nil }
+func (loneCounter) Settings() *quota.Settings                 { return new(quota.Settings) }
 func (loneCounter) Standing() quota.Standing                  { return quota.Confirmed }
 func (loneCounter) Confirm(context.Context) bool              { return true }
 func (loneCounter) LimitsChanged()                            {}

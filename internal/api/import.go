@@ -215,6 +215,9 @@ func (q *request) batchRows() int {
 // saveAtRate saves the collected rows, and counts the bad ones too. Where other protocols get
 // a 429 or are shed, an import is slowed down, since its client could only start again from the top.
 func (s *server) saveAtRate(q *request, bad int) error {
+	if err := q.confirmRelabelling(); err != nil {
+		return err
+	}
 	for {
 		q.collector.SetRules(s.rules(q))
 		count := q.collector.Len() + bad

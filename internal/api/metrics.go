@@ -14,8 +14,8 @@ import (
 // metrics carry no tenant names: any token may read them, and there may be
 // thousands of tenants.
 type metrics struct {
-	requests, saved, rejected, denied *prometheus.CounterVec
-	duration                          *prometheus.HistogramVec
+	requests, saved, rejected, dropped, denied *prometheus.CounterVec
+	duration                                   *prometheus.HistogramVec
 }
 
 func newMetrics(registry prometheus.Registerer, memory *memoryBudget) *metrics {
@@ -31,6 +31,7 @@ func newMetrics(registry prometheus.Registerer, memory *memoryBudget) *metrics {
 		requests: counter("stemma_http_write_requests_total", "Write requests. The code is ok, partial (some rows were rejected) or the status of a failure.", "protocol", "code"),
 		saved:    counter("stemma_http_rows_saved_total", "Rows that this node reported as saved.", "protocol"),
 		rejected: counter("stemma_http_rows_rejected_total", "Rows that were refused for good.", "reason"),
+		dropped:  counter("stemma_http_rows_dropped_total", "Rows that their tenant's relabelling left out.", "protocol"),
 		denied:   counter("stemma_http_denied_requests_total", "Requests with a bad token or tenant, by the access that they needed.", "code", "access"),
 		duration: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "stemma_http_write_duration_seconds",
@@ -66,6 +67,9 @@ func (m *metrics) of(protocol string) protocolMetrics {
 func (m protocolMetrics) observe(o *outcome, took time.Duration) {
 	m.duration.Observe(took.Seconds())
 	m.saved.Add(float64(o.saved))
+	if o.failure == nil && o.rejects.Dropped > 0 {
+		m.all.dropped.WithLabelValues(m.name).Add(float64(o.rejects.Dropped))
+	}
 	switch {
 	case o.failure != nil:
 		m.all.requests.WithLabelValues(m.name, statusLabel(o.failure.status)).Inc()

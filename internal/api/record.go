@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/api/limits"
 	"github.com/corvane-telemetry/stemma/internal/api/parse"
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
 )
 
 // Recorder saves what rules record. Their rows meet the same checks and limits as a client's.
@@ -36,6 +37,7 @@ func (r *Recorder) record(ctx context.Context, tenant string, samples promql.Vec
 	q := &request{Request: new(http.Request).WithContext(ctx), lease: lease{budget: s.memory, tenant: tenant}}
 	defer q.lease.release()
 	rules := s.rules(q)
+	rules.Quota.Relabelling = quota.Relabelling{} // a rule must find its series as it has written them
 	if !limited {
 		q.quota, rules.Quota = limits.Quota{}, limits.Quota{}
 	}

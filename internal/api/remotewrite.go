@@ -20,7 +20,7 @@ const (
 const mimirPath = "/api/v1/push"
 
 // remoteWrite serves Prometheus remote write 1.0 and 2.0.
-func (s *server) remoteWrite(q *request) error {
+func (s *server) remoteWrite(q *request) (err error) {
 	read, contentType, encoding := (*parse.Collector).RemoteWrite1, q.Header.Get("Content-Type"), cmp.Or(q.encoding(), "snappy")
 	schema := remoteWriteSchema(contentType)
 	if q.URL.Path == mimirPath {
@@ -32,7 +32,7 @@ func (s *server) remoteWrite(q *request) error {
 	case remoteWrite1:
 	case remoteWrite2:
 		read = (*parse.Collector).RemoteWrite2
-		defer q.reportWritten()
+		defer func() { q.reportWritten(err) }()
 	default:
 		return fail(http.StatusUnsupportedMediaType, "Content-Type %.80q is not supported: use %s, with proto=%s or proto=%s",
 			contentType, protobufType, remoteWrite1, remoteWrite2)
@@ -58,9 +58,14 @@ func remoteWriteSchema(contentType string) string {
 
 // reportWritten sets the headers that 2.0 requires of every reply. They count
 // only the rows that are certainly saved, and the exemplars that were taken.
-func (q *request) reportWritten() {
-	header := q.response.Header()
-	header.Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(q.samples))
-	header.Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(q.histograms))
+// Rows that a relabelling has dropped count too, since Prometheus takes a success with none written for a failure.
+func (q *request) reportWritten(failure error) {
+	header, samples, histograms := q.response.Header(), q.samples, q.histograms
+	if failure == nil {
+		r := q.collector.Rejects()
+		samples, histograms = samples+r.Dropped-r.DroppedHistograms, histograms+r.DroppedHistograms
+	}
+	header.Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(samples))
+	header.Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(histograms))
 	header.Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(q.exemplars))
 }

@@ -20,11 +20,14 @@ import (
 type laggard struct {
 	loneCounter
 	standing    quota.Standing
-	own, latest map[quota.Setting]uint32
+	own, latest map[quota.Limit]quota.Value
 }
 
-func (l *laggard) Settings() map[quota.Setting]uint32 { return l.own }
-func (l *laggard) Standing() quota.Standing           { return l.standing }
+func (l *laggard) Settings() *quota.Settings {
+	return &quota.Settings{Values: map[string]map[quota.Limit]quota.Value{quota.Defaults: l.own}}
+}
+
+func (l *laggard) Standing() quota.Standing { return l.standing }
 
 func (l *laggard) Confirm(context.Context) bool {
 	if l.standing == quota.Confirmed {
@@ -52,7 +55,7 @@ func TestOnlyAConfirmedLimitRejectsASeries(t *testing.T) {
 	}
 	node.standing = quota.Confirmed
 	requireReply(t, f.write(v1(t, many("up", 13)...)), http.StatusBadRequest, "saved 12 rows")
-	node.latest = map[quota.Setting]uint32{{Limit: quota.ActiveSeries}: 20}
+	node.latest = map[quota.Limit]quota.Value{quota.ActiveSeries: "20"}
 	requireReply(t, f.write(v1(t, many("up", 21)...)), http.StatusBadRequest, "saved 20 rows")
 }
 

@@ -210,7 +210,17 @@ func (s *server) writeBody(q *request, encoding string, parse func(body []byte) 
 
 // takeRows holds the rows collected to the tenant's limits on rows and series.
 func (q *request) takeRows(count int) error {
+	if err := q.confirmRelabelling(); err != nil {
+		return err
+	}
 	return q.overRate(q.collector.Admit(q.writeContext(), count))
+}
+
+func (q *request) confirmRelabelling() error {
+	if !q.collector.ConfirmRelabelling(q.writeContext()) {
+		return unavailable("the tenant's relabelling has just changed, or this node cannot confirm it; the rows can safely be sent again")
+	}
+	return nil
 }
 
 func (q *request) overRate(wait time.Duration) error {

@@ -32,10 +32,10 @@ tenants:
   42:
 `)
 	require.NoError(t, err)
-	usual := limits.Limits{RowsPerSecond: 10, ActiveSeries: 20, Labels: limits.Labels{LabelValueBytes: 30}}
+	usual := quota.Limits{RowsPerSecond: 10, ActiveSeries: 20, LabelLimits: quota.LabelLimits{LabelValueBytes: 30}}
 	require.Equal(t, usual, registry.Of("small"))
 	require.Equal(t, usual, registry.Of("42"))
-	require.Equal(t, limits.Limits{RowsPerSecond: 1_000_000, Labels: usual.Labels, QueryTimeout: model.Duration(2 * time.Minute)}, registry.Of("big"))
+	require.Equal(t, quota.Limits{RowsPerSecond: 1_000_000, LabelLimits: usual.LabelLimits, QueryTimeout: model.Duration(2 * time.Minute)}, registry.Of("big"))
 }
 
 func TestAFileIsReadHoweverItWasSaved(t *testing.T) {
@@ -88,11 +88,11 @@ func TestEditsTakeEffectAndBadOnesDoNot(t *testing.T) {
 	})
 }
 
-type settings map[quota.Setting]uint32
+type settings map[string]map[quota.Limit]quota.Value
 
 func (settings) Standing() quota.Standing                  { return quota.Confirmed }
 func (settings) Confirm(context.Context) bool              { return true }
-func (s settings) Settings() map[quota.Setting]uint32      { return s }
+func (s settings) Settings() *quota.Settings               { return &quota.Settings{Values: s} }
 func (settings) LimitsChanged()                            {}
 func (settings) Warnings(context.Context, string) []string { return nil }
 func (settings) Client() *quota.Client                     { return nil }
@@ -100,7 +100,7 @@ func (settings) Client() *quota.Client                     { return nil }
 func TestATenantsOwnLimitGoesBeforeADefaultAndTheClustersBeforeTheFiles(t *testing.T) {
 	registry, _, err := load(t, "default: {active_series: 1}\ntenants: {filed: {active_series: 2}, both: {active_series: 2}, other: {burst_rows: 9}}")
 	require.NoError(t, err)
-	registry.Cluster = settings{{Tenant: quota.Defaults, Limit: quota.ActiveSeries}: 3, {Tenant: "both", Limit: quota.ActiveSeries}: 0}
+	registry.Cluster = settings{quota.Defaults: {quota.ActiveSeries: "3"}, "both": {quota.ActiveSeries: "0"}}
 	for tenant, want := range map[string]uint32{"filed": 2, "both": 0, "other": 3, "unnamed": 3} {
 		require.Equal(t, want, registry.Of(tenant).ActiveSeries, tenant)
 	}
@@ -112,15 +112,15 @@ func TestALargeRequestPassesAndIsPaidForAfterwards(t *testing.T) {
 	start := time.Now()
 	at := func(d time.Duration) limits.Quota { return registry.Quota("a", start.Add(d)) }
 
-	require.Zero(t, at(0).Admit(t.Context(), 3000, nil))
-	require.InDelta(t, 20, at(0).Admit(t.Context(), 1, nil).Wait.Seconds(), 0.1)
-	require.InDelta(t, 5, at(15*time.Second).Admit(t.Context(), 1, nil).Wait.Seconds(), 0.1)
+	require.Zero(t, at(0).Admit(t.Context(), 3000, nil, nil))
+	require.InDelta(t, 20, at(0).Admit(t.Context(), 1, nil, nil).Wait.Seconds(), 0.1)
+	require.InDelta(t, 5, at(15*time.Second).Admit(t.Context(), 1, nil, nil).Wait.Seconds(), 0.1)
 	at(15*time.Second).ReturnRows(t.Context(), 3000)
-	require.Zero(t, at(15*time.Second).Admit(t.Context(), 1, nil).Wait)
+	require.Zero(t, at(15*time.Second).Admit(t.Context(), 1, nil, nil).Wait)
 }
 
 func TestNoFileMeansNoLimits(t *testing.T) {
 	registry, err := limits.Load("", nil, nil)
 	require.NoError(t, err)
-	require.Zero(t, registry.Quota("a", time.Now()).Admit(t.Context(), 1<<40, quota.AppendSeries(nil, extent.Key{})))
+	require.Zero(t, registry.Quota("a", time.Now()).Admit(t.Context(), 1<<40, quota.AppendSeries(nil, extent.Key{}), nil))
 }

@@ -16,7 +16,7 @@ const ActiveFor = quota.ActiveFor
 
 // Quota is one request's view of its tenant. The zero Quota allows everything.
 type Quota struct {
-	Limits
+	quota.Limits
 	// Confined says that the client may not learn of all the tenant's metrics.
 	Confined bool
 	tenant   string
@@ -26,15 +26,20 @@ type Quota struct {
 	counters *quota.Client
 	// own is set if the rate is that of the limits file, which each node counts for itself.
 	own *quota.Bucket
+	// sharedRelabelling says that a command has set some of the relabelling.
+	sharedRelabelling bool
 }
 
 // request returns one for the limits that the tenant's counter enforces, and whether there are any.
 func (q Quota) request(rows int) (quota.Request, bool) {
-	req := quota.Request{Tenant: q.tenant, ActiveSeries: q.ActiveSeries}
+	req := quota.Request{Tenant: q.tenant, SeriesPerMetric: q.SeriesPerMetric}
+	if q.CountsSeries() {
+		req.ActiveSeries = cmp.Or(q.ActiveSeries, math.MaxUint32)
+	}
 	if q.own == nil && q.RowsPerSecond != 0 {
 		req.RowsPerSecond, req.BurstRows, req.Rows = q.RowsPerSecond, q.BurstRows, rows
 	}
-	return req, q.counters != nil && (req.ActiveSeries != 0 || req.RowsPerSecond != 0)
+	return req, q.counters != nil && (req.ActiveSeries != 0 || req.RowsPerSecond != 0 || q.MayMerge())
 }
 
 // Wait returns how long the tenant is known to have no rows left.
@@ -49,14 +54,15 @@ func (q Quota) Wait() time.Duration {
 }
 
 // Admit counts a write's rows against the tenant's rate, and its series, from quota.AppendSeries, against its active ones.
-func (q Quota) Admit(ctx context.Context, rows int, series []byte) quota.Verdict {
+// It also asks whether the origins, from quota.AppendOrigin, may send their series.
+func (q Quota) Admit(ctx context.Context, rows int, series, origins []byte) quota.Verdict {
 	if q.own != nil {
 		if wait := q.own.Take(q.now, q.RowsPerSecond, q.BurstRows, rows); wait > 0 {
 			return quota.Verdict{OverRate: true, Wait: wait}
 		}
 	}
 	req, ok := q.request(rows)
-	if req.Bytes = series; !ok || req.Rows == 0 && len(series) == 0 {
+	if req.Bytes, req.Origins = series, origins; !ok || req.Rows == 0 && len(series)+len(origins) == 0 {
 		return quota.Verdict{}
 	}
 	defer ingest.Pause(ctx)() // the counter may need the tenant's only turn
@@ -76,10 +82,21 @@ func (q Quota) review(ctx context.Context, req quota.Request, refusal quota.Verd
 	if !q.registry.Confirm(ctx) {
 		return q.counters.Overrule(ctx, req)
 	}
-	if req.ActiveSeries = cmp.Or(q.registry.Of(q.tenant).ActiveSeries, math.MaxUint32); req.ActiveSeries > q.ActiveSeries {
+	latest, refusedBy := q.registry.Of(q.tenant), req
+	req.ActiveSeries, req.SeriesPerMetric = cmp.Or(latest.ActiveSeries, math.MaxUint32), latest.SeriesPerMetric
+	if req.ActiveSeries > refusedBy.ActiveSeries || req.SeriesPerMetric != refusedBy.SeriesPerMetric {
 		return q.counters.Ask(ctx, req)
 	}
 	return refusal
+}
+
+// ConfirmRelabelling reports whether no command has changed the relabelling. That of a file alone needs no confirming.
+func (q Quota) ConfirmRelabelling(ctx context.Context) bool {
+	if !q.sharedRelabelling {
+		return true
+	}
+	defer ingest.Pause(ctx)()
+	return q.registry.Confirm(ctx) && q.Same(&q.registry.of(q.tenant).Relabelling)
 }
 
 // MayBeOld reports whether the node's last look for changes of the limits has failed.
@@ -98,10 +115,10 @@ func (q Quota) ReturnRows(ctx context.Context, rows int) {
 // Active returns the number of active series and the metrics with the most, largest first.
 // The number is nil if the tenant has no limit on them, or if they cannot be counted.
 func (q Quota) Active(ctx context.Context) (series *int, top []quota.MetricCount) {
-	if q.ActiveSeries == 0 || q.counters == nil {
+	if !q.CountsSeries() || q.counters == nil {
 		return nil, nil
 	}
-	v := q.counters.Ask(ctx, quota.Request{Tenant: q.tenant, ActiveSeries: q.ActiveSeries, Describe: true})
+	v := q.counters.Ask(ctx, quota.Request{Tenant: q.tenant, ActiveSeries: cmp.Or(q.ActiveSeries, math.MaxUint32), Describe: true})
 	if v.Uncounted {
 		return nil, nil
 	}

@@ -31,6 +31,7 @@ type Registry struct {
 	path   string
 	log    *slog.Logger
 	config atomic.Pointer[config]
+	merger atomic.Pointer[merger]
 	broken prometheus.Gauge
 
 	reloadMu sync.Mutex
@@ -42,7 +43,7 @@ type Registry struct {
 
 // Cluster has the limits that are set for all nodes, and the counts that they share. *quota.Service implements it.
 type Cluster interface {
-	Settings() map[quota.Setting]uint32
+	Settings() *quota.Settings
 	Standing() quota.Standing
 	Confirm(context.Context) bool
 	Warnings(ctx context.Context, tenant string) []string
@@ -123,19 +124,23 @@ func (r *Registry) Run(ctx context.Context) {
 }
 
 // Of returns a tenant's limits.
-func (r *Registry) Of(tenant string) Limits {
-	limits, _ := r.of(tenant)
-	return limits
-}
+func (r *Registry) Of(tenant string) quota.Limits { return r.of(tenant).Limits }
 
-func (r *Registry) of(tenant string) (_ Limits, sharedRate bool) {
-	switch {
-	case r == nil:
-		return Limits{}, false
-	case r.Cluster == nil:
-		return r.config.Load().of(tenant, nil)
+var noLimits, noSettings = new(merged), new(quota.Settings)
+
+func (r *Registry) of(tenant string) *merged {
+	if r == nil {
+		return noLimits
 	}
-	return r.config.Load().of(tenant, r.Cluster.Settings())
+	file, settings, m := r.config.Load(), noSettings, r.merger.Load()
+	if r.Cluster != nil {
+		settings = r.Cluster.Settings()
+	}
+	if m == nil || m.file != file || m.settings != settings {
+		m = &merger{file: file, settings: settings}
+		r.merger.Store(m)
+	}
+	return m.of(tenant)
 }
 
 // Confirm reports whether the limits that are in force from now on are the cluster's latest.
@@ -157,11 +162,11 @@ func (r *Registry) Quota(tenant string, now time.Time) Quota {
 	if r != nil && r.Cluster != nil {
 		q.counters, q.standing = r.Cluster.Client(), r.Cluster.Standing()
 	}
-	limits, sharedRate := r.of(tenant)
-	if q.Limits = limits; q.standing == quota.Unread { // a command may have raised the file's rate
+	limits := r.of(tenant)
+	if q.Limits, q.sharedRelabelling = limits.Limits, limits.sharedRelabelling; q.standing == quota.Unread { // a command may have raised the file's rate
 		q.RowsPerSecond = 0
 	}
-	if q.RowsPerSecond == 0 || sharedRate {
+	if q.RowsPerSecond == 0 || limits.sharedRate {
 		return q
 	}
 	r.mu.Lock()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -25,21 +26,30 @@ type admission struct {
 	// keys has the series that are asked about, and firstRows where the rows of each begin.
 	keys      []byte
 	firstRows []int
+	// sources has every series, if the relabelling may make two equal, and origins what is asked of them.
+	sources []source
+	origins []byte
 }
 
 type heldSeries struct{ firstRow, rows int }
+
+type source struct {
+	heldSeries
+	sentAs uint32
+}
 
 type pointRow struct{ row, point int }
 
 // truncate forgets all but the first rows.
 func (a *admission) truncate(rows int) {
 	a.held = slices.DeleteFunc(a.held, func(h heldSeries) bool { return h.firstRow >= rows })
+	a.sources = slices.DeleteFunc(a.sources, func(s source) bool { return s.firstRow >= rows })
 	a.points = slices.DeleteFunc(a.points, func(p pointRow) bool { return p.row >= rows })
 }
 
 // hold takes the table's place for the pending series that it lacks.
 func (c *Collector) hold(labels [][]byte, series []*rows.Handle) {
-	a, row := &c.admission, len(c.batch.Series)
+	a, row, mayMerge := &c.admission, len(c.batch.Series), c.rules.Quota.MayMerge()
 	for i, encoded := range labels {
 		if encoded == nil {
 			continue
@@ -48,6 +58,9 @@ func (c *Collector) hold(labels [][]byte, series []*rows.Handle) {
 			series[i] = rows.NewSeries(c.rules.Tenant, string(encoded)).Handle()
 			a.held = append(a.held, heldSeries{row, c.pending.rows[i]})
 		}
+		if mayMerge {
+			a.sources = append(a.sources, source{heldSeries{row, c.pending.rows[i]}, c.pending.sentAs[i]})
+		}
 		if point := c.pending.points[i]; point != 0 {
 			a.points = append(a.points, pointRow{row, point})
 		}
@@ -55,23 +68,34 @@ func (c *Collector) hold(labels [][]byte, series []*rows.Handle) {
 	}
 }
 
-// Admit counts so many rows against the tenant's rate, and rejects the recent rows of series that are over its limit.
+// Admit counts so many rows against the tenant's rate, and rejects the recent rows of series that are over its limits.
+// It also rejects the series that the relabelling has made equal to others.
 // If the tenant has no rows left, it changes nothing and returns how long to wait.
 func (c *Collector) Admit(ctx context.Context, count int) (wait time.Duration) {
 	a := &c.admission
-	a.keys, a.firstRows = a.keys[:0], a.firstRows[:0]
-	if c.rules.Quota.ActiveSeries != 0 {
+	a.keys, a.firstRows, a.origins = a.keys[:0], a.firstRows[:0], a.origins[:0]
+	if c.rules.Quota.CountsSeries() {
 		c.listActive()
 	}
-	verdict := c.rules.Quota.Admit(ctx, count, a.keys)
+	for _, s := range a.sources {
+		a.origins = quota.AppendOrigin(a.origins, c.batch.Series[s.firstRow].Key, s.sentAs)
+	}
+	verdict := c.rules.Quota.Admit(ctx, count, a.keys, a.origins)
 	if verdict.OverRate {
 		return verdict.Wait
 	}
 	for _, i := range verdict.Refused {
-		c.refuseSeries(a.firstRows[i], verdict.Top)
+		_, byMetric := slices.BinarySearch(verdict.ByMetric, i)
+		c.refuseSeries(a.firstRows[i], byMetric, verdict.Top)
+	}
+	for _, i := range verdict.Clashes {
+		s := a.sources[i]
+		c.refuseRows(s.firstRow, s.firstRow+s.rows, math.MinInt64, Merged, func() string {
+			return "the tenant's relabelling makes this series of two that are both being sent; keep a label that tells them apart, or drop one"
+		})
 	}
 	c.enterHeld()
-	if len(verdict.Refused) > 0 {
+	if len(verdict.Refused)+len(verdict.Clashes) > 0 {
 		c.dropRefused()
 	}
 	a.truncate(0)
@@ -93,24 +117,35 @@ func (c *Collector) listActive() {
 }
 
 // refuseSeries takes the series from the recent rows of the run that begins at a row.
-func (c *Collector) refuseSeries(first int, top []quota.MetricCount) {
-	b, since := &c.batch, c.rules.activeSince()
-	s, end, refused := b.Series[first], first, 0
-	for ; end < b.Len() && b.Series[end] == s; end++ {
-		if b.Times[end] >= since {
-			refused++
-		}
+func (c *Collector) refuseSeries(first int, byMetric bool, top []quota.MetricCount) {
+	end := first
+	for end < c.batch.Len() && c.batch.Series[end] == c.batch.Series[first] {
+		end++
 	}
-	c.rejects.add(TooManySeries, refused, func() string { return describeSeries(s.Labels()) + ": " + c.explainActiveSeries(top) })
+	reason, why := TooManySeries, func() string { return c.explainActiveSeries(top) }
+	if byMetric {
+		reason, why = refuse(TooManyOfMetric, "a new series is over the limit max_global_series_per_metric=%d", c.rules.Quota.SeriesPerMetric)
+	}
+	c.refuseRows(first, end, c.rules.activeSince(), reason, why)
+}
+
+// refuseRows takes their one series from those of some rows that still have it, from a time on.
+func (c *Collector) refuseRows(first, end int, since int64, reason Reason, why func() string) {
+	b, refused := &c.batch, 0
 	for row := first; row < end; row++ {
-		if b.Times[row] < since {
+		s := b.Series[row]
+		if s == nil || b.Times[row] < since {
 			continue
+		}
+		if refused++; refused == 1 {
+			c.rejects.add(reason, 0, func() string { return describeSeries(s.Labels()) + ": " + why() })
 		}
 		b.Series[row] = nil
 		if i, ok := slices.BinarySearchFunc(c.admission.points, row, func(p pointRow, row int) int { return p.row - row }); ok {
 			c.rejects.addPoint(c.admission.points[i].point)
 		}
 	}
+	c.rejects.rows[reason] += refused
 }
 
 // enterHeld gives the table the held series that have kept a row, and gives those rows the table's own.

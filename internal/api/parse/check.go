@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"unicode/utf8"
 
-	"github.com/corvane-telemetry/stemma/internal/api/limits"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
 )
 
 // check decides whether the series with these sorted labels may have rows. If
@@ -15,8 +15,8 @@ func (c *Collector) check(encoded string, isNew bool, from origin) (reason Reaso
 	if isNew {
 		reason, why = checkLabels(encoded)
 	}
-	if why == nil && c.rules.Quota.Labels != (limits.Labels{}) {
-		reason, why = checkLabelLimits(encoded, c.rules.Quota.Labels)
+	if why == nil && c.rules.Quota.LabelLimits != (quota.LabelLimits{}) {
+		reason, why = checkLabelLimits(encoded, c.rules.Quota.LabelLimits)
 	}
 	if why == nil && len(c.extraLabels) > 0 {
 		reason, why = c.checkOrigin(encoded, from)
@@ -51,7 +51,7 @@ func checkLabels(encoded string) (Reason, func() string) {
 }
 
 // checkLabelLimits applies one tenant's own limits.
-func checkLabelLimits(encoded string, limit limits.Labels) (Reason, func() string) {
+func checkLabelLimits(encoded string, limit quota.LabelLimits) (Reason, func() string) {
 	over := func(n int, limit uint32) bool { return limit != 0 && n > int(limit) }
 	count := 0
 	for name, value := range rows.AllLabels(encoded) {

@@ -16,6 +16,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/api/limits"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/memo"
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
 )
 
 // Limits on every tenant's rows.
@@ -56,8 +57,10 @@ type Rules struct {
 	Reserve func(bytes int64) error
 }
 
-// checkEverySeries reports whether even the series that the table knows may be refused.
-func (r *Rules) checkEverySeries() bool { return r.Quota.Labels != limits.Labels{} }
+// checkEverySeries reports whether even the series that the table knows may be refused or changed.
+func (r *Rules) checkEverySeries() bool {
+	return r.Quota.LabelLimits != quota.LabelLimits{} || r.Quota.Relabels()
+}
 
 // activeSince returns the time of the oldest row that makes its series count as active.
 func (r *Rules) activeSince() int64 { return r.MaxTime - (MaxAhead + limits.ActiveFor).Milliseconds() }
@@ -74,6 +77,8 @@ type Collector struct {
 	// extraLabels are set on every series.
 	extraLabels []labels.Label
 	relabelled  relabelled
+	// relabelledBy is the quota by which some of the rows collected were dropped or changed, if any were.
+	relabelledBy *limits.Quota
 
 	// batch has the rows of settled series, then the samples of pending ones:
 	// batch.Series is shorter than batch.Times until they are settled.
@@ -96,6 +101,7 @@ type Collector struct {
 	pairBytes int
 	symbols   []string
 	usual     usualChunk
+	builder   *labels.Builder
 }
 
 var collectors = sync.Pool{New: func() any { return new(Collector) }}
@@ -130,7 +136,7 @@ func (c *Collector) Len() int { return c.batch.Len() }
 func (c *Collector) Clear() {
 	c.batch.Reset()
 	c.admission.truncate(0)
-	c.repeatedLabelBytes = 0
+	c.repeatedLabelBytes, c.relabelledBy = 0, nil
 }
 
 // Batch returns the good rows so far, and says how many of them are native

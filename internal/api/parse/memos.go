@@ -137,6 +137,9 @@ func (c *Collector) currentLabels() string { return fields.View(c.pending.labels
 // addExemplar adds one to the current series, whose labels must be canonical by now.
 func (c *Collector) addExemplar(own []labels.Label, t int64, value float64) {
 	series := c.currentLabels()
+	if c.rules.Quota.Relabels() {
+		series = fields.View(c.relabel(c.pending.labels[c.pending.count-1]))
+	}
 	if _, why := checkLabels(series); why != nil || t < c.rules.MinTime || t > c.rules.MaxTime || runesOf(own) > exemplar.ExemplarMaxLabelSetLength {
 		return
 	}

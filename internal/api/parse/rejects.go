@@ -25,6 +25,9 @@ const (
 	Untranslatable
 	// BadLine is a line of an import, which counts as one row.
 	BadLine
+	TooManyOfMetric
+	// Merged is a series that a relabelling has made equal to another.
+	Merged
 	reasonCount
 )
 
@@ -33,6 +36,7 @@ func (r Reason) String() string {
 	return [reasonCount]string{
 		"accepted", "too_old", "too_new", "bad_labels", "label_limit",
 		"active_series", "bad_histogram", "untranslatable", "bad_line",
+		"series_per_metric", "merged_series",
 	}[r]
 }
 
@@ -44,6 +48,9 @@ const (
 
 // Rejects counts a request's bad rows and describes the first few of each kind.
 type Rejects struct {
+	// Dropped counts the rows that the tenant's relabelling has left out, which are not bad. DroppedHistograms are among them.
+	Dropped, DroppedHistograms int
+
 	rows      [reasonCount]int
 	described [reasonCount]uint8
 	examples  []string

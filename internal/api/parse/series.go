@@ -29,7 +29,9 @@ type chunk struct {
 	points [rows.ChunkSeries]int
 	// origins is not set for raw labels, which get no extra ones.
 	origins [rows.ChunkSeries]origin
-	arena   []byte
+	// sentAs is a hash of the labels that the relabelling has changed, or 0.
+	sentAs [rows.ChunkSeries]uint32
+	arena  []byte
 }
 
 // startRaw starts a series from label fields that are probably canonical. If
@@ -78,6 +80,9 @@ func (c *Collector) settle() {
 			labels[i] = nil
 		}
 	}
+	if c.rules.Quota.Relabels() {
+		c.relabelPending()
+	}
 	var series [rows.ChunkSeries]*rows.Handle
 	c.table.LookupAll(c.rules.Tenant, labels, series[:])
 
@@ -109,7 +114,7 @@ func (c *Collector) settle() {
 	c.chargeDays(labels)
 	switch {
 	case c.err != nil:
-	case c.rules.Quota.ActiveSeries != 0:
+	case c.rules.Quota.CountsSeries() || c.rules.Quota.MayMerge():
 		c.hold(labels, series[:])
 	default:
 		c.enter(labels, series[:], slices.ContainsFunc(p.rows[:p.count], func(n int) bool { return n > 1 }))

@@ -389,7 +389,7 @@ func TestLimitsThatWereReadAsTheirLossWasAcceptedAreReadAgain(t *testing.T) {
 		s.restore(s.c, at)
 		s.Sleep(time.Second)
 		s.True(s.confirms(s.a))
-		s.NotEmpty(s.a.Node.Quota.Settings())
+		s.NotEmpty(s.a.Node.Quota.Settings().Values)
 	})
 }
 
@@ -405,7 +405,7 @@ func TestLimitsThatFillAnAcceptedHoleAreEnforced(t *testing.T) {
 		s.Sleep(time.Second)
 		for _, h := range s.Hosts {
 			s.True(s.confirms(h))
-			s.NotEmpty(h.Node.Quota.Settings())
+			s.NotEmpty(h.Node.Quota.Settings().Values)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/node"
@@ -42,7 +43,7 @@ func (c *Cluster) StartLimits() *Limits {
 func (l *Limits) Prepare(via *Host) (finish func() error, _ error) {
 	change := &groupChange{len(l.changes) + 1, never}
 	l.changes = append(l.changes, change)
-	req := adminapi.LimitsChange{Tenants: []string{Ruled}, Values: map[quota.Limit]*uint32{quota.ActiveSeries: new(uint32(change.revision))}}
+	req := adminapi.LimitsChange{Tenants: []string{Ruled}, Values: map[quota.Limit]quota.Value{quota.ActiveSeries: quota.Value(strconv.Itoa(change.revision))}}
 	var version adminapi.Basis
 	err := via.Do(func(ctx context.Context, n *node.Node) (err error) {
 		version, err = n.Admin.PrepareLimits(ctx, req)
@@ -73,9 +74,9 @@ func (l *Limits) Set(via *Host) error {
 func (l *Limits) Check(via *Host) error {
 	return via.Do(func(ctx context.Context, n *node.Node) error {
 		asked := l.c.World.Elapsed()
-		var values []uint32
+		var values []quota.Value
 		if n.Quota.Confirm(ctx) {
-			values = append(values, n.Quota.Settings()[quota.Setting{Tenant: Ruled, Limit: quota.ActiveSeries}])
+			values = append(values, n.Quota.Settings().Values[Ruled][quota.ActiveSeries])
 		}
 		list, err := n.Admin.Limits(ctx, Ruled)
 		if err != nil {
@@ -84,8 +85,8 @@ func (l *Limits) Check(via *Host) error {
 			return fmt.Errorf("%w: %q", errPartial, list.Warnings)
 		}
 		for _, value := range append(values, list.Tenants[Ruled][quota.ActiveSeries]) {
-			if !mayBeAt(l.changes, int(value), asked) {
-				l.c.Failf("%s has the limit %d, which a confirmed change has ended or nobody has set; it enforces %v", via, value, values)
+			if revision, _ := strconv.Atoi(string(value)); !mayBeAt(l.changes, revision, asked) { // 0 is unset
+				l.c.Failf("%s has the limit %q, which a confirmed change has ended or nobody has set; it enforces %v", via, value, values)
 			}
 		}
 		return nil

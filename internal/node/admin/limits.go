@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"maps"
 	"net/http"
 	"strconv"
 
@@ -22,19 +22,15 @@ func (a *Admin) Limits(ctx context.Context, names ...string) (adminapi.Limits, e
 	if err != nil {
 		return adminapi.Limits{}, err
 	}
-	list := adminapi.Limits{Defaults: map[quota.Limit]uint32{}, Tenants: map[string]map[quota.Limit]uint32{}, Warnings: settings.Warnings}
-	for _, name := range names {
-		list.Tenants[name] = map[quota.Limit]uint32{}
+	list := adminapi.Limits{Defaults: map[quota.Limit]quota.Value{}, Tenants: map[string]map[quota.Limit]quota.Value{}, Warnings: settings.Warnings}
+	maps.Copy(list.Defaults, settings.Values[quota.Defaults])
+	if len(names) == 0 {
+		maps.Copy(list.Tenants, settings.Values)
+		delete(list.Tenants, quota.Defaults)
 	}
-	for s, value := range settings.Values {
-		switch own := list.Tenants[s.Tenant]; {
-		case s.Tenant == quota.Defaults:
-			list.Defaults[s.Limit] = value
-		case own != nil:
-			own[s.Limit] = value
-		case len(names) == 0:
-			list.Tenants[s.Tenant] = map[quota.Limit]uint32{s.Limit: value}
-		}
+	for _, name := range names {
+		list.Tenants[name] = map[quota.Limit]quota.Value{}
+		maps.Copy(list.Tenants[name], settings.Values[name])
 	}
 	return list, nil
 }
@@ -59,7 +55,7 @@ func (a *Admin) SetLimits(ctx context.Context, version adminapi.Basis, change ad
 	} else if err != nil {
 		return adminapi.Limits{}, err
 	}
-	a.cfg.Log.Info("changed limits", "tenants", phrase.Shortened(change.Tenants), "defaults", change.Defaults, "limits", change.Form().Encode())
+	a.cfg.Log.Info("changed limits", "tenants", phrase.Shortened(change.Tenants), "defaults", change.Defaults, "limits", change.ForLog())
 	list, err := a.Limits(ctx, change.Tenants...)
 	if list.Late = late; change.Defaults {
 		clear(list.Tenants)
@@ -74,7 +70,14 @@ func (a *Admin) checkLimitsChange(change adminapi.LimitsChange) error {
 	case change.Defaults == (len(change.Tenants) > 0):
 		return adminapi.Refuse(http.StatusBadRequest, "name either some tenants or the defaults")
 	case len(change.Values) == 0:
-		return adminapi.Refuse(http.StatusBadRequest, "give at least one of the limits %v", quota.Limits)
+		return adminapi.Refuse(http.StatusBadRequest, "give at least one of the limits %v", quota.Names)
+	}
+	for _, limit := range quota.Names {
+		if change.Values[limit] != "" {
+			if err := a.cfg.View.ClusterVersion().Require(limit.Since(), "setting "+string(limit)+" by command"); err != nil {
+				return adminapi.Refuse(http.StatusConflict, "%v", err)
+			}
+		}
 	}
 	return nil
 }
@@ -87,10 +90,15 @@ func (a *Admin) checkLimitsCall(names []string) error {
 }
 
 func (f *form) limitsChange() adminapi.LimitsChange {
-	change := adminapi.LimitsChange{Tenants: f.tenants(), Defaults: optional(f, "defaults", strconv.ParseBool), Values: map[quota.Limit]*uint32{}}
-	for _, limit := range quota.Limits {
+	change := adminapi.LimitsChange{Tenants: f.tenants(), Defaults: optional(f, "defaults", strconv.ParseBool), Values: map[quota.Limit]quota.Value{}}
+	for _, limit := range quota.Names {
 		if f.Form.Has(string(limit)) {
-			change.Values[limit] = optional(f, string(limit), parseLimit)
+			change.Values[limit] = optional(f, string(limit), func(text string) (quota.Value, error) {
+				if text == adminapi.UnsetLimit {
+					return "", nil
+				}
+				return quota.ParseValue(limit, text)
+			})
 		}
 	}
 	return change
@@ -110,15 +118,4 @@ func (a *Admin) postLimits(ctx context.Context, f *form) (any, error) {
 		return nil, f.err
 	}
 	return a.SetLimits(ctx, *basisOf(ctx), change)
-}
-
-func parseLimit(text string) (*uint32, error) {
-	if text == adminapi.UnsetLimit {
-		return nil, nil
-	}
-	value, err := strconv.ParseUint(text, 10, 32)
-	if err != nil {
-		return nil, fmt.Errorf("%.40q is neither a whole number under 2^32 nor %s", text, adminapi.UnsetLimit)
-	}
-	return new(uint32(value)), nil
 }

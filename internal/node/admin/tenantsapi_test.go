@@ -25,7 +25,7 @@ func TestAnyNumberOfTenantsCanBeShown(t *testing.T) {
 		return list, f.err
 	}))
 	mux.Handle(adminapi.Prefix+"tenants/limits", serveJSON(func(_ context.Context, f *form) (any, error) {
-		list := adminapi.Limits{Tenants: map[string]map[quota.Limit]uint32{}}
+		list := adminapi.Limits{Tenants: map[string]map[quota.Limit]quota.Value{}}
 		for _, name := range f.tenants() {
 			list.Tenants[name] = nil
 		}

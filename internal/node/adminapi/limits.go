@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -11,40 +12,49 @@ import (
 	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
 	"github.com/corvane-telemetry/stemma/internal/node/quota"
 )
 
 // UnsetLimit is the value that removes a limit, so that the default holds again.
 const UnsetLimit = "default"
 
-// Limits lists those that are set for the whole cluster. Zero means no limit.
+// Limits lists those that are set for the whole cluster.
 type Limits struct {
-	Defaults map[quota.Limit]uint32            `json:"defaults"`
-	Tenants  map[string]map[quota.Limit]uint32 `json:"tenants"`
+	Defaults map[quota.Limit]quota.Value            `json:"defaults"`
+	Tenants  map[string]map[quota.Limit]quota.Value `json:"tenants"`
 	// Late has the nodes that did not confirm a change.
 	Late []quorum.NodeID `json:"late,omitempty"`
 	// Warnings name the accepted losses that may have undone changes.
 	Warnings []string `json:"warnings,omitempty"`
 }
 
-// LimitsChange sets limits of some tenants, or the defaults. A nil value unsets one.
+// LimitsChange sets limits of some tenants, or the defaults. An empty value unsets one.
 type LimitsChange struct {
 	Tenants  []string
 	Defaults bool
-	Values   map[quota.Limit]*uint32
+	Values   map[quota.Limit]quota.Value
 }
 
-// Form returns the change as the parameters of a call.
 // Form returns the change as the parameters of a call.
 func (c LimitsChange) Form() url.Values {
 	form := url.Values{}
 	for limit, value := range c.Values {
-		if form.Set(string(limit), UnsetLimit); value != nil {
-			form.Set(string(limit), fmt.Sprint(*value))
+		if form.Set(string(limit), UnsetLimit); value != "" {
+			form.Set(string(limit), string(value))
 		}
 	}
 	return form
+}
+
+// ForLog describes the change without the text of its lists, which may name what a tenant has leaked.
+func (c LimitsChange) ForLog() string {
+	form := c.Form()
+	for limit, value := range c.Values {
+		if strings.HasPrefix(value.Text(), "[") {
+			form.Set(string(limit), "list")
+		}
+	}
+	return form.Encode()
 }
 
 // Limits returns the defaults and the limits of the named tenants, or with no names of all that have any.
@@ -58,17 +68,27 @@ func (c *Client) SetLimits(ctx context.Context, change LimitsChange) (Limits, er
 	if form.Set("defaults", strconv.FormatBool(change.Defaults)); len(change.Tenants) > 0 {
 		form.Set("tenant", strings.Join(change.Tenants, ","))
 	}
-	return command[Limits](ctx, c, "tenants/limits", form)
+	list, err := command[Limits](ctx, c, "tenants/limits", form)
+	if err != nil {
+		return list, err
+	}
+	return list, change.checkTaken(list)
 }
 
-// Print writes a table, with the defaults first.
+// Print writes a table of the limits that most tenants have, with the defaults first, and then a line for each other limit that is set.
 func (l Limits) Print(w io.Writer) {
 	table := newTable(w, "TENANT", "ACTIVE SERIES", "ROWS/S", "BURST ROWS")
-	row := func(name string, values map[quota.Limit]uint32, unset string) {
+	columns := []quota.Limit{quota.ActiveSeries, quota.RowsPerSecond, quota.BurstRows}
+	var others []string
+	row := func(name string, values map[quota.Limit]quota.Value, unset string) {
 		cells := []any{name}
-		for _, limit := range quota.Limits {
-			value, set := values[limit]
-			cells = append(cells, phrase.Choose(set, phrase.Choose(value == 0, "none", fmt.Sprint(value)), unset))
+		for _, limit := range quota.Names {
+			text := values[limit].Text()
+			if slices.Contains(columns, limit) {
+				cells = append(cells, cmp.Or(text, unset))
+			} else if text != "" {
+				others = append(others, fmt.Sprintf("%s has %s: %s", name, limit, text))
+			}
 		}
 		table.row(cells...)
 	}
@@ -77,6 +97,9 @@ func (l Limits) Print(w io.Writer) {
 		row(name, l.Tenants[name], UnsetLimit)
 	}
 	table.flush()
+	for _, line := range others {
+		fmt.Fprintln(w, line)
+	}
 	for _, line := range l.Warnings {
 		fmt.Fprintln(w, "warning:", line)
 	}

@@ -3,7 +3,6 @@ package quota
 import (
 	"context"
 	"maps"
-	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -126,9 +125,9 @@ func (c *Client) sweep() {
 
 // Overrule admits the series that a counter has refused by a limit which cannot be confirmed. The counter learns of them.
 func (c *Client) Overrule(ctx context.Context, req Request) Verdict {
-	req.ActiveSeries = math.MaxUint32
-	if !c.Ask(ctx, req).Uncounted {
+	v := c.Ask(ctx, req.unlimited())
+	if !v.Uncounted {
 		c.uncounted.Add(1)
 	}
-	return Verdict{Uncounted: true}
+	return Verdict{Uncounted: true, Clashes: v.Clashes}
 }

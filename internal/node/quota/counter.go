@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -110,6 +109,11 @@ func (c *Counter) Judge(_ context.Context, req *Request) (*Verdict, error) {
 		tenant := req.Tenant
 		c.rt.Go(func() { c.recount(a, tenant) })
 	}
+	if len(req.Origins) > 0 && !v.Pending {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		c.claim(a, req.Origins, v)
+	}
 	return v, nil
 }
 
@@ -134,7 +138,7 @@ func (c *Counter) judgeSeries(a *account, req *Request, v *Verdict) (read bool) 
 	}
 
 	lifetime := max(freshFor, freshRatio*a.took)
-	full := len(unknown) > 0 && len(a.byHash)+len(unknown) > int(req.ActiveSeries)
+	full := a.lacksRoom(req, unknown)
 	if req.Describe && !req.Insists && a.current && a.retryAt == 0 && a.took < patience/2 && a.lacksNames() && (a.running || !req.Repeated) {
 		v.Pending = true // only a reading finds them
 		return a.beginReading(now)
@@ -153,12 +157,12 @@ func (c *Counter) judgeSeries(a *account, req *Request, v *Verdict) (read bool) 
 		// Writes wait out a brief failure, as while a node starts, and not a lasting one.
 		v.Uncounted = req.Insists || a.retryAt != 0 && (now-a.failingSince > patience || a.retryAt-now > patience)
 		if v.Pending = !v.Uncounted; v.Uncounted { // the reading may have passed them already
-			c.admit(a, req, unknown, math.MaxInt, v)
+			c.admit(a, new(req.unlimited()), unknown, v)
 		}
 		return a.beginReading(now)
 	}
 
-	c.admit(a, req, unknown, int(req.ActiveSeries), v)
+	c.admit(a, req, unknown, v)
 	if len(v.Refused) > 0 || req.Describe {
 		if a.top == nil {
 			a.top = a.largest()
@@ -171,15 +175,17 @@ func (c *Counter) judgeSeries(a *account, req *Request, v *Verdict) (read bool) 
 	return (nearlyFull && age > lifetime/2 || grown && age > 4*a.took) && a.beginReading(now)
 }
 
-// admit adds some of a request's series to the set, up to a limit, and refuses the rest.
-func (c *Counter) admit(a *account, req *Request, unknown []int, limit int, v *Verdict) {
+// admit adds some of a request's series to the set, up to its limits, and refuses the rest.
+func (c *Counter) admit(a *account, req *Request, unknown []int, v *Verdict) {
 	now := c.rt.Uptime()
 	for _, i := range unknown {
 		hash, metric := req.series(i)
 		switch _, repeated := a.byHash[hash]; {
 		case repeated:
-		case len(a.byHash) >= limit:
+		case len(a.byHash) >= int(req.ActiveSeries):
 			v.Refused = append(v.Refused, i)
+		case req.SeriesPerMetric != 0 && a.seriesOf(metric) >= int(req.SeriesPerMetric):
+			v.Refused, v.ByMetric = append(v.Refused, i), append(v.ByMetric, i)
 		case c.hasRoom(a):
 			a.add(hash, sighting{metric: metric, at: tickAt(now)})
 			a.added, a.top = a.added+1, nil
@@ -311,6 +317,7 @@ func (c *Counter) Sweep() {
 		a.mu.Lock()
 		at := tickAt(c.rt.Uptime())
 		a.forget(func(seen sighting) bool { return at-seen.at > tickAt(ActiveFor) })
+		a.forgetOwners(at)
 		a.top = nil
 		c.hasRoom(a)
 		a.mu.Unlock()

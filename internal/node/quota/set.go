@@ -26,6 +26,8 @@ type seriesSet struct {
 	// ofAlerts has the series of alerts that only readings have found. Rules write those
 	// past the limit, so they take no room in it. One that a client sends is established, and counts from then on.
 	ofAlerts map[uint64]sighting
+	// owners has the origins of a tenant that is relabelled.
+	owners map[uint64]owner
 }
 
 func isOfAlerts(metric string) bool { return metric == "ALERTS" || metric == "ALERTS_FOR_STATE" }
@@ -46,7 +48,7 @@ const tickLength = 10 * time.Second
 func tickAt(uptime time.Duration) tick { return tick(uptime / tickLength) }
 
 func (s *seriesSet) bytes() int64 {
-	return int64(len(s.byHash)+len(s.ofAlerts))*seriesBytes + int64(len(s.metrics))*metricBytes
+	return int64(len(s.byHash)+len(s.ofAlerts)+len(s.owners))*seriesBytes + int64(len(s.metrics))*metricBytes
 }
 
 // add adds a series that the set lacks.
@@ -77,6 +79,27 @@ func (s *seriesSet) touch(req *Request, now tick) (unknown []int) {
 		}
 	}
 	return unknown
+}
+
+// seriesOf returns how many series a metric has.
+func (s *seriesSet) seriesOf(metric uint32) int {
+	if count := s.metrics[metric]; count != nil {
+		return count.Series
+	}
+	return 0
+}
+
+// lacksRoom reports whether some of a request's series, which the set lacks, would pass one of its limits.
+func (s *seriesSet) lacksRoom(req *Request, unknown []int) bool {
+	if len(unknown) > 0 && len(s.byHash)+len(unknown) > int(req.ActiveSeries) {
+		return true
+	}
+	added := map[uint32]int{}
+	return req.SeriesPerMetric != 0 && slices.ContainsFunc(unknown, func(i int) bool {
+		_, metric := req.series(i)
+		added[metric]++
+		return s.seriesOf(metric)+added[metric] > int(req.SeriesPerMetric)
+	})
 }
 
 func (s *seriesSet) forget(gone func(sighting) bool) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -28,32 +27,13 @@ const (
 	loadTimeout       = 5 * time.Second
 )
 
-// Limit names one that can be set for the whole cluster.
-type Limit string
-
-// The limits have the names of their keys in a limits file.
-const (
-	ActiveSeries  Limit = "active_series"
-	RowsPerSecond Limit = "rows_per_second"
-	BurstRows     Limit = "burst_rows"
-)
-
-// Limits lists them all.
-var Limits = []Limit{ActiveSeries, RowsPerSecond, BurstRows}
-
 // Defaults stands in place of a tenant, for the limits of all that have none of their own.
 const Defaults = ""
 
-// Setting names one limit of one tenant.
-type Setting struct {
-	Tenant string
-	Limit  Limit
-}
-
 // Settings is the limits that operators have set. It never changes.
 type Settings struct {
-	// Values lacks those that are not set. Zero means no limit.
-	Values map[Setting]uint32
+	// Values has them by tenant, and lacks those that are not set.
+	Values map[string]map[Limit]Value
 	// Warnings name the accepted losses that may have undone changes.
 	Warnings []string
 	// version is the highest of any change or intent.
@@ -61,7 +41,7 @@ type Settings struct {
 }
 
 // Settings returns the latest that this node has read.
-func (s *Service) Settings() map[Setting]uint32 { return s.settings.Load().Values }
+func (s *Service) Settings() *Settings { return s.settings.Load() }
 
 // LimitsChanged tells this node's counter that some limit has changed.
 func (s *Service) LimitsChanged() { s.counter.LimitsChanged() }
@@ -85,26 +65,33 @@ func (s *Service) Load(ctx context.Context) (*Settings, error) {
 		version uint64
 		value   string
 	}
-	latest := map[Setting]change{}
+	type setting struct {
+		tenant string
+		limit  Limit
+	}
+	latest := map[setting]change{}
 	gaps, err := s.cfg.Reader.Stream(ctx, settingsRequest(), func(found query.Series) error {
 		label := func(name string) string { return strings.Clone(rows.LabelValue(found.Labels, name)) }
-		setting, c := Setting{label("tenant"), Limit(label("limit"))}, change{slices.Max(found.Values), label("value")}
-		if old := latest[setting]; c.version > old.version || c.version == old.version && c.value > old.value {
-			latest[setting] = c
+		of, c := setting{label("tenant"), Limit(label("limit"))}, change{slices.Max(found.Values), label("value")}
+		if old := latest[of]; c.version > old.version || c.version == old.version && c.value > old.value {
+			latest[of] = c
 		}
 		return nil
 	})
 	if err != nil {
 		return nil, fmt.Errorf("the limits cannot be read: %w", err)
 	}
-	settings := &Settings{Values: map[Setting]uint32{}, Warnings: describe(lostChanges, gaps)}
-	for setting, c := range latest {
-		settings.version = max(settings.version, c.version)
-		if value, err := strconv.ParseUint(c.value, 10, 32); err == nil {
-			settings.Values[setting] = uint32(value)
+	settings := &Settings{Values: map[string]map[Limit]Value{}, Warnings: describe(lostChanges, gaps)}
+	for of, c := range latest {
+		if settings.version = max(settings.version, c.version); c.value == "" {
+			continue
 		}
+		if settings.Values[of.tenant] == nil {
+			settings.Values[of.tenant] = map[Limit]Value{}
+		}
+		settings.Values[of.tenant][of.limit] = Value(c.value)
 	}
-	if !maps.Equal(s.settings.Swap(settings).Values, settings.Values) {
+	if !maps.EqualFunc(s.settings.Swap(settings).Values, settings.Values, maps.Equal) {
 		s.LimitsChanged()
 	}
 	return settings, nil
@@ -118,7 +105,7 @@ func (s *Service) Prepare(ctx context.Context) (version uint64, _ error) {
 	}
 	now, _ := s.cfg.View.Clock.Now() // one that is in doubt will do
 	version = max(before.version+1, uint64(max(0, now.UnixMilli())))
-	if err := s.save(ctx, version, []string{Defaults}, map[Limit]*uint32{intent: nil}); err != nil {
+	if err := s.save(ctx, version, []string{Defaults}, map[Limit]Value{intent: ""}); err != nil {
 		return 0, fmt.Errorf("no limit was changed: %w", err)
 	}
 	return version, nil
@@ -127,9 +114,9 @@ func (s *Service) Prepare(ctx context.Context) (version uint64, _ error) {
 // ErrUnprepared refuses a version that is above all that Prepare has returned.
 var ErrUnprepared = errors.New("no limit was changed, since the change was not prepared; give it again")
 
-// Set changes limits of some tenants, at a version from Prepare. A nil value unsets one.
+// Set changes limits of some tenants, at a version from Prepare.
 // It returns the nodes that did not confirm the change, and learn of it later.
-func (s *Service) Set(ctx context.Context, version uint64, tenants []string, values map[Limit]*uint32) (late []quorum.NodeID, _ error) {
+func (s *Service) Set(ctx context.Context, version uint64, tenants []string, values map[Limit]Value) (late []quorum.NodeID, _ error) {
 	switch before, err := s.Load(ctx); {
 	case err != nil:
 		return nil, err
@@ -146,14 +133,12 @@ func (s *Service) Set(ctx context.Context, version uint64, tenants []string, val
 	return late, nil
 }
 
-func (s *Service) save(ctx context.Context, version uint64, tenants []string, values map[Limit]*uint32) error {
+func (s *Service) save(ctx context.Context, version uint64, tenants []string, values map[Limit]Value) error {
 	now, _ := s.cfg.View.Clock.Now() // one that is in doubt will do
 	batch := rows.NewBatch(0)
 	for _, limit := range slices.Sorted(maps.Keys(values)) {
 		set := labels.NewBuilder(labels.FromStrings(rows.MetricName, settingMetric, "limit", string(limit)))
-		if value := values[limit]; value != nil {
-			set.Set("value", fmt.Sprint(*value))
-		}
+		set.Set("value", string(values[limit]))
 		for _, tenant := range tenants {
 			series := rows.NewSeries(rows.AnnexOf(rows.ClusterTenant), rows.EncodeLabels(set.Set("tenant", tenant).Labels()))
 			batch.Add(series, extent.LastingTime(now.UnixMilli()), version, "")

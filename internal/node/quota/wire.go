@@ -2,6 +2,7 @@ package quota
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -38,6 +39,10 @@ type Request struct {
 	Insists bool `cbor:"10,keyasint,omitempty"`
 	// Life is the tenant's AnnexFloor, which rises whenever it is deleted for good.
 	Life int64 `cbor:"11,keyasint,omitempty"`
+	// SeriesPerMetric is a further limit on the same series, and so needs ActiveSeries.
+	SeriesPerMetric uint32 `cbor:"12,keyasint,omitempty"`
+	// Origins has every series of a tenant whose relabelling may make two equal, from AppendOrigin.
+	Origins []byte `cbor:"13,keyasint,omitempty"`
 	// Payload has the series.
 	rpc.Payload `cbor:"-"`
 }
@@ -49,6 +54,13 @@ func AppendSeries(payload []byte, key extent.Key) []byte {
 
 // MetricOf returns the hash of the name of a series' metric.
 func MetricOf(key extent.Key) uint32 { return uint32(key.Hi) }
+
+// unlimited returns the request with no limit on its series, which are still counted.
+func (r *Request) unlimited() Request {
+	all := *r
+	all.ActiveSeries, all.SeriesPerMetric = math.MaxUint32, 0
+	return all
+}
 
 func (r *Request) len() int { return len(r.Bytes) / wireBytes }
 
@@ -71,6 +83,10 @@ type Verdict struct {
 	// Active is the tenant's series, and Top the metrics with the most, largest first.
 	Active int           `cbor:"6,keyasint,omitempty"`
 	Top    []MetricCount `cbor:"7,keyasint,omitempty"`
+	// ByMetric has those of Refused that are over SeriesPerMetric.
+	ByMetric []int `cbor:"8,keyasint,omitempty"`
+	// Clashes has the positions, in Origins, of the series that belong to another origin.
+	Clashes []int `cbor:"9,keyasint,omitempty"`
 }
 
 // MetricCount is how many of a tenant's active series one metric has.

@@ -1,0 +1,86 @@
+package quota_test
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
+)
+
+func TestAValueIsStoredAsItIsMeant(t *testing.T) {
+	for typed, want := range map[[2]string]quota.Value{
+		{"active_series", "5e5"}:      "500000",
+		{"query_timeout", "90s"}:      `"1m30s"`,
+		{"separate_replicas", "true"}: "true",
+		{"drop_labels", "- a\n- 007"}: `["a","007"]`,
+		{"metric_relabel_configs", "- &r {target_label: a, replacement: ''}\n- *r\n- {action: hashmod, modulus: 3, target_label: b}"}: `[{"target_label":"a","replacement":""},` +
+			`{"target_label":"a","replacement":""},{"action":"hashmod","modulus":3,"target_label":"b"}]`,
+	} {
+		value, err := quota.ParseValue(quota.Limit(typed[0]), typed[1])
+		require.NoError(t, err, typed)
+		require.Equal(t, want, value)
+		again, err := quota.ParseValue(quota.Limit(typed[0]), string(value))
+		require.NoError(t, err, typed)
+		require.Equal(t, want, again)
+	}
+	for _, limit := range quota.Names {
+		require.NoError(t, new(quota.Limits).Set(limit, string(limit.None())), limit)
+	}
+}
+
+func TestABadValueNamesItsFault(t *testing.T) {
+	for typed, phrase := range map[[2]string]string{
+		{"active_series", "0.5"}:                                     "not a plain whole number",
+		{"active_series", ""}:                                        "empty",
+		{"query_timeout", "30"}:                                      "30",
+		{"drop_labels", "[__name__]"}:                                "other than __name__",
+		{"drop_labels", "a"}:                                         "takes a list",
+		{"drop_labels", "[" + strings.Repeat("a,", 20_000) + "a]"}:   "32768 bytes",
+		{"drop_series", `['{a=""}']`}:                                "empty string",
+		{"drop_series", `['{}']`}:                                    "empty string",
+		{"drop_series", `['sum(a)']`}:                                "no selector",
+		{"metric_relabel_configs", "[{action: drop, regexp: a}]"}:    "regexp",
+		{"metric_relabel_configs", "[{action: drop, regex: '('}]"}:   "missing closing",
+		{"metric_relabel_configs", "[{source_labels: [a]}]"}:         "target_label",
+		{"metric_relabel_configs", "[{target_label: a, regex: ~ }]"}: "missing",
+		{"metric_relabel_configs", "&loop [*loop]"}:                  "",
+	} {
+		_, err := quota.ParseValue(quota.Limit(typed[0]), typed[1])
+		require.ErrorContains(t, err, phrase, "%.80s", typed)
+	}
+}
+
+func TestASeriesPassesToANewOriginButTwoDoNotTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, 0)
+		refused := func(origins ...uint32) []int {
+			req := quota.Request{Tenant: "t"}
+			for _, origin := range origins {
+				req.Origins = quota.AppendOrigin(req.Origins, extent.Key{Lo: 1}, origin)
+			}
+			return s.client.Ask(t.Context(), req).Clashes
+		}
+		goOn := func(each func()) {
+			for range 10 {
+				time.Sleep(time.Minute)
+				s.counters["a"].Sweep()
+				each()
+			}
+		}
+		goOn(func() { require.Empty(t, refused(1)) })
+		require.Equal(t, []int{0}, refused(2, 1), "in one request, the owner keeps it")
+		goOn(func() { require.Empty(t, refused(1)) })
+		require.Empty(t, refused(2), "a new pod takes over at once")
+		goOn(func() {
+			require.Equal(t, []int{0}, refused(1))
+			require.Empty(t, refused(2))
+		})
+		time.Sleep(quota.OriginFor + 20*time.Second)
+		require.Empty(t, refused(1), "the owner has fallen silent")
+	})
+}

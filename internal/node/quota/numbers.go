@@ -1,0 +1,36 @@
+package quota
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// plainNumber is the spellings that mean the same to YAML and to every reader: 500000, 500_000 and 5e5.
+var plainNumber = regexp.MustCompile(`^(0|[1-9][0-9_]*|[1-9][0-9]*(\.[0-9]+)?[eE]\+?[0-9]+)$`)
+
+// CheckNumbers refuses the values under n that YAML would quietly turn into another
+// number: 500.000 into 500, 010 into 8, and 0.5 into 0, which lifts the limit.
+func CheckNumbers(n *yaml.Node) error {
+	if n.Tag == "!!int" || n.Tag == "!!float" {
+		var number float64
+		if n.Decode(&number) != nil || number != math.Trunc(number) || !plainNumber.MatchString(n.Value) {
+			return errNotPlain(n)
+		}
+	}
+	for i, child := range n.Content {
+		if isKey := i%2 == 0; n.Kind != yaml.DocumentNode && isKey || child.Kind == yaml.SequenceNode { // a list keeps its text
+			continue
+		}
+		if err := CheckNumbers(child); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func errNotPlain(n *yaml.Node) error {
+	return fmt.Errorf("line %d: %.40s is not a plain whole number, such as 500000 or 500_000", n.Line, n.Value)
+}

@@ -26,7 +26,7 @@ type benchRecover struct {
 	timelineFlag
 	poolFlags
 	lostDiskFlags
-	Case      string   `arg:"" help:"One of ${enum}." enum:"cells,parts,slow-source,s3,compacted,past-barrier,rot,scrub,frozen-zone,zone-return,lost-disk,dead-node,read-only,full-disk,hung-disk,unreachable,slow-disk,slow-link,two-slow-links,flap,strain,old-queries"`
+	Case      string   `arg:"" help:"One of ${enum}." enum:"cells,parts,slow-source,s3,compacted,past-barrier,rot,scrub,frozen-zone,zone-return,lost-disk,dead-node,dead-machine,read-only,full-disk,hung-disk,unreachable,slow-disk,slow-link,two-slow-links,flap,strain,old-queries"`
 	Size      float64  `help:"Share of the full case: its rows, tenants, nodes and waits. 0.05 is a quick look." default:"1"`
 	SkipProof bool     `help:"Read every row back without first wiping two zones."`
 	Neighbour byteSize `placeholder:"RATE" help:"Bytes a second that other work writes to the nodes' disks, in the calm too."`

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 )
 
 // Recovery is one of the hard cases: a cluster with history stored loses or misses something, under the load of
@@ -103,6 +104,10 @@ var recoveryCases = map[string]recoveryCase{
 		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 36_000, Live: 4000, DiskRate: 3e6, Silent: true}, daySteps: 192,
 		hasty: true, event: (*recoveryRun).loseDisk,
 	},
+	"dead-machine": {
+		Recovery: Recovery{Nodes: 9 * machineDisks, Tenants: 360, Series: 21_600, Live: 4000, DiskRate: 3e6, Hold: 30 * time.Second, Silent: true}, daySteps: 192,
+		hasty: true, event: (*recoveryRun).loseMachine,
+	},
 	"read-only":   ailing((*recoveryRun).refuseWrites, false),
 	"full-disk":   ailing((*recoveryRun).fillDisk, true),
 	"hung-disk":   ailing((*recoveryRun).hangDisk, true),
@@ -194,6 +199,12 @@ func (rc Recovery) Run(ctx context.Context, env Env) (*Report, error) {
 		if rc.Fit {
 			return r, run.besideSmaller(ctx)
 		}
+	case "dead-machine":
+		if run.Nodes = cmp.Or(rc.Nodes, recoveryCases[rc.Case].Nodes); run.Nodes < 2*quorum.Replicas*machineDisks {
+			return nil, fmt.Errorf("the case needs two machines of %d nodes in each zone", machineDisks)
+		}
+		run.env.Cluster.Edit = harness.OnMachines(machineDisks)
+		run.env.Cluster.ControlFlags = append(run.env.Cluster.ControlFlags, fmt.Sprint("--replace-after=", c.Hold))
 	case "frozen-zone":
 		// A shorter freeze must still seat stand-ins.
 		standIn := min(15*time.Second, c.Hold/3)

@@ -24,13 +24,14 @@ import (
 
 // clusterFlags are the settings of a whole cluster. Zero means the default.
 type clusterFlags struct {
-	Retention        retention `placeholder:"90d" help:"How long rows are kept: a day or more."`
-	ShortenRetention bool      `help:"Confirm a --retention shorter than the cluster has now. The older rows are hidden at once, and deleted a day later."`
-	StandInAfter     duration  `placeholder:"15s" help:"How long a node may be quiet before others stand in for it."`
-	ZoneWait         duration  `placeholder:"15s" help:"Takes the place of --stand-in-after when a whole zone of a large, busy cluster is quiet. Another failure in a longer wait stops some shards."`
-	ReplaceAfter     duration  `placeholder:"3h" help:"How long a node may be quiet before other nodes copy its rows and take its place for good."`
-	ReplaceLoneAfter duration  `placeholder:"1m" help:"Takes the place of --replace-after, if it is shorter, for a node that falls silent alone without having been stopped, or whose disk hangs."`
-	CloseAfter       duration  `placeholder:"2h" help:"How long after its end a UTC day is closed, and its rows are spread over the cluster."`
+	Retention           retention `placeholder:"90d" help:"How long rows are kept: a day or more."`
+	ShortenRetention    bool      `help:"Confirm a --retention shorter than the cluster has now. The older rows are hidden at once, and deleted a day later."`
+	StandInAfter        duration  `placeholder:"15s" help:"How long a node may be quiet before others stand in for it."`
+	ZoneWait            duration  `placeholder:"15s" help:"Takes the place of --stand-in-after when a whole zone of a large, busy cluster is quiet. Another failure in a longer wait stops some shards."`
+	ReplaceAfter        duration  `placeholder:"3h" help:"How long a node may be quiet before other nodes copy its rows and take its place for good."`
+	ReplaceLoneAfter    duration  `placeholder:"1m" help:"Takes the place of --replace-after, if it is shorter, for a node that falls silent alone without having been stopped, or whose disk hangs."`
+	ReplaceMachineAfter duration  `placeholder:"15m" help:"Takes the place of --replace-lone-after, if it is longer, when all the nodes of a --machine fall silent together."`
+	CloseAfter          duration  `placeholder:"2h" help:"How long after its end a UTC day is closed, and its rows are spread over the cluster."`
 }
 
 // args spells out the flags that are set.
@@ -46,6 +47,7 @@ func (f clusterFlags) args() []string {
 	add("--zone-wait", f.ZoneWait)
 	add("--replace-after", f.ReplaceAfter)
 	add("--replace-lone-after", f.ReplaceLoneAfter)
+	add("--replace-machine-after", f.ReplaceMachineAfter)
 	add("--close-after", f.CloseAfter)
 	if f.ShortenRetention {
 		args = append(args, "--shorten-retention")
@@ -118,7 +120,8 @@ func (c *controlCmd) Run(ctx context.Context) error {
 		Policy: placement.Policy{
 			StandInAfter: time.Duration(c.StandInAfter), ZoneWait: time.Duration(c.ZoneWait),
 			ReplaceAfter: time.Duration(c.ReplaceAfter), ReplaceLoneAfter: time.Duration(c.ReplaceLoneAfter),
-			CloseAfter: time.Duration(c.CloseAfter),
+			ReplaceMachineAfter: time.Duration(c.ReplaceMachineAfter),
+			CloseAfter:          time.Duration(c.CloseAfter),
 		},
 	})
 

@@ -28,6 +28,8 @@ type absence struct {
 	accompanied time.Duration
 	// alone says that it has since been so, for too long to be part of another outage. The end of its short wait is then fixed.
 	alone bool
+	// withMachine says that its whole machine went. That takes long to boot, and its nodes then start one by one.
+	withMachine bool
 }
 
 // Accompanied returns a node's Quiet when it was last away together with others.
@@ -47,10 +49,16 @@ func (a *Absences) Time(nodes []Node, p Policy) {
 	counts := func(n Node) bool { return !n.Forgotten && !n.Drained }
 	away := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return !counts(n) || n.Live && n.Quiet < p.StandInAfter })
 	braked, present, known := Braked(nodes, p), presentByZone(nodes, p), map[quorum.NodeID]absence{}
+	up := map[quorum.Site]bool{}
+	for _, n := range nodes {
+		if n.Machine != "" && n.Live && n.Quiet < p.StandInAfter {
+			up[n.Site()] = true
+		}
+	}
 	for i, n := range nodes {
 		quiet := n.Quiet >= p.StandInAfter
 		if n.Evicted && n.Health == health.Failed && !ManyFailed(nodes) {
-			nodes[i].Patience = shortWait(n, p)
+			nodes[i].Patience = absence{}.shortWait(n, p)
 		}
 		var past absence
 		if quiet && a.known[n.ID].accompanied <= n.Quiet || n.Unsteady {
@@ -61,13 +69,14 @@ func (a *Absences) Time(nodes []Node, p Policy) {
 			continue
 		}
 		wentAlong := slices.ContainsFunc(away, func(o Node) bool {
-			return o.ID != n.ID && !a.known[o.ID].alone && (!quiet || o.Quiet >= p.StandInAfter) && (o.Quiet-n.Quiet).Abs() <= togetherWithin*p.StandInAfter
+			return o.Site() != n.Site() && !a.known[o.ID].alone && (!quiet || o.Quiet >= p.StandInAfter) && (o.Quiet-n.Quiet).Abs() <= togetherWithin*p.StandInAfter
 		})
+		past.withMachine = past.withMachine || !past.alone && wentWithMachine(n, away, up, p)
 		together := wentAlong && !past.alone || isLastOfItsZone(n, present, p)
 		if quiet && !past.alone {
 			// A rack's nodes come back one by one, so the last has the whole of the short wait from when it was left alone.
 			// A rebuild that has begun is not called off because another node goes.
-			if past.alone = !together && n.Quiet >= min((togetherWithin+1)*p.StandInAfter, past.accompanied+shortWait(n, p)); together {
+			if past.alone = !together && n.Quiet >= min((togetherWithin+1)*p.StandInAfter, past.accompanied+past.shortWait(n, p)); together {
 				past.accompanied = n.Quiet
 			}
 			known[n.ID] = past
@@ -75,7 +84,7 @@ func (a *Absences) Time(nodes []Node, p Policy) {
 		if braked || together {
 			continue
 		}
-		nodes[i].Patience = min(past.accompanied+shortWait(n, p), p.ReplaceAfter)
+		nodes[i].Patience = min(past.accompanied+past.shortWait(n, p), p.ReplaceAfter)
 		if !quiet { // or a very short wait would end between two heartbeats
 			nodes[i].Patience = max(nodes[i].Patience, p.StandInAfter)
 		}
@@ -84,11 +93,21 @@ func (a *Absences) Time(nodes []Node, p Policy) {
 }
 
 // shortWait returns how long a node that has probably broken is waited for.
-func shortWait(n Node, p Policy) time.Duration {
+func (a absence) shortWait(n Node, p Policy) time.Duration {
 	if n.HasLostItsDisk() {
 		return noWait
 	}
+	if a.withMachine {
+		return max(p.ReplaceMachineAfter, p.ReplaceLoneAfter)
+	}
 	return p.ReplaceLoneAfter
+}
+
+// wentWithMachine reports whether no node of n's machine is up, and another fell silent together with it.
+func wentWithMachine(n Node, away []Node, up map[quorum.Site]bool, p Policy) bool {
+	return !up[n.Site()] && slices.ContainsFunc(away, func(o Node) bool {
+		return o.ID != n.ID && o.Site() == n.Site() && (o.Quiet-n.Quiet).Abs() <= togetherWithin*p.StandInAfter
+	})
 }
 
 // HasLostItsDisk reports whether the node is evicted because its disk has gone, or refuses writes.

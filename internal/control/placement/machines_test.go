@@ -90,3 +90,19 @@ func TestTheDisksOfOneMachineAreNoMassFailure(t *testing.T) {
 	f.node("n2").Health = health.Failed
 	require.True(t, placement.ManyFailed(f.Nodes))
 }
+
+func TestADiskIsWaitedForAMinuteAndAMachineForFifteen(t *testing.T) {
+	nine := func() *watch { return &watch{fleet: newFleet(36).house(9, 3)} }
+	machine := nine().on("m0")
+	require.Equal(t, time.Minute, nine().pass(30*time.Second, machine[0]))
+	require.Equal(t, time.Minute, nine().pass(30*time.Second, machine[:2]...))
+	require.Zero(t, nine().pass(30*time.Second, append(nine().on("m1"), machine...)...), "two machines")
+
+	w := nine()
+	require.Equal(t, 15*time.Minute, w.pass(time.Second, machine...))
+	require.Equal(t, 15*time.Minute, w.pass(10*time.Minute, machine...))
+	require.Equal(t, 15*time.Minute, w.pass(time.Minute, machine[0]), "the last to start")
+
+	three := &watch{fleet: newFleet(12).house(3, 3)}
+	require.Zero(t, three.pass(time.Minute, three.on("m0")...), "a whole zone")
+}

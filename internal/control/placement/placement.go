@@ -22,6 +22,8 @@ type Policy struct {
 	ReplaceAfter time.Duration
 	// ReplaceLoneAfter takes its place, if it is shorter, for a node that has probably broken. See Absences.
 	ReplaceLoneAfter time.Duration
+	// ReplaceMachineAfter takes the place of that, if it is longer, when a whole machine of several nodes has gone.
+	ReplaceMachineAfter time.Duration
 	// CloseAfter is how long after its end a day is closed, and goes to the keepers.
 	CloseAfter time.Duration
 	// MoveTimeout is how long a move may last before it is abandoned.
@@ -47,20 +49,21 @@ type Policy struct {
 func (p Policy) WithDefaults() Policy {
 	standInAfter, replaceAfter := cmp.Or(p.StandInAfter, 15*time.Second), cmp.Or(p.ReplaceAfter, 3*time.Hour)
 	return Policy{
-		StandInAfter:       standInAfter,
-		ZoneWait:           cmp.Or(p.ZoneWait, standInAfter),
-		ReplaceAfter:       replaceAfter,
-		ReplaceLoneAfter:   min(cmp.Or(p.ReplaceLoneAfter, time.Minute), replaceAfter),
-		CloseAfter:         cmp.Or(p.CloseAfter, 2*time.Hour),
-		MoveTimeout:        cmp.Or(p.MoveTimeout, 3*time.Second),
-		Settle:             cmp.Or(p.Settle, 5*time.Second),
-		SplitBytes:         cmp.Or(p.SplitBytes, 256<<20),
-		SplitRowsPerSecond: cmp.Or(p.SplitRowsPerSecond, 400),
-		ShelfBytes:         cmp.Or(p.ShelfBytes, 1<<20),
-		ShardsPerNode:      cmp.Or(p.ShardsPerNode, 8),
-		JoinAbove:          cmp.Or(p.JoinAbove, 10),
-		JoinedShare:        cmp.Or(p.JoinedShare, joinedShare),
-		PacedRowsPerSecond: cmp.Or(p.PacedRowsPerSecond, 7500),
+		StandInAfter:        standInAfter,
+		ZoneWait:            cmp.Or(p.ZoneWait, standInAfter),
+		ReplaceAfter:        replaceAfter,
+		ReplaceLoneAfter:    min(cmp.Or(p.ReplaceLoneAfter, time.Minute), replaceAfter),
+		ReplaceMachineAfter: min(cmp.Or(p.ReplaceMachineAfter, 15*time.Minute), replaceAfter),
+		CloseAfter:          cmp.Or(p.CloseAfter, 2*time.Hour),
+		MoveTimeout:         cmp.Or(p.MoveTimeout, 3*time.Second),
+		Settle:              cmp.Or(p.Settle, 5*time.Second),
+		SplitBytes:          cmp.Or(p.SplitBytes, 256<<20),
+		SplitRowsPerSecond:  cmp.Or(p.SplitRowsPerSecond, 400),
+		ShelfBytes:          cmp.Or(p.ShelfBytes, 1<<20),
+		ShardsPerNode:       cmp.Or(p.ShardsPerNode, 8),
+		JoinAbove:           cmp.Or(p.JoinAbove, 10),
+		JoinedShare:         cmp.Or(p.JoinedShare, joinedShare),
+		PacedRowsPerSecond:  cmp.Or(p.PacedRowsPerSecond, 7500),
 	}
 }
 

@@ -204,7 +204,7 @@ func (rc Recovery) Run(ctx context.Context, env Env) (*Report, error) {
 			return nil, fmt.Errorf("the case needs two machines of %d nodes in each zone", machineDisks)
 		}
 		run.env.Cluster.Edit = harness.OnMachines(machineDisks)
-		run.env.Cluster.ControlFlags = append(run.env.Cluster.ControlFlags, fmt.Sprint("--replace-after=", c.Hold))
+		run.env.Cluster.ControlFlags = append(run.env.Cluster.ControlFlags, fmt.Sprint("--replace-lone-after=", c.Hold), fmt.Sprint("--replace-machine-after=", c.Hold))
 	case "frozen-zone":
 		// A shorter freeze must still seat stand-ins.
 		standIn := min(15*time.Second, c.Hold/3)

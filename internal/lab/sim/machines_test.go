@@ -25,16 +25,16 @@ func TestAMachineThatIsDestroyedHealsByItself(t *testing.T) {
 		for _, h := range lost {
 			h.Destroy()
 		}
-		s.Sleep(20 * time.Second)
+		s.leftAloneFor(2*loneWait - 10*time.Second)
 		s.save(s.Hosts[0])
-		s.Sleep(time.Minute)
+		s.Sleep(30 * time.Second)
 		s.False(slices.ContainsFunc(lost, s.keepsShelves))
 		status := s.Status(s.Hosts[0])
 		s.True(status.ThreeCopies && !status.Control.Braked, "%q", status.Reasons)
 		for _, h := range lost {
 			s.Forget(h.ID)
 		}
-	}, machines(6, 2))
+	}, machines(6, 2), twoWaits, func(s *sim.Settings) { s.Policy.ReplaceMachineAfter = 2 * loneWait })
 }
 
 // Otherwise both copies that save a write could be in one box.

@@ -62,7 +62,7 @@ func renderChart(t *testing.T) (objects []manifest, notes string) {
 		Info     struct{ Notes string }
 	}
 	require.NoError(t, json.Unmarshal([]byte(succeed(t, exec.CommandContext(t.Context(), "helm", "install", "metrics", "../deploy/helm", "--dry-run=client",
-		"--namespace=ns", "--output=json", "--set=image=stemma,credentialsSecret=secret,zones={a,b,c},node.perZone=2",
+		"--namespace=ns", "--output=json", "--set=image=stemma,credentialsSecret=secret,zones={a,b,c},node.perZone=1,keeper.perZone=1,sharedMachines=true",
 		"--set-json=limits.default.query_samples=20000000"))), &release))
 	for decoder := yaml.NewDecoder(strings.NewReader(release.Manifest)); ; {
 		var m manifest
@@ -152,6 +152,6 @@ func TestTheHelmChartsCommandsFormACluster(t *testing.T) {
 			}))
 		}
 	}
-	require.Contains(t, succeed(t, stemma(ctx, "status", "--wait=3m", "--addr=https://"+node.address+":9400", "--ca="+ca,
-		"--token-file="+filepath.Join(secrets, "admin.token"))), "metrics-node-b-1")
+	require.Regexp(t, "(?s)keeper; on metrics-keeper-b-0.*member; on metrics-node-b-0", succeed(t, stemma(ctx, "status", "--wait=3m", "--addr=https://"+node.address+":9400", "--ca="+ca,
+		"--token-file="+filepath.Join(secrets, "admin.token"))))
 }

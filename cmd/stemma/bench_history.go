@@ -69,13 +69,16 @@ func (f recordFlags) load(record string) history.Load {
 
 type historyLocal struct {
 	recordFlags
-	Nodes       int      `help:"Nodes, in three zones." default:"6"`
-	TLS         bool     `help:"Use TLS and tokens on every connection."`
-	Dir         string   `help:"Where to make the run's directory, which is kept if it fails. Default: the system's temporary directory." type:"existingdir"`
-	Binary      string   `help:"The stemma binary to test. Default: this one." type:"existingfile"`
-	NodeFlag    []string `help:"A flag for every node, such as --node-flag=--keep-log=1m." sep:"none"`
-	ControlFlag []string `help:"A flag for every control process, such as --control-flag=--replace-after=5s." sep:"none"`
-	Volumes     bool     `help:"Also hang, fill and throttle disks, on file systems made for that. Needs root."`
+	Nodes        int      `help:"Nodes, in three zones." default:"6"`
+	Keepers      int      `help:"Make the last so many of them keepers, and the others members."`
+	Bucket       string   `one:"place" placeholder:"s3://BUCKET/PREFIX" help:"Keep parts here: the keepers' if there are any, and otherwise every node's."`
+	MachineDisks int      `help:"Put so many nodes of a zone on each machine."`
+	TLS          bool     `help:"Use TLS and tokens on every connection."`
+	Dir          string   `help:"Where to make the run's directory, which is kept if it fails. Default: the system's temporary directory." type:"existingdir"`
+	Binary       string   `help:"The stemma binary to test. Default: this one." type:"existingfile"`
+	NodeFlag     []string `help:"A flag for every node, such as --node-flag=--keep-log=1m." sep:"none"`
+	ControlFlag  []string `help:"A flag for every control process, such as --control-flag=--replace-after=5s." sep:"none"`
+	Volumes      bool     `help:"Also hang, fill and throttle disks, on file systems made for that. Needs root."`
 }
 
 func (c *historyLocal) Run(ctx context.Context) error {
@@ -87,8 +90,12 @@ func (c *historyLocal) Run(ctx context.Context) error {
 	local := history.Local{
 		Cluster: harness.Config{
 			Binary: c.Binary, Dir: dir, Nodes: c.Nodes, TLS: c.TLS, NodeFlags: c.NodeFlag, ControlFlags: c.ControlFlag,
+			Keepers: c.Keepers, Bucket: c.Bucket,
 		},
 		Tenants: c.Tenants, Timeout: c.Timeout, Volumes: c.Volumes,
+	}
+	if c.MachineDisks > 0 {
+		local.Cluster.Edit = harness.OnMachines(c.MachineDisks)
 	}
 	if err = history.Inflict(ctx, local, c.load(record)); err == nil {
 		err = c.check(record)

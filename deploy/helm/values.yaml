@@ -23,6 +23,23 @@ node:
   env: []
   tolerations: []
 
+# With perZone above 0, these nodes keep the past days, and those above only take writes and recent days. See docs/disks.md.
+keeper:
+  perZone: 0
+  storage: 1Ti
+  storageClass: null
+  resources:
+    requests: {cpu: 1, memory: 4Gi}
+    limits: {memory: 4Gi}
+  # More flags of "stemma node", such as --bucket=s3://metrics/stemma. These and env are not taken from node's.
+  args: []
+  env: []
+  tolerations: []
+
+# Set this if several nodes run on one Kubernetes machine, on its own disks. They are then known to fail together.
+# Leave it off with network volumes, since rows would be moved whenever pods changed machines.
+sharedMachines: false
+
 control:
   storage: 4Gi
   storageClass: null

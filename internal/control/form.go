@@ -42,14 +42,14 @@ func (t *term) form(ctx context.Context, req *wire.FormRequest) (*wire.Empty, er
 		if req.Generation != d.Generation {
 			return fmt.Errorf("%w: control has lost its data since it was first asked to form a cluster, and no running node remembers one", wire.ErrRefused)
 		}
-		records := placement.Form(nodes, t.Policy.ShardsPerNode, t.Runtime.Uint64())
+		d.raise(min(t.firstVersion(d, controls), cmp.Or(req.Version, compat.Newest)).OrOldest())
+		records := placement.Form(d.firstMembers(nodes), t.Policy.ShardsPerNode, t.Runtime.Uint64())
 		for _, r := range records {
 			for i, m := range r.Members {
 				r.Members[i].Fence = d.nodes[m.Node].Start
 			}
 		}
 		d.Cluster = drawCluster(t.Runtime.Uint64())
-		d.raise(min(t.firstVersion(d, controls), cmp.Or(req.Version, compat.Newest)).OrOldest())
 		d.found(records)
 		t.vote(&d.state)
 		t.keepCalendar(d)

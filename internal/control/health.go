@@ -25,7 +25,7 @@ func (u *upkeep) review(nodes []placement.Node, passed time.Duration) {
 		if n.Forgotten {
 			continue
 		}
-		e := health.Node{ID: n.ID, Zone: n.Zone, Machine: n.Machine, Full: float64(n.FreeBytes) < fullBelow*float64(n.TotalBytes)}
+		e := health.Node{ID: n.ID, Zone: n.Zone, Machine: n.Machine, Role: n.Role, Full: float64(n.FreeBytes) < fullBelow*float64(n.TotalBytes)}
 		e.Exhausted = e.Full && n.FreeBytes < exhaustedBelow
 		if n.Live {
 			e.Report, e.Refilling = &u.presence(n.ID).beat.Health, u.refilling(n)

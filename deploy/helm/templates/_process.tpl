@@ -14,16 +14,18 @@ app.kubernetes.io/component: {{ .role }}
 {{- range $i, $zone := .Values.zones }}{{ if $i }},{{ end }}{{ $.Release.Name }}-control-{{ $zone }}-0.{{ $domain }}:9410{{ end -}}
 {{- end }}
 
-{{/* The StatefulSet of one role in one zone. */}}
+{{/* The StatefulSet of one role in one zone. Keepers are nodes with a set of their own. */}}
 {{- define "stemma.process" -}}
 {{- $values := .root.Values }}
-{{- $own := get $values .role }}
+{{- $kind := ternary "keeper" .role (hasKey . "keeper") }}
+{{- $own := get $values $kind }}
+{{- $set := ternary (print "keeper-" .zone) .zone (eq $kind "keeper") }}
 {{- $isNode := eq .role "node" }}
 {{- $host := printf "$(STEMMA_ID).%s" (include "stemma.domain" .) -}}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: {{ .root.Release.Name }}-{{ .role }}-{{ .zone }}
+  name: {{ .root.Release.Name }}-{{ $kind }}-{{ .zone }}
   labels: {{- include "stemma.labels" . | nindent 4 }}
 spec:
   serviceName: {{ .root.Release.Name }}-{{ .role }}
@@ -34,11 +36,11 @@ spec:
   updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {{- include "stemma.labels" . | nindent 6 }}
-      zone: {{ .zone | quote }}
+      zone: {{ $set | quote }}
   template:
     metadata:
       labels: {{- include "stemma.labels" . | nindent 8 }}
-        zone: {{ .zone | quote }}
+        zone: {{ $set | quote }}
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
@@ -67,6 +69,9 @@ spec:
             - --dir=/data/{{ .role }}
             {{- if $isNode }}
             - --zone={{ .zone }}
+            {{- if $values.keeper.perZone }}
+            - --role={{ ternary "keeper" "member" (eq $kind "keeper") }}
+            {{- end }}
             - --listen=0.0.0.0:9400
             - --url=https://{{ $host }}:9400
             - --peer-listen=0.0.0.0:9401
@@ -87,6 +92,9 @@ spec:
             - {name: STEMMA_CLUSTER, value: {{ .root.Release.Name | quote }}}
             - {name: STEMMA_CONTROL, value: {{ include "stemma.controls" .root | quote }}}
             - {name: STEMMA_CREDENTIALS, value: /credentials/}
+            {{- if and $isNode $values.sharedMachines }}
+            - {name: STEMMA_MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            {{- end }}
             {{- range $own.env }}
             - {{ toJson . }}
             {{- end }}

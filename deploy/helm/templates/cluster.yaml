@@ -6,6 +6,10 @@
 {{- range $.Values.zones }}
 ---
 {{ include "stemma.process" (dict "root" $ "role" $role "zone" .) }}
+{{- if and (eq $role "node") $.Values.keeper.perZone }}
+---
+{{ include "stemma.process" (dict "root" $ "role" $role "zone" . "keeper" true) }}
+{{- end }}
 {{- end }}
 ---
 apiVersion: v1

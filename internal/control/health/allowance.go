@@ -9,15 +9,19 @@ const evictOneIn = 10
 type allowance struct {
 	machines float64
 	nodes    int
-	sizes    map[quorum.Site]int
+	// members is the same for the nodes that may have seats. Beyond it, nobody could stand in.
+	members int
+	sizes   map[quorum.Site]int
 }
 
 func (n Node) site() quorum.Site { return quorum.SiteOf(n.ID, n.Zone, n.Machine) }
 
 func allowanceFor(nodes []Node) allowance {
-	a := allowance{nodes: len(nodes) - quorum.Replicas, sizes: make(map[quorum.Site]int, len(nodes))}
+	a := allowance{nodes: len(nodes) - quorum.Replicas, members: -quorum.Replicas, sizes: make(map[quorum.Site]int, len(nodes))}
 	for _, n := range nodes {
-		a.sizes[n.site()]++
+		if a.sizes[n.site()]++; n.Role != quorum.KeeperOnly {
+			a.members++
+		}
 	}
 	a.machines = float64(max(len(a.sizes)/evictOneIn, 1))
 	return a
@@ -27,9 +31,11 @@ func allowanceFor(nodes []Node) allowance {
 func (a *allowance) take(c *nodeCase) bool {
 	const rounding = 1e-9
 	share := 1 / float64(a.sizes[c.site])
-	if a.nodes <= 0 || share > a.machines+rounding {
+	if a.nodes <= 0 || a.members <= 0 && c.role == quorum.MemberOnly || share > a.machines+rounding {
 		return false
 	}
-	a.machines, a.nodes = a.machines-share, a.nodes-1
+	if a.machines, a.nodes = a.machines-share, a.nodes-1; c.role != quorum.KeeperOnly {
+		a.members--
+	}
 	return true
 }

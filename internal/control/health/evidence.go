@@ -22,6 +22,7 @@ const (
 type Node struct {
 	ID            quorum.NodeID
 	Zone, Machine string
+	Role          quorum.Role
 	// Report is nil unless the node is in touch with control.
 	Report *Report
 	// Full says that its disk has next to no room, which keeps an evicted node out although it is asked to write nothing.

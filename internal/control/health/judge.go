@@ -33,6 +33,7 @@ type Judge struct {
 type nodeCase struct {
 	Verdict
 	site quorum.Site
+	role quorum.Role
 	// answers says that it is in touch, and that other nodes reach it.
 	answers bool
 	// stuck says that its disk hangs now, and that no rebuild explains it.
@@ -61,7 +62,7 @@ func (j *Judge) Review(nodes []Node, passed, evictAfter time.Duration) []Verdict
 		if c == nil {
 			c = resume(n, evictAfter)
 		}
-		j.cases[n.ID], c.site = c, n.site()
+		j.cases[n.ID], c.site, c.role = c, n.site(), n.Role
 		if c.Evicted {
 			c.evictedFor += passed
 		}

@@ -14,6 +14,8 @@ func (p *planner) evict(s *shard) {
 		crowd, least := s.crowd(seat, from.Site()), p.leastCrowd(s, seat)
 		var why string
 		switch {
+		case from.Role == quorum.KeeperOnly:
+			why, crowd = "the node is only a keeper", least
 		case from.Draining:
 			why, crowd = "the node is draining", least
 		case from.sheds(s) && p.calm(s):

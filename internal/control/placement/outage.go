@@ -118,5 +118,5 @@ func (p *planner) patience(n *node) time.Duration {
 		return p.StandInAfter
 	}
 	const largeFleet = 100
-	return max(p.StandInAfter, time.Duration(min(float64(len(p.nodes))/largeFleet, 1)*p.pace.strain*float64(p.ZoneWait)))
+	return max(p.StandInAfter, time.Duration(min(float64(p.members)/largeFleet, 1)*p.pace.strain*float64(p.ZoneWait)))
 }

@@ -92,6 +92,8 @@ type Fleet struct {
 type Node struct {
 	ID            quorum.NodeID
 	Zone, Machine string
+	// Role is as Cast has left it.
+	Role quorum.Role
 	// Live says that it is in touch right now, and Overdue for how long it has not been.
 	// Quiet is the time since it was last heard.
 	Live           bool

@@ -56,13 +56,13 @@ type planner struct {
 	nodes  []*node
 	byID   map[quorum.NodeID]*node
 	shards []*shard
-	// serving counts the nodes that are neither draining nor forgotten.
-	serving int
-	zones   Zones
-	braked  bool
-	stuck   map[quorum.NodeID]string
-	pace    pacer
-	heavy   Heavy
+	// serving counts the nodes that may have seats, and are neither draining nor forgotten. members includes those.
+	serving, members int
+	zones            Zones
+	braked           bool
+	stuck            map[quorum.NodeID]string
+	pace             pacer
+	heavy            Heavy
 	// moving counts the moves under way or planned.
 	moving, window int
 	stalled        time.Duration
@@ -97,15 +97,17 @@ type shard struct {
 }
 
 func newPlanner(f Fleet, policy Policy) *planner {
-	p := &planner{Policy: policy, heavy: f.Heavy(policy), pace: f.pacer(policy), window: f.Window, stalled: f.Stalled, arrivals: f.Arrivals, byID: make(map[quorum.NodeID]*node, len(f.Nodes))}
-	for _, n := range f.Nodes {
-		p.byID[n.ID] = &node{Node: n}
+	p := &planner{Policy: policy, heavy: f.Heavy(policy), pace: f.pacer(policy), members: f.countBut(quorum.KeeperOnly), window: f.Window, stalled: f.Stalled, arrivals: f.Arrivals, byID: make(map[quorum.NodeID]*node, len(f.Nodes))}
+	members := make([]Node, len(f.Nodes))
+	for i, n := range f.Nodes {
+		n = n.AsMember()
+		members[i], p.byID[n.ID] = n, &node{Node: n}
 		p.nodes = append(p.nodes, p.byID[n.ID])
 		if n.Serves() {
 			p.serving++
 		}
 	}
-	p.zones, p.braked, p.stuck = ZonesOf(f.Nodes, policy), Braked(f.Nodes, policy), map[quorum.NodeID]string{}
+	p.zones, p.braked, p.stuck = ZonesOf(members, policy), Braked(f.Nodes, policy), map[quorum.NodeID]string{}
 	shards, scale := make([]shard, len(f.Shards)), f.scale()
 	for i := range shards {
 		s := &shards[i]

@@ -18,7 +18,9 @@ const seatShare = 1.0 / 3
 const leastSeatBytes = 256 << 10
 
 // receiverShare returns the bytes that each node of a zone copies when one of them is lost.
-func (f Fleet) receiverShare() int64 { return f.NodeBytes * quorum.Replicas / int64(len(f.Nodes)) }
+func (f Fleet) receiverShare() int64 {
+	return f.NodeBytes * quorum.Replicas / int64(f.countBut(quorum.MemberOnly))
+}
 
 // Missing returns about how many bytes the member in a seat has yet to copy.
 func (s Shard) Missing(seat int) int64 { return max(s.Bytes-s.Held[seat], 0) }

@@ -30,7 +30,7 @@ func (p *planner) mayRush(s *shard, seat int) bool {
 	if !s.drags(s.members[seat]) {
 		ahead -= p.dragging
 	}
-	if ahead >= max(leastRush, len(p.nodes)/nodesPerRush)+int(p.arrivals) {
+	if ahead >= max(leastRush, p.members/nodesPerRush)+int(p.arrivals) {
 		p.pace.held = true
 		return false
 	}

@@ -55,7 +55,7 @@ func (f Fleet) populated() bool {
 			used++
 		}
 	}
-	return used > 2*len(f.Nodes)
+	return used > 2*f.countBut(quorum.KeeperOnly)
 }
 
 // manySeatsSilent reports whether a mass of the nodes that have seats is out of touch, so that no shard should be split.

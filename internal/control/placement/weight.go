@@ -72,7 +72,7 @@ func (l Load) weigh(scale weight) weight {
 func (f Fleet) perNode(sum int64) float64 {
 	var serving int
 	for _, n := range f.Nodes {
-		if n.Serves() {
+		if n.AsMember().Serves() {
 			serving++
 		}
 	}

@@ -18,15 +18,20 @@ const largeFleet = 150
 // fleet it keeps none: a share is then so little that its own start would be most of the wait.
 func (f Fleet) Surplus(id quorum.NodeID) (surplus []*quorum.Record) {
 	var seats []Shard
+	var bytes int64
 	for _, s := range f.Shards {
 		if m := s.Member(id); m != nil && m.For == "" && s.Move == nil && s.Bytes > 0 {
-			seats = append(seats, s)
+			seats, bytes = append(seats, s), bytes+s.Bytes
 		}
 	}
 	slices.SortStableFunc(seats, func(a, b Shard) int { return cmp.Compare(b.Bytes, a.Bytes) })
-	room := max(f.receiverShare(), leastSeatBytes)
+	share, members := f.receiverShare(), f.countBut(quorum.KeeperOnly)
+	if slices.ContainsFunc(f.Nodes, func(n Node) bool { return n.ID == id && n.Role == quorum.MemberOnly }) {
+		share = bytes * quorum.Replicas / int64(members) // its seats are all that it has lost
+	}
+	room := max(share, leastSeatBytes)
 	for i, s := range seats {
-		if len(f.Nodes) >= largeFleet || (i > 0 && s.Bytes > room) {
+		if members >= largeFleet || (i > 0 && s.Bytes > room) {
 			surplus = append(surplus, s.Record)
 		} else {
 			room -= s.Bytes
@@ -112,7 +117,7 @@ func (f Fleet) Restoring(steps []Step) map[quorum.NodeID]int64 {
 // DrainingBytes returns the size of the seats that draining nodes still have.
 func (f Fleet) DrainingBytes() (bytes int64) {
 	for _, n := range f.Nodes {
-		if !n.Draining || n.Drained {
+		if !n.AsMember().Draining || n.Drained {
 			continue
 		}
 		for _, s := range f.Shards {

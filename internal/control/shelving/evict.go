@@ -20,6 +20,7 @@ func (p *planner) evict() {
 
 const (
 	whyDraining = "the node is draining"
+	whyMember   = "the node is only a member"
 	whyFull     = "the disk is nearly full"
 	whyCrowded  = "two keepers share a zone"
 )
@@ -28,6 +29,8 @@ const (
 func (p *planner) whyLeave(t trio, place int) string {
 	n := t[place]
 	switch crowd := t.crowd(place, n.Site()); {
+	case n.Role == quorum.MemberOnly:
+		return whyMember
 	case n.Draining:
 		return whyDraining
 	case n.Works() && n.PartsOnDisk() && n.Sheds(n.outgoing):
@@ -44,7 +47,7 @@ func (s *shelf) mayBeLeft(why string) bool {
 		// A former keeper with the last copy in its zone stays until the crowding ends, so it cannot be waited for.
 		return s.sound()
 	}
-	return why == whyDraining || s.calm()
+	return why == whyDraining || why == whyMember || s.calm()
 }
 
 func (p *planner) evictSet(from *set, leaver *node) {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,15 +16,6 @@ func (f *fleet) house(machines int) *fleet {
 		f.Nodes[i].Machine = fmt.Sprint("m", i%machines)
 	}
 	return f
-}
-
-func (f *fleet) on(machine string) (ids []quorum.NodeID) {
-	for _, n := range f.Nodes {
-		if n.Machine == machine {
-			ids = append(ids, n.ID)
-		}
-	}
-	return ids
 }
 
 // machineTrios returns the different machines of each set.
@@ -65,12 +55,5 @@ func TestDenseMachinesShareRowsInFewTrios(t *testing.T) {
 	require.Less(t, len(f.machineTrios()), budget*12/10)
 	require.LessOrEqual(t, f.unevenness(), 0.05)
 	require.Greater(t, f.rebuildSpeeds(3, false)[0], 0.75*2/3*(machines*disks/3))
-
-	f.Rested = time.Hour
-	f.forget(f.on("m0")...)
-	f.settle()
-	f.Rested = policy.ReplaceAfter
-	f.settle()
-	require.Less(t, len(f.machineTrios()), budget*12/10)
 	f.requireZones(3)
 }

@@ -29,7 +29,7 @@ type planner struct {
 	manyFailed bool
 	// hurried is set while shelves are taken off keepers that cannot cope. Being busy then excuses nobody.
 	hurried bool
-	// serving counts the nodes that are neither draining nor forgotten.
+	// serving counts the nodes that may keep shelves, and are neither draining nor forgotten.
 	serving int
 }
 
@@ -93,9 +93,10 @@ type holding struct {
 func newPlanner(f Fleet, policy placement.Policy) *planner {
 	p := &planner{policy: policy, rebuilding: f.Rebuilding, byID: make(map[quorum.NodeID]*node, len(f.Nodes))}
 	p.Weighed, p.Mending, p.Stuck = true, map[quorum.NodeID]bool{}, map[quorum.NodeID]string{}
-	plain := make([]placement.Node, len(f.Nodes))
+	asked, plain := make([]placement.Node, len(f.Nodes)), make([]placement.Node, len(f.Nodes))
 	var sites []quorum.Site
 	for i, n := range f.Nodes {
+		asked[i], n.Node = n.Node, n.AsKeeper()
 		plain[i], p.byID[n.ID] = n.Node, &node{Node: n, standing: n.Standing(policy), index: int32(i + 1), site: n.Site(), mark: placement.MarkOf(n.ID, n.Site())}
 		p.nodes = append(p.nodes, p.byID[n.ID])
 		if n.Serves() {
@@ -108,7 +109,7 @@ func newPlanner(f Fleet, policy placement.Policy) *planner {
 		}
 	}
 	p.zones, p.trios, p.braked = placement.ZonesOf(plain, policy), placement.TriosOf(sites), placement.Braked(plain, policy)
-	p.manyFailed, p.spared = placement.ManyFailed(plain), placement.Spared(plain, policy)
+	p.manyFailed, p.spared = placement.ManyFailed(plain), placement.Spared(asked, policy)
 
 	shelves := make([]shelf, len(f.Shelves))
 	p.shelves = make([]*shelf, len(shelves))

@@ -181,8 +181,9 @@ type Heartbeat struct {
 	Time                  TimeReport
 	Commits               uint64
 	FreeBytes, TotalBytes int64
-	// Machine is that of the Registration's Node.
-	Machine string `cbor:",omitempty"`
+	// Machine and Role are those of the Registration's Node.
+	Machine string      `cbor:",omitempty"`
+	Role    quorum.Role `cbor:",omitempty"`
 	// RemoteBucket says that the node's parts take no room on that disk.
 	RemoteBucket bool
 	// Refilling says that it has lost rows with a disk, and that they are not restored yet.

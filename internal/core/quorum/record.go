@@ -34,6 +34,7 @@ type Node struct {
 	Reuses uint32 `cbor:"7,keyasint,omitempty"`
 	// Machine is empty if the node counts as a machine of its own.
 	Machine string `cbor:"8,keyasint,omitempty"`
+	Role    Role   `cbor:"9,keyasint,omitempty"`
 }
 
 // Record is a shard at one epoch. It never changes once published; edit a Clone.

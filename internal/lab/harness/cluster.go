@@ -35,7 +35,9 @@ type Config struct {
 	CPUs                    string // a list for taskset, such as "0-7"; empty means all
 	TLS                     bool   // creates credentials, which also turns authentication on
 	Bucket                  string // an s3:// URL; empty means local directories
-	Link                    Link
+	// Keepers, if set, gives the last so many nodes that role, and them alone the Bucket. The others are members.
+	Keepers int
+	Link    Link
 	// NodeCPUs has lists that take the place of CPUs for nodes, and NodeDirs has empty directories, perhaps on other
 	// disks, that hold the nodes' own. The first nodes are dealt each in turn. The caller removes the directories.
 	NodeCPUs, NodeDirs []string
@@ -78,6 +80,9 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 		Binary: cfg.Binary, Dir: cfg.Dir, Nodes: cfg.Nodes, Port: port, Bucket: cfg.Bucket, DieWithParent: true,
 		NodeFlags: cfg.NodeFlags, ControlFlags: cfg.ControlFlags, Credentials: string(c.authority),
 	}
+	if cfg.Keepers > 0 {
+		layout.Bucket = ""
+	}
 	if err := c.linkNodeDirs(); err != nil {
 		return nil, err
 	}
@@ -95,6 +100,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	if err := c.slowLinks(); err != nil {
 		return nil, err
 	}
+	c.giveRoles()
 	if cfg.Edit != nil {
 		cfg.Edit(c.plan)
 	}

@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -35,4 +36,20 @@ func (n *Node) Machine() string {
 // OnMachine returns the nodes of a machine.
 func (c *Cluster) OnMachine(name string) []*Node {
 	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n.Machine() != name })
+}
+
+// MakeKeeper gives a node that has yet to run that role, and a bucket unless that is empty.
+func MakeKeeper(p *launch.Process, bucket string) {
+	p.Bucket = cmp.Or(bucket, p.Bucket)
+	p.Command = launch.Amend(p.Command, "--role=keeper", "--bucket", p.Bucket)
+}
+
+func (c *Cluster) giveRoles() {
+	for i := range c.plan.Nodes {
+		if p := &c.plan.Nodes[i]; i >= len(c.plan.Nodes)-c.cfg.Keepers {
+			MakeKeeper(p, c.cfg.Bucket)
+		} else if c.cfg.Keepers > 0 {
+			p.Command = launch.Amend(p.Command, "--role=member")
+		}
+	}
 }

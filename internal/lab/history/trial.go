@@ -108,7 +108,13 @@ func (t *trial) launch(ctx context.Context, cfg harness.Config) (*harness.Cluste
 		return harness.Start(ctx, cfg)
 	}
 	var proxyErr error
-	cfg.Edit = func(plan *launch.Cluster) { proxyErr = errors.Join(t.network.Interpose(plan), plan.Save()) }
+	edit := cfg.Edit
+	cfg.Edit = func(plan *launch.Cluster) {
+		if edit != nil {
+			edit(plan)
+		}
+		proxyErr = errors.Join(t.network.Interpose(plan), plan.Save())
+	}
 	c, err := harness.Start(ctx, cfg)
 	if err == nil && proxyErr != nil {
 		return nil, errors.Join(proxyErr, c.Close())

@@ -48,7 +48,8 @@ type Host struct {
 	Controls []string
 	// Exit is why a start last ended by itself.
 	Exit error
-	// Build, if set, is the release that it plays. That and Tuning apply from the next start.
+	// Build, if set, is the release that it plays. That, Role and Tuning apply from the next start.
+	Role   quorum.Role
 	Build  compat.Build
 	Tuning node.Tuning
 	// Process and Node are those of the latest start. Node is nil until it has registered.
@@ -81,6 +82,9 @@ func hostID(number int) quorum.NodeID { return quorum.NodeID(fmt.Sprint("n", num
 // AddHost starts a node with a new id on an empty machine.
 func (c *Cluster) AddHost() *Host {
 	h := &Host{ID: hostID(c.machines), Tuning: c.Tuning, cluster: c, number: c.machines}
+	if h.number < len(c.Roles) {
+		h.Role = c.Roles[h.number]
+	}
 	h.install(string(h.ID))
 	c.machines++
 	c.Hosts = append(c.Hosts, h)
@@ -139,7 +143,7 @@ func (h *Host) run(ctx context.Context, current *Host) error {
 		controls = c.Control.given
 	}
 	cfg := node.Config{
-		Cluster: clusterID, Self: quorum.Node{ID: h.ID, Zone: fmt.Sprint("zone", h.number%quorum.Replicas), Machine: h.Machine(), Addr: h.Addr},
+		Cluster: clusterID, Self: quorum.Node{ID: h.ID, Zone: fmt.Sprint("zone", h.number%quorum.Replicas), Machine: h.Machine(), Role: h.Role, Addr: h.Addr},
 		Controls: controls, Runtime: p, Transport: c.Net.Transport(p, h.Addr), Dir: h.Disk.Dir(p, DataDir),
 		Home: xxh3.HashString(h.Addr), Log: c.logger(h.Addr), Tuning: h.Tuning, Build: h.Build,
 		OnCommit: func(w rows.Write) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
@@ -19,6 +20,8 @@ type Settings struct {
 	Nodes, Controls int
 	// DisksPerMachine, if set, puts so many nodes of a zone on each machine, and has storms kill whole machines.
 	DisksPerMachine int
+	// Roles has those of the first nodes.
+	Roles []quorum.Role
 	// Version, if set, is the cluster version that the run begins at. See Cluster.FinishUpgrade.
 	Version compat.Version
 	// RivalControls has the first storm replace two of three control machines, which go on running.

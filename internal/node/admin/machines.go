@@ -7,6 +7,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
@@ -51,4 +54,35 @@ func (c censusView) sharedMachines() (lines []string) {
 		}
 	}
 	return append(lines, shared.Lines()...)
+}
+
+// ignoredRoles says which nodes are given both jobs, although they have asked for one.
+func (c censusView) ignoredRoles() (lines []string) {
+	if c.Overview == nil || !slices.ContainsFunc(c.Overview.Nodes, func(o wire.NodeOverview) bool { return o.Node.Role != quorum.Both && !o.Node.Forgotten }) {
+		return nil
+	}
+	if c.Overview.Formed && c.Overview.Version < compat.V8 {
+		return []string{"--role has no effect until `stemma upgrade finish`"}
+	}
+	cast := make([]placement.Node, len(c.Overview.Nodes))
+	for i, o := range c.Overview.Nodes {
+		cast[i] = placement.Node{ID: o.Node.ID, Zone: o.Node.Zone, Machine: o.Node.Machine, Role: o.Node.Role, Draining: o.Draining, Forgotten: o.Node.Forgotten}
+	}
+	placement.Cast(cast)
+	for _, short := range []struct {
+		asked       quorum.Role
+		given, lack string
+	}{{quorum.MemberOnly, "past days", "keeper"}, {quorum.KeeperOnly, "writes", "member"}} {
+		var ids []quorum.NodeID
+		for i, n := range cast {
+			if n.Serves() && n.Role == quorum.Both && c.Overview.Nodes[i].Node.Role == short.asked {
+				ids = append(ids, n.ID)
+			}
+		}
+		if len(ids) > 0 {
+			lines = append(lines, fmt.Sprintf("%s are also given to %s, in spite of --role: add a %s to each zone, on three machines or more",
+				short.given, phrase.Inline(ids, phrase.MaxInline), short.lack))
+		}
+	}
+	return lines
 }

@@ -175,7 +175,7 @@ func (c censusView) nodeStatuses() []adminapi.NodeStatus {
 }
 
 func statusOf(w census.Witness) adminapi.NodeStatus {
-	n := adminapi.NodeStatus{ID: w.ID, Zone: w.Zone, Machine: w.Machine, URL: w.URL}
+	n := adminapi.NodeStatus{ID: w.ID, Zone: w.Zone, Machine: w.Machine, Role: w.Role, URL: w.URL}
 	if w.Err != nil {
 		n.Error = w.Err.Error()
 		return n

@@ -12,6 +12,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -113,6 +115,7 @@ func (n NodeStatus) notes(withVersion bool) string {
 			notes = append(notes, text)
 		}
 	}
+	note(n.Role != quorum.Both, string(n.Role))
 	note(n.Machine != "", "on "+n.Machine)
 	note(withVersion && n.Version != "", n.Version)
 	note(n.Error != "", n.Error)

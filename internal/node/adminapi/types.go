@@ -97,6 +97,7 @@ type NodeStatus struct {
 	ID      quorum.NodeID `json:"id"`
 	Zone    string        `json:"zone"`
 	Machine string        `json:"machine,omitempty"`
+	Role    quorum.Role   `json:"role,omitempty"`
 	URL     string        `json:"url"`
 	Up      bool          `json:"up"`
 	Error   string        `json:"error,omitempty"`

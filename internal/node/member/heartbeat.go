@@ -79,7 +79,7 @@ func (s *Session) beatOnce(ctx context.Context, calls *beatCalls) error {
 		Identity: s.identity(), Serial: s.beats.Add(1), Wait: wait, Clock: s.rt.Now().UnixMilli(), Commits: s.Store.Commits(),
 		FreeBytes: room.FreeBytes, TotalBytes: room.TotalBytes, RemoteBucket: s.RemoteBucket, Refilling: s.Disk().Loss != NoLoss,
 		Shards: shards, Shelves: shelves, Copying: copying, NewestShelf: s.View.newestShelf(), Time: s.timeReport(),
-		Machine:       s.Self.Machine,
+		Machine: s.Self.Machine, Role: s.Self.Role,
 		VersionStored: compat.Version(s.versionStored.Load()),
 		EraStored:     era, Health: report, OrdersStored: quorum.Epoch(s.ordersStored.Load()),
 		TenantsStored: rules.Version, TenantsStoredBy: rules.Tenure, OverhearsTenants: s.View.overhearsTenants(),

@@ -76,6 +76,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Keeping one tenant from hurting the rest](limits.md) |
 | | [Limits for the whole cluster](cluster-limits.md) |
 | | [Relabelling at the door](relabelling.md) |
+| | [Seeing and stopping queries](seeing-queries.md) |
 | | [Cardinality, metadata, remote read and queries across tenants](mimirs-calls.md) |
 | Storage | [A store that knows nothing of shards](a-store-without-shards.md) |
 | | [Our own log for the index](own-index-log.md) |

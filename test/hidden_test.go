@@ -27,7 +27,7 @@ import (
 func (f *fixture) tellers(n *harness.Node, filter string) (paths []string) {
 	all := []string{rulesapi.Prefix, rulesapi.Prefix + "/app", rulesapi.Prefix + "/app/g"}
 	for _, pattern := range api.Patterns() {
-		path := strings.TrimPrefix(pattern, "GET ")
+		path := strings.TrimPrefix(strings.TrimPrefix(pattern, "GET "), "POST ")
 		if strings.HasSuffix(path, "/api/v1/") {
 			for _, call := range prom.Paths() {
 				all = append(all, path+strings.Replace(call, "{name}", "__name__", 1))

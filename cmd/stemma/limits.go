@@ -37,6 +37,7 @@ type tenantLimitsCmd struct {
 	QuerySeries       *string `limit:"query_series" placeholder:"N" help:"Series that one query reads."`
 	ConcurrentQueries *string `limit:"concurrent_queries" placeholder:"N" help:"Queries at once, on each node."`
 	QueryTimeout      *string `limit:"query_timeout" placeholder:"DURATION" help:"One query's time."`
+	BlockedQueries    *string `limit:"blocked_queries" placeholder:"FILE" help:"A file with a YAML list of queries to refuse. Each has a pattern, and may have 'regex: true' and a reason."`
 
 	RuleGroups      *string `limit:"rule_groups" placeholder:"N" help:"Rule groups."`
 	RulesPerGroup   *string `limit:"rules_per_group" placeholder:"N" help:"Rules in one group."`
@@ -78,12 +79,12 @@ func limitValue(limit quota.Limit, flag any) (quota.Value, error) {
 	case isList:
 		list, _ := json.Marshal(items) // strings cannot fail
 		return quota.ParseValue(limit, string(list))
-	case limit == quota.RelabelRules:
-		rules, err := textfile.Read(text)
+	case limit == quota.RelabelRules || limit == quota.BlockedQueries:
+		list, err := textfile.Read(text)
 		if err != nil {
 			return "", err
 		}
-		return quota.ParseValue(limit, string(rules))
+		return quota.ParseValue(limit, string(list))
 	default:
 		return quota.ParseValue(limit, text)
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/inflight"
 	"github.com/corvane-telemetry/stemma/internal/node/memo"
 	"github.com/corvane-telemetry/stemma/internal/node/quota"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
@@ -71,6 +72,8 @@ type Config struct {
 	Tenure func() uint64
 	// Memos, if set, takes the metadata and exemplars of writes.
 	Memos *memo.Service
+	// Queries lists and kills those that are running.
+	Queries *inflight.Service
 	// NoteWrite, if set, is told how each write ended: the status of its failure or 0, and how many rows it had rejected.
 	NoteWrite func(tenant string, status, rejectedRows int)
 	// Healthy returns why the node must be restarted, or nil.
@@ -125,6 +128,7 @@ func New(cfg Config) http.Handler {
 	mux.routeWrites(write(protocol{"import", s.importNative, replyText}), "/api/v1/import/native", "/prometheus/api/v1/import/native")
 	route(s.allow(creds.Read, http.HandlerFunc(s.limitsStatus)), "GET /api/v1/status/limits")
 	route(s.allow(creds.Read, confining{http.HandlerFunc(s.retentionStatus)}), "GET /api/v1/status/retention")
+	s.routeQueries(mux, sameOrigin)
 	route(s.allow(creds.Read, confining{cfg.Reads}), "/api/v1/")
 	route(s.allow(creds.Read, confining{http.StripPrefix("/prometheus", cfg.Reads)}), "/prometheus/api/v1/")
 	for _, path := range []string{"/api/v1/rules", "/api/v1/alerts", "/prometheus/api/v1/rules", "/prometheus/api/v1/alerts"} {

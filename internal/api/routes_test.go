@@ -19,7 +19,7 @@ func TestOnlyRoutesThatApplyAFilterTakeOne(t *testing.T) {
 	f := newFront(api.Config{Reads: tells, Rules: tells, Admin: tells})
 	for _, pattern := range api.Patterns() {
 		method := http.MethodPost
-		path, onlyGet := strings.CutPrefix(strings.TrimSuffix(pattern, "{$}"), "GET ")
+		path, onlyGet := strings.CutPrefix(strings.TrimPrefix(strings.TrimSuffix(pattern, "{$}"), "POST "), "GET ")
 		if onlyGet {
 			method = http.MethodGet
 		}

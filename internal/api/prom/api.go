@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/inflight"
 	"github.com/corvane-telemetry/stemma/internal/node/memo"
 	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 )
@@ -28,6 +29,10 @@ type API struct {
 	// FindMemos gives metadata and exemplars, and NoteQuery is told the status of each request. Either may be set before the first.
 	FindMemos func(context.Context, memo.Query) (_ memo.Batch, warnings []string, _ error)
 	NoteQuery func(tenant string, status int)
+	// Queries, if set, lists the running ones with what TokenID says of each. Blocked, if set, refuses some. They too are set before the first.
+	Queries *inflight.Service
+	TokenID func(*http.Request) string
+	Blocked func(tenant, text string) error
 
 	engine   *engine.Engine
 	version  string
@@ -85,7 +90,7 @@ func (a *API) handle(path string, serve func(*call) error, methods ...string) {
 				a.NoteQuery(tenant.From(r.Context()), engine.StatusOf(err))
 			}
 		}()
-		if err = a.answer(w, r, serve); err != nil {
+		if err = a.answer(path, w, r, serve); err != nil {
 			respondError(w, err)
 		}
 	}
@@ -94,23 +99,29 @@ func (a *API) handle(path string, serve func(*call) error, methods ...string) {
 	}
 }
 
-func (a *API) answer(w http.ResponseWriter, r *http.Request, serve func(*call) error) error {
+func (a *API) answer(path string, w http.ResponseWriter, r *http.Request, serve func(*call) error) error {
 	text, err := a.engine.AdmitText(tenant.From(r.Context()), len(r.URL.RawQuery), r.Body)
 	defer text.Leave()
 	if err != nil {
 		return err
 	}
 	r.Body = text
-	c, err := a.callFor(w, r)
+	ctx, stop := context.WithCancelCause(r.Context())
+	defer stop(nil)
+	c, err := a.callFor(ctx, w, r)
 	if err != nil {
 		return err
 	}
 	defer c.Finish()
+	if err := a.checkBlocked(c); err != nil {
+		return err
+	}
+	defer a.enlist(path, c, stop)()
 	compressed(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		c.w = w
 		err = c.Run(func() error { return serve(c) })
 	}))(c.client, c.r)
-	if c.IsCutOff() || err != nil && c.sending {
+	if c.sending && (!c.spare() || err != nil) || c.IsCutOff() {
 		panic(http.ErrAbortHandler) // so that the client cannot take what it has for all
 	}
 	return err
@@ -129,10 +140,13 @@ type call struct {
 	patience time.Duration
 	// sending says that a large answer is on its way.
 	sending bool
+	// life ends if it is killed, which breaks such an answer off. spare prevents that, unless it has happened.
+	life  context.Context //nolint:containedctx // it is the request's
+	spare func() bool
 }
 
 // callFor returns the call that a request makes.
-func (a *API) callFor(w http.ResponseWriter, r *http.Request) (c *call, err error) {
+func (a *API) callFor(ctx context.Context, w http.ResponseWriter, r *http.Request) (c *call, err error) {
 	var read *prompb.ReadRequest
 	if r.URL.Path == remoteReadPath {
 		if read, err = takeReadRequest(w, r); err != nil {
@@ -142,7 +156,7 @@ func (a *API) callFor(w http.ResponseWriter, r *http.Request) (c *call, err erro
 	if err := parseForm(w, r); err != nil {
 		return nil, err
 	}
-	c = &call{Call: a.engine.NewCallAcross(r.Context(), tenant.From(r.Context())), r: r, read: read, patience: stallTimeout}
+	c = &call{Call: a.engine.NewCallAcross(ctx, tenant.From(r.Context())), r: r, life: ctx, read: read, patience: stallTimeout}
 	c.client = client{w, c}
 	c.Texts = slices.Concat(r.Form["query"], listParam(r.Form, "match"), listParam(r.Form, "extra_filters"), r.Form["selector"], patternsOf(read))
 	c.ParseFilters = func() (engine.Filters, error) { return parseFilters(r) }

@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"time"
@@ -69,9 +70,10 @@ func (w client) setDeadline(deadline time.Time) {
 
 // beginSending is the last point at which a call with a large answer can start again.
 func (c *call) beginSending() error {
-	if err := c.Commit(func() { c.client.setDeadline(time.Now()) }); err != nil {
+	breakOff := func() { c.client.setDeadline(time.Now()) }
+	if err := c.Commit(breakOff); err != nil || c.sending {
 		return err
 	}
-	c.sending = true
+	c.sending, c.spare = true, context.AfterFunc(c.life, breakOff)
 	return nil
 }

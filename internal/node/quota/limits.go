@@ -31,6 +31,7 @@ type Limits struct {
 	QuerySeries       uint32         `yaml:"query_series" json:"query_series"`
 	ConcurrentQueries uint32         `yaml:"concurrent_queries" json:"concurrent_queries"`
 	QueryTimeout      model.Duration `yaml:"query_timeout" json:"query_timeout"`
+	BlockedQueries    Blocked        `yaml:"blocked_queries" json:"blocked_queries"`
 
 	RuleGroups      uint32         `yaml:"rule_groups" json:"rule_groups"`
 	RulesPerGroup   uint32         `yaml:"rules_per_group" json:"rules_per_group"`
@@ -70,12 +71,13 @@ type Limit string
 
 // The limits that the code names.
 const (
-	ActiveSeries  Limit = "active_series"
-	RowsPerSecond Limit = "rows_per_second"
-	BurstRows     Limit = "burst_rows"
-	DropSeries    Limit = "drop_series"
-	DropLabels    Limit = "drop_labels"
-	RelabelRules  Limit = "metric_relabel_configs"
+	ActiveSeries   Limit = "active_series"
+	RowsPerSecond  Limit = "rows_per_second"
+	BurstRows      Limit = "burst_rows"
+	DropSeries     Limit = "drop_series"
+	DropLabels     Limit = "drop_labels"
+	RelabelRules   Limit = "metric_relabel_configs"
+	BlockedQueries Limit = "blocked_queries"
 )
 
 // Names lists every limit, and fieldOf has the place of each in Limits.

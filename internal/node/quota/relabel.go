@@ -99,7 +99,7 @@ func appendJSON(to []byte, n *yaml.Node) (_ []byte, err error) {
 		return appendJSON(to, n.Alias)
 	case n.Tag == "!!null":
 		return nil, errors.New(`a value is missing; write "" for an empty one`)
-	case n.Tag == "!!int" && json.Valid([]byte(n.Value)):
+	case (n.Tag == "!!int" || n.Tag == "!!bool") && json.Valid([]byte(n.Value)):
 		return append(to, n.Value...), nil
 	case n.Kind == yaml.ScalarNode:
 		quoted, err := json.Marshal(n.Value)

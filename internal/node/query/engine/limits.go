@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -81,9 +82,11 @@ type budget struct {
 	limits   Limits
 	admitted bool
 	spent    query.Cost
-	reserved int64 // points
-	arrival  int
-	state    attemptState
+	// samplesRead counts those of replicas too. It needs no lock.
+	samplesRead atomic.Int64
+	reserved    int64 // points
+	arrival     int
+	state       attemptState
 	// needs is the memory that it held when it last gave way.
 	needs int64
 	// impatient says that it has waited long enough for answers that are on their way.
@@ -131,6 +134,7 @@ func (b *budget) add(cost query.Cost) query.Cost {
 
 // charge adds a cost, and returns why the query may not go on, if so. It may wait for memory.
 func (b *budget) charge(cost query.Cost) error {
+	b.samplesRead.Add(max(cost.Samples, 0))
 	switch spent := b.add(cost); {
 	case max(spent.Samples, spent.Points) > b.limits.MaxSamples:
 		return tooLarge(fmt.Sprintf("%d samples", b.limits.MaxSamples))

@@ -25,7 +25,11 @@ type Stats struct {
 // Stats returns those of the query that the call has evaluated.
 func (c *Call) Stats() Stats { return c.stats }
 
+// SamplesRead returns how many the call has read so far. Any task may ask.
+func (c *Call) SamplesRead() int64 { return c.samplesRead.Load() }
+
 func (c *Call) count(samples pushdown.Counts) {
+	c.samplesRead.Add(max(samples.Read, 0))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.stats.Samples.SamplesRead += samples.Read

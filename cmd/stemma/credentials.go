@@ -46,8 +46,8 @@ func (c *credentialsInitCmd) Run() error {
 
 type credentialsTokenCmd struct {
 	authorityArg
-	Access     creds.Access `help:"What it allows: read, write, read-write, rules, admin, backup, restore or salvage. With --all-tenants the default is read-write."`
-	Tenant     string       `one:"name" help:"The one tenant whose rows it reads or writes, or whose rules it changes."`
+	Access     creds.Access `help:"What it allows: read, write, read-write, rules, delete, admin, backup, restore or salvage. With --all-tenants the default is read-write."`
+	Tenant     string       `one:"name" help:"The one tenant whose rows it reads, writes or deletes, or whose rules it changes."`
 	AllTenants bool         `help:"For a gateway: it is for whichever tenant the X-Scope-OrgID header names."`
 }
 

@@ -35,6 +35,7 @@ type commands struct {
 	Drain    drainCmd    `cmd:"" group:"Change" help:"Move every shard off a node."`
 	Forget   forgetCmd   `cmd:"" group:"Change" help:"Declare a node that is down gone for good."`
 	Rules    rulesCmd    `cmd:"" group:"Change" help:"Load, list and delete a tenant's recording and alerting rules."`
+	Series   seriesCmd   `cmd:"" group:"Change" help:"List deletions of series, check that their rows are erased, or undo one."`
 	Salvage  salvageCmd  `cmd:"" group:"Change" help:"Give the cluster the rows on a disk that is no longer in use."`
 	Backup   backupCmd   `cmd:"" group:"Change" help:"Create, list, verify and expire backups."`
 	Restore  restoreCmd  `cmd:"" group:"Change" help:"Give a cluster the rows of a backup."`

@@ -21,7 +21,7 @@ type tenantsCmd struct {
 	Retention tenantRetentionCmd `cmd:"" help:"Keep tenants' rows for less time than the cluster's --retention."`
 	Confirm   confirmRulesCmd    `cmd:"" help:"Let the deletions and retentions that a rebuild of control left unconfirmed take effect."`
 
-	RepeatPurge repeatPurgeCmd `cmd:"" help:"After a site is rolled back, purge and reopen a tenant as its backups record, which spares its later rows."`
+	RepeatPurge repeatPurgeCmd `cmd:"" help:"After a site is rolled back, purge a tenant or its deleted series as its backups record, which spares its later rows."`
 }
 
 // call makes one request about tenants, and prints the reply.
@@ -92,7 +92,7 @@ func (c *repeatPurgeCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
 	if err != nil {
 		return err
 	}
-	progress("The place knows the tenant's purges up to %s. If it was purged again after that, also run `delete --now` and `reopen` before you restore.",
+	progress("The place knows the tenant's purges up to %s. Repeat any later deletion, of the tenant or of its series, before you restore.",
 		as.AsOf.Format(time.RFC3339))
 	return tenants.call(func(client *adminapi.Client) (adminapi.Tenants, error) {
 		return client.RepeatPurge(ctx, c.Name, as, c.DryRun)

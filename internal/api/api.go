@@ -83,6 +83,8 @@ type Config struct {
 	Reads http.Handler
 	// Rules gets the paths of rule groups and their state, likewise.
 	Rules http.Handler
+	// Deletes gets delete_series and clean_tombstones, likewise.
+	Deletes http.Handler
 	// Admin gets every path under /admin/, and the root.
 	Admin http.Handler
 
@@ -134,6 +136,8 @@ func New(cfg Config) http.Handler {
 	for _, path := range []string{"/api/v1/rules", "/api/v1/alerts", "/prometheus/api/v1/rules", "/prometheus/api/v1/alerts"} {
 		route(s.allow(creds.Read, confining{cfg.Rules}), path)
 	}
+	route(sameOrigin(s.allow(creds.Delete, cfg.Deletes)), "/api/v1/admin/tsdb/delete_series", "/api/v1/admin/tsdb/clean_tombstones",
+		"/prometheus/api/v1/admin/tsdb/delete_series", "/prometheus/api/v1/admin/tsdb/clean_tombstones")
 	route(s.allow(creds.Read, cfg.Rules), "GET /prometheus/config/v1/")
 	route(sameOrigin(s.allow(creds.Rules, cfg.Rules)), "/prometheus/config/v1/")
 	route(sameOrigin(s.allow(creds.Admin, cfg.Admin)), "/admin/", "/{$}")
@@ -193,6 +197,9 @@ func (cfg Config) withDefaults() Config {
 	}
 	if cfg.Rules == nil {
 		cfg.Rules = http.NotFoundHandler()
+	}
+	if cfg.Deletes == nil {
+		cfg.Deletes = http.NotFoundHandler()
 	}
 	if cfg.Admin == nil {
 		cfg.Admin = http.NotFoundHandler()

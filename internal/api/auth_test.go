@@ -39,7 +39,7 @@ func newGuarded(t *testing.T) *guarded {
 			g.served = append(g.served, fmt.Sprint(access, " ", tenant.From(r.Context())))
 		})
 	}
-	g.front = newFront(api.Config{Auth: auth, Log: log, Reads: record(creds.Read), Admin: record(creds.Admin)})
+	g.front = newFront(api.Config{Auth: auth, Log: log, Reads: record(creds.Read), Admin: record(creds.Admin), Deletes: record(creds.Delete)})
 	return g
 }
 
@@ -58,7 +58,7 @@ func TestATokenReachesOnlyItsOwnTenantAndAccess(t *testing.T) {
 		admin, err := os.ReadFile(g.authority.AdminTokenFile())
 		require.NoError(t, err)
 		tokens := map[string]creds.Grant{"": {}, "guess": {}, strings.TrimSpace(string(admin)): {Access: creds.Admin}}
-		for _, access := range []creds.Access{creds.Read, creds.Write} {
+		for _, access := range []creds.Access{creds.Read, creds.Write, creds.Delete} {
 			token, grant := g.addToken(t, access)
 			tokens[token] = grant
 		}
@@ -83,6 +83,8 @@ func TestATokenReachesOnlyItsOwnTenantAndAccess(t *testing.T) {
 			{"GET", "/api/v1/label/job/values", nil, creds.Read},
 			{"GET", "/prometheus/api/v1/series", nil, creds.Read},
 			{"GET", "/api/v1/%2e%2e/%2e%2e/admin/v1/status", nil, creds.Read},
+			{"POST", "/api/v1/admin/tsdb/delete_series?match[]=up", nil, creds.Delete},
+			{"PUT", "/prometheus/api/v1/admin/tsdb/clean_tombstones", nil, creds.Delete},
 			{"GET", "/", nil, creds.Admin},
 			{"GET", "/admin/v1/status", nil, creds.Admin},
 			{"POST", "/admin/v1/holes/accept", nil, creds.Admin},

@@ -22,6 +22,22 @@ func (s *server) checkDeleted(ctx context.Context, name string) error {
 	return nil
 }
 
+// checkBlocks fails a write of which rows were rejected for a deletion of series that has been undone. Senders do not retry a 400 either.
+func (s *server) checkBlocks(q *request) error {
+	blockedBy, name := q.collector.BlockedBy(), q.lease.tenant
+	if len(blockedBy) > 0 && s.RenewDeletion != nil {
+		if err := s.RenewDeletion(q.writeContext(), name); err != nil {
+			return unavailable("%v", err)
+		}
+	}
+	for _, d := range blockedBy {
+		if !s.Tenant(name).Confirms(d.ID) {
+			return unavailable("the deletion %v has ended during the write; send it again", d.ID)
+		}
+	}
+	return nil
+}
+
 // checkBatch judges rows that are about to be saved. By an old rule, they could outlast the tenant's purge.
 func (s *server) checkBatch(q *request, batch *rows.Batch) error {
 	if s.RenewRule != nil {
@@ -36,6 +52,9 @@ func (s *server) checkBatch(q *request, batch *rows.Batch) error {
 // that saved it may have brought a later rule. That takes a 503: a 4xx would say that no row is stored, and an undo shows them.
 func (s *server) checkRule(name string, batch *rows.Batch) error {
 	rule := s.Tenant(name)
+	if rule.DeletesAny(batch) {
+		return unavailable("a deletion of series covers some of the rows, and was made during the write or is unconfirmed; send it again")
+	}
 	if batch.Len() == 0 || rule.SureFrom() == math.MinInt64 {
 		return nil
 	}

@@ -174,6 +174,9 @@ func (s *server) rules(q *request) parse.Rules {
 		Quota:     q.quota,
 		Reserve:   q.reserve,
 	}
+	if blocking := s.Tenant(q.lease.tenant).Blocking(); len(blocking) > 0 {
+		rules.Blocking = &tenant.Sieve{Scopes: blocking}
+	}
 	if s.Memos != nil {
 		rules.WantsMetadata = s.Memos.Wants
 	}
@@ -238,7 +241,8 @@ func (q *request) overRate(wait time.Duration) error {
 func (s *server) save(q *request) error {
 	batch, histograms := q.collector.Batch()
 	defer q.collector.Clear()
-	if err := cmp.Or(s.checkRevoked(q.Request), s.checkBatch(q, batch)); err != nil {
+	s.Tenant(q.lease.tenant).Exempt(batch)
+	if err := cmp.Or(s.checkRevoked(q.Request), s.checkBlocks(q), s.checkBatch(q, batch)); err != nil {
 		q.quota.ReturnRows(q.Context(), batch.Len())
 		return err
 	}

@@ -26,7 +26,7 @@ func (t *term) changeTenants(ctx context.Context, c *wire.TenantChange) (*wire.T
 			return wire.ErrBehind // it may have lost its data, and not have noticed yet
 		}
 		unheard := d.checkRules()
-		if unheard != nil && c.Action != wire.UndoDeletion {
+		if unheard != nil && c.Action != wire.UndoDeletion && c.Action != wire.UndoSeries {
 			return unheard
 		}
 		for _, name := range c.Names {
@@ -38,7 +38,7 @@ func (t *term) changeTenants(ctx context.Context, c *wire.TenantChange) (*wire.T
 			} else if err := t.act(d, c, rule); err != nil {
 				return err
 			}
-			if answerClaim(c.Action, rule) {
+			if answerClaim(c, rule) {
 				if err := t.checkNoRivalPurges(d, rule); err != nil {
 					return err
 				}
@@ -95,7 +95,12 @@ func (t *term) act(d *draft, c *wire.TenantChange, r *tenant.Rule) error {
 			r.Reopen()
 		}
 	case wire.RepeatPurge:
-		return d.repeatPurge(r, c.Floor, c.AnnexFloor)
+		if c.RepeatsFloor(r) {
+			if err := d.repeatPurge(r, c.Floor, c.AnnexFloor); err != nil || len(c.Series) == 0 {
+				return err
+			}
+		}
+		return t.actOnSeries(d, c, r)
 	case wire.SetTenantRetention:
 		if c.Retention != 0 && (c.Retention < calendar.MinRetention || c.Retention > d.Retention) {
 			return fmt.Errorf("%w: a tenant's retention must be from a day to the cluster's --retention of %v, not %v",
@@ -105,6 +110,8 @@ func (t *term) act(d *draft, c *wire.TenantChange, r *tenant.Rule) error {
 		r.MoveHorizon(r.HorizonAt(t.expiryTime(d)), t.waited(d))
 	case wire.ConfirmRule:
 		r.Confirm(t.waited(d))
+	case wire.DeleteSeries, wire.UndoSeries, wire.PurgeSeries:
+		return t.actOnSeries(d, c, r)
 	default:
 		return fmt.Errorf("%w: unknown action %d", wire.ErrRefused, c.Action)
 	}
@@ -113,19 +120,22 @@ func (t *term) act(d *draft, c *wire.TenantChange, r *tenant.Rule) error {
 
 // answerClaim takes from an unconfirmed rule the part of its claim that an action has decided.
 // It reports whether that spares rows which a rival had given up.
-func answerClaim(action wire.TenantAction, r *tenant.Rule) (spares bool) {
+func answerClaim(c *wire.TenantChange, r *tenant.Rule) (spares bool) {
 	if r.Unconfirmed == nil {
 		return false
 	}
 	claimed, left := *r.Unconfirmed, *r.Unconfirmed
-	switch action {
+	switch c.Action {
 	case wire.UndoDeletion:
 		left.Deletion = nil
 	case wire.SetTenantRetention:
 		left.Retention, left.Horizon = 0, 0
-	case wire.DeleteTenant, wire.DeleteTenantNow, wire.ReopenTenant, wire.ConfirmRule, wire.RepeatPurge: // the rule only hides more
+	case wire.UndoSeries:
+		left.Series = left.Series.Without(func(s tenant.SeriesDeletion) bool { return slices.Contains(c.IDs, s.ID) })
+		spares = slices.ContainsFunc(c.IDs, func(id tenant.DeletionID) bool { return claimed.Series.Find(id).Stage == tenant.GivenUp })
+	default: // the rule only hides more
 	}
-	if left.Deletion == nil && (claimed.Deletion != nil || action == wire.SetTenantRetention) && left.Floor > r.Floor {
+	if left.Deletion == nil && (claimed.Deletion != nil || c.Action == wire.SetTenantRetention) && left.Floor > r.Floor {
 		left.Floor, spares = 0, true
 	}
 	r.Unconfirmed = nil

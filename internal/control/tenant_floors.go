@@ -75,11 +75,12 @@ func (t *term) keepTenants(d *draft) {
 	for _, old := range d.tenants.List {
 		horizon, floor := old.HorizonAt(now), old.HiddenSince(ripe)
 		graceIsOver := old.Deletion != nil && old.Deletion.Stage == tenant.InGrace && old.Deletion.Since <= ripe
-		if old.Unconfirmed != nil || (horizon == old.Horizon && floor == 0 && !graceIsOver && !stored(old)) {
+		series, seriesDue := d.keptSeries(old, ripe, stored(old))
+		if old.Unconfirmed != nil || (horizon == old.Horizon && floor == 0 && !graceIsOver && !seriesDue && !stored(old)) {
 			continue
 		}
 		r := old.Clone()
-		if stored(old) {
+		if r.Series = series; stored(old) {
 			r.Purged, purges = old.Floor, true
 			r.AnnexPurged = old.AnnexFloor
 		}
@@ -98,11 +99,11 @@ func (t *term) keepTenants(d *draft) {
 	}
 }
 
-// floorsStored returns a test of whether a rule's floor has yet to be purged, and may be. The caller holds t.mu.
+// floorsStored returns a test of whether what a rule has given up has yet to be purged, and may be. The caller holds t.mu.
 func (t *term) floorsStored(s *state) func(*tenant.Rule) bool {
 	answers := map[quorum.Epoch]bool{} // thousands of rules may share a version
 	return func(r *tenant.Rule) bool {
-		if r.Unconfirmed != nil || (r.Purged >= r.Floor && r.AnnexPurged >= r.AnnexFloor) {
+		if r.Unconfirmed != nil || (r.Purged >= r.Floor && r.AnnexPurged >= r.AnnexFloor && !r.Series.Any(tenant.GivenUp)) {
 			return false
 		}
 		if _, asked := answers[r.Version]; !asked {

@@ -35,6 +35,10 @@ type eraser struct {
 	cleared map[tenant.Purge]bool
 	// searched has the purges as of its last search of the log.
 	searched tenant.Purges
+	// remembered returns the rules that the last start had stored.
+	remembered func() tenant.Rules
+	// forgetResults empties the cache of results, which has labels.
+	forgetResults func()
 }
 
 // run makes a pass when the rules or the store have changed, and so costs an idle node nothing.
@@ -47,11 +51,13 @@ func (e *eraser) run(ctx context.Context) {
 			e.rt.Wait(ctx, told, sched.Forever)
 			continue
 		}
+		if slices.ContainsFunc(purges, func(p tenant.Purge) bool { return p.Series != nil && !e.searched.Has(p) }) {
+			e.forgetResults()
+		}
+		e.clearLogOfOpen(ctx, rules, purges, nil) // first, since a pass over the parts may take long
 		found, err := e.parts.Erase(ctx, purges)
 		rest := eraseRest
-		if e.logHasRowsOfReopened(ctx, rules, purges, found) {
-			e.store.DropLog()
-		}
+		e.clearLogOfOpen(ctx, rules, purges, found)
 		for _, p := range purges {
 			if e.logHasRows(rules, p, found) {
 				e.store.DropLog()
@@ -97,16 +103,28 @@ func (e *eraser) logHasRows(rules tenant.Rules, p tenant.Purge, found tenant.Pur
 	return slices.Contains(found, p) || (first && slices.Contains(e.store.Tenants(p.Keys()), p.Tenant))
 }
 
-// logHasRowsOfReopened is logHasRows for the tenants that take new rows, whose heads therefore prove nothing.
-func (e *eraser) logHasRowsOfReopened(ctx context.Context, rules tenant.Rules, purges, found tenant.Purges) bool {
-	fresh := slices.DeleteFunc(slices.Clone(purges), func(p tenant.Purge) bool {
-		searched, _ := e.searched.Of(p.Tenant)
-		return rules.Of(p.Tenant).DeletedForGood() || (searched == p && !slices.Contains(found, p))
-	})
-	e.searched = purges
-	if len(fresh) == 0 {
-		return false
+// clearLogOfOpen searches the log for the purges of the tenants that take new rows, whose heads therefore prove nothing, and drops it if it has any.
+// The segments that cannot be searched count only for a deletion of series that is news to this disk, or every start would lose them.
+func (e *eraser) clearLogOfOpen(ctx context.Context, rules tenant.Rules, purges, found tenant.Purges) {
+	var fresh, news tenant.Purges
+	for _, p := range purges {
+		switch searched := e.searched.Has(p); {
+		case rules.Of(p.Tenant).DeletedForGood() || searched && !slices.Contains(found, p):
+		case !searched && p.Series != nil && e.remembered().Of(p.Tenant).Series.Find(p.Series.ID).Stage != tenant.Purged:
+			news = append(news, p)
+		default:
+			fresh = append(fresh, p)
+		}
 	}
-	remnants, _ := e.store.LoggedRemnants(ctx, fresh, false) // it fails only if the node is stopping
-	return len(remnants) > 0
+	e.searched = purges
+	has := func(some tenant.Purges, unopened bool) bool {
+		if len(some) == 0 {
+			return false
+		}
+		remnants, _ := e.store.LoggedRemnants(ctx, some, unopened) // it fails only if the node is stopping
+		return len(remnants) > 0
+	}
+	if has(news, true) || has(fresh, false) {
+		e.store.DropLog()
+	}
 }

@@ -253,6 +253,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		Shards: n.ownedKeys, Lacking: n.Repairer.Lacking, Budget: n.Budget, Calendar: n.View.Clock,
 	})
 	n.eraser = &eraser{rt: rt, log: log, view: n.View, store: n.Store, parts: n.Compactor.NewEraser(), cleared: map[tenant.Purge]bool{}}
+	n.eraser.remembered, n.eraser.forgetResults = n.Session.RememberedTenants, func() { n.Reader.ForgetResults() }
 	keyBytes := n.openLabels(cfg, log)
 	n.Reader = query.New(query.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.Session.Routes, Store: n.Store, Index: n.labels, Metrics: cfg.Metrics,

@@ -15,6 +15,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/api/limits"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/memo"
 	"github.com/corvane-telemetry/stemma/internal/node/quota"
 )
@@ -50,6 +51,8 @@ type Rules struct {
 	// TimeDoubt, if set, says that MaxTime may be too early. A later row stops the parser, which returns it.
 	TimeDoubt error
 	Quota     limits.Quota
+	// Blocking, if set, has the deletions of series whose rows are rejected.
+	Blocking *tenant.Sieve
 	// WantsMetadata, if set, says which metadata is worth collecting. It must keep none of its strings.
 	WantsMetadata func(tenant string, m memo.Metadata) bool
 	// Reserve, if set, is told of the memory that parsing takes as it grows.
@@ -87,6 +90,7 @@ type Collector struct {
 	rejects   Rejects
 	admission admission
 	memos     memos
+	blockedBy tenant.Scopes
 
 	lastStart      int64
 	lastStartExtra string // the encoding of lastStart

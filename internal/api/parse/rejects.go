@@ -28,6 +28,8 @@ const (
 	TooManyOfMetric
 	// Merged is a series that a relabelling has made equal to another.
 	Merged
+	// Blocked is a row that a deletion of series covers, and keeps out.
+	Blocked
 	reasonCount
 )
 
@@ -36,7 +38,7 @@ func (r Reason) String() string {
 	return [reasonCount]string{
 		"accepted", "too_old", "too_new", "bad_labels", "label_limit",
 		"active_series", "bad_histogram", "untranslatable", "bad_line",
-		"series_per_metric", "merged_series",
+		"series_per_metric", "merged_series", "blocked",
 	}[r]
 }
 

@@ -111,6 +111,7 @@ func (c *Collector) settle() {
 			c.charge(seriesMemoryBytes + len(encoded))
 		}
 	}
+	c.rejectBlocked(labels, series[:])
 	c.chargeDays(labels)
 	switch {
 	case c.err != nil:

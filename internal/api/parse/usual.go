@@ -32,7 +32,7 @@ func (c *Collector) takeUsual(request *message) (n int) {
 	if rules.checkEverySeries() || len(c.extraLabels) > 0 {
 		return 0
 	}
-	rest := request.rest
+	rest, minTime := request.rest, rules.unblockedFrom()
 	for ; n < rows.ChunkSeries && len(rest) > 3 && uint64(rest[0]) == v1Series; n++ {
 		start, size := 2, int(rest[1])
 		if size >= 0x80 {
@@ -45,7 +45,7 @@ func (c *Collector) takeUsual(request *message) (n int) {
 		series := rest[start : start+size]
 		labels, sample := cutLastSample(series)
 		t, value, ok := usualSample(sample)
-		if !ok || t < rules.MinTime || t > rules.MaxTime {
+		if !ok || t < minTime || t > rules.MaxTime {
 			break
 		}
 		u.whole[n], u.labels[n], u.times[n], u.values[n] = series, labels, t, value

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -49,8 +50,13 @@ const (
 	SetTenantRetention
 	// ConfirmRule has an unconfirmed rule hide all that it may.
 	ConfirmRule
-	// RepeatPurge is DeleteTenantNow and ReopenTenant, with the floors that those once had.
+	// RepeatPurge is DeleteTenantNow and ReopenTenant, with the floors that those once had. It also gives up its Series, under their old ids.
 	RepeatPurge
+	// DeleteSeries hides the rows of the change's Series. They are purged after the grace.
+	DeleteSeries
+	// UndoSeries ends the deletions with the change's IDs during their grace, and PurgeSeries ends their grace.
+	UndoSeries
+	PurgeSeries
 )
 
 // TenantChange is one action on some tenants.
@@ -61,6 +67,9 @@ type TenantChange struct {
 	Retention time.Duration
 	// Floor and AnnexFloor are those of a RepeatPurge.
 	Floor, AnnexFloor int64 `cbor:",omitempty"`
+	// Series and IDs are the deletions of series that the action is on.
+	Series tenant.Scopes       `cbor:",omitempty"`
+	IDs    []tenant.DeletionID `cbor:",omitempty"`
 	// DryRun only says what the rules would be.
 	DryRun bool
 	// Basis is the Version of a dry run, or the Epoch of an Overview. Without it, a request
@@ -87,6 +96,11 @@ type TenantSpread struct {
 	Everywhere bool
 }
 
+// RepeatsFloor reports whether a RepeatPurge is about the whole tenant, and not only about its Series.
+func (c *TenantChange) RepeatsFloor(r *tenant.Rule) bool {
+	return len(c.Series) == 0 || c.Floor > r.Floor || c.Floor == r.Floor && r.DeletedForGood()
+}
+
 // HoldsIn reports whether a rule is already as the change would have it, as when a request arrives twice.
 func (c *TenantChange) HoldsIn(r *tenant.Rule) bool {
 	holds := false
@@ -102,7 +116,14 @@ func (c *TenantChange) HoldsIn(r *tenant.Rule) bool {
 	case ConfirmRule:
 		holds = true
 	case RepeatPurge:
-		holds = r.Deletion == nil && r.Floor == c.Floor
+		holds = (!c.RepeatsFloor(r) || r.Deletion == nil && r.Floor == c.Floor) &&
+			!slices.ContainsFunc(c.Series, func(s *tenant.Scope) bool { return r.Series.Find(s.ID).Stage < tenant.GivenUp })
+	case DeleteSeries:
+		return !slices.ContainsFunc(c.Series, func(s *tenant.Scope) bool { return !r.Confirms(s.ID) })
+	case UndoSeries:
+		return !slices.ContainsFunc(c.IDs, func(id tenant.DeletionID) bool { return r.AllSeries().Find(id).Stage != 0 })
+	case PurgeSeries:
+		return !slices.ContainsFunc(c.IDs, func(id tenant.DeletionID) bool { return r.Series.Find(id).Stage == tenant.Hidden })
 	}
 	return holds && r.Unconfirmed == nil
 }

@@ -23,6 +23,7 @@ const (
 	extraStart = 1 << iota
 	extraHistogram
 	extraFloatHistogram
+	extraExempt
 )
 
 // Value returns the value of a row that carries e's histogram: the bits of its
@@ -75,10 +76,10 @@ func EncodeExtra(e Extra) string {
 }
 
 // DecodeExtra is the inverse of [EncodeExtra]. The histogram that it returns
-// is the caller's to change.
+// is the caller's to change. It passes over exemptions.
 func DecodeExtra(extra string) (Extra, error) {
 	var e Extra
-	if extra == "" {
+	if extra = AsSent(extra); extra == "" {
 		return e, nil
 	}
 	c := newCursor([]byte(extra))
@@ -130,6 +131,7 @@ func HistogramLayout(extra string) string {
 	if !IsHistogram(extra) {
 		return ""
 	}
+	extra = AsSent(extra)
 	c := newCursor([]byte(extra))
 	if c.Byte()&extraStart != 0 {
 		c.Varint()

@@ -24,6 +24,8 @@ type Claim struct {
 	Horizon   int64         `cbor:"3,keyasint,omitempty" json:"horizon,omitempty"`
 	// Floor is above the rule's, or 0. The rival that raised it may be purging on nodes that still follow it.
 	Floor int64 `cbor:"4,keyasint,omitempty" json:"floor,omitempty"`
+	// Series has the deletions that the rule lacks, or has at an earlier stage. None is Purged.
+	Series SeriesDeletions `cbor:"5,keyasint,omitempty" json:"series,omitempty"`
 }
 
 // SureFrom returns the earliest time at which rows can be read and written whether or not the rule is confirmed.
@@ -86,12 +88,7 @@ func (rs Rules) Disputed(tables []Rules, trusted bool) Rules {
 		var changed []*Rule
 		for _, r := range rs.With(rs.Version, t.List).List {
 			if ours, theirs := rs.Of(r.Name), t.Of(r.Name); !reflect.DeepEqual(ours, theirs) {
-				purged, annexPurged := ours.Purged, ours.AnnexPurged
-				if trusted && t.Version >= rs.Base {
-					purged, annexPurged = max(purged, theirs.Purged), max(annexPurged, theirs.AnnexPurged)
-				}
-				kept := ours.lesser(theirs, purged, annexPurged)
-				changed = append(changed, kept.claiming(ours, theirs))
+				changed = append(changed, ours.lesser(theirs, trusted && t.Version >= rs.Base).claiming(ours, theirs))
 			}
 		}
 		rs = rs.With(rs.Version, changed)
@@ -108,13 +105,14 @@ func (rs Rules) Facing(witnesses []Rules) Rules {
 	var changed []*Rule
 	for _, own := range rs.List {
 		var purged, annexPurged int64
+		var all []*Rule
 		for _, w := range witnesses {
 			theirs := w.Of(own.Name)
-			purged, annexPurged = max(purged, theirs.Purged), max(annexPurged, theirs.AnnexPurged)
+			purged, annexPurged, all = max(purged, theirs.Purged), max(annexPurged, theirs.AnnexPurged), append(all, theirs)
 		}
-		if own.Purged > purged {
+		if series, withdrawn := own.Series.unwitnessed(all); withdrawn || own.Purged > purged {
 			r := own.Clone()
-			r.Purged, r.AnnexPurged = purged, min(own.AnnexPurged, annexPurged)
+			r.Purged, r.AnnexPurged, r.Series = min(own.Purged, purged), min(own.AnnexPurged, annexPurged), series
 			changed = append(changed, r)
 		}
 	}
@@ -143,7 +141,7 @@ func (rs Rules) joinBranch(o Rules, trusted bool) Rules {
 			if trusted && !ours.givesUp(theirs) {
 				further := theirs.Clone()
 				further.RaiseFloor(ours.Floor)
-				further.Purged = max(theirs.Purged, ours.Purged)
+				further.Purged, further.Series = max(theirs.Purged, ours.Purged), theirs.Series.withAll(GivenUp, ours.Series)
 				changed = append(changed, further)
 			}
 		case weKnow && !theyKnow && (ours.givesUp(theirs) || !trusted):
@@ -151,10 +149,8 @@ func (rs Rules) joinBranch(o Rules, trusted bool) Rules {
 			changed = append(changed, ours.Doubting(theirs))
 		case theyKnow && !weKnow && theirs.givesUp(ours):
 			changed = append(changed, theirs)
-		case trusted:
-			changed = append(changed, ours.lesser(theirs, max(ours.Purged, theirs.Purged), max(ours.AnnexPurged, theirs.AnnexPurged)).claiming(ours, theirs))
 		default:
-			changed = append(changed, ours.lesser(theirs, ours.Purged, ours.AnnexPurged).claiming(ours, theirs))
+			changed = append(changed, ours.lesser(theirs, trusted).claiming(ours, theirs))
 		}
 	}
 	joined := rs.With(max(rs.Version, o.Version), changed)
@@ -173,23 +169,32 @@ func (rs Rules) joinBranch(o Rules, trusted bool) Rules {
 
 // givesUp reports whether the rule has given up, and purged, all the rows that o has.
 func (r *Rule) givesUp(o *Rule) bool {
-	return r.Floor >= o.Floor && r.Purged >= o.Purged && r.AnnexFloor >= o.AnnexFloor && r.AnnexPurged >= o.AnnexPurged
+	return r.Floor >= o.Floor && r.Purged >= o.Purged && r.AnnexFloor >= o.AnnexFloor && r.AnnexPurged >= o.AnnexPurged && r.givesUpSeries(o)
 }
 
 // Doubting returns the rule after a later one that is believed where it keeps rows. What more it hides is unconfirmed.
 func (r *Rule) Doubting(later *Rule) *Rule {
-	return r.lesser(later, r.Purged, r.AnnexPurged).claiming(later)
+	return r.lesser(later, false).claiming(later)
 }
 
 // Suspended returns the rule with all that it hides unconfirmed, but for the rows that are purged.
-func (r *Rule) Suspended() *Rule { return r.lesser(&Rule{}, r.Purged, r.AnnexPurged).claiming(r) }
+func (r *Rule) Suspended() *Rule { return r.lesser(&Rule{}, false).claiming(r) }
 
-// lesser returns a rule that hides only what both hide, and what is purged.
-func (r *Rule) lesser(o *Rule, purged, annexPurged int64) *Rule {
+// lesser returns a rule that hides only what both hide, and what is purged. The purges of o count only if it is trusted.
+func (r *Rule) lesser(o *Rule, trusted bool) *Rule {
+	purging := r
+	if trusted {
+		purging = o
+	}
+	purged, annexPurged := max(r.Purged, purging.Purged), max(r.AnnexPurged, purging.AnnexPurged)
 	l := &Rule{
 		Name: r.Name, Version: max(r.Version, o.Version), By: Unstamped,
 		Floor: max(min(r.Floor, o.Floor), purged), Purged: purged,
 		AnnexFloor: max(min(r.AnnexFloor, o.AnnexFloor), annexPurged), AnnexPurged: annexPurged,
+		Series: lesserSeries(r.Series, o.Series, r.Series, purging.Series), UndoneSeries: r.UndoneSeries,
+	}
+	for _, id := range o.UndoneSeries {
+		l.noteUndone(id)
 	}
 	if r.Retention != 0 && o.Retention != 0 {
 		l.Retention = max(r.Retention, o.Retention)
@@ -210,7 +215,7 @@ func (r *Rule) lesser(o *Rule, purged, annexPurged int64) *Rule {
 // claiming gives the rule, as its Claim, whatever more the others hide or claim.
 func (r *Rule) claiming(others ...*Rule) *Rule {
 	for _, o := range others {
-		r.Claim(Claim{o.Deletion, o.Retention, o.Horizon, o.Floor})
+		r.Claim(Claim{o.Deletion, o.Retention, o.Horizon, o.Floor, o.Series})
 		if o.Unconfirmed != nil {
 			r.Claim(*o.Unconfirmed)
 		}
@@ -234,7 +239,12 @@ func (r *Rule) Claim(c Claim) {
 	if shorter(r.Retention) && shorter(own.Retention) {
 		own.Retention, own.Horizon = c.Retention, c.Horizon
 	}
-	if own != (Claim{}) {
+	for _, d := range c.Series {
+		if d.Stage = min(d.Stage, GivenUp); d.Stage > r.Series.Find(d.ID).Stage {
+			own.Series = own.Series.With(d)
+		}
+	}
+	if own.Deletion != nil || own.Retention != 0 || own.Floor != 0 || len(own.Series) > 0 {
 		r.Unconfirmed = &own
 	}
 }
@@ -252,6 +262,10 @@ func (r *Rule) Confirm(waited time.Duration) {
 	}
 	r.Unconfirmed = nil
 	r.RaiseFloor(c.Floor)
+	for _, d := range c.Series {
+		d.Since = waited
+		r.Series = r.Series.With(d)
+	}
 	if c.Retention != 0 {
 		r.Retention = c.Retention
 		r.MoveHorizon(c.Horizon, waited)

@@ -9,28 +9,44 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
-// One look at a row says whether a purge takes it, whichever log, part, replica or backup it is in. [Purge.Times] is
-// that look. Whatever finds or drops such rows asks it, directly or through the methods here, and compares no times itself.
+// One look at a row says whether a purge takes it, whichever log, part, replica or backup it is in. [Purge.Selects] and
+// [Purge.Takes] are that look. Whatever finds or drops such rows asks them, directly or through the methods here, and compares no times itself.
 
-// Purge is some rows that are given up: those of one tenant before a time. Backups store it.
+// Purge is some rows that are given up: those of one tenant before a time, or those of a deletion of series. Backups store it.
 type Purge struct {
 	Tenant string `json:"tenant" cbor:"1,keyasint"`
 	// Before is math.MaxInt64 for a whole tenant.
 	Before int64 `json:"before" cbor:"2,keyasint"`
+	// Series, if set, has the rows. Before is then math.MinInt64, so that whatever looks only at that takes none.
+	Series *Scope `json:"series,omitempty" cbor:"3,keyasint,omitempty"`
 }
 
-// Times returns the times at which the purge takes the rows of a series, if it takes any.
-func (p Purge) Times(s *rows.Series) (_ extent.Period, takes bool) {
-	return p.Bounds(), s.Tenant == p.Tenant && p.Before > math.MinInt64
+// PurgeOf returns that of a tenant's deletion of series.
+func PurgeOf(tenant string, s *Scope) Purge {
+	return Purge{Tenant: tenant, Before: math.MinInt64, Series: s}
 }
 
-// Takes reports whether the purge takes a row of a write. It spells out the series only if the tenant and the time fit.
-func (p Purge) Takes(h *rows.Handle, time int64) bool {
-	if !p.During(time, time) || h.Tenant() != p.Tenant {
-		return false
+// Selects reports whether the purge may take rows of a series.
+func (p Purge) Selects(s *rows.Series) bool {
+	return s.Tenant == p.Tenant && (p.Series == nil || p.Series.Selects(s.Labels))
+}
+
+// Takes reports whether the purge takes a row of a series that it selects.
+func (p Purge) Takes(time int64, extra string) bool {
+	if p.Series != nil {
+		return p.Series.Takes(time, extra)
 	}
-	times, takes := p.Times(h.Series())
-	return takes && times.MinTime <= time && time <= times.MaxTime
+	return time < p.Before
+}
+
+// Same reports whether two purges take the same rows.
+func (p Purge) Same(o Purge) bool {
+	return p == o || p.Series != nil && o.Series != nil && p.Series.ID == o.Series.ID
+}
+
+// MayLieIn reports whether the purge may take rows on some keys, from minT to maxT.
+func (p Purge) MayLieIn(keys extent.Range, minT, maxT int64) bool {
+	return p.During(minT, maxT) && p.Keys().Overlaps(keys) && (p.Series == nil || p.Series.MayLieIn(p.Tenant, extent.Ranges{keys}))
 }
 
 // Keys says where to look for the purge's rows. Another tenant may share them.
@@ -38,11 +54,16 @@ func (p Purge) Keys() extent.Range { return rows.TenantRange(p.Tenant) }
 
 // Bounds says when to look for them.
 func (p Purge) Bounds() extent.Period {
+	if p.Series != nil {
+		return extent.Period{MinTime: p.Series.MinTime, MaxTime: p.Series.MaxTime}
+	}
 	return extent.Period{MinTime: math.MinInt64, MaxTime: max(p.Before, math.MinInt64+1) - 1}
 }
 
 // During reports whether the purge may take rows from minT to maxT, inclusive.
-func (p Purge) During(minT, maxT int64) bool { return minT < p.Before }
+func (p Purge) During(minT, maxT int64) bool {
+	return minT < p.Before || p.Series != nil && p.Series.During(minT, maxT)
+}
 
 // From returns the earliest time that a row of the purge's tenant can have. An annex has only its one day.
 func (p Purge) From() int64 {
@@ -65,8 +86,9 @@ func (rs Rules) Purges() (purges Purges) {
 	for r := range rs.WithAnnexes() {
 		// Never past the floor, so that one damaged value erases nothing that clients can see.
 		if before := min(r.Purged, r.Floor); before > 0 {
-			purges = append(purges, Purge{r.Name, before})
+			purges = append(purges, Purge{Tenant: r.Name, Before: before})
 		}
+		purges = append(purges, r.SeriesPurges(Purged)...)
 	}
 	slices.SortStableFunc(purges, func(a, b Purge) int { return a.Keys().First.Compare(b.Keys().First) })
 	return purges
@@ -79,37 +101,44 @@ func (ps Purges) In(keys extent.Range) Purges {
 	return rest[:n:n]
 }
 
-// Of returns the purge of a tenant, if there is one.
+// Has reports whether one of the purges is the same as p.
+func (ps Purges) Has(p Purge) bool { return slices.ContainsFunc(ps.In(p.Keys()), p.Same) }
+
+// Of returns the purge of a tenant's rows before a time, if there is one.
 func (ps Purges) Of(name string) (Purge, bool) {
 	for _, p := range ps.In(rows.TenantRange(name)) {
-		if p.Tenant == name {
+		if p.Tenant == name && p.Series == nil {
 			return p, true
 		}
 	}
 	return Purge{}, false
 }
 
-// Drop removes from a series' samples, which are sorted, those that the purges take.
-func (ps Purges) Drop(s *rows.Series, samples *rows.Samples) {
+// Selecting returns the purges that select a series. It overwrites scratch, which may be nil.
+func (ps Purges) Selecting(s *rows.Series, scratch Purges) Purges {
+	scratch = scratch[:0]
 	for _, p := range ps {
-		if times, takes := p.Times(s); takes {
-			samples.Remove(times.MinTime, times.MaxTime)
+		if p.Selects(s) {
+			scratch = append(scratch, p)
 		}
 	}
+	return scratch
 }
 
-// Kept returns the times within a period at which the purges leave a series' rows. It overwrites scratch, which may be nil.
-func (ps Purges) Kept(s *rows.Series, within extent.Period, scratch extent.Periods) extent.Periods {
-	kept := scratch[:0]
-	if within.MinTime <= within.MaxTime {
-		kept = append(kept, within)
-	}
+// Take reports whether any takes a row of a series that they all select.
+func (ps Purges) Take(time int64, extra string) bool {
+	return slices.ContainsFunc(ps, func(p Purge) bool { return p.Takes(time, extra) })
+}
+
+// Drop removes those rows from the sorted samples of such a series.
+func (ps Purges) Drop(samples *rows.Samples) {
 	for _, p := range ps {
-		if times, takes := p.Times(s); takes {
-			kept = kept.Remove(times)
+		if p.Series != nil {
+			p.Series.Drop(samples)
+		} else if p.Before > math.MinInt64 {
+			samples.Remove(math.MinInt64, p.Before-1)
 		}
 	}
-	return kept
 }
 
 // Floor returns the time before which some purges of one tenant take every row that it has.

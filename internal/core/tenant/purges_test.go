@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
@@ -20,22 +19,19 @@ func TestEveryWayToAskAgreesOnWhichRowsArePurged(t *testing.T) {
 			return tenant.Purge{Tenant: names.Draw(t, "tenant"), Before: times.Draw(t, "before")}
 		}), 0, 3).Draw(t, "purges"))
 		series := &rows.Series{Tenant: names.Draw(t, "owner")}
-		within := extent.Period{MinTime: times.Draw(t, "from"), MaxTime: times.Draw(t, "to")}
-		own, kept := tenant.Group(purges)[series.Tenant], purges.Kept(series, within, nil)
+		own, selecting := tenant.Group(purges)[series.Tenant], purges.Selecting(series, nil)
 
 		var samples rows.Samples
 		var left []int64
 		for _, at := range slices.Sorted(slices.Values(rapid.SliceOf(times).Draw(t, "rows"))) {
 			purged := slices.ContainsFunc(purges, func(p tenant.Purge) bool { return p.Tenant == series.Tenant && at < p.Before })
-			has := func(p extent.Period) bool { return p.MinTime <= at && at <= p.MaxTime }
-			require.Equal(t, purged, slices.ContainsFunc(purges, func(p tenant.Purge) bool { return p.Takes(series.Handle(), at) }))
+			require.Equal(t, purged, selecting.Take(at, ""))
 			require.Equal(t, purged, at < own.Floor())
-			require.Equal(t, !purged && has(within), slices.ContainsFunc(kept, has))
 			if samples.Append(at, 0, ""); !purged {
 				left = append(left, at)
 			}
 		}
-		purges.Drop(series, &samples)
+		selecting.Drop(&samples)
 		require.True(t, slices.Equal(left, samples.Times), "%v are left, and not %v", samples.Times, left)
 	})
 }

@@ -38,6 +38,9 @@ type Rule struct {
 	// Reopenings begins with some earlier Floor, and then has each one at which a deletion for good has ended since.
 	// A rule that release 0.7.0 or earlier has stored has none.
 	Reopenings []int64 `cbor:"32,keyasint,omitempty" json:"reopenings,omitempty"`
+	// Series needs cluster version 8. UndoneSeries has the last few that were undone, so that the command can be repeated.
+	Series       SeriesDeletions `cbor:"50,keyasint,omitempty" json:"series,omitempty"`
+	UndoneSeries []DeletionID    `cbor:"51,keyasint,omitempty" json:"undone_series,omitempty"`
 }
 
 // Wait says that the rows before Line have been hidden since control's count of confirmed time stood at Since.
@@ -92,7 +95,7 @@ func (r *Rule) DeletedForGood() bool { return r.Deletion != nil && r.Deletion.St
 // Clone returns a copy that can be changed.
 func (r *Rule) Clone() *Rule {
 	c := *r
-	c.Waiting = slices.Clone(r.Waiting)
+	c.Waiting, c.Series = slices.Clone(r.Waiting), slices.Clone(r.Series)
 	if r.Deletion != nil {
 		c.Deletion = new(*r.Deletion)
 	}
@@ -160,5 +163,8 @@ func (r *Rule) WaitAgain(waited time.Duration) {
 	}
 	if r.Deletion != nil {
 		r.Deletion.Since = waited
+	}
+	for i := range r.Series {
+		r.Series[i].Since = waited
 	}
 }

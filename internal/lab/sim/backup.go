@@ -149,7 +149,7 @@ func (c *Cluster) CopySite() (putBack func()) {
 	}
 	records, copied := c.Control.Backup(), len(c.ledger.rows)
 	for tenant, f := range c.ledger.fates {
-		fates[tenant] = fate{slices.Clone(f.orders), f.purgeable}
+		fates[tenant] = fate{slices.Clone(f.orders), f.purgeable, slices.Clone(f.deletions)}
 	}
 	putBack = func() {
 		c.note("site put back")

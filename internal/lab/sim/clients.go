@@ -33,6 +33,9 @@ func makeSeries(r *rand.Rand, s Settings) (series []*rows.Series) {
 		tenant := fmt.Sprintf("t%d%03d", t, r.IntN(1000))
 		for i := range s.SeriesPerTenant {
 			set := labels.FromStrings(rows.MetricName, fmt.Sprint("m", i%metrics), idLabel, fmt.Sprint(i))
+			if s.SeriesDeletions && len(series) == 0 {
+				set = labels.NewBuilder(set).Set("email", Marker).Labels()
+			}
 			series = append(series, rows.NewSeries(tenant, rows.EncodeLabels(set)))
 		}
 	}
@@ -91,7 +94,8 @@ func (c *Cluster) write(via *Host, do func(func(context.Context, *node.Node) err
 	err := do(func(ctx context.Context, n *node.Node) error {
 		// The HTTP front, which these writes bypass, would reject the rows of purged days.
 		sent := slices.DeleteFunc(slices.Clone(sent), func(r *Row) bool { return r.day() < n.View.PurgeLine() })
-		batch := rows.NewBatch(len(sent))
+		sent = c.admit(n, sent)
+		batch, began := rows.NewBatch(len(sent)), c.World.Elapsed()
 		for _, r := range sent {
 			r.struck |= c.harm.unreliable
 			batch.Add(n.Table.Intern(r.series.Tenant, r.series.Labels), r.time, r.value, r.extra)
@@ -99,8 +103,13 @@ func (c *Cluster) write(via *Host, do func(func(context.Context, *node.Node) err
 		if err := n.Router.Write(ctx, batch); err != nil {
 			return err
 		}
+		if err := checkSaved(n, sent); err != nil {
+			return err
+		}
 		for _, r := range sent {
-			r.saved = min(r.saved, c.World.Elapsed())
+			if r.saved = min(r.saved, c.World.Elapsed()); len(r.fate.deletions) > 0 {
+				r.acknowledged = append(r.acknowledged, call{began, c.World.Elapsed()})
+			}
 		}
 		return nil
 	})

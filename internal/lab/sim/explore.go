@@ -40,6 +40,9 @@ func Explore(seed uint64, opts Options, tweaks ...func(*Settings)) (Stats, error
 		if c.Namesakes {
 			c.awaitErased()
 		}
+		if c.SeriesDeletions {
+			c.eraseMarker()
+		}
 		c.countShapes()
 	})
 }
@@ -149,6 +152,9 @@ func (s *storm) rage() {
 	}
 	if s.Namesakes {
 		tasks.Go(s.meddle)
+	}
+	if s.SeriesDeletions {
+		tasks.Go(s.meddleWithSeries)
 	}
 	if s.World.Chance(0.5) {
 		tasks.Go(s.lag)

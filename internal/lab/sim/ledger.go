@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -31,7 +32,13 @@ type Row struct {
 	// tripled says that it has been seen on three disks at once.
 	tripled bool
 	// fate is its tenant's.
-	fate *fate
+	fate   *fate
+	labels labels.Labels
+	// asSent is the row itself, unless it is a form in which a node has stored one. lastSent is when a node last took that from a client.
+	asSent   *Row
+	lastSent time.Duration
+	// acknowledged has the writes that have saved it since its tenant first deleted series.
+	acknowledged []call
 }
 
 type sample struct {
@@ -132,7 +139,8 @@ func (l *ledger) enter(s *rows.Series, x sample) *Row {
 	}
 	r := h.bySample[x]
 	if r == nil {
-		r = &Row{series: h.series, sample: x, saved: never, fate: l.fateOf(s.Tenant)}
+		r = &Row{series: h.series, sample: x, saved: never, fate: l.fateOf(s.Tenant), labels: h.labels}
+		r.asSent = r
 		h.bySample[x], h.rows, l.rows = r, append(h.rows, r), append(l.rows, r)
 	}
 	return r
@@ -234,12 +242,12 @@ func (l *ledger) checkAnswer(req query.Request, asked time.Duration, horizon ext
 			continue
 		}
 		for _, r := range h.rows {
-			if inRange(r) && !found[r] && r.due(asked, horizon, answer.Gaps) {
+			if inRange(r) && !found[r.asSent] && r.due(asked, horizon, answer.Gaps) {
 				return fmt.Errorf("P4: the answer silently lacks %v; its gaps: %q", r, answer.Gaps.Strings())
 			}
 		}
 	}
-	return l.checkHidden(req, asked, answer)
+	return cmp.Or(l.checkHidden(req, asked, answer), l.checkDeleted(req, asked, answer, found))
 }
 
 // checkCounts is checkAnswer for the number of times at which each series has a row.
@@ -253,7 +261,7 @@ func (l *ledger) checkCounts(req query.Request, asked time.Duration, horizon ext
 		sent, due := map[int64]bool{}, map[int64]bool{}
 		for _, r := range h.rows {
 			if req.MinTime <= r.time && r.time <= req.MaxTime {
-				if r.time >= lowest || !gaps.IsEmpty() {
+				if r.time >= lowest && !r.isDeleted(asked) || !gaps.IsEmpty() {
 					sent[r.time] = true
 				}
 				if r.due(asked, horizon, gaps) {

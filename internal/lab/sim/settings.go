@@ -54,6 +54,8 @@ type Settings struct {
 	Tenants, SeriesPerTenant int
 	// Namesakes makes the first two tenants Doomed and Namesake, and has storms delete the first.
 	Namesakes bool
+	// SeriesDeletions gives the first series a label with the Marker, and has storms delete some of its tenant's series.
+	SeriesDeletions bool
 	// BatchRows is the most rows in a request.
 	BatchRows int
 	// LateChance is how often a request has rows from up to MaxLate ago.

@@ -34,6 +34,8 @@ type fate struct {
 	orders []order
 	// purgeable is the time before which its rows may have left the disks.
 	purgeable int64
+	// deletions are those of its series.
+	deletions []*Deletion
 }
 
 // An order hides the rows before a line. Until it has ended, queries may go by any line.
@@ -67,11 +69,11 @@ func (f *fate) lines(asked time.Duration) (lowest, highest int64) {
 // mayBeHidden reports whether a query that began at asked may leave the row out for its tenant's sake.
 func (r *Row) mayBeHidden(asked time.Duration) bool {
 	_, highest := r.fate.lines(asked)
-	return r.time < highest
+	return r.time < highest || r.mayBeDeleted(asked)
 }
 
 // mayBePurged reports whether an operator has let the row leave the disks.
-func (r *Row) mayBePurged() bool { return r.time < r.fate.purgeable }
+func (r *Row) mayBePurged() bool { return r.time < r.fate.purgeable || r.mayBeErased() }
 
 // checkHidden fails if a whole answer shows what an operator had hidden before it was asked for.
 func (l *ledger) checkHidden(req query.Request, asked time.Duration, answer query.Result) error {
@@ -170,7 +172,9 @@ func (c *Cluster) decideRules() {
 		command := func(ctx context.Context, a *admin.Admin) (adminapi.Tenants, error) {
 			return a.ConfirmRules(ctx, []string{name}, false)
 		}
-		if line, _ := c.ledger.fateOf(name).lines(c.World.Elapsed() + 1); line == math.MinInt64 {
+		if len(c.ledger.fateOf(name).deletions) > 0 {
+			c.decideSeries(name)
+		} else if line, _ := c.ledger.fateOf(name).lines(c.World.Elapsed() + 1); line == math.MinInt64 {
 			command = func(ctx context.Context, a *admin.Admin) (adminapi.Tenants, error) {
 				return a.DeleteTenant(ctx, adminapi.DeleteRequest{Name: name, Undo: true})
 			}

@@ -3,7 +3,9 @@ package admin
 import (
 	"context"
 	"net/http"
+	"strings"
 
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/backup"
 )
@@ -23,5 +25,9 @@ func (a *Admin) outline(ctx context.Context, req *backup.Inquiry) (*backup.Outli
 	if req.Confirm && req.Release == "" {
 		return nil, adminapi.Refuse(http.StatusBadRequest, "%v", adminapi.ErrEarlier)
 	}
-	return a.Backups.Outline(ctx, req)
+	outline, err := a.Backups.Outline(ctx, req)
+	if err == nil && outline.DeletesSeries && strings.HasPrefix(req.Release, "0.7.") {
+		return nil, adminapi.Refuse(http.StatusBadRequest, "this cluster has deleted series, which release %.20s does not know of; use the command of %s", req.Release, compat.Release)
+	}
+	return outline, err
 }

@@ -64,6 +64,9 @@ func describeClaim(r *tenant.Rule) string {
 	if c.Floor != 0 {
 		parts = append(parts, "an immediate purge of its rows before "+adminapi.TimeAt(c.Floor).Format(time.RFC3339))
 	}
+	for _, d := range c.Series {
+		parts = append(parts, fmt.Sprintf("the %s %v of series", phrase.Choose(d.Stage == tenant.Hidden, "deletion", "immediate purge"), d.ID))
+	}
 	if c.Deletion != nil && r.Floor != 0 {
 		return strings.Join(parts, ", and ") + "; no undo brings back its rows before " + adminapi.TimeAt(r.Floor).Format(time.RFC3339)
 	}

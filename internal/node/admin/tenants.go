@@ -234,17 +234,22 @@ func (a *Admin) changeTenants(ctx context.Context, change wire.TenantChange) (ad
 
 // awaitPurge waits until control has purged up to a deletion's floor, and every query hears of that. A backup then copies none of the rows.
 func (a *Admin) awaitPurge(ctx context.Context, changed *wire.TenantsChanged) error {
-	rt, rule := a.cfg.Runtime, changed.Rules[0]
+	rule := changed.Rules[0]
 	if rule.Unconfirmed != nil {
 		return adminapi.Refuse(http.StatusConflict, "tenant %q is deleted for good, but none of its rows is purged while part of its rule is unconfirmed; "+
 			"run `stemma tenants confirm` for it", rule.Name)
 	}
-	look := wire.TenantChange{Action: wire.DeleteTenant, Names: []string{rule.Name}, DryRun: true}
+	return a.awaitRule(ctx, rule.Name, func(r *tenant.Rule) bool { return r.Purged >= rule.Floor && !r.Series.Any(tenant.GivenUp) })
+}
+
+// awaitRule waits until control's rule of a tenant shows a purge, and every query hears of that.
+func (a *Admin) awaitRule(ctx context.Context, name string, purged func(*tenant.Rule) bool) error {
+	rt, look := a.cfg.Runtime, wire.TenantChange{Action: wire.DeleteTenant, Names: []string{name}, DryRun: true}
 	for began := rt.Uptime(); sched.Sleep(ctx, rt, spreadPoll); {
-		if now, err := a.tellChange(ctx, look); err == nil && now.Rules[0].Purged >= rule.Floor {
+		if now, err := a.tellChange(ctx, look); err == nil && purged(now.Rules[0]) {
 			return a.awaitSpread(ctx, now)
 		} else if rt.Uptime()-began > spreadTimeout {
-			return errors.New("the tenant is deleted for good, but control has yet to purge its rows; see `stemma status`, and repeat the command")
+			return errors.New("the deletion can no longer be undone, but control has yet to purge its rows; see `stemma status`, and repeat the command")
 		}
 	}
 	return ctx.Err()
@@ -292,6 +297,14 @@ func outcomeOf(change wire.TenantChange, changed *wire.TenantsChanged) string {
 	case change.Action == wire.SetTenantRetention:
 		return fmt.Sprintf("A retention of %s applies to %s. Rows before %s are hidden, and are purged once they have been for %s; "+
 			"until then a longer one brings them back.", adminapi.FormatPeriod(r.Retention), who, adminapi.TimeAt(r.Horizon).Format(time.DateOnly), grace)
+	case change.Action == wire.UndoSeries:
+		return fmt.Sprintf("Undid the deletion %v of series of %s.", change.IDs[0], who)
+	case change.Action == wire.RepeatPurge && len(change.Series) > 0:
+		series := fmt.Sprintf("The rows of %s of series of %s are purged.", phrase.Count(len(change.Series), "deletion"), who)
+		if change.Series = nil; change.Floor == 0 {
+			return series
+		}
+		return outcomeOf(change, changed) + " " + series
 	case r.DeletedForGood():
 		return who + " is deleted for good. Its writes are refused, and nodes are erasing its rows. Backups still have them."
 	case r.Deletion != nil:

@@ -29,6 +29,7 @@ func (a *Admin) routeTenants(mux *http.ServeMux) {
 	routeCommand(mux, "tenants/repeat-purge", a.prepareControl, a.postRepeatPurge)
 	routeCommand(mux, "tenants/confirm", a.prepareControl, a.postConfirmRules)
 	routeCommand(mux, "tenants/retention", a.prepareControl, a.postRetention)
+	a.routeSeries(mux)
 }
 
 // tenants returns those that a request names. One parameter may list several, with commas, since a form has at most 10,000.

@@ -3,6 +3,7 @@ package adminapi
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -21,7 +22,9 @@ import (
 
 // RepeatPurge purges and reopens a tenant as a backup records it.
 func (c *Client) RepeatPurge(ctx context.Context, name string, as place.Reopening, dryRun bool) (Tenants, error) {
+	series, _ := json.Marshal(as.Series) // cannot fail
 	return command[Tenants](ctx, c, "tenants/repeat-purge", url.Values{
+		"series": {string(series)},
 		"tenant": {name}, "cluster": {as.Cluster}, "dry_run": {strconv.FormatBool(dryRun)},
 		"floor": {strconv.FormatInt(as.Floor, 10)}, "annex_floor": {strconv.FormatInt(as.AnnexFloor, 10)},
 	})

@@ -129,6 +129,13 @@ func (r *restoration) sharesOf(m *place.Manifest, day extent.Day, files []place.
 	if isCrowded(r.undone[m.ID], whole) {
 		shares, sure = append(shares, share{salted(sure, leftIn(m)), whole}), extent.Extent{}
 	}
+	// Two backups may lack different series of the same times, so what a deletion of series has left is named after this one too.
+	for _, u := range r.undone[m.ID] {
+		if u.Series && u.From <= whole.MaxTime && whole.MinTime < u.Before {
+			erased := sure.Clip(rows.TenantRange(u.Tenant))
+			shares, sure = append(shares, share{salted(erased, leftIn(m)), whole}), sure.Subtract(erased)
+		}
+	}
 	for keys, floor := range floorsIn(r.undone[m.ID], whole) {
 		erased := sure.ClipTo(keys)
 		sure = sure.Subtract(erased)

@@ -41,7 +41,7 @@ func (r *restoration) selection(day extent.Day) selection {
 
 // cutOf returns the time before which cuts hide a tenant's rows.
 func cutOf(cuts []place.Cut, tenant string) int64 {
-	if i := slices.IndexFunc(cuts, func(c place.Cut) bool { return c.Tenant == tenant }); i >= 0 {
+	if i := slices.IndexFunc(cuts, func(c place.Cut) bool { return c.Tenant == tenant && c.Series == nil }); i >= 0 {
 		return cuts[i].Before
 	}
 	return math.MinInt64
@@ -86,7 +86,9 @@ func (r *restoration) checkUndisputed(ctx context.Context, latest *place.Manifes
 		return nil
 	}
 	own := tenant.Group(r.manifest.Cuts)
-	disputed := r.worthReporting(ctx, slices.DeleteFunc(slices.Clone(latest.Cuts), func(c place.Cut) bool { return c.Before <= own[c.Tenant].Floor() }))
+	disputed := r.worthReporting(ctx, slices.DeleteFunc(slices.Clone(latest.Cuts), func(c place.Cut) bool {
+		return c.Bounds().MaxTime < own[c.Tenant].Floor() || own[c.Tenant].Has(c)
+	}))
 	if len(disputed) == 0 {
 		return nil
 	}
@@ -103,7 +105,7 @@ func (r *restoration) worthReporting(ctx context.Context, cuts []place.Cut) []pl
 	from, latest, lines := r.minTime(), int64(math.MinInt64), map[string]int64{}
 	var tenants []extent.Range
 	for _, c := range cuts {
-		if !isDeletion(c) {
+		if !isDeletion(c) && c.Series == nil {
 			lines[c.Tenant], latest, tenants = min(c.Before-1, r.req.MaxTime), max(latest, c.Before), append(tenants, rows.TenantRange(c.Tenant))
 		}
 	}
@@ -117,6 +119,12 @@ func (r *restoration) worthReporting(ctx context.Context, cuts []place.Cut) []pl
 	})
 	return slices.DeleteFunc(cuts, func(c place.Cut) bool {
 		_, takes := slices.BinarySearch(taken, c.Tenant)
+		if c.Series != nil { // to be sure would take reading them all
+			takes = slices.ContainsFunc(r.manifest.Files, func(f place.File) bool {
+				minT, maxT := max(f.MinTime, from), min(f.MaxTime, r.req.MaxTime)
+				return minT <= maxT && c.MayLieIn(f.Extent.Hull(), minT, maxT)
+			})
+		}
 		return !takes && !isDeletion(c)
 	})
 }
@@ -161,7 +169,11 @@ func (r *restoration) leftOutOf(ctx context.Context, m *place.Manifest) []place.
 	times, all := map[string]extent.Period{}, extent.Period{MinTime: math.MaxInt64, MaxTime: math.MinInt64}
 	var tenants []extent.Range
 	for _, c := range cuts {
-		times[c.Tenant], tenants = extent.Period{MinTime: c.From, MaxTime: c.Before - 1}, append(tenants, rows.TenantRange(c.Tenant))
+		cut := extent.Period{MinTime: c.From, MaxTime: c.Before - 1}
+		if other, has := times[c.Tenant]; has {
+			cut = extent.Period{MinTime: min(cut.MinTime, other.MinTime), MaxTime: max(cut.MaxTime, other.MaxTime)}
+		}
+		times[c.Tenant], tenants = cut, append(tenants, rows.TenantRange(c.Tenant))
 		all.MinTime, all.MaxTime = min(all.MinTime, c.From), max(all.MaxTime, c.Before-1)
 	}
 	keys := extent.RangesOf(tenants...)
@@ -187,7 +199,9 @@ func (r *restoration) leaveOutDeleted() {
 	r.sourceCuts = slices.Clone(r.cuts)
 	sources := make(map[string]int, len(r.cuts))
 	for i, c := range r.cuts {
-		sources[c.Tenant] = i
+		if c.Series == nil {
+			sources[c.Tenant] = i
+		}
 	}
 	for _, c := range r.target.Cuts {
 		if !isDeletion(c) {
@@ -285,7 +299,7 @@ func (r *restoration) plan(ctx context.Context) (days []dayPlan) {
 	if r.req.Tenant == "" && len(days) > 0 {
 		oldest := days[len(days)-1].sel.minTime
 		r.report.Hides = r.worthReporting(ctx, slices.DeleteFunc(slices.Clone(r.target.Cuts), func(c place.Cut) bool {
-			return c.Before <= oldest || (isDeletion(c) && !r.sameCluster())
+			return c.Bounds().MaxTime < oldest || (isDeletion(c) && !r.sameCluster())
 		}))
 	}
 	return days

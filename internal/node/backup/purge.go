@@ -36,9 +36,10 @@ func (o *Outline) lines() place.Lines {
 // The members may not have heard of a purge that some node has begun, but they have stored that it is coming.
 func (c *creation) purgedSince(later *Outline) (gaps []place.Gap) {
 	for _, p := range later.decidedPurges() {
-		if from := max(c.purges[p.Tenant].Floor(), 0, c.outline.Horizon.Start(), p.From()); from < p.Before {
+		own, times := c.purges[p.Tenant], p.Bounds()
+		if from := max(own.Floor(), 0, c.outline.Horizon.Start(), p.From(), times.MinTime); from <= times.MaxTime && !own.Has(p) {
 			gaps = append(gaps, place.Gap{
-				Keys: rows.TenantRange(p.Tenant), MinTime: from, MaxTime: p.Before - 1, Accepted: true,
+				Keys: rows.TenantRange(p.Tenant), MinTime: from, MaxTime: times.MaxTime, Accepted: true,
 				Cause: fmt.Sprintf("those of the tenant %q were purged during the backup", rows.OwnerOf(p.Tenant)),
 			})
 		}
@@ -51,15 +52,20 @@ func (c *creation) purgedSince(later *Outline) (gaps []place.Gap) {
 func (c *creation) replacePurged(ctx context.Context) error {
 	line, annexLine := int64(math.MinInt64), int64(math.MinInt64)
 	c.purges, c.unread = tenant.Group(c.outline.Purges), 0
+	var series []place.Cut
 	for _, p := range c.outline.Purges {
-		if rows.IsAnnex(p.Tenant) {
+		switch {
+		case p.Series != nil:
+			series = append(series, p)
+		case rows.IsAnnex(p.Tenant):
 			annexLine = max(annexLine, p.Before)
-		} else {
+		default:
 			line = max(line, p.Before)
 		}
 	}
 	files := slices.DeleteFunc(c.draft.Files(), func(f place.File) bool {
-		return f.MinTime >= line && (f.Day != extent.LastingDay || f.MinTime >= annexLine)
+		return f.MinTime >= line && (f.Day != extent.LastingDay || f.MinTime >= annexLine) &&
+			!slices.ContainsFunc(series, func(p place.Cut) bool { return c.draft.MayHave(f, p) })
 	})
 	has, failures := make([]bool, len(files)), make([]error, len(files))
 	err := c.failure.Each(c.rt, len(files), slicesAtOnce, func(i int) error {
@@ -98,6 +104,16 @@ func (c *creation) replacePurged(ctx context.Context) error {
 	return err
 }
 
+// cleared returns the deletions of series of which the draft's files have no row.
+func (c *creation) cleared() (ids []tenant.DeletionID) {
+	for _, p := range c.outline.Purges {
+		if p.Series != nil && c.unread == 0 {
+			ids = append(ids, p.Series.ID)
+		}
+	}
+	return ids
+}
+
 // rescue adds what the place has of the rows that the cluster could not supply.
 func (c *creation) rescue(ctx context.Context, gaps []place.Gap) error {
 	unread, err := c.draft.Rescue(ctx, gaps, c.add)
@@ -113,6 +129,9 @@ func (c *creation) hasPurged(ctx context.Context, f place.File) (has bool, err e
 	err = c.to.Peek(ctx, f, func(r *part.Reader) (err error) {
 		for _, name := range r.Footer().Tenants {
 			for _, p := range c.purges[name] {
+				if p.Series != nil && !c.draft.MayHave(f, p) {
+					continue
+				}
 				if has, err = r.HasPurged(p); has || err != nil {
 					return err
 				}

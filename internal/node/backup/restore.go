@@ -11,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
@@ -114,6 +115,11 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 	r.purges = tenant.Group(r.target.Purges)
 	if req.Backup == "" {
 		if err := r.span(ctx); err != nil {
+			return Restored{}, err
+		}
+	}
+	if slices.ContainsFunc(r.sources, func(m *place.Manifest) bool { return m.DeletesSeries }) {
+		if err := r.target.Version.Require(compat.V8, "a backup of a cluster that has deleted series"); err != nil {
 			return Restored{}, err
 		}
 	}
@@ -291,14 +297,15 @@ func (r Restored) Print(w io.Writer) {
 		fmt.Fprintf(w, "Left out the days from %v to %v, which are older than the cluster's --retention.\n", r.Expired[n-1], r.Expired[0])
 	}
 	if len(r.Cuts) > 0 {
-		fmt.Fprintf(w, "Left out the rows that were deleted, or past their tenant's retention. Tenants with such rows: %d (see --json).\n", len(r.Cuts))
+		fmt.Fprintf(w, "Left out the rows that were deleted, or past their tenant's retention. Tenants with such rows: %d (see --json).\n", len(tenant.Group(r.Cuts)))
 	}
 	if n := len(r.Deleted); n > 0 {
 		fmt.Fprintf(w, "Left out the tenants that this cluster has deleted (%d: %s). To have one, undo its deletion or reopen it, and restore it with --tenant.\n",
 			n, strings.Join(r.Deleted[:min(n, maxNamed)], ", "))
 	}
 	if len(r.Hides) > 0 {
-		fmt.Fprintf(w, "This cluster hides the rows that it has deleted, or that are past their tenant's retention. Tenants with such rows: %d (see --json).\n", len(r.Hides))
+		fmt.Fprintf(w, "This cluster hides the rows that it has deleted, or that are past their tenant's retention. Tenants with such rows: %d (see --json).\n",
+			len(tenant.Group(r.Hides)))
 	}
 	if r.Unlifted {
 		fmt.Fprintln(w, "Control did not answer. If `stemma holes` lists marks of these rows, run this again once it is back.")

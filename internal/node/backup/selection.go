@@ -66,15 +66,21 @@ func newSelection(req Request, day extent.Day, sameCluster bool, cuts []place.Cu
 		s.salts[slot] = max(xxh3.HashSeed(fmt.Appendf(nil, "%q %v", tenant, by), cmp.Or(s.salts[slot], s.salt)), 1)
 	}
 	for _, c := range cuts {
-		if c.Reaches(day) && c.Before > s.minTime && (s.tenant == "" || s.tenant == rows.OwnerOf(c.Tenant)) {
-			s.cuts[c.Tenant] = tenant.Purges{c}
+		if !c.Reaches(day) || s.tenant != "" && s.tenant != rows.OwnerOf(c.Tenant) {
+			continue
+		}
+		if c.Before > s.minTime {
+			s.cuts[c.Tenant] = append(s.cuts[c.Tenant], c)
 			rename(c.Tenant, min(c.Before, s.maxTime+1))
+		} else if c.Series != nil && c.During(s.minTime, s.maxTime) {
+			s.cuts[c.Tenant] = append(s.cuts[c.Tenant], c)
+			rename(c.Tenant, c.Series.ID)
 		}
 	}
 	// A file claims its writes whatever has been erased from it. If rows are kept that
 	// the source had deleted, two backups may therefore differ in the rows of one write.
 	for _, c := range of.Cuts {
-		if !sameCluster && c.Reaches(day) && s.from(c.Tenant) < min(c.Before, s.maxTime+1) {
+		if from := s.from(c.Tenant); !sameCluster && c.Reaches(day) && from <= s.maxTime && c.During(from, s.maxTime) && !s.cuts[c.Tenant].Has(c) {
 			rename(c.Tenant, of.ID)
 		}
 	}
@@ -90,7 +96,9 @@ func (s selection) apart(keys extent.Ranges, of place.ID) selection {
 // withoutPurged returns the rows of a slice that are not purged. They keep their ids, as they do when a node erases the rest.
 func withoutPurged(slice place.Slice, raw []byte, purges tenant.ByTenant) (_ place.Slice, _ []byte, err error) {
 	s := selection{minTime: slice.Day.Start(), maxTime: slice.Day.End(), cuts: purges}
-	if slices.ContainsFunc(slice.Tenants, func(name string) bool { return s.from(name) > s.minTime }) {
+	if slices.ContainsFunc(slice.Tenants, func(name string) bool {
+		return s.from(name) > s.minTime || s.cutsSeries(name, extent.All, s.minTime, s.maxTime)
+	}) {
 		slice.Blocks, raw, err = s.cut("the rows of "+slice.Day.String(), slice.Blocks, raw, slice.Tenants)
 		slice.Tenants = s.kept(slice.Tenants)
 	}
@@ -185,9 +193,16 @@ func (s selection) kept(tenants []string) []string {
 	return slices.DeleteFunc(slices.Clone(tenants), func(t string) bool { return s.from(t) > s.maxTime })
 }
 
+// cutsSeries reports whether a tenant's deletions of series may take rows on some keys, from minT to maxT.
+func (s selection) cutsSeries(tenant string, keys extent.Range, minT, maxT int64) bool {
+	return slices.ContainsFunc(s.cuts[tenant], func(c place.Cut) bool { return c.Series != nil && c.MayLieIn(keys, minT, maxT) })
+}
+
 // keepsAll reports whether a block can be given as it is, going by the tenants that it may have.
 func (s selection) keepsAll(b part.Block, tenants []string) bool {
-	unwanted := func(t string) bool { return b.MinTime < s.from(t) && rows.TenantRange(t).Overlaps(b.Keys) }
+	unwanted := func(t string) bool {
+		return b.MinTime < s.from(t) && rows.TenantRange(t).Overlaps(b.Keys) || s.cutsSeries(t, b.Keys, b.MinTime, b.MaxTime)
+	}
 	return b.Rows == 0 || (b.MaxTime <= s.maxTime && !slices.ContainsFunc(tenants, unwanted))
 }
 
@@ -221,9 +236,11 @@ func (s selection) addRows(w *part.Writer, name string, b part.Block, raw []byte
 	if err != nil {
 		return err
 	}
-	var kept extent.Periods
-	return w.AddFiltered(contents, part.Filter{Keys: extent.All, Times: func(series *rows.Series) extent.Periods {
-		kept = s.cuts[series.Tenant].Kept(series, extent.Period{MinTime: s.from(series.Tenant), MaxTime: s.maxTime}, kept)
+	kept := make(extent.Periods, 1)
+	return w.AddFiltered(contents, part.Filter{Keys: extent.All, Less: s.cuts, Times: func(series *rows.Series) extent.Periods {
+		if kept[0] = (extent.Period{MinTime: s.from(series.Tenant), MaxTime: s.maxTime}); kept[0].MinTime > s.maxTime {
+			return nil
+		}
 		return kept
 	}})
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/ask"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
@@ -107,6 +106,13 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 		if rule.Floor > rule.Purged {
 			outline.Coming = append(outline.Coming, place.Cut{Tenant: rule.Name, Before: rule.Floor})
 		}
+		outline.Cuts = append(outline.Cuts, rule.SeriesPurges(tenant.Hidden)...)
+		for _, d := range rule.Series {
+			if d.Stage == tenant.GivenUp {
+				outline.Coming = append(outline.Coming, tenant.PurgeOf(rule.Name, d.Scope))
+			}
+		}
+		outline.DeletesSeries = outline.DeletesSeries || len(rule.AllSeries())+len(rule.UndoneSeries) > 0
 	}
 	outline.Deletions, outline.Tenure = deletionsIn(visible.Rules), view.Tenure().ID
 	outline.Purges = visible.Rules.Purges()
@@ -303,8 +309,10 @@ func (s *Server) readOwn(ctx context.Context, need *query.Need, room, longBytes 
 func (s *Server) purgesIn(need *query.Need) (purges []place.Cut) {
 	keys := need.Extent.Hull()
 	for rule := range s.peers.View.Tenants().WithAnnexes() {
-		if cut := (place.Cut{Tenant: rule.Name, Before: rule.KeptFrom()}); cut.Reaches(need.Day) && keys.Overlaps(rows.TenantRange(rule.Name)) {
-			purges = append(purges, cut)
+		for _, cut := range append(rule.SeriesPurges(tenant.GivenUp), place.Cut{Tenant: rule.Name, Before: rule.KeptFrom()}) {
+			if cut.Reaches(need.Day) && keys.Overlaps(cut.Keys()) {
+				purges = append(purges, cut)
+			}
 		}
 	}
 	return purges

@@ -187,6 +187,9 @@ func (v *View) storedTenants() tenant.Stamp {
 // overhearsTenants reports whether peers have told the node of rules that control has not.
 func (v *View) overhearsTenants() bool { return !v.ToldTenants().Covers(v.Tenants()) }
 
+// RememberedTenants returns the rules that an earlier start stored.
+func (s *Session) RememberedTenants() tenant.Rules { return s.rememberedTenants }
+
 // recallTenants reads the rules that an earlier start stored. They are only evidence: of
 // history that control must not lack, and for its rebuild.
 func (s *Session) recallTenants(encoded []byte) {

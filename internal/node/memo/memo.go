@@ -106,6 +106,17 @@ type found struct {
 	Cut bool `cbor:"2,keyasint,omitempty"`
 	// Deleted says that the tenant is, which another holder may not have heard.
 	Deleted bool `cbor:"3,keyasint,omitempty"`
+	// Series has the deletions of series that the holder has heard of, likewise.
+	Series tenant.Scopes `cbor:"4,keyasint,omitempty"`
+}
+
+// deletedBy returns a test for the exemplars that some deletions of series cover. None is exempt.
+func deletedBy(scopes tenant.Scopes) func(Exemplar) bool {
+	sieve := &tenant.Sieve{Scopes: scopes}
+	return func(e Exemplar) bool {
+		during := func(d *tenant.Scope) bool { return d.During(e.Time, e.Time) }
+		return slices.ContainsFunc(scopes, during) && slices.ContainsFunc(sieve.Selecting(nil, e.Series), during)
+	}
 }
 
 // Config is the parts of a node that a Service uses.
@@ -141,7 +152,7 @@ func New(cfg Config) *Service {
 	keepMethod.Handle(cfg.Endpoint, func(_ context.Context, batches *map[string]*Batch) (*struct{}, error) {
 		for tenant, b := range *batches {
 			if rule := cfg.View.Tenant(tenant); rule.Deletion == nil && !b.precedes(rule.Undone) {
-				s.store.add(tenant, &Batch{b.Metadata, b.Exemplars, cmp.Or(b.Undone, &rule.Undone)}, s.now())
+				s.store.add(tenant, &Batch{b.Metadata, slices.DeleteFunc(b.Exemplars, deletedBy(rule.Scopes(nil))), cmp.Or(b.Undone, &rule.Undone)}, s.now())
 			}
 		}
 		return &struct{}{}, nil
@@ -152,7 +163,7 @@ func New(cfg Config) *Service {
 		if f.Batch.Undone == nil || f.Batch.precedes(rule.Undone) {
 			f = &found{Batch: Batch{Undone: &rule.Undone}}
 		}
-		f.Deleted = rule.Deletion != nil
+		f.Deleted, f.Series = rule.Deletion != nil, rule.Scopes(nil).During(q.MinTime, q.MaxTime)
 		return f, nil
 	})
 	return s
@@ -172,7 +183,7 @@ func (s *Service) Run(ctx context.Context) {
 		for _, tenant := range s.store.names() {
 			rule := s.cfg.View.Tenant(tenant)
 			s.store.add(tenant, &Batch{Undone: &rule.Undone}, 0)
-			s.store.expire(tenant, rule.From(), s.now())
+			s.store.expire(tenant, rule.From(), s.now(), deletedBy(rule.Scopes(nil)))
 		}
 	}
 	tasks.Wait()
@@ -185,6 +196,7 @@ func (s *Service) Find(ctx context.Context, q Query) (all Batch, warnings []stri
 	replies, errs := ask.All(ctx, s.cfg.Peers, findMethod, holders, &q, callTimeout)
 	var silent []quorum.NodeID
 	cut, undone := false, s.cfg.View.Tenant(q.Tenant).Undone
+	deleted := s.cfg.View.Tenant(q.Tenant).Scopes(nil)
 	for i, reply := range replies {
 		switch {
 		case errs[i] != nil:
@@ -199,6 +211,7 @@ func (s *Service) Find(ctx context.Context, q Query) (all Batch, warnings []stri
 			silent = append(silent, holders[i])
 			continue
 		}
+		deleted = append(deleted, slices.DeleteFunc(reply.Series, func(d *tenant.Scope) bool { return deleted.Find(d.ID) != nil })...)
 		if reply.Batch.precedes(undone) {
 			continue
 		}
@@ -209,28 +222,30 @@ func (s *Service) Find(ctx context.Context, q Query) (all Batch, warnings []stri
 	case 0:
 		return all, nil, errors.New("none of the nodes that keep the tenant's metadata and exemplars answered")
 	case 1:
-		if stale, err := s.missedDeletion(ctx, q, undone); err != nil || stale {
+		rule, err := s.presentRule(ctx, q.Tenant)
+		if err != nil || rule.Deletion != nil || rule.Undone > undone || rule.KeptFrom() > q.MinTime {
 			return Batch{}, nil, err
 		}
+		deleted = append(deleted, rule.Scopes(nil)...)
 		warnings = append(warnings, fmt.Sprintf("some may be missing, since %v did not answer", silent))
 	}
 	if cut {
 		warnings = append(warnings, "results truncated: too much matched")
 	}
+	all.Exemplars = slices.DeleteFunc(all.Exemplars, deletedBy(deleted))
 	slices.SortFunc(all.Metadata, Metadata.compare)
 	slices.SortFunc(all.Exemplars, Exemplar.compare)
 	return Batch{Metadata: slices.Compact(all.Metadata), Exemplars: slices.Compact(all.Exemplars)}, warnings, nil
 }
 
-// missedDeletion asks control whether the tenant has been deleted since what an answer went by. A lone holder need not have heard of that.
-func (s *Service) missedDeletion(ctx context.Context, q Query, undone quorum.Epoch) (bool, error) {
+// presentRule asks control for a tenant's rule. A lone holder need not have heard of a deletion.
+func (s *Service) presentRule(ctx context.Context, name string) (*tenant.Rule, error) {
 	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	own := s.cfg.View.Tenants()
 	news, err := s.cfg.AskControl(ctx, own)
 	if err != nil {
-		return false, errors.New("only one of the nodes that keep the tenant's metadata and exemplars answered, and control did not, so the tenant may have been deleted")
+		return nil, errors.New("only one of the nodes that keep the tenant's metadata and exemplars answered, and control did not, so the tenant may have been deleted")
 	}
-	rule := own.Take(news).Of(q.Tenant)
-	return rule.Deletion != nil || rule.Undone > undone || rule.KeptFrom() > q.MinTime, nil
+	return own.Take(news).Of(name), nil
 }

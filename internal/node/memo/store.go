@@ -142,18 +142,20 @@ func (s *store) names() []string {
 	return slices.Collect(maps.Keys(s.tenants))
 }
 
-// expire drops a tenant's metadata that is no longer sent, and all from before a time.
-func (s *store) expire(tenant string, from, now int64) {
+// expire drops a tenant's metadata that is no longer sent, all from before a time, and the exemplars that are deleted.
+func (s *store) expire(tenant string, from, now int64, deleted func(Exemplar) bool) {
+	goes := func(e Exemplar) bool { return e.Time < from || deleted(e) }
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	k := s.tenants[tenant]
 	s.forget(k, func(sent int64) bool { return sent < max(from, now-metadataLifetime.Milliseconds()) })
-	if slices.ContainsFunc(k.exemplars, func(e Exemplar) bool { return e.Time < from }) {
+	if slices.ContainsFunc(k.exemplars, goes) {
 		k.exemplars = slices.DeleteFunc(slices.Clone(k.exemplars), func(e Exemplar) bool {
-			if e.Time < from {
+			gone := goes(e)
+			if gone {
 				s.release(k, e)
 			}
-			return e.Time < from
+			return gone
 		})
 	}
 	if k.bytes == 0 {

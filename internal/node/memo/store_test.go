@@ -30,11 +30,11 @@ func TestWhatIsNoLongerSentOrIsDeletedIsForgotten(t *testing.T) {
 	s := &store{maxBytes: 1 << 20, tenants: map[string]*kept{}}
 	s.add("acme", &Batch{Metadata: []Metadata{{Metric: "gone"}, {Metric: "up"}}, Exemplars: make([]Exemplar, 1)}, 0)
 	s.add("acme", &Batch{Metadata: []Metadata{{Metric: "up"}}}, 1000)
-	s.expire("acme", 0, metadataLifetime.Milliseconds()+1)
+	s.expire("acme", 0, metadataLifetime.Milliseconds()+1, deletedBy(nil))
 	require.Equal(t, []Metadata{{Metric: "up"}}, s.find(&Query{Tenant: "acme"}, 0).Batch.Metadata)
 	require.Len(t, exemplarsOf(s, "acme"), 1)
 
-	s.expire("acme", math.MaxInt64, 0)
+	s.expire("acme", math.MaxInt64, 0, deletedBy(nil))
 	require.Empty(t, s.tenants)
 	require.Zero(t, s.bytes.Load())
 }

@@ -79,7 +79,8 @@ func (ru *rollup) cached(ctx context.Context, evaluate func(context.Context, []l
 	}
 	if groups := scan.EncodeGroups(ru.table.Groups()); int64(len(groups)) <= ru.results.MaxBytes {
 		newer.Groups, newer.Basis = groups, &results.Basis{
-			Start: ru.plan.Start, Steps: ru.plan.Steps, From: due.from, Covered: due.covered(ctx, noted.all), Conflicts: ru.table.Conflicts(),
+			Start: ru.plan.Start, Steps: ru.plan.Steps, From: due.from, Deleted: due.deleted,
+			Covered: due.covered(ctx, noted.all), Conflicts: ru.table.Conflicts(),
 			Sources: extent.UnionByDay(due.writes(), noted.writes()), // a step that was reused has only rows that are owed
 		}
 	}
@@ -158,7 +159,7 @@ func (ru *rollup) reuse(ctx context.Context, old results.Result, due *owed) []le
 	_, maxT := plan.Times()
 	groups, err := scan.DecodeGroups(old.Groups, &pushdown.Plan{Steps: old.Steps})
 	// Of all conflicts only one is known. Once that is out of range, only the rows can tell whether there are others.
-	if c := old.Conflicts; err != nil || len(old.Sources) == 0 || c.Count > 0 && (c.Time < due.from || maxT < c.Time) {
+	if c := old.Conflicts; err != nil || len(old.Sources) == 0 || old.Deleted != due.deleted || c.Count > 0 && (c.Time < due.from || maxT < c.Time) {
 		return []leg{{plan, 0}}
 	}
 	shift := int((old.Start - plan.Start) / plan.Step)
@@ -217,3 +218,6 @@ func runsOf(plan *pushdown.Plan, marked []bool) (runs []leg) {
 	}
 	return runs
 }
+
+// ForgetResults empties this node's share of the cache, whose keys name no tenant.
+func (r *Reader) ForgetResults() { r.results.Clear() }

@@ -74,6 +74,7 @@ func (r *Reader) compileAndRead(ctx context.Context, req *readRequest) (*readRep
 		return nil, err
 	}
 	defer release()
+	r.useOwnScopes(&req.Selection)
 	return r.serveRead(ctx, req)
 }
 

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -25,10 +26,25 @@ func (r *Reader) lines() (horizon, purgeLine extent.Day) {
 
 // checkKept fails if this node may have erased some of a selection's rows.
 func (r *Reader) checkKept(sel *scan.Selection) error {
-	if sel.MinTime < r.cfg.View.Tenants().Of(sel.Tenant).KeptFrom() {
+	rule := r.cfg.View.Tenants().Of(sel.Tenant)
+	unnamed := func(d tenant.SeriesDeletion) bool {
+		return d.Stage >= tenant.GivenUp && sel.Deleted.Find(d.ID) == nil && d.During(sel.MinTime, sel.MaxTime) && sel.Meets(d.Scope, sel.Keys())
+	}
+	if sel.MinTime < rule.KeptFrom() || slices.ContainsFunc(rule.Series, unnamed) {
 		return errPurged
 	}
 	return nil
+}
+
+// useOwnScopes spares a selection from another node the parsing of the deletions that this one has too.
+func (r *Reader) useOwnScopes(sel *scan.Selection) {
+	if len(sel.Deleted) == 0 {
+		return
+	}
+	own := r.cfg.View.Tenants().Of(sel.Tenant).Series
+	for i, d := range sel.Deleted {
+		sel.Deleted[i] = cmp.Or(own.Find(d.ID).Scope, d)
+	}
 }
 
 // Visible is which rows the cluster shows.

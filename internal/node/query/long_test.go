@@ -31,7 +31,7 @@ func playLong(t *testing.T, body func(*story)) {
 			batch := scrape("up", 20, noon)
 			for i := range int64(longEach) {
 				noise := make([]byte, 3000)
-				_, _ = random.Read(noise)
+				_, _ = random.Read(noise[1:]) // the first byte says what an extra has
 				batch.Add(long, noon+1+i*(longParts+1)+part, 1, string(noise))
 			}
 			if s.save(batch); part < longParts {

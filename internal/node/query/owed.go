@@ -23,6 +23,8 @@ var errNotWhole = errors.New("the selection may have a gap")
 type owed struct {
 	// from is the earliest of its times that is not hidden.
 	from int64
+	// deleted is the sum of the tenant's deletions of series.
+	deleted uint64
 
 	mu     sync.Mutex
 	shards []*shardRead
@@ -65,6 +67,7 @@ func (s *shardRead) addOwed(ctx context.Context, all *owed) error {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	s.want, all.from, all.shards = want, s.sel.MinTime, append(all.shards, s)
+	all.deleted = s.sight.deleted.Sum()
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 )
 
@@ -18,7 +19,7 @@ import (
 // have it, and a write tells its members of the horizon that let it in, so every poll hears of both. A selection delivers
 // nothing until then, and begins again if it went by old ones. From there on it keeps them, or fails (lines.go).
 
-var errOldRule = errors.New("the retention, or the tenant's deletion, changed during the query")
+var errOldRule = errors.New("the retention, or a deletion, changed during the query")
 
 const causeUnconfirmed = "a tenant's deletion or retention is unconfirmed, since control was rebuilt or replaced; see `stemma tenants confirm`"
 
@@ -39,6 +40,8 @@ type sight struct {
 	horizon extent.Day
 	// from is the earliest time that the tenant's rule allows. The rows from unsureFrom up to it are hidden only if that is confirmed.
 	from, unsureFrom int64
+	// deleted has its deletions of series, and unsure those of them that are not confirmed.
+	deleted, unsure tenant.Scopes
 }
 
 // first returns the earliest time that is seen, of those from asked on.
@@ -48,13 +51,15 @@ func (s sight) first(asked int64) int64 { return max(asked, s.horizon.Start(), s
 func (s sight) firstUnsure(asked int64) int64 { return max(asked, s.horizon.Start(), s.unsureFrom) }
 
 func (s sight) agrees(o sight, asked int64) bool {
-	return s.first(asked) == o.first(asked) && s.firstUnsure(asked) == o.firstUnsure(asked)
+	return s.first(asked) == o.first(asked) && s.firstUnsure(asked) == o.firstUnsure(asked) &&
+		s.deleted.Sum() == o.deleted.Sum() && s.unsure.Sum() == o.unsure.Sum()
 }
 
-func (r *Reader) sightOf(tenant string) sight {
+func (r *Reader) sightOf(name string) sight {
 	horizon, _ := r.lines()
-	rule := r.cfg.View.Tenant(tenant)
-	return sight{horizon, rule.SureFrom(), rule.From()}
+	rule := r.cfg.View.Tenant(name)
+	unsure := func(d tenant.SeriesDeletion) bool { return !rule.Confirms(d.ID) }
+	return sight{horizon, rule.SureFrom(), rule.From(), rule.Scopes(nil), rule.Scopes(unsure)}
 }
 
 // sharedSight is that of all the selections of one read.
@@ -118,15 +123,23 @@ func (r *Reader) runVisible(ctx context.Context, req Request, sel *scan.Selectio
 
 // checkConfirmed reports, once, the rows asked for that an unconfirmed rule hides.
 func (q *run) checkConfirmed() error {
+	var gaps []Gap
+	add := func(minT, maxT int64) {
+		gaps = append(gaps, Gap{Shard: q.sel.Keys().Hull(), MinTime: minT, MaxTime: min(maxT, q.askedTo), Cause: causeUnconfirmed})
+	}
 	from, sure := q.sight.firstUnsure(q.askedFrom), q.sight.first(q.askedFrom)
-	if from >= sure || from > q.askedTo {
+	if from < sure && from <= q.askedTo {
+		add(from, sure-1)
+	}
+	for _, d := range q.sight.unsure.During(sure, q.askedTo) {
+		if q.sel.Deleted.Find(d.ID) != nil {
+			add(max(d.MinTime, sure), d.MaxTime)
+		}
+	}
+	if len(gaps) == 0 || q.toldUnconfirmed.Swap(true) && !q.refuses(gaps[0]) {
 		return nil
 	}
-	gap := Gap{Shard: q.sel.Keys().Hull(), MinTime: from, MaxTime: min(sure-1, q.askedTo), Cause: causeUnconfirmed}
-	if q.toldUnconfirmed.Swap(true) && !q.refuses(gap) {
-		return nil
-	}
-	return q.report(gap)
+	return q.report(gaps...)
 }
 
 // checkEnd reports what this node has heard since the first page, if that leaves the answer short.
@@ -159,6 +172,10 @@ func (r *Reader) newRun(req Request, asked *scan.Selection, shared *sharedSight,
 	if sel.MinTime = q.sight.first(sel.MinTime); sel.MinTime > sel.MaxTime || q.sight.from == math.MaxInt64 {
 		instant := max(sel.MaxTime, q.sight.horizon.Start())
 		q.hidden, sel.MinTime, sel.MaxTime = true, instant, instant
+	}
+	if len(q.sight.deleted) > 0 && !q.hidden {
+		keys := sel.Keys()
+		sel.Deleted = slices.DeleteFunc(slices.Clone(q.sight.deleted), func(d *tenant.Scope) bool { return !sel.Meets(d, keys) })
 	}
 	return q
 }

@@ -25,6 +25,7 @@ type sought struct {
 	Tenant string
 	Keys   extent.Range
 	Before int64
+	Series *tenant.Scope `cbor:",omitempty"`
 }
 
 // serveRemnants returns one file for each tenant of which any has rows.
@@ -32,17 +33,20 @@ type sought struct {
 func (c *Counter) serveRemnants(ctx context.Context, req *[]sought) (*[]store.Remnant, error) {
 	var purges tenant.Purges
 	for _, s := range *req {
-		purges = append(purges, tenant.Purge{Tenant: s.Tenant, Before: s.Before})
+		purges = append(purges, tenant.Purge{Tenant: s.Tenant, Before: s.Before, Series: s.Series})
 	}
 	logged, err := c.store.LoggedRemnants(ctx, purges, true)
 	if err != nil {
 		return nil, err
 	}
+	if len(logged) > 0 && purges[0].Series != nil { // a late write or a shipped log has brought them since the eraser looked
+		c.store.DropLog()
+	}
 	stored, err := c.store.StoredRemnants(ctx, purges)
 	if err != nil {
 		return nil, err
 	}
-	labelled, err := c.labels.Remnants(ctx, purges)
+	labelled, err := c.labels.Remnants(ctx, c.store, purges)
 	seen := map[string]bool{}
 	return new(slices.DeleteFunc(slices.Concat(stored, logged, labelled), func(r store.Remnant) (again bool) {
 		again, seen[r.Tenant] = seen[r.Tenant], true
@@ -57,15 +61,29 @@ func (c *Counter) Search(ctx context.Context, rules tenant.Rules, name string) (
 	return silent, c.remnants(ctx, running, rules, []string{name})
 }
 
+// SearchSeries is Search for the rows of some of one tenant's deletions of series.
+func (c *Counter) SearchSeries(ctx context.Context, deletions tenant.Purges) (silent, left []string) {
+	var purges []sought
+	for _, p := range deletions {
+		purges = append(purges, sought{p.Tenant, p.Keys(), p.Before, p.Series})
+	}
+	running, silent := c.rollCall(ctx, "no answer from")
+	return silent, c.seek(ctx, running, purges)
+}
+
 // remnants says where rows may be left of the tenants that are deleted for good, or of those of them that are named.
 // It looks past the purge's line too, where a restore or an earlier release may have put some.
-func (c *Counter) remnants(ctx context.Context, nodes []quorum.NodeID, rules tenant.Rules, names []string) (lines []string) {
+func (c *Counter) remnants(ctx context.Context, nodes []quorum.NodeID, rules tenant.Rules, names []string) []string {
 	var purges []sought
 	for r := range rules.WithAnnexes() {
 		if r.DeletedForGood() && (len(names) == 0 || slices.Contains(names, rows.OwnerOf(r.Name))) {
 			purges = append(purges, sought{Tenant: r.Name, Keys: rows.TenantRange(r.Name), Before: math.MaxInt64})
 		}
 	}
+	return c.seek(ctx, nodes, purges)
+}
+
+func (c *Counter) seek(ctx context.Context, nodes []quorum.NodeID, purges []sought) (lines []string) {
 	if len(purges) == 0 {
 		return nil
 	}
@@ -73,7 +91,7 @@ func (c *Counter) remnants(ctx context.Context, nodes []quorum.NodeID, rules ten
 	replies, errs := ask.All(ctx, c.peers, remnantsMethod, nodes, &purges, countTimeout)
 	for i, err := range errs {
 		if err != nil {
-			lines = append(lines, fmt.Sprintf("what is left of deleted tenants on %s: %v", nodes[i], err))
+			lines = append(lines, fmt.Sprintf("what is left of deleted rows on %s: %v", nodes[i], err))
 			continue
 		}
 		for _, r := range *replies[i] {

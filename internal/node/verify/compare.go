@@ -208,7 +208,7 @@ func (c *comparer) compareRows(ctx context.Context, batch scanRequest) bool {
 	expected, held := unionOfRows(shown)
 	var lacking []quorum.NodeID
 	for i, reply := range shown {
-		if missing, _ := missingRows(reply.Floors.above(expected), reply.Series); missing > 0 {
+		if missing, _ := missingRows(reply.unexcused(expected), reply.Series); missing > 0 {
 			lacking = append(lacking, nodes[i])
 		}
 	}
@@ -218,11 +218,11 @@ func (c *comparer) compareRows(ctx context.Context, batch scanRequest) bool {
 		return ok && c.compareHalves(ctx, batch)
 	}
 	for i, reply := range shown {
-		missing, example := missingRows(reply.Floors.above(expected), reply.Series)
+		missing, example := missingRows(reply.unexcused(expected), reply.Series)
 		switch {
 		case missing == 0 || c.req.Day < c.View.PurgeLine():
 		case reply.Claimed.Contains(held.ClipTo(batch.Keys)):
-			claimed := c.claimedRows(ctx, reply.Floors.above(expected), batch.Keys.Hull(), reply.Claimed)
+			claimed := c.claimedRows(ctx, reply.unexcused(expected), batch.Keys.Hull(), reply.Claimed)
 			if missing, example = missingRows(claimed, reply.Series); missing > 0 {
 				c.Problems = append(c.Problems, c.problem(Mismatch, lacking[i], missing, example))
 			}

@@ -9,37 +9,43 @@ import (
 )
 
 // Replicas erase a tenant's purged rows at different times, and go on claiming their writes. So each
-// leaves out the rows below the floors that it has heard of, and is excused those that another shows.
+// leaves out the rows that it has heard to be given up, and is excused those that another shows.
 
-// floors is how a reply names purges: by the time before which each tenant's rows may be gone.
-type floors map[string]int64
+// givenUp names the rows that a replica may have erased.
+type givenUp struct {
+	// Floors has the time before which each tenant's rows may be gone.
+	Floors  map[string]int64
+	Deleted tenant.Purges `cbor:",omitempty"`
+}
 
-// floorsIn returns the floors that this node has heard of, for the tenants on some keys.
-func (v *Verifier) floorsIn(keys extent.Ranges) floors {
-	found := floors{}
+// givenUpIn returns what this node has heard of, for the tenants on some keys.
+func (v *Verifier) givenUpIn(keys extent.Ranges) givenUp {
+	found := givenUp{Floors: map[string]int64{}}
 	for r := range v.View.Tenants().WithAnnexes() {
-		if r.Floor != 0 && keys.Overlaps(rows.TenantRange(r.Name)) {
-			found[r.Name] = r.Floor
+		if (r.Floor != 0 || len(r.Series) > 0) && keys.Overlaps(rows.TenantRange(r.Name)) {
+			if found.Deleted = append(found.Deleted, r.SeriesPurges(tenant.GivenUp)...); r.Floor != 0 {
+				found.Floors[r.Name] = r.Floor
+			}
 		}
 	}
 	return found
 }
 
-func (f floors) purges() tenant.ByTenant {
-	purges := make(tenant.ByTenant, len(f))
-	for name, floor := range f {
-		purges[name] = tenant.Purges{{Tenant: name, Before: floor}}
+func (g givenUp) purges() tenant.ByTenant {
+	purges := tenant.Group(g.Deleted)
+	for name, floor := range g.Floors {
+		purges[name] = append(purges[name], tenant.Purge{Tenant: name, Before: floor})
 	}
 	return purges
 }
 
-// above returns the rows that no floor excuses.
-func (f floors) above(all []seriesRows) []seriesRows {
-	kept, purgesOf := slices.Clone(all), f.purges()
+// unexcused returns the other rows.
+func (g givenUp) unexcused(all []seriesRows) []seriesRows {
+	kept, purgesOf := slices.Clone(all), g.purges()
 	for i, s := range all {
-		if purges := purgesOf[s.Series.Tenant]; len(purges) > 0 {
+		if purges := purgesOf[s.Series.Tenant].Selecting(&s.Series, nil); len(purges) > 0 {
 			kept[i].Samples = s.Samples.Clone()
-			purges.Drop(&s.Series, &kept[i].Samples)
+			purges.Drop(&kept[i].Samples)
 		}
 	}
 	return kept

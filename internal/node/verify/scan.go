@@ -87,8 +87,8 @@ type rowsReply struct {
 	// Claimed is what the index says that the rows read include. Held is taken after
 	// they were read, so it has every write that any of them came in.
 	Claimed, Held extent.Extent
-	// Floors are taken after that too, so they cover all that the replica had erased.
-	Floors floors
+	// givenUp is taken after that too, so it covers all that the replica had erased.
+	givenUp
 }
 
 type seriesRows struct {
@@ -211,7 +211,7 @@ func (v *Verifier) serveRows(ctx context.Context, req *scanRequest) (*rowsReply,
 	if req.Shard == nil && !held.Contains(s.claimed.ClipTo(req.Keys)) {
 		return nil, errHandedOver
 	}
-	reply.Held, reply.Floors = held.Union(s.claimed), v.floorsIn(req.Keys)
+	reply.Held, reply.givenUp = held.Union(s.claimed), v.givenUpIn(req.Keys)
 	return reply, cmp.Or(err, v.checkSeat(req))
 }
 
@@ -261,7 +261,7 @@ func (v *Verifier) openScan(ctx context.Context, req *scanRequest) (*scan, error
 		return nil, err
 	}
 	s := &scan{store: v.store, snapshot: v.store.Snapshot(req.Keys.Hull(), req.Day, req.Day), keys: req.Keys}
-	s.purgesOf, s.runBytes = v.floorsIn(req.Keys).purges(), v.store.MaxSeriesBytes()
+	s.purgesOf, s.runBytes = v.givenUpIn(req.Keys).purges(), v.store.MaxSeriesBytes()
 	var extents []extent.Extent
 	for _, day := range s.snapshot.Days {
 		for _, p := range day.Parts {

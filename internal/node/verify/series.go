@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/head"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 )
@@ -61,25 +62,23 @@ func (s *scan) each(ctx context.Context, minT, maxT int64, visit func(*rows.Seri
 	sources = append(sources, s.headSources()...)
 	slices.SortStableFunc(sources, func(a, b source) int { return a.key.Compare(b.key) })
 	var one, all rows.Samples
-	var kept extent.Periods
+	var purges tenant.Purges
 	for len(sources) > 0 {
 		n, err := s.nextSeries(ctx, sources)
 		if err != nil {
 			return err
 		}
 		series := sources[0].series
-		kept = s.purgesOf[series.Tenant].Kept(series, extent.Period{MinTime: minT, MaxTime: maxT}, kept)
-		for _, p := range kept {
-			for from := p.MinTime; from <= p.MaxTime; {
-				to, err := s.readRun(ctx, sources[:n], from, p.MaxTime, &one, &all)
-				if err != nil {
-					return err
-				}
-				if all.Len() > 0 && !visit(series, &all) {
-					return nil
-				}
-				from = to + 1
+		purges = s.purgesOf[series.Tenant].Selecting(series, purges)
+		for from := max(minT, purges.Floor()); from <= maxT; {
+			to, err := s.readRun(ctx, sources[:n], from, maxT, &one, &all)
+			if err != nil {
+				return err
 			}
+			if purges.Drop(&all); all.Len() > 0 && !visit(series, &all) {
+				return nil
+			}
+			from = to + 1
 		}
 		clear(sources[:n])
 		sources = sources[n:]

@@ -45,7 +45,9 @@ const (
 	ReadWrite Access = "read-write"
 	// Rules changes a tenant's rule groups. Those can show any of its rows, so it reads them too.
 	Rules Access = "rules"
-	Admin Access = "admin"
+	// Delete deletes a tenant's series. It neither reads nor writes rows.
+	Delete Access = "delete"
+	Admin  Access = "admin"
 	// Backup reads every tenant's rows, and Restore and Salvage write them. Each allows only the command of its name.
 	Backup  Access = "backup"
 	Restore Access = "restore"
@@ -53,7 +55,7 @@ const (
 )
 
 // AccessNames lists the kinds of Access for a person.
-const AccessNames = "read, write, read-write, rules, admin, backup, restore or salvage"
+const AccessNames = "read, write, read-write, rules, delete, admin, backup, restore or salvage"
 
 // ForOperators reports whether a is for one of the operator's commands, and so has no tenant.
 func (a Access) ForOperators() bool { return a == Admin || a == Backup || a == Restore || a == Salvage }

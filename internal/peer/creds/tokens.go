@@ -127,7 +127,7 @@ func readGrants(path string) ([]Grant, error) {
 
 func (g Grant) validate() error {
 	switch {
-	case !g.Access.ForOperators() && !ReadWrite.Includes(g.Access) && g.Access != Rules:
+	case !g.Access.ForOperators() && !ReadWrite.Includes(g.Access) && g.Access != Rules && g.Access != Delete:
 		return fmt.Errorf("access is %q, not %s", g.Access, AccessNames)
 	case g.Access.ForOperators() && (g.Tenant != "" || g.AllTenants):
 		return fmt.Errorf("a token with %s access has no tenant", g.Access)

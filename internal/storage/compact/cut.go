@@ -133,7 +133,7 @@ func stepsFor(sources []*source, cut extent.Range) ([]step, error) {
 	}
 	for _, s := range sources {
 		whole := slices.DeleteFunc(s.blocksIn(cut), func(b part.Block) bool {
-			return !cut.Covers(b.Keys) || !s.keys.Covers(b.Keys) || shared.Overlaps(b.Keys) || len(s.purges.In(b.Keys)) > 0
+			return !cut.Covers(b.Keys) || !s.keys.Covers(b.Keys) || shared.Overlaps(b.Keys) || s.mayLoseRowsOf(b)
 		})
 		for run := range part.Runs(whole) {
 			keys := part.KeysOf(run)

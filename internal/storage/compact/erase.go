@@ -70,7 +70,7 @@ func (e *Eraser) Erase(ctx context.Context, purges tenant.Purges) (found tenant.
 func (e *Eraser) inspect(ctx context.Context, p *store.Part) (due tenant.Purges, err error) {
 	var likely tenant.Purges
 	for _, purge := range e.purges.In(p.Keys) {
-		if purge.During(p.MinTime, p.MaxTime) && p.MayHave(purge.Tenant) {
+		if p.MayHaveRowsOf(purge) {
 			likely = append(likely, purge)
 		}
 	}
@@ -90,6 +90,8 @@ func (e *Eraser) inspect(ctx context.Context, p *store.Part) (due tenant.Purges,
 		var has bool
 		if has, err = reader.MayHavePurged(likely[i], p.Extent.Keys()); has {
 			due = append(due, likely[i])
+		} else if err == nil {
+			p.NoteCleanOf(likely[i])
 		}
 	}
 	if err != nil && ctx.Err() == nil {
@@ -126,32 +128,37 @@ func (e *Eraser) run(ctx context.Context, batch []task) error {
 	return errors.Join(failures...)
 }
 
+// mayLoseRowsOf reports whether a block cannot be copied. One with a tenant that keptTenants leaves out never can.
+func (s *source) mayLoseRowsOf(b part.Block) bool {
+	return slices.ContainsFunc(s.purges.In(b.Keys), func(p tenant.Purge) bool { return p.Series == nil || p.MayLieIn(b.Keys, b.MinTime, b.MaxTime) })
+}
+
 // keptTenants returns the tenants whose blocks may be copied. One that is being erased is named again if rows of it stay.
 func (s *source) keptTenants() []string {
 	if len(s.purges) == 0 {
 		return s.reader.Footer().Tenants
 	}
-	return slices.DeleteFunc(slices.Clone(s.reader.Footer().Tenants), func(name string) bool { return len(s.purgesOf[name]) > 0 })
+	return slices.DeleteFunc(slices.Clone(s.reader.Footer().Tenants), func(name string) bool {
+		_, erased := s.purges.Of(name)
+		return erased
+	})
 }
 
 // eraseSeries is mergeSeries for the one entry of a series that may lose rows. It reads those too, and judges
 // each row by itself, so that the checks of the output do not rest on the code that drops them.
 func (m *merger) eraseSeries(series *rows.Series, w *part.Writer, e entry, purges tenant.Purges) error {
 	var hash uint64
-	m.kept = purges.Kept(series, extent.Period{MinTime: math.MinInt64, MaxTime: math.MaxInt64}, m.kept)
 	for run, err := range e.runs(math.MinInt64, &m.next) {
 		if err != nil {
 			return e.source.blame(err)
 		}
 		m.rowsIn += int64(run.Len())
-		for _, p := range m.kept {
-			for i, t := range run.Times {
-				if p.MinTime <= t && t <= p.MaxTime {
-					hash += hashRow(run.Row(i))
-				}
+		for i, t := range run.Times {
+			if !purges.Take(t, run.Extra(i)) {
+				hash += hashRow(run.Row(i))
 			}
 		}
-		purges.Drop(series, run)
+		purges.Drop(run)
 		if err := w.Extend(series, run); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 )
 
@@ -34,8 +35,8 @@ type merger struct {
 	names     part.Borrower
 	sum, next rows.Samples
 	inputs    []seriesInput
-	// kept is scratch for an erase.
-	kept extent.Periods
+	// purges is scratch for an erase.
+	purges tenant.Purges
 }
 
 func (m *merger) merge(sources []*source, keys extent.Range, w *part.Writer) error {
@@ -122,8 +123,8 @@ type seriesInput struct {
 // mergeSeries writes the union of the entries' rows, and notes what must have been written.
 // It reads whichever page comes next, and writes the rows that precede all the unread ones, so it never holds a long series whole.
 func (m *merger) mergeSeries(series *rows.Series, entries []entry, w *part.Writer) error {
-	if purges := entries[0].source.purgesOf[series.Tenant]; len(purges) > 0 {
-		return m.eraseSeries(series, w, entries[0], purges)
+	if m.purges = entries[0].source.purgesOf[series.Tenant].Selecting(series, m.purges); len(m.purges) > 0 {
+		return m.eraseSeries(series, w, entries[0], m.purges)
 	}
 	m.inputs = m.inputs[:0]
 	for _, e := range entries {

@@ -96,7 +96,7 @@ func (r remote) ReadAt(p []byte, offset int64) (int, error) {
 	return len(p), nil
 }
 
-// offeredBy returns a peer's listings for some writes, without any file that has purged labels. A peer that fails has none.
+// offeredBy returns a peer's listings for some writes, without any file that may have purged labels. A peer that fails has none.
 func (b *Builder) offeredBy(ctx context.Context, peer Peer, day extent.Day, want extent.Extent) []*Listing {
 	if want = want.ClipTo(peer.Keys()); want.IsEmpty() {
 		return nil
@@ -109,7 +109,11 @@ func (b *Builder) offeredBy(ctx context.Context, peer Peer, day extent.Day, want
 		if err != nil || f.Day != day || f.ID != o.ID {
 			return nil
 		}
-		if has, err := hasPurged(f, from, b.purging.purges, nil); err == nil && !has {
+		has, err := hasPurged(f, from, b.purging.purges, nil)
+		if err == nil && !has {
+			has, err = listsSelected(f, from, b.purging.purges)
+		}
+		if err == nil && !has {
 			files = append(files, &Stored{})
 			files[len(files)-1].file.Store(f)
 		}

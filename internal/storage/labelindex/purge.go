@@ -40,7 +40,7 @@ func (b *Builder) discardPurged(ctx context.Context) {
 			if s.cleanOf.version == b.purging.version {
 				continue
 			}
-			if has, err := s.hasPurged(b.purging.purges, s.cleanOf.purges); has {
+			if has, err := s.hasPurged(ctx, b.cfg.Store, b.purging.purges, s.cleanOf.purges); has {
 				index.discard(s)
 			} else if err == nil {
 				s.cleanOf = b.purging
@@ -49,19 +49,28 @@ func (b *Builder) discardPurged(ctx context.Context) {
 	}
 }
 
-func (s *Stored) hasPurged(purges, cleanOf tenant.Purges) (has bool, err error) {
+func (s *Stored) hasPurged(ctx context.Context, st *store.Store, purges, cleanOf tenant.Purges) (has bool, err error) {
 	if err := s.open(); err != nil {
 		return false, err
 	}
 	from := s.Reader()
-	defer func() { from.Close(err) }()
-	return hasPurged(s.File(), from, purges, cleanOf)
+	has, err = hasPurged(s.File(), from, purges, cleanOf)
+	from.Close(err)
+	for _, p := range purges {
+		if !has && err == nil && p.Series != nil && p.Reaches(s.day) && !cleanOf.Has(p) {
+			has, err = s.listsDeleted(ctx, st, p, purges)
+		}
+	}
+	return has, err
 }
 
 // hasPurged reports whether a section lists a tenant and begins before its purge's line. The file is known to be clean of some earlier purges.
 func hasPurged(file *labelfile.File, from io.ReaderAt, purges, cleanOf tenant.Purges) (has bool, err error) {
 	for _, section := range file.Sections {
 		for _, p := range purges.In(section.Keys) {
+			if p.Series != nil {
+				continue
+			}
 			if !p.During(section.MinTime, section.MaxTime) {
 				continue
 			}
@@ -78,16 +87,18 @@ func hasPurged(file *labelfile.File, from io.ReaderAt, purges, cleanOf tenant.Pu
 
 var errUnerased = errors.New("a part has purged rows that are yet to be erased")
 
-// survivors returns the purges that reach into a part's day, and of whose tenants it has later rows. It fails if it has earlier ones.
+// survivors returns the purges that reach into a part's day, and of whose tenants it has later rows. It fails if it has purged ones.
 func survivors(p *store.Part, reader *part.Reader, purges tenant.Purges) (found tenant.Purges, err error) {
 	for _, purge := range purges.In(p.Extent.Hull()) {
-		if !purge.During(p.Day.Start(), p.Day.End()) || !slices.Contains(reader.Footer().Tenants, purge.Tenant) {
+		if !purge.During(p.Day.Start(), p.Day.End()) || !slices.Contains(reader.Footer().Tenants, purge.Tenant) || purge.Series != nil && !p.MayHaveRowsOf(purge) {
 			continue
 		}
 		if has, err := reader.HasPurged(purge); has || err != nil {
 			return nil, cmp.Or(err, errUnerased)
 		}
-		found = append(found, purge)
+		if purge.Series == nil {
+			found = append(found, purge)
+		}
 	}
 	return found, nil
 }

@@ -19,6 +19,10 @@ func Dump(w io.Writer, r *Reader, withRows bool) error {
 	fmt.Fprintf(out, "part     %v (version %d)\nday      %v\nkeys     %v\nextent   %v\n", f.ID, version, f.Day, f.Keys, f.Extent)
 	fmt.Fprintf(out, "claim    %v of %v into %d parts, on node %q\n", f.Claim.Kind, f.Claim.Inputs, len(f.Claim.Outputs), f.Claim.Node)
 	for _, p := range f.Purges {
+		if p.Series != nil {
+			fmt.Fprintf(out, "series purged: %s by deletion %v\n", p.Tenant, p.Series.ID)
+			continue
+		}
 		fmt.Fprintf(out, "tenants purged: %s before %s\n", p.Tenant, time.UnixMilli(p.Before).UTC().Format(time.RFC3339Nano))
 	}
 	if f.Awaits > 0 {

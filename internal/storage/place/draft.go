@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -37,6 +38,9 @@ type Draft struct {
 	lost  []Region
 	// base is the backup whose files the draft began with.
 	base ID
+	// cleared is that backup's Cleared, and oldestDay the first of which the place has a file (series.go).
+	cleared   []tenant.DeletionID
+	oldestDay extent.Day
 	// faulty has the writes of its files that cannot be used (stranded.go).
 	faulty []Gap
 	// untold names a file that has just become so (untold.go). It fails a backup with no gap, which would pass for whole.
@@ -64,7 +68,7 @@ func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, lines Lines,
 		at = newest.Add(time.Millisecond)
 	}
 	id := newID(at, p.Runtime.Uint64(), max(l.current(), least, firstHistory))
-	d := &Draft{place: p, purges: tableOf(lines.Purges)}
+	d := &Draft{place: p, purges: tableOf(lines.Purges), oldestDay: l.oldestDay()}
 	d.manifest = Manifest{ID: id, Cluster: cluster, Began: began.UnixMilli(), Horizon: lines.Horizon, PurgeLine: &lines.PurgeLine}
 	d.manifest.Deletions, d.manifest.Tenure = lines.Deletions, lines.Tenure
 	d.manifest.Follows = slices.DeleteFunc(slices.Clone(l.backups), func(id ID) bool { return !l.finished(id) })
@@ -153,7 +157,7 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 	for _, f := range files {
 		err = cmp.Or(err, d.admit(f.purges))
 	}
-	d.listing, d.base = l, base.ID
+	d.listing, d.base, d.cleared = l, base.ID, base.Cleared
 	d.floor, d.manifest.Files = l.floor, slices.DeleteFunc(files, func(f File) bool { return f.Extent.IsEmpty() })
 	return cmp.Or(err, d.checkOverrun(ctx, base))
 }
@@ -302,8 +306,8 @@ func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum
 		return Summary{}, err
 	}
 	p, m := d.place, &d.manifest
-	m.Gaps, m.Cuts, m.Rules, m.Files = gaps, cuts, rules, append(withoutRedundant(m.Files), d.unread...)
-	m.Purges = d.purges.list()
+	m.Gaps, m.Rules, m.Files = gaps, rules, append(withoutRedundant(m.Files), d.unread...)
+	m.Purges, m.Cuts = d.purges.list(), slices.Concat(cuts, d.inherited(cuts))
 	m.Ended = d.endings()
 	m.Forgotten = slices.Concat(d.handedOn(), m.stranded(d.faulty))
 	ByDay(m.Files) // sorts them

@@ -47,7 +47,7 @@ func TestAnyCutOfAnEarlierReleaseThatHasGoneBackMayHaveBeenAPurge(t *testing.T) 
 	x, lines := newTester(t), fromTheDay
 	lines.Cuts = []Cut{{Tenant: "stays", Before: math.MaxInt64}}
 	m := Manifest{Cuts: append([]Cut{{Tenant: "back", Before: math.MaxInt64}}, lines.Cuts...)}
-	x.Equal([]Undone{{"back", parttest.Day.Start(), math.MaxInt64}}, m.Undone(lines))
+	x.Equal([]Undone{{"back", parttest.Day.Start(), math.MaxInt64, false}}, m.Undone(lines))
 }
 
 func TestAnErasedFileIsNoLastCopyOnceItsPurgeIsUndone(t *testing.T) {

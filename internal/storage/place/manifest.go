@@ -23,6 +23,8 @@ const (
 	Magic = "STBK"
 	// Version is that of the manifest, and of the names in a place.
 	Version = 1
+	// seriesVersion takes its place if the cluster has deleted series. Release 0.7.1 would restore those, and cannot read exempt rows.
+	seriesVersion = 2
 
 	headerBytes   = len(Magic) + 4
 	checksumBytes = 8
@@ -71,6 +73,10 @@ type Manifest struct {
 	Ended quorum.Endings `json:"ended,omitempty" cbor:"20,keyasint,omitempty"`
 	// Confirmed says that the shards' members vouched for its cuts after it had copied. Release 0.7.1 and earlier did not say.
 	Confirmed bool `json:"confirmed,omitempty" cbor:"21,keyasint,omitempty"`
+	// DeletesSeries says that the cluster has done so, or undone that. Its rows may then have exemptions.
+	DeletesSeries bool `json:"deletes_series,omitempty" cbor:"22,keyasint,omitempty"`
+	// Cleared has the deletions of series of which its files are known to have no row (series.go).
+	Cleared []tenant.DeletionID `json:"cleared,omitempty" cbor:"23,keyasint,omitempty"`
 }
 
 // Cut is rows that the cluster had deleted, whether it only hid them or had purged them. Files may still have them.
@@ -120,7 +126,11 @@ func (m *Manifest) isPurged(f File) bool { return f.Day < min(*m.PurgeLine, m.Ho
 
 func (m *Manifest) encode() ([]byte, error) {
 	body, err := cbor.Marshal(m)
-	encoded := append(binary.LittleEndian.AppendUint32([]byte(Magic), Version), body...)
+	version := uint32(Version)
+	if m.DeletesSeries {
+		version = seriesVersion
+	}
+	encoded := append(binary.LittleEndian.AppendUint32([]byte(Magic), version), body...)
 	return binary.LittleEndian.AppendUint64(encoded, xxh3.Hash(encoded)), err
 }
 
@@ -131,8 +141,8 @@ func decodeManifest(encoded []byte) (*Manifest, error) {
 		xxh3.Hash(encoded[:end]) != binary.LittleEndian.Uint64(encoded[end:]) {
 		return nil, fmt.Errorf("%w: it fails its checksum", ErrDamaged)
 	}
-	if version := binary.LittleEndian.Uint32(encoded[len(Magic):]); version != Version {
-		return nil, fmt.Errorf("%w: it has version %d, and this release reads %d", errLater, version, Version)
+	if version := binary.LittleEndian.Uint32(encoded[len(Magic):]); version != Version && version != seriesVersion {
+		return nil, fmt.Errorf("%w: it has version %d, and this release reads up to %d", errLater, version, seriesVersion)
 	}
 	m := new(Manifest)
 	if err := decoding.Unmarshal(encoded[headerBytes:end], m); err != nil {

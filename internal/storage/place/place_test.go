@@ -187,12 +187,12 @@ func TestALaterVersionStopsExpiryAndBackups(t *testing.T) {
 	x := newTester(t)
 	x.backUp(1, 1)
 	path := filepath.Join(x.dir, string(x.backUp(2, 2).ID)+manifestSuffix)
-	later := binary.LittleEndian.AppendUint32([]byte(Magic), Version+1)
+	later := binary.LittleEndian.AppendUint32([]byte(Magic), seriesVersion+1)
 	x.NoError(os.WriteFile(path, binary.LittleEndian.AppendUint64(later, xxh3.Hash(later)), 0o600))
 	_, err := x.Expire(x.ctx, Policy{Keep: 1})
-	x.ErrorContains(err, "it has version 2")
+	x.ErrorContains(err, "it has version 3")
 	_, err = x.Begin(x.ctx, cluster, fromTheDay, x.Runtime.Now(), 0)
-	x.ErrorContains(err, "it has version 2")
+	x.ErrorContains(err, "it has version 3")
 }
 
 func TestAnotherClustersFilesAreNeverUsed(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
 // A file claims its writes whatever has been purged from it. If a whole site is put back to before a purge, the cluster
@@ -28,6 +29,8 @@ type Lines struct {
 type Undone struct {
 	Tenant       string
 	From, Before int64
+	// Series says that only those of some series were.
+	Series bool
 }
 
 // Lacks returns what the cluster lacks of some purges, on the days that it keeps.
@@ -37,8 +40,9 @@ func (now Lines) Lacks(purges []Cut) []Undone {
 
 func (t cutTable) lacks(purges []Cut, purgeLine extent.Day) (undone []Undone) {
 	for _, c := range purges {
-		if from := max(t.of(c.Tenant), purgeLine.Start(), c.From()); from < c.Before {
-			undone = append(undone, Undone{c.Tenant, from, c.Before})
+		times := c.Bounds()
+		if from := max(t.of(c.Tenant), purgeLine.Start(), c.From(), times.MinTime); from <= times.MaxTime && !t.hasSeries(c) {
+			undone = append(undone, Undone{c.Tenant, from, times.MaxTime + 1, c.Series != nil})
 		}
 	}
 	return undone
@@ -83,12 +87,18 @@ func (d *Draft) NotePurges(purges []Cut) {
 	d.purges.add(purges)
 }
 
-// purgesOf returns the purges that a file with the slice must name.
+// purgesOf returns the purges that a file with the slice must name. Their selectors would outlast the need for them.
 func (d *Draft) purgesOf(s Slice) []Cut {
 	d.mu.Lock()
 	all := d.purges.list()
 	d.mu.Unlock()
-	return reaching(all, s.Day, s.Extent)
+	purges := reaching(all, s.Day, s.Extent)
+	for i, c := range purges {
+		if c.Series != nil {
+			purges[i].Series = c.Series.Unnamed()
+		}
+	}
+	return purges
 }
 
 // reaching returns those of all purges that may take rows of some writes.
@@ -102,31 +112,45 @@ func reaching(all []Cut, day extent.Day, writes extent.Extent) (purges []Cut) {
 	return purges
 }
 
-// cutTable has each tenant's latest cut.
-type cutTable map[string]int64
+// cutTable has each tenant's latest cut of all its rows, and each deletion of series.
+type cutTable struct {
+	lines  map[string]int64
+	series map[tenant.DeletionID]Cut
+}
 
 func tableOf(cuts []Cut) cutTable {
-	t := make(cutTable, len(cuts))
+	t := cutTable{make(map[string]int64, len(cuts)), map[tenant.DeletionID]Cut{}}
 	t.add(cuts)
 	return t
 }
 
 func (t cutTable) add(cuts []Cut) {
 	for _, c := range cuts {
-		t[c.Tenant] = max(t.of(c.Tenant), c.Before)
+		if c.Series == nil {
+			t.lines[c.Tenant] = max(t.of(c.Tenant), c.Before)
+		} else if len(c.Series.Selectors) > 0 || !t.hasSeries(c) {
+			t.series[c.Series.ID] = c
+		}
 	}
 }
 
+func (t cutTable) hasSeries(c Cut) bool {
+	return c.Series != nil && t.series[c.Series.ID].Series != nil
+}
+
 func (t cutTable) of(tenant string) int64 {
-	if before, ok := t[tenant]; ok {
+	if before, ok := t.lines[tenant]; ok {
 		return before
 	}
 	return math.MinInt64
 }
 
 func (t cutTable) list() (cuts []Cut) {
-	for _, tenant := range slices.Sorted(maps.Keys(t)) {
-		cuts = append(cuts, Cut{Tenant: tenant, Before: t[tenant]})
+	for _, name := range slices.Sorted(maps.Keys(t.lines)) {
+		cuts = append(cuts, Cut{Tenant: name, Before: t.lines[name]})
+	}
+	for _, id := range slices.Sorted(maps.Keys(t.series)) {
+		cuts = append(cuts, t.series[id])
 	}
 	return cuts
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 )
 
@@ -35,7 +36,7 @@ func (p Place) Overrun(ctx context.Context, m *Manifest, now Lines) (tenants []s
 	for _, c := range m.Purges {
 		first, deleted := m.Deletions.last(c)
 		last, deletedHere := now.Deletions.last(Cut{Tenant: c.Tenant, Before: max(purged.of(c.Tenant), 0)})
-		if rows.IsAnnex(c.Tenant) || !deleted || !deletedHere || last <= first || slices.Contains(now.Deletions[c.Tenant], first) {
+		if rows.IsAnnex(c.Tenant) || c.Series != nil || !deleted || !deletedHere || last <= first || slices.Contains(now.Deletions[c.Tenant], first) {
 			continue
 		}
 		annex := rows.AnnexOf(c.Tenant)
@@ -98,12 +99,14 @@ func (p Place) hasOverrunRows(ctx context.Context, old *listing, newest *Manifes
 type Reopening struct {
 	Cluster           string
 	Floor, AnnexFloor int64
+	// Series has its deletions of series that were purged.
+	Series tenant.Scopes
 	// AsOf is when that backup began. A rollback leaves no trace of a purge after it.
 	AsOf time.Time
 }
 
 // Reopening returns the latest that any history records of a tenant.
-func (p Place) Reopening(ctx context.Context, tenant string) (found Reopening, err error) {
+func (p Place) Reopening(ctx context.Context, name string) (found Reopening, err error) {
 	l, err := p.list(ctx)
 	if err != nil {
 		return found, err
@@ -123,18 +126,26 @@ func (p Place) Reopening(ctx context.Context, tenant string) (found Reopening, e
 		}
 		p.addLaterFiles(ctx, one, m, m) // their footers name purges too
 		purges := tableOf(m.Purges)
-		if floor := purges.of(tenant); floor > found.Floor {
-			if _, ok := m.Deletions.last(Cut{Tenant: tenant, Before: floor}); ok {
-				found = Reopening{m.Cluster.String(), floor, max(purges.of(rows.AnnexOf(tenant)), 0), m.ID.time().UTC()}
+		if floor := purges.of(name); floor > found.Floor {
+			if _, ok := m.Deletions.last(Cut{Tenant: name, Before: floor}); ok {
+				found = Reopening{m.Cluster.String(), floor, max(purges.of(rows.AnnexOf(name)), 0), found.Series, m.ID.time().UTC()}
+			}
+		}
+		for _, c := range m.Purges {
+			if c.Tenant == name && c.Series.Valid() && found.Series.Find(c.Series.ID) == nil {
+				found.Cluster, found.Series, found.AsOf = m.Cluster.String(), append(found.Series, c.Series), m.ID.time().UTC()
 			}
 		}
 	}
+	if len(found.Series) > 0 {
+		return found, nil
+	}
 	if found.Floor == 0 && unread != "" {
 		err = fmt.Errorf("the manifest of backup %s cannot be read, and nothing else records a purge of %q. "+
-			"`delete --now` would also purge what it saved after a reopening; put back a copy of that manifest if you have one", unread, tenant)
+			"`delete --now` would also purge what it saved after a reopening; put back a copy of that manifest if you have one", unread, name)
 	} else if found.Floor == 0 {
 		err = fmt.Errorf("the place's last backup records no purge of %q, so it has no later rows to spare; "+
-			"check the name, or repeat `delete --now` and `reopen`", tenant)
+			"check the name, or repeat `delete --now` and `reopen`", name)
 	}
 	return found, err
 }

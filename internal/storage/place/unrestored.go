@@ -3,10 +3,10 @@ package place
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 )
 
@@ -30,7 +30,7 @@ func (p Place) hasUnrestoredRows(ctx context.Context, l *listing, h History, new
 		return "", err
 	}
 	last := others[i]
-	purged := tableOf(slices.Concat(last.Purges, newest.Purges))
+	purged := tenant.Group(slices.Concat(last.Purges, newest.Purges))
 	if !slices.ContainsFunc(last.Files, func(f File) bool { return p.mayHaveUnpurgedRows(ctx, f, purged) }) {
 		return "", nil
 	}
@@ -39,12 +39,12 @@ func (p Place) hasUnrestoredRows(ctx context.Context, l *listing, h History, new
 }
 
 // mayHaveUnpurgedRows reports whether a file has such rows of a tenant on the keys of its extent, or cannot be read.
-func (p Place) mayHaveUnpurgedRows(ctx context.Context, f File, purged cutTable) (has bool) {
+func (p Place) mayHaveUnpurgedRows(ctx context.Context, f File, purged tenant.ByTenant) (has bool) {
 	keys := f.Extent.Keys()
 	err := p.Peek(ctx, f, func(r *part.Reader) (err error) {
-		for _, tenant := range r.Footer().Tenants {
-			if !has && err == nil && keys.Overlaps(rows.TenantRange(tenant)) {
-				has, err = r.HasRows(tenant, purged.of(tenant), math.MaxInt64)
+		for _, name := range r.Footer().Tenants {
+			if !has && err == nil && keys.Overlaps(rows.TenantRange(name)) {
+				has, err = r.HasUnpurged(name, purged[name])
 			}
 		}
 		return err

@@ -48,6 +48,8 @@ type file struct {
 	retryAt time.Duration
 	// overdue counts the reads that Recheck has stopped waiting for, and that have not ended.
 	overdue int
+	// cleanOf has the deletions of series of which it was found to have no row. That takes reading it, and stays true.
+	cleanOf []tenant.DeletionID
 
 	// handle is nil unless it is open. Store.readers.mu guards it.
 	handle *handle

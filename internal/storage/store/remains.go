@@ -7,14 +7,13 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
-// Remnant is a file that has, or may have, rows of a purged tenant.
+// Remnant is a file that has, or may have, purged rows of a tenant.
 type Remnant struct{ Tenant, File string }
 
 // LoggedRemnants returns the log's remnants of some purges. Every row of a head is in the log too.
@@ -72,9 +71,11 @@ func (s *Store) StoredRemnants(ctx context.Context, purges tenant.Purges) (remna
 		})
 		likely := purges
 		if listed != nil {
-			likely = slices.DeleteFunc(slices.Clone(purges.In(listed.Keys)), func(p tenant.Purge) bool { return !listed.MayHave(p.Tenant) })
+			likely = slices.DeleteFunc(slices.Clone(purges.In(listed.Keys)), func(p tenant.Purge) bool {
+				return !listed.MayHave(p.Tenant) || p.Series != nil && !listed.Quarantined && !listed.MayHaveRowsOf(p)
+			})
 		}
-		found := s.purgedIn(ctx, o, day, named, likely)
+		found := s.purgedIn(ctx, o, listed, likely)
 		for _, p := range found {
 			remnants = append(remnants, Remnant{p.Tenant, o.Name})
 		}
@@ -86,8 +87,9 @@ func (s *Store) StoredRemnants(ctx context.Context, purges tenant.Purges) (remna
 	return remnants, ctx.Err()
 }
 
-// purgedIn returns the purges of which an object has rows. What cannot be read may have any.
-func (s *Store) purgedIn(ctx context.Context, o disk.Entry, day extent.Day, named bool, likely tenant.Purges) tenant.Purges {
+// purgedIn returns the purges of which an object has rows. What cannot be read may have any. listed is its part, or nil.
+func (s *Store) purgedIn(ctx context.Context, o disk.Entry, listed *Part, likely tenant.Purges) tenant.Purges {
+	day, _, named := part.ParseName(o.Name)
 	likely = slices.DeleteFunc(slices.Clone(likely), func(p tenant.Purge) bool { return named && !p.During(day.Start(), day.End()) })
 	if len(likely) == 0 || o.Err != nil || !named {
 		return likely
@@ -102,6 +104,9 @@ func (s *Store) purgedIn(ctx context.Context, o disk.Entry, day extent.Day, name
 		has, err := false, err
 		if err == nil {
 			has, err = reader.HasPurged(p)
+		}
+		if !has && err == nil && listed != nil {
+			listed.NoteCleanOf(p)
 		}
 		return !has && (err == nil || errors.Is(err, fs.ErrNotExist))
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 )
 
@@ -21,6 +22,21 @@ func (s *Store) SetTenantRules(_ context.Context, rules []byte) error {
 // MayHave reports whether the part's file may have a row of a tenant, without reading it.
 func (p *Part) MayHave(tenant string) bool {
 	return rows.TenantRange(tenant).Overlaps(p.Keys) && !p.tenants.Lacks(tenant)
+}
+
+// MayHaveRowsOf is MayHave for the rows of a purge.
+func (p *Part) MayHaveRowsOf(purge tenant.Purge) (may bool) {
+	if may = purge.MayLieIn(p.Keys, p.MinTime, p.MaxTime) && p.MayHave(purge.Tenant); may && purge.Series != nil {
+		p.store.locked(func() { may = !slices.Contains(p.file.cleanOf, purge.Series.ID) })
+	}
+	return may
+}
+
+// NoteCleanOf notes, until the next start, that the part's whole file was searched for a purge's rows and has none.
+func (p *Part) NoteCleanOf(purge tenant.Purge) {
+	if purge.Series != nil {
+		p.store.locked(func() { p.file.cleanOf = append(p.file.cleanOf, purge.Series.ID) })
+	}
 }
 
 // UnflushedTenants returns the tenants that have series on keys in heads, or in adopted segments that are still needed, in no order and with repeats.

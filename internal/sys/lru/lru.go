@@ -63,6 +63,13 @@ func (c *Cache[K, V]) Remove(key K) {
 	c.remove(key)
 }
 
+// Clear drops every value.
+func (c *Cache[K, V]) Clear() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.shrink(0)
+}
+
 // Bytes returns what the values take.
 func (c *Cache[K, V]) Bytes() int64 {
 	if c == nil {

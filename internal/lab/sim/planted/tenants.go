@@ -37,7 +37,7 @@ var tenantBugs = []bug{
 		{"storage/compact/merge.go", "purgesOf[series.Tenant]", "purges.In(rows.TenantRange(series.Tenant))"},
 	}},
 	{"tenants: an erase copies blocks", "TestDeletingNowClearsPartsLogsAndLabelFilesInAMinute", []edit{
-		{"storage/compact/cut.go", " || len(s.purges.In(b.Keys)) > 0", ""},
+		{"storage/compact/cut.go", " || s.mayLoseRowsOf(b)", ""},
 	}},
 	{"tenants: the kept log stays", "TestDeletingNowClearsPartsLogsAndLabelFilesInAMinute", []edit{
 		{"node/eraser.go", "	first := !e.cleared[p]\n", "	first := false\n	found = nil\n"},
@@ -67,7 +67,7 @@ var tenantBugs = []bug{
 		{"control/calls.go", "	update.Tenants = s.tenants.After(0)\n", ""},
 	}},
 	{"tenants: verify expects purged rows", "TestRowsThatAreFetchedAfterAPurgeAreErasedAgain", []edit{
-		{"node/verify/purged.go", "purges.Drop(&s.Series, &kept[i].Samples)", ""},
+		{"node/verify/purged.go", "purges.Drop(&kept[i].Samples)", ""},
 	}},
 	{"tenants: a poll brings no rules", "TestANodeWithOldNewsNeitherShowsHiddenRowsNorHidesOthers", []edit{
 		{"node/query/poll.go", "p.cfg.View.OverhearTenants(reply.Tenants)", ""},
@@ -144,7 +144,7 @@ var tenantBugs = []bug{
 		{"control/tenant_rivals.go", "!slices.ContainsFunc(involved(r), forgets)", "forgets == nil"},
 	}},
 	{"rule 17: an unconfirmed rule hides rows silently", "TestAnUnconfirmedRetentionRefusesOnlyTheDaysThatItHides", []edit{
-		{"node/query/rules.go", "if from >= sure || from > q.askedTo {", "if sure >= from || from > q.askedTo {"},
+		{"node/query/rules.go", "if from < sure && from <= q.askedTo {", "if sure < from && from <= q.askedTo {"},
 	}},
 	{"rule 17: a poll compares only versions", "TestANodeWithARivalsRulesAnswersByTheCommandThatSucceeded", []edit{
 		{"node/query/poll.go", "r.cfg.View.TenantNews(tenant.Rules{Version: req.Tenants, History: req.History})", "r.cfg.View.Tenants().After(req.Tenants)"},
@@ -165,7 +165,7 @@ var tenantBugs = []bug{
 		{"node/admin/tenants.go", "a.cfg.Runtime, member.DeletionLease)", "a.cfg.Runtime, member.DeletionLease/100)"},
 	}},
 	{"tenants: a name is reopened past a silent node", "TestANameIsReopenedOnlyOnceEveryNodeHasErasedItsRows", []edit{
-		{"node/usage/remnants.go", "return silent, ", "return silent[:0], "},
+		{"node/usage/remnants.go", "return silent, c.remnants(", "return silent[:0], c.remnants("},
 	}},
 	{"tenants: a name is reopened over its rows", "TestANameIsNotReopenedOverRowsThatAreLaterThanItsPurge", []edit{
 		{"node/admin/tenants.go", "len(left) == 0 {", "len(left) >= 0 {"},

@@ -89,6 +89,12 @@ func (c *Call) chargeText(ctx context.Context) (err error) {
 	})
 }
 
+// CheckSelectors bounds the memory of compiling some selectors outside a call.
+func CheckSelectors(texts []string) error {
+	repeated, more := addedTerms(texts)
+	return checkRepeats(repeated + more)
+}
+
 func checkRepeats(terms int) error {
 	if terms > pattern.MaxRepeatedTerms {
 		return pattern.ErrRepeats

@@ -48,6 +48,8 @@ type Basis struct {
 	Conflicts rows.Conflicts `cbor:"5,keyasint,omitzero"`
 	// Sources is the writes of which it may have any row.
 	Sources extent.ByDay `cbor:"6,keyasint,omitempty"`
+	// Deleted is the sum of the deletions of series that it went by.
+	Deleted uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Result is immutable. Groups is in the form of scan.EncodeGroups.
@@ -123,6 +125,9 @@ func New(rt sched.Runtime, endpoint *rpc.Endpoint, pool *memory.Pool, ceiling in
 	putMethod.Handle(endpoint, s.servePut)
 	return s
 }
+
+// Clear forgets every result.
+func (s *Store) Clear() { s.kept.Clear() }
 
 func (s *Store) serveGet(ctx context.Context, req *getRequest) (*getReply, error) {
 	switch result, found := s.kept.Get(req.Key); {

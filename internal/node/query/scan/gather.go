@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
@@ -32,6 +33,8 @@ type gather struct {
 	// print is that of printed, the last series that needed one.
 	printed *rows.Series
 	print   uint64
+	// deleting has the deletions that select the series which is being taken. Between two series it has none.
+	deleting tenant.Scopes
 	*scratch
 	// histograms is set once a series has needed a lead-in, since its neighbours will too.
 	histograms bool
@@ -138,7 +141,9 @@ func (g *gather) takeKey(ctx context.Context) {
 			g.turn.Yield(ctx)
 		}
 		if g.matches(ctx, series) && g.sel.covers(series) {
+			g.findDeletions(series)
 			g.take(ctx, series, rest[:same])
+			g.deleting = g.deleting[:0]
 		}
 		rest = rest[same:]
 	}
@@ -286,6 +291,9 @@ func (g *gather) mergeSince(ctx context.Context, hits []sourceHit, minT int64) {
 
 func (g *gather) hasRows(ctx context.Context, hits []sourceHit) (found bool) {
 	for _, h := range hits {
+		if len(g.deleting) > 0 { // no bounds say which rows are left
+			break
+		}
 		if h.block != nil && g.sel.MinTime <= h.block.Block.MinTime && h.block.Block.MaxTime <= g.sel.MaxTime {
 			return true
 		}
@@ -305,17 +313,17 @@ func (g *gather) hasRows(ctx context.Context, hits []sourceHit) (found bool) {
 // eachRun passes a hit's selected rows to take, some at a time, for as long as it asks for more. It may change them.
 func (g *gather) eachRun(ctx context.Context, h sourceHit, minT int64, take func(*rows.Samples) (more bool)) {
 	var previous rows.Row
-	first := true
+	first, hasPrevious := true, false
 	thinned := func(run *rows.Samples) bool {
 		g.decoded += int64(run.Len())
 		if !first {
 			g.turn.Yield(ctx)
 		}
-		if g.sel.Windows.sparse() && run.Len() > 0 {
-			if !first {
+		if g.dropDeleted(h.src, run); g.sel.Windows.sparse() && run.Len() > 0 {
+			if hasPrevious {
 				run.Merge(samplesOf(previous)) // it may be the row before a histogram
 			}
-			previous = run.Row(run.Len() - 1)
+			previous, hasPrevious = run.Row(run.Len()-1), true
 			g.sel.Windows.thin(run)
 		}
 		more := take(run) && (first || !g.abandoned(ctx))

@@ -106,7 +106,7 @@ func (sc *scan) filesOf(ctx context.Context, src *source) (files []*labelindex.S
 	var distinctIn []int // for each file, how many distinct listings have it
 	var listings int
 	for _, l := range sc.index.Cover(ctx, src.part) {
-		if src.indexed = true; !src.keys.Overlaps(l.Keys) || l.MinTime > sc.sel.MaxTime || l.MaxTime < sc.earliest() {
+		if src.indexed = true; !src.keys.Overlaps(l.Keys) || l.MinTime > sc.sel.MaxTime || l.MaxTime < sc.sel.earliest() {
 			continue
 		}
 		listings++
@@ -151,15 +151,7 @@ func (sc *scan) filesOfHead(ctx context.Context, src *source) []*labelindex.Stor
 	}
 	newest, _ := src.head.HandlesSince(listing.Cursor, src.keys.Hull())
 	src.indexed, src.newest = true, sc.keysMatching(newest)
-	return listing.During(sc.earliest(), sc.sel.MaxTime)
-}
-
-// earliest returns the time of the first row that may be read.
-func (sc *scan) earliest() int64 {
-	if sc.sel.LeadIn {
-		return min(sc.sel.MinTime, sc.sel.MinTime-leadInMillis) // which may wrap
-	}
-	return sc.sel.MinTime
+	return listing.During(sc.sel.earliest(), sc.sel.MaxTime)
 }
 
 // narrow runs find for each search, and has the indexed sources read only at the keys that were found for them.

@@ -61,7 +61,7 @@ func (sc *scan) takeSettled(ctx context.Context, s *search, from *searcher) erro
 		switch {
 		case !s.keys.Overlaps(section.Keys):
 		case file.Delta == nil && !sc.sel.Overlaps(section.MinTime, section.MaxTime):
-		case !exact || section.MinTime < sc.sel.MinTime || sc.sel.MaxTime < section.MaxTime:
+		case !exact || section.MinTime < sc.sel.MinTime || sc.sel.MaxTime < section.MaxTime || sc.mayListDeleted(s, from, section):
 			s.unsettled = append(s.unsettled, section)
 		default:
 			if err := file.Words(from, section, sc.wording(ctx, s, from), sc.takeWord); err != nil {

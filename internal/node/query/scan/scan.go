@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/pattern"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -45,6 +46,8 @@ type scan struct {
 	days     int
 	// guarded has the selection's matchers.
 	guarded pattern.Selector
+	// deleted has its deletions.
+	deleted tenant.Sieve
 	// quick is what quickMatchers returns.
 	quick     []*labels.Matcher
 	quickOnce sync.Once
@@ -105,7 +108,7 @@ func (r *Scanner) scanPage(ctx context.Context, req *Request) (*Page, error) {
 	snapshot := r.store.Snapshot(keys, from, to)
 	defer snapshot.Close()
 	sc := &scan{Scanner: r, place: place, sel: &req.Selection, optional: req.Optional, long: req.Long, small: req.Small}
-	sc.guarded = pattern.GuardAll(sc.sel.Matchers)
+	sc.guarded, sc.deleted.Scopes = pattern.GuardAll(sc.sel.Matchers), sc.sel.Deleted
 	if sc.pageRows = r.cfg.PageRows; sc.sel.PageRows > 0 {
 		sc.pageRows = min(sc.pageRows, sc.sel.PageRows)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
 )
 
@@ -51,6 +52,8 @@ type Selection struct {
 	Only []uint64 `cbor:"30,keyasint,omitempty"`
 	// Arrivals asks for Page.Arrived.
 	Arrivals bool `cbor:"31,keyasint,omitempty"`
+	// Deleted has the deletions of series whose rows are left out.
+	Deleted tenant.Scopes `cbor:"40,keyasint,omitempty"`
 }
 
 // Keys returns where matching series can lie: in the metrics that the matchers
@@ -81,6 +84,14 @@ func metricsNamed(m *labels.Matcher) []string {
 		return m.SetMatches()
 	}
 	return nil
+}
+
+// earliest returns the time of the first row that may be read.
+func (s *Selection) earliest() int64 {
+	if s.LeadIn {
+		return min(s.MinTime, s.MinTime-leadInMillis) // which may wrap
+	}
+	return s.MinTime
 }
 
 func (s *Selection) readsRows() bool { return s.Yield == YieldRows }

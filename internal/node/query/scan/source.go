@@ -116,7 +116,7 @@ func (sc *scan) locateSeries(src *source, reach extent.Range) {
 				}
 			}
 		}
-		src.series = src.head.AppendHandlesAt(src.series, candidates, sc.earliest(), sc.sel.MaxTime)
+		src.series = src.head.AppendHandlesAt(src.series, candidates, sc.sel.earliest(), sc.sel.MaxTime)
 	}
 }
 

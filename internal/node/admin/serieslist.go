@@ -1,0 +1,130 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
+)
+
+func describeSeries(r *tenant.Rule, d tenant.SeriesDeletion) adminapi.SeriesDeletion {
+	within := func(ms int64) (t time.Time) {
+		if at := adminapi.TimeAt(ms); ms >= 0 && at.Year() < 2300 {
+			t = at
+		}
+		return t
+	}
+	state := phrase.Choose(d.Stage == tenant.Hidden, "hidden", "purged")
+	if r.Series.Find(d.ID).Stage != d.Stage {
+		state = "unconfirmed"
+	}
+	return adminapi.SeriesDeletion{
+		ID: d.ID, Tenant: r.Name, State: state, Selectors: d.Selectors, Start: within(d.MinTime), End: within(d.MaxTime),
+		Blocks: d.Blocks, Redacted: d.Redacted, DeletedAt: adminapi.TimeAt(d.At),
+	}
+}
+
+// SeriesDeletions returns the deletions of series of one tenant, or with no name of all.
+func (a *Admin) SeriesDeletions(ctx context.Context, name string) (adminapi.SeriesDeletions, error) {
+	list := adminapi.SeriesDeletions{Deletions: []adminapi.SeriesDeletion{}}
+	rules, err := a.readyRules(ctx)
+	if err != nil {
+		return list, err
+	}
+	for _, r := range rules.All() {
+		if name != "" && r.Name != name {
+			continue
+		}
+		byAge := func(a, b tenant.SeriesDeletion) int { return cmp.Compare(a.At, b.At) }
+		for _, d := range slices.SortedStableFunc(slices.Values(r.AllSeries()), byAge) {
+			list.Deletions = append(list.Deletions, describeSeries(r, d))
+		}
+	}
+	if len(list.Deletions) == 0 {
+		list.Message = "There is no deletion of series."
+	}
+	return list, nil
+}
+
+// readyRules is presentRules on a node that has joined its cluster.
+func (a *Admin) readyRules(ctx context.Context) (tenant.Rules, error) {
+	if err := a.cfg.View.Unready(); err != nil {
+		return tenant.Rules{}, err
+	}
+	return a.presentRules(ctx)
+}
+
+// ruleWith returns the rule that has a deletion of series, or has lately undone it.
+func (a *Admin) ruleWith(ctx context.Context, id tenant.DeletionID) (*tenant.Rule, error) {
+	rules, err := a.readyRules(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range rules.All() {
+		if r.AllSeries().Find(id).Stage != 0 || slices.Contains(r.UndoneSeries, id) {
+			return r, nil
+		}
+	}
+	return nil, adminapi.Refuse(http.StatusNotFound, "no deletion of series has the id %v; see `stemma series list`", id)
+}
+
+// ShowSeriesDeletion describes a deletion. If it is purged, every node searches for what is left of it.
+func (a *Admin) ShowSeriesDeletion(ctx context.Context, id tenant.DeletionID) (adminapi.SeriesDeletions, error) {
+	shown := adminapi.SeriesDeletions{Deletions: []adminapi.SeriesDeletion{}}
+	rule, err := a.ruleWith(ctx, id)
+	if err != nil {
+		return shown, err
+	}
+	d := rule.AllSeries().Find(id)
+	if d.Stage == 0 {
+		shown.Message = fmt.Sprintf("The deletion %v was undone.", id)
+		return shown, nil
+	}
+	shown.Deletions = append(shown.Deletions, describeSeries(rule, d))
+	switch shown.Deletions[0].State {
+	case "hidden":
+		shown.Message = "Its rows are hidden and still stored. `stemma series undo` brings them back."
+	case "unconfirmed":
+		shown.Message = "Its rows are still stored, and queries of them may be refused. Undo it, or run `stemma tenants confirm`."
+	default:
+		silent, left := a.Usage.SearchSeries(ctx, tenant.Purges{tenant.PurgeOf(rule.Name, d.Scope)})
+		if shown.Left, shown.Message = slices.Concat(silent, left), "Its rows are not shown to be erased yet:"; len(shown.Left) == 0 {
+			shown.Deletions[0].State, shown.Message = "erased", "No node has any of its rows. Backups from before the purge keep them until they expire."
+		}
+	}
+	return shown, nil
+}
+
+// UndoSeries brings back the rows of a deletion during its grace.
+func (a *Admin) UndoSeries(ctx context.Context, id tenant.DeletionID) (adminapi.SeriesDeletions, error) {
+	rule, err := a.ruleWith(ctx, id)
+	if err == nil {
+		_, err = a.openTenant(ctx, wire.TenantChange{Action: wire.UndoSeries, Names: []string{rule.Name}, IDs: []tenant.DeletionID{id}})
+	}
+	return adminapi.SeriesDeletions{
+		Message:   fmt.Sprintf("The deletion %v is undone. Its rows are back, unless another deletion covers them, and rows that were sent since stay.", id),
+		Deletions: []adminapi.SeriesDeletion{},
+	}, err
+}
+
+func (a *Admin) routeSeries(mux *http.ServeMux) {
+	byID := func(serve func(context.Context, tenant.DeletionID) (adminapi.SeriesDeletions, error)) func(context.Context, *form) (any, error) {
+		return func(ctx context.Context, f *form) (any, error) {
+			var id tenant.DeletionID
+			if err := id.UnmarshalText([]byte(f.Form.Get("id"))); err != nil {
+				return nil, adminapi.Refuse(http.StatusBadRequest, "parameter id: %v", err)
+			}
+			return serve(ctx, id)
+		}
+	}
+	mux.Handle("GET "+adminapi.Prefix+"series", serveJSON(func(ctx context.Context, f *form) (any, error) { return a.SeriesDeletions(ctx, f.Form.Get("tenant")) }))
+	mux.Handle("GET "+adminapi.Prefix+"series/show", serveJSON(byID(a.ShowSeriesDeletion)))
+	routeCommand(mux, "series/undo", a.prepareControl, byID(a.UndoSeries))
+}

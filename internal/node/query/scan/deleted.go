@@ -1,0 +1,45 @@
+package scan
+
+import (
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
+)
+
+// A scan leaves out the rows of the deletions that its selection names, and no others, so that all replicas show the same.
+
+// Meets reports whether a deletion of series may take a row that the selection reads.
+func (s *Selection) Meets(d *tenant.Scope, keys extent.Ranges) bool {
+	return d.During(s.earliest(), s.MaxTime) && d.MayLieIn(s.Tenant, keys)
+}
+
+// findDeletions finds those that select the series which is about to be taken.
+func (g *gather) findDeletions(series *rows.Series) {
+	if len(g.deleted.Scopes) > 0 {
+		g.deleting = g.deleted.Selecting(g.deleting[:0], series.Labels)
+	}
+}
+
+// dropDeleted leaves a run of the current series as clients see it. A lender has done that to its rows: without their
+// exemptions, they would now pass for deleted. Exemptions outlive their deletions, so they are forgotten in any case.
+func (g *gather) dropDeleted(from *source, run *rows.Samples) {
+	if from.lent != nil {
+		return
+	}
+	for _, d := range g.deleting {
+		d.Drop(run)
+	}
+	run.ForgetExemptions()
+}
+
+// mayListDeleted reports whether a section of a label file may list a series only for rows that are deleted.
+func (sc *scan) mayListDeleted(s *search, from *searcher, section labelfile.Section) bool {
+	scopes := slices.DeleteFunc(sc.deleted.Scopes.During(section.MinTime, section.MaxTime), func(d *tenant.Scope) bool {
+		return !d.MayLieIn(sc.sel.Tenant, extent.Ranges{section.Keys})
+	})
+	entries, err := s.File().Selected(from, section, sc.sel.Tenant, scopes, 1)
+	return len(entries) > 0 || err != nil
+}

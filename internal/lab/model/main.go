@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/model/keepers"
+	"github.com/corvane-telemetry/stemma/internal/lab/model/parking"
 	"github.com/corvane-telemetry/stemma/internal/lab/model/putback"
 	"github.com/corvane-telemetry/stemma/internal/lab/model/search"
 	"github.com/corvane-telemetry/stemma/internal/lab/model/shrinking"
@@ -32,7 +33,7 @@ import (
 const searchesAtOnce = 4
 
 func checks(epochs, restarts int8) []search.Check {
-	return slices.Concat(vouching.Checks(epochs, restarts), starts.Checks(), putback.Checks(), tenures.Checks(), shrinking.Checks(), keepers.Checks())
+	return slices.Concat(vouching.Checks(epochs, restarts), starts.Checks(), putback.Checks(), tenures.Checks(), shrinking.Checks(), keepers.Checks(), parking.Checks())
 }
 
 func main() {

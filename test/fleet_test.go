@@ -2,6 +2,7 @@ package test
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,5 +50,40 @@ func TestSecondFailureStopsNothingOnceStandInsSit(t *testing.T) {
 
 	f.must(f.victim.Start())
 	f.must(second.Start())
+	f.must(f.Check(f.ctx, f.d))
+}
+
+// Some of the rows are saved only on the stand-ins and on the member that then fails.
+func TestASecondMemberFailsWhileStandInsOnlyLog(t *testing.T) {
+	f := start(t, harness.Config{Nodes: 6, ControlFlags: []string{"--stand-in-after=3s"}}, uneven)
+	zone := f.InZone(f.victim.Zone)
+	survivors := f.Without(zone...)
+	second := survivors[0]
+	lagging := survivors[slices.IndexFunc(survivors, func(n *harness.Node) bool { return n.Zone != second.Zone })]
+	f.d.Client.Use(harness.URLs(f.Without(append(zone, second, lagging)...)...)...)
+	f.write(20)
+
+	f.must(harness.Each(zone, func(n *harness.Node) error { return n.Kill(f.ctx) }))
+	f.awaitStatus("stand-ins", func(s adminapi.Status) bool { return s.StandIns == s.Shards && s.Moves == 0 })
+	f.write(5)
+	var parked float64
+	for _, n := range survivors {
+		rows, err := n.Counter(f.ctx, "stemma_store_parked_rows")
+		f.must(err)
+		parked += rows
+	}
+	require.Positive(t, parked)
+
+	f.must(lagging.Kill(f.ctx))
+	f.write(1)
+	f.must(second.Kill(f.ctx))
+	f.must(lagging.Start())
+	f.must(lagging.AwaitProbe(f.ctx, "serving"))
+	_, err := f.d.Verify(f.ctx)
+	require.NoError(t, err)
+
+	f.must(harness.Each(append(zone, second), (*harness.Node).Start))
+	f.converge()
+	f.must(f.WipeOtherZones(f.ctx, f.victim.Zone))
 	f.must(f.Check(f.ctx, f.d))
 }

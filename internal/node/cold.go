@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/census"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
@@ -25,7 +24,7 @@ const (
 
 var errCold = errors.New("the node has just started, and is replaying its log or indexing its series while its partners serve")
 
-func (n *Node) replayed() bool { return n.Store.Replayed(extent.All, extent.MinDay, extent.MaxDay) }
+func (n *Node) replayed() bool { return !n.Store.Replaying() }
 
 // sayCold has requests go round the node for a while, its own clients' too.
 func (n *Node) sayCold() {

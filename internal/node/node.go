@@ -292,6 +292,7 @@ func (n *Node) Start(ctx context.Context) error {
 	n.tasks.Go(func() { n.Keeper.Run(n.life) })
 	n.tasks.Go(func() { n.Repairer.Run(n.life) })
 	n.tasks.Go(n.awaitRefill)
+	n.tasks.Go(n.steerParking)
 	n.tasks.Go(func() { n.Compactor.Run(n.life) })
 	n.tasks.Go(func() { n.eraser.run(n.life) })
 	n.tasks.Go(func() { n.labeller.Run(n.life) })

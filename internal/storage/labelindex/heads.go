@@ -103,7 +103,7 @@ type segment struct {
 // RunHeads indexes the series that come to the store's heads, until ctx ends.
 func (b *Builder) RunHeads(ctx context.Context) {
 	for st := b.cfg.Store; ctx.Err() == nil; {
-		grown, replayed := st.Changes(), st.Replayed(extent.All, extent.MinDay, extent.MaxDay)
+		grown, replayed := st.Changes(), !st.Replaying()
 		before := b.followedSeries.Load()
 		// A pass keeps alive the heads that are flushed meanwhile. Writes are refused if that takes too much memory, but a replay goes on.
 		if replayed || b.drafts > 1 {

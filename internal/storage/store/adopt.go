@@ -10,7 +10,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/storage/wal"
-	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // Records that a peer ships keep its refs, so they go into a segment of their own. The index lists that with a length, which
@@ -176,26 +175,10 @@ func (a *Adoption) Close() {
 	s.wakeReplayer.Notify()
 }
 
-// runReplayer replays adopted segments in the order in which they ended, so that each cell can be read as soon as it may be.
-func (s *Store) runReplayer(ctx context.Context) {
-	tasks, turns := sched.NewGroup(s.rt), sched.NewSemaphore(s.rt, s.cfg.Workers)
-	defer tasks.Wait()
-	for ctx.Err() == nil && s.rt.Wait(ctx, s.wakeReplayer, sched.Forever) {
-		var jobs []replayJob
-		s.locked(func() { jobs, s.toReplay = s.toReplay, nil })
-		for len(jobs) > 0 && turns.Acquire(ctx) == nil {
-			job := jobs[0]
-			jobs[0], jobs = replayJob{}, jobs[1:]
-			tasks.Go(func() {
-				defer turns.Release()
-				s.replay(ctx, []replayJob{job}, func(failed bool) {
-					if job.segment.pending, s.pendingSegments = false, s.pendingSegments-1; failed {
-						s.adoptsAgainAt = s.rt.Uptime() + adoptionPause
-					}
-				})
-				job.segment.ForgetSeries() // a flapping link brings them all again each time
-			})
-		}
+// endAdoption follows the replay of an adopted segment. The caller holds s.mu.
+func (s *Store) endAdoption(seg *logSegment, failed bool) {
+	if seg.pending, s.pendingSegments = false, s.pendingSegments-1; failed {
+		s.adoptsAgainAt = s.rt.Uptime() + adoptionPause
 	}
 }
 

@@ -132,12 +132,15 @@ func (s *Store) commit(writes []rows.Write) commit.Outcome {
 	if s.cfg.Seal != nil {
 		grown = knownOf(entries, func(int) bool { return true })
 	}
+	parkable := s.parkable(writes)
 	err = s.publish(grown, func() {
 		seg := s.segments[len(s.segments)-1]
 		seg.grow(s.writer.Length())
 		for i := range entries {
 			seg.note(&entries[i])
-			s.addToHead(seg, &entries[i], writes[i].Batch)
+			if tenants, ok := parkable[i]; !ok || !s.park(seg, &entries[i], tenants) {
+				s.addToHead(seg, &entries[i], writes[i].Batch)
+			}
 		}
 		s.lastCommit = seg.lastCommit
 	})
@@ -171,17 +174,15 @@ func (s *Store) addToHead(seg *logSegment, e *segment.Entry, batch *rows.Packed)
 	if i < 0 {
 		due := s.rt.Uptime() + s.headWait()
 		i, d.heads = len(d.heads), append(d.heads, &dayHead{
-			Head: head.New(), day: e.Day, keys: e.Keys, segment: math.MaxUint64, due: due, minTime: e.MinTime, maxTime: e.MaxTime,
+			Head: head.New(), tally: tally{day: e.Day, keys: e.Keys}, segment: math.MaxUint64, due: due, minTime: e.MinTime, maxTime: e.MaxTime,
 		})
 		s.wakeFlusher.Notify()
 	}
 	h := d.heads[i]
 	h.Add(batch)
-	h.ids, h.dirty = h.ids.Add(e.ID), true
 	h.needs(seg)
-	h.times.Add(e.ID, e.MinTime, e.MaxTime)
 	h.minTime, h.maxTime, h.idle = min(h.minTime, e.MinTime), max(h.maxTime, e.MaxTime), false
-	if h.shown.Swap(new(h.ids)) == nil {
+	if h.add(e) {
 		d.show()
 	}
 

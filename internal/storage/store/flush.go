@@ -164,6 +164,7 @@ func (s *Store) recountHeads() {
 func (s *Store) runFlusher(ctx context.Context) {
 	for ctx.Err() == nil {
 		var next time.Duration
+		parkedNext := s.wakeDue()
 		width := pace.Width(s.flushContext(ctx))
 		flushErr := s.flush(ctx, endingRoutinely, func() (due []*dayHead) {
 			due, next = s.dueHeads()
@@ -179,21 +180,32 @@ func (s *Store) runFlusher(ctx context.Context) {
 			sched.Sleep(ctx, s.rt, retryInterval)
 			continue
 		}
-		if logNext != sched.Forever {
-			next = sooner(next, logNext)
+		for _, other := range []time.Duration{logNext, parkedNext} {
+			if other != sched.Forever {
+				next = sooner(next, other)
+			}
 		}
 		s.rt.Wait(ctx, s.wakeFlusher, next)
 	}
 }
 
-// dueHeads returns the heads that are old, or hold up the log, or are the
-// largest while memory is short, and how soon the next will be old.
-func (s *Store) dueHeads() (due []*dayHead, next time.Duration) {
-	var urgent uint64
+// urgentSegment returns the number up to which the node's own segments should be flushed now.
+func (s *Store) urgentSegment() (urgent uint64) {
 	for _, seg := range s.segments {
 		if seg.haste >= hurried && seg.stage != active && !seg.adopted && !s.replaying {
 			urgent = max(urgent, seg.Number)
 		}
+	}
+	return urgent
+}
+
+// dueHeads returns the heads that are old, or hold up the log, or are the
+// largest while memory is short, and how soon the next will be old.
+func (s *Store) dueHeads() (due []*dayHead, next time.Duration) {
+	urgent := s.urgentSegment()
+	// A head that is flushed in the middle of its replay is followed by another with all the same series.
+	holdsUpLog := func(h *dayHead) bool {
+		return h.segment <= urgent && (!h.pieced.Load() || !s.restCanWait(h)) && s.dayIfAny(h.day).unreplayed.Clip(h.keys).IsEmpty()
 	}
 	type sized struct {
 		*dayHead
@@ -203,7 +215,7 @@ func (s *Store) dueHeads() (due []*dayHead, next time.Duration) {
 	var restBytes int64
 	next, now := sched.Forever, s.rt.Uptime()
 	for _, h := range s.allHeads() {
-		if at := s.dueAt(h); (h.frozen && !h.unhurried) || at <= now || h.holdsUpAdopted() || (h.segment <= urgent && (!h.pieced.Load() || !s.restCanWait(h))) {
+		if at := s.dueAt(h); (h.frozen && !h.unhurried) || at <= now || h.holdsUpAdopted() || holdsUpLog(h) {
 			due = append(due, h)
 		} else {
 			rest, next = append(rest, sized{h, h.Bytes()}), sooner(next, at-now)

@@ -9,7 +9,7 @@ func (s *Store) Unflushed(keys extent.Range, before extent.Day) (writes extent.B
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, d := range s.daysIn(extent.MinDay, before-1) {
-		if len(d.heads) > 0 || !d.unreplayed.IsEmpty() {
+		if len(d.heads)+len(d.parked) > 0 || !d.unreplayed.IsEmpty() {
 			d.settle(keys)
 			writes = writes.With(d.number, d.held.Clip(keys).Subtract(d.inParts))
 		}
@@ -18,7 +18,9 @@ func (s *Store) Unflushed(keys extent.Range, before extent.Day) (writes extent.B
 }
 
 // CutIdle is Cut for the heads, of the days before a given one, that have taken no write since the last call.
+// What is parked on those days is flushed too.
 func (s *Store) CutIdle(before extent.Day) {
+	s.locked(func() { s.wakeToFlush(func(p *parkedCell) bool { return p.day < before }) })
 	s.cut(func(h *dayHead) bool {
 		wasIdle := h.idle
 		h.idle = true

@@ -25,6 +25,7 @@ var gauges = []struct {
 	{"part_bytes", "Size of all parts.", func(s *Stats) int64 { return s.Bytes }},
 	{"log_bytes", "Size of the write log, flushed segments included.", func(s *Stats) int64 { return s.LogBytes }},
 	{"head_bytes", "Memory of unflushed rows.", func(s *Stats) int64 { return s.HeadBytes }},
+	{"parked_rows", "Rows that a stand-in keeps only in its log.", func(s *Stats) int64 { return s.ParkedRows }},
 	{"disk_free_bytes", "Free space on the fuller of the data disk and a local bucket's.", func(s *Stats) int64 { return s.FreeBytes }},
 	{"disk_total_bytes", "Size of that disk.", func(s *Stats) int64 { return s.TotalBytes }},
 	{"disk_failing", "1 while writes to the disk or bucket fail, or S3 is away.", func(s *Stats) int64 {

@@ -18,6 +18,7 @@ const mirrorTrimGap = time.Minute
 // Release gives up a former holder's copy. Within keys, the parts lose the keys at which a cell's Held covers them,
 // so that must be what the owners were seen to hold. Its Known.Extent then leaves known, except for what a file still has.
 func (s *Store) Release(ctx context.Context, keys extent.Range, upTo []Cell) error {
+	s.dropParked(keys, upTo)
 	if err := s.Flush(ctx, keys); err != nil {
 		return err
 	}

@@ -22,9 +22,11 @@ const (
 	stepWrites = 16
 )
 
-// replayJob is one segment that another process wrote.
+// replayJob is writes of one segment that are held and in no head: a start has found them, a peer has shipped them, or they were parked.
 type replayJob struct {
 	segment *logSegment
+	// parked is set for the last kind.
+	parked  *parkedCell
 	entries []segment.Entry
 	// unflushed runs parallel to entries.
 	unflushed []bool
@@ -64,8 +66,58 @@ func (s *Store) holdUnreplayed(job *replayJob, cells []mirror.Day) {
 	}
 }
 
-// noteReplaying follows every change of replaying and pendingSegments.
-func (s *Store) noteReplaying() { s.isReplayed.Store(!s.replaying && s.pendingSegments == 0) }
+// noteReplaying follows every change of replaying, pendingSegments and woken.
+func (s *Store) noteReplaying() {
+	s.isReplayed.Store(!s.replaying && s.pendingSegments == 0 && len(s.woken) == 0)
+}
+
+// runReplayer replays adopted segments and woken cells.
+func (s *Store) runReplayer(ctx context.Context) {
+	tasks, turns := sched.NewGroup(s.rt), sched.NewSemaphore(s.rt, s.cfg.Workers)
+	defer tasks.Wait()
+	for turns.Acquire(ctx) == nil {
+		job, ok := s.nextReplay()
+		for ; !ok; job, ok = s.nextReplay() {
+			if s.rt.Wait(ctx, s.wakeReplayer, sched.Forever); ctx.Err() != nil {
+				return
+			}
+		}
+		tasks.Go(func() {
+			defer turns.Release()
+			if job.parked != nil {
+				job.find()
+				s.replay(ctx, []replayJob{job}, func(bool) { s.endWaking(job.parked) })
+				return
+			}
+			s.replay(ctx, []replayJob{job}, func(failed bool) { s.endAdoption(job.segment, failed) })
+			job.segment.ForgetSeries() // a flapping link brings them all again each time
+		})
+	}
+}
+
+// nextReplay takes the job with the most rows. One task fills each head, so that job would otherwise end long after the rest.
+func (s *Store) nextReplay() (job replayJob, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.toReplay) == 0 {
+		return job, false
+	}
+	at := 0
+	for i := range s.toReplay {
+		if s.toReplay[i].rows() > s.toReplay[at].rows() {
+			at = i
+		}
+	}
+	job, s.toReplay = s.toReplay[at], slices.Concat(s.toReplay[:at], s.toReplay[at+1:])
+	return job, true
+}
+
+func (job *replayJob) rows() int64 {
+	if job.parked != nil {
+		return job.parked.rows
+	}
+	return job.segment.rows
+}
 
 // counts reports whether a logged write belongs in known.
 func (s *Store) counts(e *segment.Entry) bool {
@@ -164,7 +216,9 @@ func (r *replayed) read(ctx context.Context, seg *logSegment, scratch *[]byte) {
 		if !r.unflushed {
 			return seg.Learn(r.Place, scratch)
 		}
-		r.batch, err = seg.Read(r.Place, scratch)
+		if r.batch, err = seg.Read(r.Place, scratch); err == nil {
+			r.MinTime, r.MaxTime = r.batch.Bounds() // the entry of a parked write lacks them
+		}
 		return err
 	})
 	r.done = !errors.Is(r.err, rows.ErrUnknownSeries)
@@ -228,6 +282,14 @@ func (s *Store) replayIsAwaited() bool { return s.replayWaiting.Load() > 0 }
 
 // Replayed reports whether every held write in the keys and days can be read.
 func (s *Store) Replayed(keys extent.Range, from, to extent.Day) bool {
+	isParked := func(d *day) bool { return d.view.Load().hasParked(keys) }
+	return !slices.ContainsFunc(s.shown(from, to), isParked) && s.noneDue(keys, from, to) // in this order, as a cell may be woken meanwhile
+}
+
+// Replaying reports whether any held write is waiting for a replay that has not been put off.
+func (s *Store) Replaying() bool { return !s.noneDue(extent.All, extent.MinDay, extent.MaxDay) }
+
+func (s *Store) noneDue(keys extent.Range, from, to extent.Day) bool {
 	if s.isReplayed.Load() {
 		return true
 	}
@@ -236,9 +298,12 @@ func (s *Store) Replayed(keys extent.Range, from, to extent.Day) bool {
 	return !slices.ContainsFunc(s.daysIn(from, to), func(d *day) bool { return !d.unreplayed.Clip(keys).IsEmpty() })
 }
 
-// awaitReplay waits until Replayed is true.
+// awaitReplay waits until the writes that are now held in the keys and days can be read.
 func (s *Store) awaitReplay(ctx context.Context, keys extent.Range, from, to extent.Day) error {
-	return s.await(ctx, func() bool { return s.Replayed(keys, from, to) })
+	s.locked(func() {
+		s.wake(func(p *parkedCell) bool { return from <= p.day && p.day <= to && p.keys.Overlaps(keys) })
+	})
+	return s.await(ctx, func() bool { return s.noneDue(keys, from, to) })
 }
 
 // awaitReadable waits until the writes of some segments can be read in any order.

@@ -189,6 +189,9 @@ func (s *Store) planLog() logPlan {
 			adopted[seg] = true
 		}
 	}
+	for _, p := range s.allParked() {
+		oldest = min(oldest, p.segment.Number)
+	}
 	var own, copied int
 	var keptBytes int64
 	for _, seg := range slices.Backward(s.segments) {

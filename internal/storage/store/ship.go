@@ -59,6 +59,11 @@ func (s *Store) shippable(day extent.Day, want, unflushed extent.Extent) (all Sh
 				all.Series, all.Rows = all.Series+h.SeriesCount(), all.Rows+h.Rows()
 			}
 		}
+		for _, p := range s.dayIfAny(day).parked {
+			if p.extent().Overlaps(unflushed) {
+				all.Series, all.Rows = all.Series+p.rows/parkedRowsPerSeries, all.Rows+p.rows
+			}
+		}
 	})
 	return all
 }

@@ -37,12 +37,13 @@ type HeadView struct {
 	*head.Head
 }
 
-// Snapshot pins what is held in keys on the days from from to to. Just after a
-// start it waits for any of that which is still being replayed from the log.
+// Snapshot pins what is held in keys on the days from from to to. It waits
+// for any of that which has yet to be replayed from the log.
 func (s *Store) Snapshot(keys extent.Range, from, to extent.Day) *Snapshot {
 	s.cfg.Budget.Queried()
 	if !s.Replayed(keys, from, to) {
 		ctx, cancel := s.rt.WithTimeout(context.Background(), replayPatience)
+		s.endParking(keys, from, to)
 		s.readsWaiting.Add(1)
 		_ = s.awaitReplay(ctx, keys, from, to)
 		s.readsWaiting.Add(-1)

@@ -92,6 +92,8 @@ type Stats struct {
 	Parts, Claims, Quarantined int
 	// Bytes is the size of the parts, LogBytes that of the log, and HeadBytes the memory of unflushed rows.
 	Bytes, LogBytes, HeadBytes int64
+	// ParkedRows are those whose replay has been put off.
+	ParkedRows int64
 	// FreeBytes and TotalBytes are those of the fuller disk: that of Config.Dir, or that of a local bucket.
 	FreeBytes, TotalBytes int64
 	// PartsFreeBytes and PartsTotalBytes are those of the bucket's disk, or of Config.Dir if the bucket is remote.
@@ -122,6 +124,9 @@ func (s *Store) Stats() Stats {
 	for _, d := range s.days {
 		stats.Parts, stats.Claims = stats.Parts+len(d.parts), stats.Claims+d.catalog.length
 		stats.Bytes, stats.Quarantined = stats.Bytes+d.bytes, stats.Quarantined+d.quarantined
+		for _, p := range d.parked {
+			stats.ParkedRows += p.rows
+		}
 	}
 	for _, seg := range s.segments {
 		stats.LogBytes += seg.length

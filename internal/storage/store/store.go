@@ -6,7 +6,7 @@
 // (edit.go). Both become durable first, then are mirrored, and only then show
 // in memory. So at all times, for each day:
 //
-//	held = extents of listed parts ∪ heads ∪ writes awaiting replay
+//	held = extents of listed parts ∪ heads ∪ writes awaiting replay (replay.go), which may be put off (parked.go)
 //	held ⊆ known ⊆ what a start would find on the disk
 //
 // A crash can leave a file in the bucket that the index does not list, never
@@ -88,10 +88,12 @@ type Store struct {
 	// rereadDone is notified after each of the rereader's attempts.
 	rereadDone sched.Broadcast
 
-	// shownDays, isBegun, isAtWork and isReplayed follow days, state, replaying and pendingSegments, for readers that take no lock (view.go).
+	// shownDays, isBegun, isAtWork and isReplayed follow days, state and the replays that are pending, for readers that take no lock (view.go).
 	shownDays                     atomic.Pointer[[]*day]
 	isBegun, isAtWork, isReplayed atomic.Bool
 	readers                       readers
+	// parkedKeys is where writes are parked. It changes under mu.
+	parkedKeys atomic.Pointer[extent.Ranges]
 
 	mu    sync.Mutex // guards all that follows
 	state state
@@ -122,10 +124,13 @@ type Store struct {
 	// The estimated memory of heads, and of the share of heads not yet indexed.
 	headBytes, unindexedBytes int64
 	// replaying says that the segments which the start found are being replayed. pendingSegments counts
-	// the adopted ones that have yet to be, and toReplay has those of them that no longer grow.
+	// the adopted ones that have yet to be, and woken has such cells. toReplay has the jobs of both that could begin.
 	replaying       bool
 	pendingSegments int
+	woken           []*parkedCell
 	toReplay        []replayJob
+	// readParked is the keys on which reads have ended the parking.
+	readParked extent.Ranges
 	// adoptsAgainAt is the uptime at which an adoptionPause ends.
 	adoptsAgainAt time.Duration
 	// lastSegment is the highest number that an adoption has taken. It changes only under logging.

@@ -39,11 +39,16 @@ func (p *Part) NoteCleanOf(purge tenant.Purge) {
 	}
 }
 
-// UnflushedTenants returns the tenants that have series on keys in heads, or in adopted segments that are still needed, in no order and with repeats.
+// UnflushedTenants returns the tenants that have series on keys in heads, in parked writes, or in adopted segments that are still needed, in no order and with repeats.
 func (s *Store) UnflushedTenants(keys extent.Range) (tenants []string) {
 	var heads []*dayHead
 	s.locked(func() {
 		heads = s.allHeads()
+		for _, p := range s.allParked() {
+			if p.keys.Overlaps(keys) {
+				tenants = append(tenants, p.tenants...)
+			}
+		}
 		for _, seg := range s.segments {
 			if !seg.flushed() {
 				tenants = append(tenants, seg.tenants...)

@@ -14,8 +14,9 @@ import (
 // dayView is a day's parts and heads at one moment. It is immutable, though its heads go on growing.
 type dayView struct {
 	*partList
-	heads []*dayHead
-	// known and held may lack the writes of those heads. They count for nothing unless settled is set.
+	heads  []*dayHead
+	parked []*parkedCell
+	// known and held may lack the writes of those two. They count for nothing unless settled is set.
 	known         extent.Known
 	held, inParts extent.Extent
 	settled       bool
@@ -39,7 +40,7 @@ type placedPart struct {
 
 // show publishes the day.
 func (d *day) show() {
-	v, old := &dayView{known: d.known, held: d.held, inParts: d.inParts, settled: !d.shrunk}, d.view.Load()
+	v, old := &dayView{parked: slices.Clip(d.parked), known: d.known, held: d.held, inParts: d.inParts, settled: !d.shrunk}, d.view.Load()
 	if d.unshown = false; old != nil && slices.Equal(old.heads, d.heads) {
 		v.heads = old.heads
 	} else {
@@ -64,7 +65,7 @@ func (s *Store) settledView(d *day) *dayView {
 // exactView is settledView for one who needs the time bounds of the heads on keys. It takes the lock if there are any.
 func (s *Store) exactView(d *day, keys extent.Range) *dayView {
 	begun, v := s.isBegun.Load(), d.view.Load()
-	if begun && v.settled && !slices.ContainsFunc(v.heads, func(h *dayHead) bool { return h.keys.Overlaps(keys) }) {
+	if begun && v.settled && !slices.ContainsFunc(v.heads, func(h *dayHead) bool { return h.keys.Overlaps(keys) }) && !v.hasParked(keys) {
 		return v
 	}
 	s.mu.Lock()
@@ -75,15 +76,19 @@ func (s *Store) exactView(d *day, keys extent.Range) *dayView {
 	return d.view.Load()
 }
 
-// withHeads returns the share on keys of e and of the heads' writes.
+// withHeads returns the share on keys of e and of the writes that are in heads or parked.
 func (v *dayView) withHeads(e extent.Extent, keys extent.Range) extent.Extent {
 	e = e.Clip(keys)
-	for _, h := range v.heads {
-		if shared, ok := h.keys.Intersect(keys); ok {
-			e = e.Union(extent.Of(shared, *h.shown.Load()))
+	for t := range talliesOf(v.heads, v.parked) {
+		if shared, ok := t.keys.Intersect(keys); ok {
+			e = e.Union(extent.Of(shared, *t.shown.Load()))
 		}
 	}
 	return e
+}
+
+func (v *dayView) hasParked(keys extent.Range) bool {
+	return slices.ContainsFunc(v.parked, func(p *parkedCell) bool { return p.keys.Overlaps(keys) })
 }
 
 // setDays replaces the list of days, whose elements are never overwritten.

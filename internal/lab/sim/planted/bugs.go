@@ -24,7 +24,7 @@ const simDir = "lab/sim"
 
 type edit struct{ file, from, to string }
 
-var bugs = slices.Concat(promiseBugs, joinBugs, diskBugs, timeBugs, repairBugs, regressionBugs, identityBugs, startBugs, recoveryBugs, oldDiskBugs, operationBugs, keeperBugs, queryBugs, labelBugs, healthBugs, shelvingBugs, statusBugs, signalBugs, fetchBugs, pieceBugs, shippingBugs, remoteBugs, floodBugs, yieldBugs, replayBugs, tenantBugs, seriesBugs, upgradeBugs, backupBugs, rulerBugs, drawnBugs, limitBugs)
+var bugs = slices.Concat(promiseBugs, joinBugs, diskBugs, timeBugs, repairBugs, regressionBugs, identityBugs, startBugs, recoveryBugs, oldDiskBugs, operationBugs, keeperBugs, queryBugs, labelBugs, healthBugs, shelvingBugs, statusBugs, signalBugs, fetchBugs, pieceBugs, shippingBugs, parkingBugs, remoteBugs, floodBugs, yieldBugs, replayBugs, tenantBugs, seriesBugs, upgradeBugs, backupBugs, rulerBugs, drawnBugs, limitBugs)
 
 // promiseBugs break the rules of docs/guarantees.md, and the durability beneath them.
 var promiseBugs = []bug{
@@ -122,7 +122,7 @@ var promiseBugs = []bug{
 		{"storage/bucket/local.go", "return u.dir.Sync()", "return nil"},
 	}},
 	{"a head claims min-to-max ids", "TestAMissedWriteLeavesAGap", []edit{
-		{"storage/store/append.go", "h.ids.Add(e.ID)", "h.ids.Union(extent.IDsOf(extent.Run{Stream: e.ID.Stream, First: 1, Last: e.ID.Seq}))"},
+		{"storage/store/day.go", "t.ids.Add(e.ID)", "t.ids.Union(extent.IDsOf(extent.Run{Stream: e.ID.Stream, First: 1, Last: e.ID.Seq}))"},
 	}},
 	{"inputs are deleted before outputs are durable", "TestCrashInsideAJob", []edit{
 		{"storage/store/rewriting.go", "group := s.claim(lineage.Merge, nil)", `

@@ -1,0 +1,114 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+)
+
+// In these stories c is away, and its stand-in keeps writes only in its log.
+
+func lateFlushes(s *sim.Settings) { s.Tuning.FlushInterval = time.Hour }
+
+func parkedRows(h *sim.Host) int64 { return h.Node.Store.Stats().ParkedRows }
+
+// seatStandIn returns c's stand-in, once that has parked a write.
+func (s *story) seatStandIn() *sim.Host {
+	s.save(s.a)
+	s.c.Isolate()
+	s.Await("c has its stand-ins", func() bool { return !s.seated(s.c) && s.Status(s.a).Moves == 0 })
+	standIn := s.Hosts[slices.IndexFunc(s.Hosts, func(h *sim.Host) bool { return h != s.a && h != s.b && s.seated(h) })]
+	s.Sleep(2 * time.Second)
+	s.save(s.a)
+	s.Sleep(time.Second)
+	s.Positive(parkedRows(standIn))
+	return standIn
+}
+
+// saveWithoutB leaves a write on a and on the stand-in alone.
+func (s *story) saveWithoutB() (lift func()) {
+	lift = s.drop(fetches(s.b))
+	s.drop(func(p simnet.Packet) bool { return p.To == s.b.Addr && calls(s.a, "ingest.replicate")(p) })
+	s.NoError(s.Write(s.a, s.NewRows(s.World.Now(), s.Series[0])))
+	s.False(holdsAll(s.b, s.a))
+	return lift
+}
+
+func TestQueriesLeaveAStandInsWritesParked(t *testing.T) {
+	play(t, func(s *story) {
+		standIn := s.seatStandIn()
+		before := parkedRows(standIn)
+		s.whole(s.a, s.b, standIn)
+		s.Sleep(time.Minute)
+		s.Equal(before, parkedRows(standIn))
+	}, nodes(4), lateFlushes)
+}
+
+func TestParkedWritesAreReadWhenASecondMemberFails(t *testing.T) {
+	play(t, func(s *story) {
+		standIn := s.seatStandIn()
+		s.saveWithoutB()
+		s.a.Kill()
+		s.whole(s.b, standIn)
+		s.a.AwaitServing()
+	}, nodes(4), lateFlushes)
+}
+
+func TestAStandInReplaysUnaskedWhenASecondMemberFails(t *testing.T) {
+	play(t, func(s *story) {
+		standIn := s.seatStandIn()
+		s.a.Kill()
+		s.soon(10*time.Second, "the stand-in has replayed its log", func() bool { return replayed(standIn) })
+		s.a.AwaitServing()
+	}, nodes(4), lateFlushes)
+}
+
+func TestAParkedWriteThatIsTheLastCopyOutlivesAPowerCut(t *testing.T) {
+	play(t, func(s *story) {
+		standIn := s.seatStandIn()
+		s.saveWithoutB()
+		s.Sleep(time.Second)
+		standIn.PowerCut()
+		s.a.Wipe()
+		standIn.AwaitServing()
+		s.a.AwaitServing()
+		s.unaided()
+	}, nodes(4), lateFlushes, partsOnly)
+}
+
+func TestAStandInThatKeepsItsSeatReplays(t *testing.T) {
+	play(t, func(s *story) {
+		standIn := s.seatStandIn()
+		s.c.Destroy()
+		s.Forget(s.c.ID)
+		s.Await("the seat is its own", func() bool { return s.Status(s.a).StandIns == 0 })
+		s.True(s.seated(standIn))
+		s.soon(5*time.Second, "it has replayed its log", func() bool { return replayed(standIn) })
+	}, nodes(4), lateFlushes)
+}
+
+func TestAFormerStandInNeitherReplaysNorFlushes(t *testing.T) {
+	play(t, func(s *story) {
+		standIn := s.seatStandIn()
+		heads := len(standIn.Node.Store.Heads())
+		s.heal()
+		s.Await("the stand-in has released its copy", func() bool {
+			s.LessOrEqual(len(standIn.Node.Store.Heads()), heads)
+			return parkedRows(standIn) == 0
+		})
+		s.Converge()
+		s.Empty(standIn.Node.Store.Parts())
+	}, nodes(4), lateFlushes)
+}
+
+func TestADeletedTenantLeavesAStandInsLog(t *testing.T) {
+	playTenants(t, func(s *story) {
+		standIn := s.seatStandIn()
+		s.NotEmpty(filesNaming(standIn, sim.Doomed))
+		s.NoError(s.DeleteTenant(deleteNow))
+		s.soon(time.Minute, "no file names it", func() bool { return len(filesNaming(standIn, sim.Doomed)) == 0 })
+	}, nodes(4), lateFlushes)
+}

@@ -3,6 +3,7 @@ package rows
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
@@ -14,6 +15,18 @@ var ErrMalformed = errors.New("malformed rows")
 type cursor struct{ fields.Cursor }
 
 func newCursor(buf []byte) *cursor { return &cursor{fields.Cursor{Rest: buf}} }
+
+// uvarint is binary.Uvarint, but takes no branch on the length of a number that has up to four bytes.
+func uvarint(buf []byte) (v uint64, n int) {
+	if len(buf) >= 4 {
+		word := binary.LittleEndian.Uint32(buf)
+		if ends := ^word & 0x80808080; ends != 0 {
+			word &= ends ^ (ends - 1)
+			return uint64(word&0x7f | word>>1&0x3f80 | word>>2&0x1fc000 | word>>3&0xfe00000), bits.TrailingZeros32(ends)/8 + 1
+		}
+	}
+	return binary.Uvarint(buf)
+}
 
 // edit reads what appendEdit wrote. A definition has little else, so it moves the cursor only once.
 func (c *cursor) edit() (prefix, suffix uint64, middle []byte) {

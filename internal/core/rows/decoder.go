@@ -3,6 +3,7 @@ package rows
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 )
 
@@ -90,51 +91,72 @@ func (d *Decoder) Remember(series []*Handle) (added int) {
 
 // Decode returns the batch in buf, and keeps no reference to buf.
 func (d *Decoder) Decode(buf []byte) (*Packed, error) {
-	c := newCursor(buf)
-	unnumbered, err := d.learn(c)
+	series, samples, err := d.name(buf, nil)
 	if err != nil {
 		return nil, err
 	}
-	p := &Packed{Series: make([]*Handle, c.Items())}
+	p := &Packed{Series: series}
+	var refs runWriter
 	var long longTally
-	if p.refs, err = d.name(c, p.Series, unnumbered, &long); err == nil {
-		p.longBytes, err = long.bytes, p.setSamples(c.Rest)
+	for len(series) > 0 {
+		first, n := series[0], 1
+		for n < len(series) && series[n] == series[n-1].after(1) {
+			n++
+		}
+		refs.add(first.Ref(), n)
+		long.add(first)         // a long series has no neighbours
+		d.table.touch(first, n) // or the table would drop them, and the next definition would make a copy
+		series = series[n:]
 	}
-	if err != nil {
+	p.refs, p.longBytes = refs.finish(), long.bytes
+	if err := p.setSamples(samples); err != nil {
 		return nil, err
 	}
 	return p, nil
 }
 
-// name reads the sender's refs, fills series, and returns the encoding of their own refs.
-func (d *Decoder) name(c *cursor, series, unnumbered []*Handle, long *longTally) ([]byte, error) {
+// Unpack replaces the contents of b with the batch in buf. It takes half as long as Decode and Packed.Unpack,
+// and does not count as a use of the series.
+func (d *Decoder) Unpack(buf []byte, b *Batch) error {
+	series, samples, err := d.name(buf, b.Series)
+	if err != nil {
+		return err
+	}
+	b.Series = series
+	return readAllSamples(slices.Grow(samples, rowWindowBytes), len(series), &b.Samples)
+}
+
+// name learns a batch's definitions, and returns the series of its rows, in room if that is enough, and their encoded samples.
+func (d *Decoder) name(buf []byte, room []*Handle) (all []*Handle, samples []byte, err error) {
+	c := newCursor(buf)
+	unnumbered, err := d.learn(c)
+	if err != nil {
+		return nil, nil, err
+	}
+	rows := c.Items()
+	all = slices.Grow(room[:0], rows)[:rows]
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	var own runWriter
-	defined := dictionaryCursor{dictionary: &d.known}
-	for ref, count := range c.runs(len(series)) {
+	defined, series := dictionaryCursor{dictionary: &d.known}, all
+	for ref, count := range c.runs(rows) {
 		for count > 0 {
-			known := defined.from(ref)
+			first, n := defined.from(ref)
 			if ref == 0 && len(unnumbered) > 0 {
-				known, unnumbered = span{first: unnumbered[0], ref: unnumbered[0].Ref(), count: 1}, unnumbered[1:]
+				first, n, unnumbered = unnumbered[0], 1, unnumbered[1:]
 			}
-			n := min(int(known.count), count)
-			if n == 0 {
-				return nil, fmt.Errorf("%w: ref %d", ErrUnknownSeries, ref)
+			if n = min(n, count); n == 0 {
+				return nil, nil, fmt.Errorf("%w: ref %d", ErrUnknownSeries, ref)
 			}
 			for i := range n {
-				series[i] = known.first.after(i)
+				series[i] = first.after(i)
 			}
-			own.add(known.ref, n)
-			long.add(known.first)         // a long series is a span by itself
-			d.table.touch(known.first, n) // or the table would drop them, and the next definition would make a copy
 			series, ref, count = series[n:], ref+uint64(n), count-n
 		}
 	}
 	if c.Failed {
-		return nil, fmt.Errorf("%w: the refs of the rows", ErrMalformed)
+		return nil, nil, fmt.Errorf("%w: the refs of the rows", ErrMalformed)
 	}
-	return own.finish(), nil
+	return all, c.Rest, nil
 }
 
 // learn reads the version and definitions. It returns the series defined with

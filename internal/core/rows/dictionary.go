@@ -59,12 +59,19 @@ func (c *dictionaryCursor) seek(ref uint64) (at uint16, found bool) {
 	return at, c.index < len(c.spans) && c.spans[c.index].at <= at
 }
 
-// from returns the series of ref and of some that follow it. The span is empty if ref is undefined.
-func (c *dictionaryCursor) from(ref uint64) span {
-	if at, found := c.seek(ref); found {
-		return c.spans[c.index].skip(at - c.spans[c.index].at)
+// from returns the series of ref, and how many of the refs from there on have those that follow it. That is 0 if ref is undefined.
+func (c *dictionaryCursor) from(ref uint64) (first *Handle, count int) {
+	// A cell's share of a request is short spans, each the next after the last.
+	if next := c.index + 1; next < len(c.spans) && c.section*sectionRefs+uint64(c.spans[next].at) == ref {
+		c.index = next
+		return c.spans[next].first, int(c.spans[next].count)
 	}
-	return span{}
+	at, found := c.seek(ref)
+	if !found {
+		return nil, 0
+	}
+	rest := c.spans[c.index].skip(at - c.spans[c.index].at)
+	return rest.first, int(rest.count)
 }
 
 // set defines ref as an interned series, and reports whether it was undefined.

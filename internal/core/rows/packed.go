@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
 
@@ -99,7 +101,7 @@ func (p *Packed) Bytes() int64 {
 // Unpack is the inverse of [Batch.Pack].
 func (p *Packed) Unpack() *Batch {
 	b := &Batch{Series: slices.Clone(p.Series)}
-	p.readSamples(&b.Samples)
+	readSamples(p.samples, p.Len(), &b.Samples)
 	return b
 }
 
@@ -109,7 +111,7 @@ var scratchBatches = sync.Pool{New: func() any { return new(Batch) }}
 func (p *Packed) Visit(visit func(*Batch)) {
 	b := scratchBatches.Get().(*Batch)
 	b.Series = p.Series
-	p.readSamples(&b.Samples)
+	readSamples(p.samples, p.Len(), &b.Samples)
 	visit(b)
 	b.Series, b.Extras = nil, nil
 	scratchBatches.Put(b)
@@ -120,21 +122,27 @@ func (p *Packed) setSamples(encoded []byte) error {
 	p.samples = append(make([]byte, 0, len(encoded)+rowWindowBytes), encoded...)
 	b := scratchBatches.Get().(*Batch)
 	defer scratchBatches.Put(b)
-	if !p.readSamples(&b.Samples) {
-		return fmt.Errorf("%w: not the samples of %d rows", ErrMalformed, p.Len())
+	if err := readAllSamples(p.samples, p.Len(), &b.Samples); err != nil {
+		return err
 	}
 	p.minT, p.maxT = b.Bounds()
 	b.Extras = nil
 	return nil
 }
 
-// readSamples replaces the contents of s, and reports whether the samples are well formed.
-func (p *Packed) readSamples(s *Samples) bool {
-	n, end := p.Len(), len(p.samples)
+func readAllSamples(buf []byte, n int, s *Samples) error {
+	if !readSamples(buf, n, s) {
+		return fmt.Errorf("%w: not the samples of %d rows", ErrMalformed, n)
+	}
+	return nil
+}
+
+// readSamples replaces the contents of s, and reports whether buf is n well-formed samples. It needs rowWindowBytes of spare capacity.
+func readSamples(buf []byte, n int, s *Samples) bool {
 	times, values := slices.Grow(s.Times[:0], n)[:n], slices.Grow(s.Values[:0], n)[:n]
 	*s = Samples{Times: times, Values: values}
 	var t int64
-	at, buf := 0, p.samples
+	at, end := 0, len(buf)
 	for i := range times {
 		if at >= end {
 			return false
@@ -146,18 +154,21 @@ func (p *Packed) readSamples(s *Samples) bool {
 			if at > end || flags&^(rowNewTime|rowExtra) > 8 {
 				return false
 			}
-			c := fields.Cursor{Rest: buf[at:]}
 			if flags&rowNewTime != 0 {
-				t += c.Varint()
+				step, size := uvarint(buf[at:])
+				if t, at = t+protowire.DecodeZigZag(step), at+size; size <= 0 {
+					return false
+				}
 			}
 			if flags&rowExtra != 0 {
 				if s.Extras == nil {
 					s.Extras = make([]string, n)
 				}
+				c := fields.Cursor{Rest: buf[at:]}
 				s.Extras[i] = string(c.Sized())
-			}
-			if at = end - len(c.Rest); c.Failed {
-				return false
+				if at = end - len(c.Rest); c.Failed {
+					return false
+				}
 			}
 		}
 		times[i] = t

@@ -3,6 +3,8 @@ package rows
 import (
 	"encoding/binary"
 	"iter"
+
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // runWriter encodes refs as runs of consecutive numbers. Ref 0 is a run by itself.
@@ -37,18 +39,26 @@ func (w *runWriter) finish() []byte {
 	return w.buf
 }
 
-// runs yields the first ref and the length of each run, until they add up to rows.
+// runs yields the first ref and the length of each run, until they add up to rows. Only then does the cursor move.
 func (c *cursor) runs(rows int) iter.Seq2[uint64, int] {
 	return func(yield func(uint64, int) bool) {
+		rest := c.Rest
 		for ref := uint64(0); rows > 0; {
-			step, count := c.Varint(), 1
-			if step&1 != 0 {
-				count = c.Count(rows)
+			code, n := uvarint(rest)
+			step, count := protowire.DecodeZigZag(code), uint64(1)
+			if n > 0 && step&1 != 0 {
+				rest = rest[n:]
+				count, n = uvarint(rest)
 			}
-			if ref += uint64(step >> 1); c.Failed || !yield(ref, count) {
+			if n <= 0 || count > uint64(rows) {
+				c.Fail()
 				return
 			}
-			ref, rows = ref+uint64(count), rows-count
+			if rest, ref = rest[n:], ref+uint64(step>>1); !yield(ref, int(count)) {
+				return
+			}
+			ref, rows = ref+count, rows-int(count)
 		}
+		c.Rest = rest
 	}
 }

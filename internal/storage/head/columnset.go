@@ -53,43 +53,58 @@ func (cs *columnSet) bytes() int64 {
 // belongs to the column after the previous row's. Trying that first walks
 // memory in order and touches neither the hash table nor the handle.
 func (cs *columnSet) addBatch(b *rows.Batch) {
-	// The rows from the current one up to matched belong to consecutive columns.
-	var prefetched, matched int
+	var prefetched int
 	var next columnID
-	for i := 0; i < b.Len(); i++ {
-		if len(b.Extras) == 0 && (i == 0 || b.Series[i] != b.Series[i-1]) {
-			if i >= matched {
-				matched = i + cs.series.Match(uint32(next), b.Series[i:])
-			}
-			n := appendSteady(cs.columns.from(uint32(next)), b.Times[i:matched], b.Values[i:matched])
-			cs.noteTimes(next, b.Times[i:i+n])
-			if i, next = i+n, next+columnID(n); i == b.Len() {
-				return
-			}
-		}
-		s, id := b.Series[i], next
-		if id > 0 && cs.owner(id-1) == s {
-			id--
-		} else if id == cs.count() || cs.owner(id) != s {
+	for i := 0; i < b.Len(); {
+		s, n := b.Series[i], 1
+		if next > 0 && cs.owner(next-1) == s {
+			next--
+		} else if n = cs.series.Match(uint32(next), b.Series[i:]); n == 0 {
 			if i >= prefetched {
 				prefetched = min(i+prefetchRows, len(b.Series))
 				cs.prefetchSlots(b.Series[i:prefetched])
 			}
-			var found bool
-			if id, found = cs.find(s); !found {
-				id = cs.add(s)
-			} else if cs.owner(id) != s {
-				cs.series.Set(uint32(id), s) // it was interned anew, and later rows will use this pointer
+			next, n = cs.columnFor(s), 1
+		}
+		n = cs.appendRun(next, b, i, i+n)
+		i, next = i+n, next+columnID(n)
+	}
+}
+
+// columnFor returns the column of a series, which it adds if need be.
+func (cs *columnSet) columnFor(s *rows.Handle) columnID {
+	id, found := cs.find(s)
+	if !found {
+		return cs.add(s)
+	}
+	if cs.owner(id) != s {
+		cs.series.Set(uint32(id), s) // it was interned anew, and later rows will use this pointer
+	}
+	return id
+}
+
+// appendRun appends some rows to consecutive columns, as far as the end of the first one's page. It returns how many.
+func (cs *columnSet) appendRun(first columnID, b *rows.Batch, from, to int) int {
+	columns := cs.columns.from(uint32(first))
+	n := min(to-from, len(columns))
+	times, values := b.Times[from:from+n], b.Values[from:from+n]
+	for i := 0; i < n; i++ {
+		if len(b.Extras) == 0 {
+			if i += appendSteady(columns[i:], times[i:], values[i:]); i == n {
+				break
 			}
 		}
-		if grown := cs.samples.append(cs.at(id), b.Times[i], b.Values[i], b.Extra(i)); grown > 0 {
-			size := cs.sizes.at(uint32(id))
+		if i+columnsAhead < len(columns) && n > 1 {
+			prefetch.Value(&columns[i+columnsAhead])
+		}
+		if grown := cs.samples.append(&columns[i], times[i], values[i], b.Extra(from+i)); grown > 0 {
+			size := cs.sizes.at(uint32(first) + uint32(i))
 			*size = uint32(min(int64(*size)+int64(grown), math.MaxUint32))
 			cs.longest = max(cs.longest, int64(*size))
 		}
-		cs.noteTimes(id, b.Times[i:i+1])
-		next = id + 1
 	}
+	cs.noteTimes(first, times)
+	return n
 }
 
 // prefetchSlots overlaps the cache misses of the lookups that are coming.

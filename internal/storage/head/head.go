@@ -17,13 +17,20 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
+// Rows is a batch that waits to be indexed. It is visited once.
+type Rows interface {
+	Len() int
+	Bytes() int64
+	Visit(func(*rows.Batch))
+}
+
 // Head is a growing set of rows. It is safe for concurrent use, and a reader
 // sees at least every batch that was added before its call.
 type Head struct {
 	rows, bytes, indexedSeries, longest atomic.Int64
 
 	queueMu sync.Mutex
-	queue   []*rows.Packed
+	queue   []Rows
 	// added counts all batches, and indexed those whose rows are in columns.
 	added, indexed atomic.Int64
 
@@ -37,7 +44,7 @@ type Head struct {
 func New() *Head { return new(Head) }
 
 // Add queues a batch. It never waits for indexing or for a reader.
-func (h *Head) Add(b *rows.Packed) {
+func (h *Head) Add(b Rows) {
 	h.rows.Add(int64(b.Len()))
 	h.bytes.Add(b.Bytes())
 	h.queueMu.Lock()
@@ -79,9 +86,9 @@ func (h *Head) indexNext(enough int64) {
 	h.queue[0], h.queue = nil, h.queue[1:]
 	h.queueMu.Unlock()
 
-	before := h.columns.bytes()
+	before := h.columns.bytes() + b.Bytes()
 	b.Visit(h.columns.addBatch)
-	h.bytes.Add(h.columns.bytes() - before - b.Bytes())
+	h.bytes.Add(h.columns.bytes() - before)
 	h.indexedSeries.Store(int64(h.columns.count()))
 	h.longest.Store(h.columns.longest)
 	h.indexed.Add(1)

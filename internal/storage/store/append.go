@@ -165,7 +165,7 @@ func (s *Store) log(writes []rows.Write) ([]segment.Entry, error) {
 }
 
 // addToHead makes a durable write readable. It returns the head, or nil if the day has expired.
-func (s *Store) addToHead(seg *logSegment, e *segment.Entry, batch *rows.Packed) *dayHead {
+func (s *Store) addToHead(seg *logSegment, e *segment.Entry, batch head.Rows) *dayHead {
 	if e.Day < s.horizon {
 		return nil
 	}
@@ -179,6 +179,7 @@ func (s *Store) addToHead(seg *logSegment, e *segment.Entry, batch *rows.Packed)
 		s.wakeFlusher.Notify()
 	}
 	h := d.heads[i]
+	bytes := batch.Bytes()
 	h.Add(batch)
 	h.needs(seg)
 	h.minTime, h.maxTime, h.idle = min(h.minTime, e.MinTime), max(h.maxTime, e.MaxTime), false
@@ -186,7 +187,6 @@ func (s *Store) addToHead(seg *logSegment, e *segment.Entry, batch *rows.Packed)
 		d.show()
 	}
 
-	bytes := batch.Bytes()
 	s.headBytes, s.unindexedBytes = s.headBytes+bytes, s.unindexedBytes+bytes
 	s.noteFullness()
 	share := s.cfg.MaxHeadBytes / 8

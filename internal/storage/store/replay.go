@@ -193,7 +193,7 @@ type replayed struct {
 	*segment.Entry
 	index           int
 	unflushed, done bool
-	batch           *rows.Packed
+	batch           *rows.Loose
 	err             error
 }
 
@@ -216,8 +216,10 @@ func (r *replayed) read(ctx context.Context, seg *logSegment, scratch *[]byte) {
 		if !r.unflushed {
 			return seg.Learn(r.Place, scratch)
 		}
-		if r.batch, err = seg.Read(r.Place, scratch); err == nil {
-			r.MinTime, r.MaxTime = r.batch.Bounds() // the entry of a parked write lacks them
+		batch := rows.NewLoose()
+		if err = seg.Unpack(r.Place, scratch, &batch.Batch); err == nil {
+			r.batch = batch
+			r.MinTime, r.MaxTime = batch.Bounds() // the entry of a parked write lacks them
 		}
 		return err
 	})

@@ -47,8 +47,8 @@ func (s *Segment) ForgetSeries() {
 	s.decoder.Forget()
 }
 
-// recall decodes a write with the labels that it needs from earlier ones.
-func (s *Segment) recall(body []byte) (*rows.Packed, error) {
+// recall returns a decoder with the labels that a write needs from earlier ones.
+func (s *Segment) recall(body []byte) (*rows.Decoder, error) {
 	s.definers.mu.Lock()
 	r, err := s.definers.refs.Recall(s.table, body)
 	places := s.definers.places
@@ -66,5 +66,5 @@ func (s *Segment) recall(body []byte) (*rows.Packed, error) {
 			return nil, err
 		}
 	}
-	return r.Decode(body)
+	return r.Decoder, nil
 }

@@ -215,23 +215,41 @@ func (s *Segment) Find(day extent.Day, want extent.Extent) []Found {
 
 // Read returns the rows of the write at p. In a scanned segment it may fail with
 // rows.ErrUnknownSeries until every earlier entry that Defines has been through Read or Learn.
-func (s *Segment) Read(p wal.Place, scratch *[]byte) (*rows.Packed, error) {
+func (s *Segment) Read(p wal.Place, scratch *[]byte) (batch *rows.Packed, err error) {
+	err = s.decode(p, scratch, func(d *rows.Decoder, body []byte) (err error) {
+		batch, err = d.Decode(body)
+		return err
+	})
+	return batch, err
+}
+
+// Unpack is Read for rows that go only to a head.
+func (s *Segment) Unpack(p wal.Place, scratch *[]byte, into *rows.Batch) error {
+	return s.decode(p, scratch, func(d *rows.Decoder, body []byte) error { return d.Unpack(body, into) })
+}
+
+// decode passes the body at p to read, with a decoder that has its labels.
+func (s *Segment) decode(p wal.Place, scratch *[]byte, read func(*rows.Decoder, []byte) error) error {
 	body, err := s.body(p, scratch)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	outgrown, err := s.outgrown(p, body)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if outgrown {
-		return s.recall(body)
+	if !outgrown {
+		err = read(s.decoder, body)
+		emptied := errors.Is(err, rows.ErrUnknownSeries) && s.definers != nil && (s.Stale() || s.definers.alone.Load()) // by another reader
+		if !emptied {
+			return err
+		}
 	}
-	batch, err := s.decoder.Decode(body)
-	if errors.Is(err, rows.ErrUnknownSeries) && s.definers != nil && (s.Stale() || s.definers.alone.Load()) { // another reader has just emptied it
-		return s.recall(body)
+	recalled, err := s.recall(body)
+	if err != nil {
+		return err
 	}
-	return batch, err
+	return read(recalled, body)
 }
 
 // Learn reads only the labels of the write at p.

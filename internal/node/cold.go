@@ -16,8 +16,8 @@ const (
 	coldFor = 2 * time.Second
 	// longestWarmUp is how much longer it may stay so, after that or after a heal, for its label index to catch up.
 	longestWarmUp = 30 * time.Second
-	// A node that meets fillingSeries a second for the first time spends about a quarter of a core on that.
-	fillingSeries = 50_000
+	// A node whose table of series grows by fillingBytes a second meets about 50,000 for the first time, and spends a quarter of a core on that.
+	fillingBytes = 3 << 20
 	// warmthLook is how often a node that is unready until it is warm looks whether it is.
 	warmthLook = 20 * time.Millisecond
 )
@@ -46,13 +46,13 @@ func (n *Node) stayCold() {
 }
 
 // warmUp keeps the node cold until it has indexed most of what it has replayed or fetched. Its queries would check every series meanwhile.
-// A node with millions also stays so for the first scrape of them all, in which a row costs it several times as much as its peers.
+// A node with millions also stays so while it meets series that its log did not have, since a row costs it several times as much as its peers.
 func (n *Node) warmUp() {
 	ctx := n.Budget.For(n.life, pace.Flush)
 	const look = coldFor / 4
 	began := n.rt.Uptime()
 	for end := began + longestWarmUp; n.rt.Uptime() < end; {
-		switch before := n.labeller.Followed(); {
+		switch before := n.Table.Bytes(); {
 		case !sched.Sleep(ctx, n.rt, look):
 			return
 		case n.Fetcher.Repairing() && n.Endpoint.Healing(n.View.Self()):
@@ -62,7 +62,7 @@ func (n *Node) warmUp() {
 		case !n.replayed(): // the heal has shipped log records
 			n.sayCold()
 			end = n.rt.Uptime() + longestWarmUp
-		case n.labeller.CatchUp(ctx, n.View.History().Open), float64(n.labeller.Followed()-before) >= fillingSeries*look.Seconds():
+		case n.labeller.CatchUp(ctx, n.View.History().Open), float64(n.Table.Bytes()-before) >= fillingBytes*look.Seconds():
 			n.sayCold()
 		default:
 			return

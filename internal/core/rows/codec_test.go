@@ -37,6 +37,7 @@ func TestCodecOverAnUnreliableLink(t *testing.T) {
 		table := rows.NewSeriesTable(0)
 		encoder, decoder := rows.NewEncoder(), rows.NewDecoder(rows.NewSeriesTable(0))
 		var sent []message
+		var reused rows.Batch
 		var restarts, resetAt int
 		t.Repeat(map[string]func(*rapid.T){
 			"send": func(t *rapid.T) {
@@ -58,6 +59,8 @@ func TestCodecOverAnUnreliableLink(t *testing.T) {
 					return
 				}
 				require.Equal(t, m.rows, rowstest.List(b.Unpack()))
+				require.NoError(t, decoder.Unpack(m.bytes, &reused))
+				require.Equal(t, m.rows, rowstest.List(&reused))
 				encoder.Confirm(m.defined)
 			},
 			"restart the decoder": func(*rapid.T) {
@@ -122,9 +125,11 @@ func FuzzDecodeBatch(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, bytes []byte) {
 		b, err := rows.NewDecoder(rows.NewSeriesTable(0)).Decode(bytes)
-		if err != nil {
+		var unpacked rows.Batch
+		if require.Equal(t, err, rows.NewDecoder(rows.NewSeriesTable(0)).Unpack(bytes, &unpacked)); err != nil {
 			return
 		}
+		require.Equal(t, rowstest.List(b.Unpack()), rowstest.List(&unpacked))
 		bytes, _ = rows.NewEncoder().Append(nil, b)
 		again, err := rows.NewDecoder(rows.NewSeriesTable(0)).Decode(bytes)
 		require.NoError(t, err)

@@ -190,9 +190,10 @@ func (s *Store) runFlusher(ctx context.Context) {
 }
 
 // urgentSegment returns the number up to which the node's own segments should be flushed now.
+// One that is only in the way waits for shipped writes, since nobody can read the node until those are replayed.
 func (s *Store) urgentSegment() (urgent uint64) {
 	for _, seg := range s.segments {
-		if seg.haste >= hurried && seg.stage != active && !seg.adopted && !s.replaying {
+		if seg.haste >= hurried && seg.stage != active && !seg.adopted && !s.replaying && (seg.haste == distrusted || s.pendingSegments == 0) {
 			urgent = max(urgent, seg.Number)
 		}
 	}

@@ -200,6 +200,9 @@ func (s *Store) shortBytes() int64 {
 			return s.shortBytesInRepair()
 		}
 	}
+	if !s.isReplayed.Load() { // the same goes for a replay, which pauses at three quarters
+		return s.cfg.MaxHeadBytes / 3 * 2
+	}
 	return s.cfg.MaxHeadBytes / 2
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// Replay decodes a wave of writes side by side, and then adds them to the heads in order. A wave has at most waveBytes
+	// Replay decodes a wave of writes side by side, while the last wave fills the heads. A wave has at most waveBytes
 	// of log, and waveShare of the heads' bound, by its denominator, since new series take many times more in a head.
 	waveBytes, waveShare = 4 << 20, 1024
 	// A worker takes stepWrites of a wave at a time.
@@ -128,6 +129,7 @@ func (s *Store) counts(e *segment.Entry) bool {
 // flushed writes, so that the segments can serve wants. At the end it runs finish under s.mu.
 func (s *Store) replay(ctx context.Context, jobs []replayJob, finish func(failed bool)) {
 	ctx = s.cfg.Budget.ForAwaited(ctx, s.replayClass, s.replayIsAwaited)
+	slices.SortStableFunc(jobs, func(a, b replayJob) int { return cmp.Compare(b.rows(), a.rows()) })
 	failures := sched.Each(s.rt, len(jobs), s.cfg.Workers, func(i int) error { return s.replaySegment(ctx, jobs[i]) })
 	if ctx.Err() != nil {
 		return
@@ -162,6 +164,8 @@ func (s *Store) replaySegment(ctx context.Context, job replayJob) (failure error
 		s.locked(func() { ok = s.headBytes < s.cfg.MaxHeadBytes-s.cfg.MaxHeadBytes/4 })
 		return ok
 	}
+	filling := sched.NewGroup(s.rt)
+	defer filling.Wait()
 	for first := 0; first < len(job.entries); {
 		var wave []replayed
 		wave, first = job.wave(first, min(waveBytes, s.cfg.MaxHeadBytes/waveShare))
@@ -174,7 +178,12 @@ func (s *Store) replaySegment(ctx context.Context, job replayJob) (failure error
 		if ctx.Err() != nil {
 			return nil
 		}
-		s.addWave(ctx, job.segment, wave)
+		filling.Wait()
+		if grown := s.addWave(ctx, job.segment, wave); job.segment.Stale() {
+			s.fillHeads(ctx, grown)
+		} else if len(grown) > 0 {
+			filling.Go(func() { s.fillHeads(ctx, grown) })
+		}
 		for _, r := range wave {
 			if errors.Is(r.err, wal.ErrUnreadable) || errors.Is(r.err, wal.ErrCorrupt) {
 				s.locked(func() { job.segment.unread, job.segment.taken = true, nil })
@@ -245,9 +254,8 @@ func (s *Store) decodeWave(ctx context.Context, seg *logSegment, wave []replayed
 	return done
 }
 
-// addWave adds the decoded writes to their heads.
-func (s *Store) addWave(ctx context.Context, seg *logSegment, wave []replayed) {
-	var grown []*dayHead
+// addWave adds the decoded writes to their heads, and returns those.
+func (s *Store) addWave(ctx context.Context, seg *logSegment, wave []replayed) (grown []*dayHead) {
 	for step := range slices.Chunk(wave, stepWrites) {
 		s.locked(func() {
 			for _, r := range step {
@@ -261,14 +269,16 @@ func (s *Store) addWave(ctx context.Context, seg *logSegment, wave []replayed) {
 		})
 		pace.Yield(ctx)
 	}
-	// A head counts new series only once it has indexed them, and replay would outrun the indexer.
-	if len(grown) > 0 {
-		_ = sched.Each(s.rt, len(grown), pace.Width(ctx), func(i int) error {
-			grown[i].Tidy(func() { pace.Yield(ctx) })
-			return nil
-		})
-		s.locked(s.recountHeads)
-	}
+	return grown
+}
+
+// fillHeads indexes what a wave has added. A head counts new series only then, and replay would outrun the indexer.
+func (s *Store) fillHeads(ctx context.Context, grown []*dayHead) {
+	_ = sched.Each(s.rt, len(grown), pace.Width(ctx), func(i int) error {
+		grown[i].Tidy(func() { pace.Yield(ctx) })
+		return nil
+	})
+	s.locked(s.recountHeads)
 }
 
 // replayClass makes replay as urgent as a flush, until it is awaited.

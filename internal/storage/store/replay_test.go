@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
@@ -32,5 +33,38 @@ func TestReplayGivesWayToRepairButNotForLong(t *testing.T) {
 		began := w.main.Uptime()
 		n.checkWhole()
 		require.Less(t, w.main.Uptime()-began, time.Second, "a reader ends the pause")
+	})
+}
+
+func TestAFullSegmentIsFlushedOnlyOnceShippedWritesAreReplayed(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{SegmentRows: 100})
+		adoption, err := n.Adopt(ctx, nil, 1)
+		require.NoError(t, err)
+		n.write(5)
+		w.sleep(10 * time.Second)
+		require.Empty(t, n.Parts())
+
+		adoption.Close()
+		w.sleep(time.Second)
+		require.NotEmpty(t, n.Parts())
+	})
+}
+
+// The node that wrote them had more memory. Its heads would be flushed half filled, and their series indexed twice.
+func TestAReplayThatNearlyFitsIsFlushedOnlyAtItsEnd(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{})
+		for i := range 50 {
+			require.NoError(t, n.append(w.newWrite(today, extent.All, 40*(i+1))))
+		}
+		n.start()
+		n.checkWhole()
+		n.cfg.MaxHeadBytes = n.Stats().HeadBytes * 100 / 60
+		n.disk.SetFaults(simdisk.Faults{Latency: time.Millisecond})
+		n.start()
+		w.sleep(time.Minute)
+		require.NotEmpty(t, n.Parts())
+		require.Empty(t, n.Heads())
 	})
 }

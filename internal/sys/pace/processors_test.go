@@ -102,3 +102,18 @@ func TestWorkThatIsGivenUpFreesItsPlace(t *testing.T) {
 		require.Equal(t, 8, m.runningAfter(time.Second, pace.Merge))
 	})
 }
+
+func TestAColdNodeReplaysOnAllProcessors(t *testing.T) {
+	onMachine(t, func(m *machine) {
+		m.Cold(time.Minute)
+		m.Committed(time.Millisecond)
+		require.Equal(t, 4, pace.Width(m.For(m.ctx, pace.Merge)))
+		m.compute(pace.Flush)
+		m.sleep(100 * time.Millisecond)
+		require.Equal(t, 8, m.running[pace.Flush])
+
+		m.Queried()
+		m.sleep(100 * time.Millisecond)
+		require.Equal(t, 4, m.running[pace.Flush], "it is read all the same")
+	})
+}

@@ -16,15 +16,13 @@ const (
 // span is consecutive refs of a sender whose series lie side by side in one page.
 type span struct {
 	first *Handle
-	// ref is that of first, at hand so that decoding need not visit it.
-	ref uint64
 	// at is the sender's ref of first, within its section.
 	at, count uint16
 }
 
 // skip returns the span without its first n series, which must leave some.
 func (s span) skip(n uint16) span {
-	return span{s.first.after(int(n)), s.ref + uint64(n), s.at + n, s.count - n}
+	return span{s.first.after(int(n)), s.at + n, s.count - n}
 }
 
 // dictionary maps a sender's refs to series. The zero value is empty.
@@ -78,7 +76,7 @@ func (c *dictionaryCursor) from(ref uint64) (first *Handle, count int) {
 func (c *dictionaryCursor) set(ref uint64, h *Handle) (added bool) {
 	at, found := c.seek(ref)
 	spans, i := c.spans, c.index
-	with, end := append(make([]span, 0, 3), span{h, h.Ref(), at, 1}), i
+	with, end := append(make([]span, 0, 3), span{h, at, 1}), i
 	switch {
 	case found:
 		old := spans[i]
@@ -110,5 +108,5 @@ func (c *dictionaryCursor) set(ref uint64, h *Handle) (added bool) {
 
 // leadsTo reports whether a definition comes right after the span, on both nodes.
 func (s span) leadsTo(at uint16, h *Handle) bool {
-	return s.at+s.count == at && s.ref+uint64(s.count) == h.Ref() && s.first.header() == h.header()
+	return s.at+s.count == at && s.first.after(int(s.count)) == h
 }

@@ -63,12 +63,11 @@ func TestADictionaryMatchesAMap(t *testing.T) {
 			}
 		}
 		for ref := range uint64(2 * refs) {
-			known := d.from(ref)
-			require.Same(t, model[ref], known.first)
-			if known.count > 0 {
-				last := known.skip(known.count - 1)
-				require.Same(t, model[ref+uint64(known.count)-1], last.first)
-				require.Equal(t, last.first.Ref(), last.ref)
+			first, count := d.from(ref)
+			require.Same(t, model[ref], first)
+			if count > 0 {
+				require.Same(t, model[ref+uint64(count)-1], first.after(count-1))
+				require.Equal(t, first.Ref()+uint64(count)-1, first.after(count-1).Ref())
 			}
 		}
 	})

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -29,12 +30,11 @@ func (s *story) seatStandIn() *sim.Host {
 }
 
 // saveWithoutB leaves a write on a and on the stand-in alone.
-func (s *story) saveWithoutB() (lift func()) {
-	lift = s.drop(fetches(s.b))
+func (s *story) saveWithoutB() {
+	s.drop(fetches(s.b))
 	s.drop(func(p simnet.Packet) bool { return p.To == s.b.Addr && calls(s.a, "ingest.replicate")(p) })
 	s.NoError(s.Write(s.a, s.NewRows(s.World.Now(), s.Series[0])))
 	s.False(holdsAll(s.b, s.a))
-	return lift
 }
 
 func TestQueriesLeaveAStandInsWritesParked(t *testing.T) {
@@ -107,8 +107,13 @@ func TestAFormerStandInNeitherReplaysNorFlushes(t *testing.T) {
 func TestADeletedTenantLeavesAStandInsLog(t *testing.T) {
 	playTenants(t, func(s *story) {
 		standIn := s.seatStandIn()
-		s.NotEmpty(filesNaming(standIn, sim.Doomed))
+		named := func() bool {
+			return slices.ContainsFunc(segmentsOf(standIn), func(name string) bool {
+				return bytes.Contains(standIn.Disk.Bytes(sim.DataDir, name), []byte(sim.Doomed))
+			})
+		}
+		s.True(named())
 		s.NoError(s.DeleteTenant(deleteNow))
-		s.soon(time.Minute, "no file names it", func() bool { return len(filesNaming(standIn, sim.Doomed)) == 0 })
+		s.soon(time.Minute, "its rows are gone", func() bool { return !named() && !slices.Contains(s.doomedHolders(), standIn.Addr) })
 	}, nodes(4), lateFlushes)
 }

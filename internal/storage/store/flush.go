@@ -37,7 +37,7 @@ func (s *Store) Flush(ctx context.Context, keys extent.Range) error {
 
 // FlushWrites returns once all that is held of e is in parts. It leaves other heads to grow.
 func (s *Store) FlushWrites(ctx context.Context, day extent.Day, e extent.Extent) error {
-	if err := s.awaitReplay(ctx, extent.All, day, day); err != nil {
+	if err := s.awaitReplayOf(ctx, day, e); err != nil {
 		return err
 	}
 	return s.flushNow(ctx, func(h *dayHead) bool { return h.day == day && h.extent().Overlaps(e) })

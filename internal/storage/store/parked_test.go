@@ -84,6 +84,7 @@ func TestParkedWritesAreFlushedWhenAHeadWouldBe(t *testing.T) {
 		"a purge":        (*node).DropLog,
 		"a full disk": func(n *node) {
 			for n.fill(); n.append(n.newWrite(today, extent.All, 1)) == nil; {
+				continue
 			}
 		},
 		"a closed day": func(n *node) { n.CutIdle(today + 1) },

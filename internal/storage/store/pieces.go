@@ -67,7 +67,7 @@ func (s *Store) addPieces(day extent.Day, o *Offer) {
 
 // FlushPiece is FlushWrites, but writes only the keys of e.
 func (s *Store) FlushPiece(ctx context.Context, day extent.Day, e extent.Extent) error {
-	if err := s.awaitReplay(ctx, extent.All, day, day); err != nil {
+	if err := s.awaitReplayOf(ctx, day, e); err != nil {
 		return err
 	}
 	if err := s.piecing.Acquire(ctx); err != nil {

@@ -318,6 +318,14 @@ func (s *Store) awaitReplay(ctx context.Context, keys extent.Range, from, to ext
 	return s.await(ctx, func() bool { return s.noneDue(keys, from, to) })
 }
 
+// awaitReplayOf is awaitReplay for the keys of some writes.
+func (s *Store) awaitReplayOf(ctx context.Context, day extent.Day, e extent.Extent) error {
+	if e.IsEmpty() {
+		return nil
+	}
+	return s.awaitReplay(ctx, e.Hull(), day, day)
+}
+
 // awaitReadable waits until the writes of some segments can be read in any order.
 func (s *Store) awaitReadable(ctx context.Context, segments []*logSegment) error {
 	return s.await(ctx, func() (done bool) {

@@ -48,6 +48,7 @@ func (s *Store) endParking(keys extent.Range, from, to extent.Day) {
 	for _, d := range s.daysIn(from, to) {
 		for _, p := range d.parked {
 			if p.keys.Overlaps(keys) {
+				s.cfg.Log.Info("a read needs parked writes", "keys", p.keys, "rows", p.rows)
 				s.readParked = s.readParked.Union(extent.Ranges{p.keys})
 				s.parkedKeys.Store(new(s.parkedKeys.Load().Subtract(s.readParked)))
 			}

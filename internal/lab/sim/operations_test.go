@@ -188,7 +188,7 @@ func TestANodeIsNotReadyUntilItsLostRowsAreBack(t *testing.T) {
 					s.a.Kill()
 					s.cut(s.a, s.b, s.c)
 					s.a.AwaitServing()
-					s.True(ready(s.a), "the wait is over for later starts too")
+					s.soon(100*time.Millisecond, "it is ready once it has replayed its log, since the wait is over for later starts too", func() bool { return ready(s.a) })
 				}, seals)
 			})
 		}

@@ -39,6 +39,7 @@ func (s *spread) requireReturn(before quorum.Shelves) {
 
 func TestANodeThatReturnsAfterItsRebuildHasNothingCopiedAgain(t *testing.T) {
 	playSpread(t, func(s *spread) {
+		s.Sleep(time.Minute) // until x has deleted the files that it has handed over, which its start would adopt
 		before := s.History().Shelves
 		s.x.Kill()
 		s.rebuild()

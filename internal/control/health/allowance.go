@@ -16,10 +16,12 @@ type allowance struct {
 
 func (n Node) site() quorum.Site { return quorum.SiteOf(n.ID, n.Zone, n.Machine) }
 
+func (n Node) onlyKeeps() bool { return n.Role == quorum.KeeperOnly }
+
 func allowanceFor(nodes []Node) allowance {
 	a := allowance{nodes: len(nodes) - quorum.Replicas, members: -quorum.Replicas, sizes: make(map[quorum.Site]int, len(nodes))}
 	for _, n := range nodes {
-		if a.sizes[n.site()]++; n.Role != quorum.KeeperOnly {
+		if a.sizes[n.site()]++; !n.onlyKeeps() {
 			a.members++
 		}
 	}

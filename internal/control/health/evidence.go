@@ -44,21 +44,23 @@ type evidence struct {
 	sightings map[quorum.NodeID][]Sighting
 	// answered counts the watchers that each node answers, credible or not: a slow answer is still one.
 	answered map[quorum.NodeID]int
-	// usualSync and usualRoundTrip are those of the median node.
-	usualSync, usualRoundTrip time.Duration
+	// usualSync and usualRoundTrip are those of the median node. Those that only keep, often on hard disks, have a sync of their own, under true.
+	usualSync      map[bool]time.Duration
+	usualRoundTrip time.Duration
 	// usualAnswer is the median round trip of all sightings, credible or not.
 	usualAnswer time.Duration
 }
 
 func gather(nodes []Node) evidence {
 	e := evidence{sightings: map[quorum.NodeID][]Sighting{}, answered: map[quorum.NodeID]int{}}
-	var syncs, roundTrips, answers []time.Duration
+	var roundTrips, answers []time.Duration
+	syncs := map[bool][]time.Duration{}
 	for _, n := range nodes {
 		if n.Report == nil {
 			continue
 		}
 		if n.Report.Disk.Failure == "" {
-			syncs = append(syncs, n.Report.Disk.Sync)
+			syncs[n.onlyKeeps()] = append(syncs[n.onlyKeeps()], n.Report.Disk.Sync)
 		}
 		for _, s := range n.Report.Sightings {
 			if !s.Silent {
@@ -75,7 +77,8 @@ func gather(nodes []Node) evidence {
 			roundTrips = append(roundTrips, roundTrip)
 		}
 	}
-	e.usualSync, e.usualRoundTrip, e.usualAnswer = Usual(syncs), Usual(roundTrips), Usual(answers)
+	e.usualSync = map[bool]time.Duration{false: Usual(syncs[false]), true: Usual(syncs[true])}
+	e.usualRoundTrip, e.usualAnswer = Usual(roundTrips), Usual(answers)
 	return e
 }
 
@@ -127,8 +130,8 @@ func (e evidence) weigh(n Node, inTouchFor time.Duration) finding {
 		return finding{Failed, "its disk is full"}
 	case unanswered >= minWatchers && 2*unanswered > watchers && inTouchFor >= arrivalGrace:
 		return finding{Unreachable, fmt.Sprintf("%d of the %d nodes that watch it get no answer at its address", unanswered, watchers)}
-	case !n.Refilling && StandsOut(disk.Sync, e.usualSync, slowSync):
-		return finding{Slow, "its disk takes " + against(disk.Sync, e.usualSync) + " to sync"}
+	case !n.Refilling && StandsOut(disk.Sync, e.usualSync[n.onlyKeeps()], slowSync):
+		return finding{Slow, "its disk takes " + against(disk.Sync, e.usualSync[n.onlyKeeps()]) + " to sync"}
 	case timed && StandsOut(roundTrip, e.usualRoundTrip, slowRoundTrip):
 		return finding{Slow, "it takes " + against(roundTrip, e.usualRoundTrip) + " to answer other nodes"}
 	}

@@ -72,7 +72,7 @@ func (a *Absences) Time(nodes []Node, p Policy) {
 			return o.Site() != n.Site() && !a.known[o.ID].alone && (!quiet || o.Quiet >= p.StandInAfter) && (o.Quiet-n.Quiet).Abs() <= togetherWithin*p.StandInAfter
 		})
 		past.withMachine = past.withMachine || !past.alone && wentWithMachine(n, away, up, p)
-		together := wentAlong && !past.alone || isLastOfItsZone(n, present, p)
+		together := wentAlong && !past.alone || isLastOfItsZone(n, present[n.Role], p)
 		if quiet && !past.alone {
 			// A rack's nodes come back one by one, so the last has the whole of the short wait from when it was left alone.
 			// A rebuild that has begun is not called off because another node goes.
@@ -117,11 +117,14 @@ func (n Node) HasLostItsDisk() bool { return n.Evicted && n.Health == health.Fai
 // isPresent reports whether a node could take over from another.
 func isPresent(n Node, p Policy) bool { return n.Serves() && n.Quiet < p.StandInAfter }
 
-func presentByZone(nodes []Node, p Policy) map[string]int {
-	present := map[string]int{}
-	for _, n := range nodes {
-		if isPresent(n, p) {
-			present[n.Zone]++
+// presentByZone counts, for each role, the nodes that could take over some of its work.
+func presentByZone(nodes []Node, p Policy) map[quorum.Role]map[string]int {
+	present := map[quorum.Role]map[string]int{quorum.Both: {}, quorum.MemberOnly: {}, quorum.KeeperOnly: {}}
+	for role, zones := range present {
+		for _, n := range nodes {
+			if isPresent(n, p) && (role == quorum.Both || n.Role == quorum.Both || n.Role == role) {
+				zones[n.Zone]++
+			}
 		}
 	}
 	return present

@@ -3,6 +3,7 @@ package placement_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -50,4 +51,13 @@ func TestAWipedMemberSharesItsSeatsOut(t *testing.T) {
 	require.Empty(t, f.Surplus("n0"))
 	f.node("n0").Role = quorum.MemberOnly
 	require.Greater(t, len(f.Surplus("n0")), f.seats("n0")/2)
+}
+
+func TestTheOnlyKeeperOfAZoneHasTheLongWait(t *testing.T) {
+	w := &watch{fleet: newFleet(9)}
+	for i := range w.Nodes {
+		w.Nodes[i].Role = []quorum.Role{quorum.MemberOnly, quorum.MemberOnly, quorum.KeeperOnly}[i/3]
+	}
+	require.Equal(t, policy.ReplaceLoneAfter, w.pass(time.Minute, "n0"))
+	require.Zero(t, w.pass(time.Minute, "n6"))
 }

@@ -12,10 +12,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
 )

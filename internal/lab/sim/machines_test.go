@@ -66,3 +66,20 @@ func TestNoNodeStandsInBesideAnotherMember(t *testing.T) {
 		}
 	}, machines(3, 2))
 }
+
+// The seat cannot go back while the third member is away, so the stand-in must not leave the older rows to its owner.
+func TestAStandInThatCannotGiveItsSeatBackCopiesTheOlderRows(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		standIn := s.outsiders()[0]
+		s.a.PowerCut()
+		s.Await("it stands in", func() bool { return s.seated(standIn) })
+		s.save(s.b)
+		standIn.PowerCut()
+		s.c.Kill()
+		s.a.AwaitServing()
+		s.Sleep(2 * time.Second)
+		s.ConvergeWithout(s.c)
+		s.c.Start()
+	}, nodes(4), func(s *sim.Settings) { s.Tuning.Deferral = 15 * time.Second })
+}

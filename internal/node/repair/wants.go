@@ -208,7 +208,7 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 		if !atRisk.IsEmpty() {
 			w.Urgency = fetch.OneCopy
 		}
-		if w.Extent.IsEmpty() && seat != nil && (seat.For == "" || why.overdue && !isPresent(seat.For, copies)) {
+		if w.Extent.IsEmpty() && seat != nil && (seat.For == "" || why.overdue && !mayGoBack(rec, seat, copies)) {
 			w.Extent, w.Urgency = history, fetch.Bulk
 		}
 		if !w.Extent.IsEmpty() {
@@ -218,6 +218,12 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 	seat := rec.Member(self)
 	l.deferred = seat != nil && seat.For != "" && len(wants) == 0
 	return wants, l
+}
+
+// mayGoBack reports whether a stand-in's seat can return to the node that it awaits. That takes the other two members too.
+func mayGoBack(rec *quorum.Record, seat *quorum.Member, copies []copyOf) bool {
+	return isPresent(seat.For, copies) &&
+		!slices.ContainsFunc(rec.Members[:], func(m quorum.Member) bool { return m.Node != seat.Node && !isPresent(m.Node, copies) })
 }
 
 func isPresent(node quorum.NodeID, copies []copyOf) bool {

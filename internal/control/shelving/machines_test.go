@@ -52,7 +52,7 @@ func TestDenseMachinesShareRowsInFewTrios(t *testing.T) {
 	require.Greater(t, len(f.machineTrios()), 2*budget)
 	f.Rested = policy.ReplaceAfter
 	f.settle()
-	require.Less(t, len(f.machineTrios()), budget*12/10)
+	require.Less(t, len(f.machineTrios()), budget*4/3)
 	require.LessOrEqual(t, f.unevenness(), 0.05)
 	require.Greater(t, f.rebuildSpeeds(3, false)[0], 0.75*2/3*(machines*disks/3))
 	f.requireZones(3)

@@ -8,7 +8,8 @@ import (
 )
 
 // uniteAbove is how many times its budget of trios of machines a fleet may have before rows are copied only to have fewer.
-const uniteAbove = 1.15
+// Growth by a quarter stays under it.
+const uniteAbove = 1.3
 
 // mark stands for the three machines.
 func (t trio) mark() (sum placement.Mark) {

@@ -48,6 +48,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Timing a lost disk](lost-disk.md) |
 | | [Dealing a rebuild again](dealing-a-rebuild-again.md) |
 | | [Using the whole zone for a rebuild](using-the-whole-zone.md) |
+| | [Machines and roles](machines-and-roles.md) |
 | | [Why dealing again had made a rebuild slower](rebuild-on-slow-disks.md) |
 | | [How long to wait for a node](waiting-for-a-node.md) |
 | | [Starting a rebuild after a minute](starting-a-rebuild-early.md) |

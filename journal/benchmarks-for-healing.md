@@ -59,7 +59,7 @@ DEAD stands for `stemma bench recover dead-node --node-flag=--memory-bytes=1GiB 
 | p99 meanwhile | DEAD `--queries 500` | `healing_*_worst_p99_over_calm` | 2.5 to 7.5, from a few hundred requests |
 | Speed on 400 nodes | `stemma bench watch --lost`, [on many machines](fleet-on-many-machines.md#the-commands) | `disk_speeds`, and each receiver's share | Not run |
 
-Two targets have no command. The speed in an aged fleet is the planner's, and needs no processes. A machine of several nodes cannot be described to f018b79c.
+Two targets have no command. The speed in an aged fleet is the planner's, and needs no processes. A machine of several nodes cannot be described to f018b79c, and later builds have `stemma bench recover dead-machine`.
 
 ### The cost of a row
 

@@ -341,9 +341,14 @@ func (n *Node) Stop(ctx context.Context) error {
 	return n.Session.Leave(ctx)
 }
 
-func (n *Node) stores(key extent.Key) bool {
-	rec := n.View.Table().At(key)
-	return rec != nil && rec.Member(n.View.Self()) != nil
+func (n *Node) stores(among extent.Range) extent.Ranges {
+	var own []extent.Range
+	for _, rec := range n.View.Shards(among) {
+		if rec.Member(n.View.Self()) != nil {
+			own = append(own, rec.Keys)
+		}
+	}
+	return extent.RangesOf(own...)
 }
 
 // ownedKeys returns the key ranges whose rows of a day this node should hold.

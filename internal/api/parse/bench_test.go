@@ -39,6 +39,7 @@ func BenchmarkRowPath(b *testing.B) {
 		{"steady", loadgen.Config{}},
 		{"tenants", loadgen.Config{Tenants: 12_000, RequestRows: 50}},
 		{"churn", loadgen.Config{Lifetime: 4}},
+		{"round-robin", loadgen.Config{}},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			c.load.Start = time.UnixMilli(1_800_000_000_000)
@@ -57,6 +58,10 @@ func BenchmarkRowPath(b *testing.B) {
 			var total, wireBytes, headBytes int64
 			for b.Loop() {
 				table, encoder, decoder, h := rows.NewSeriesTable(0), rows.NewEncoder(), rows.NewDecoder(rows.NewSeriesTable(0)), head.New()
+				if c.name == "round-robin" { // the router stores nothing, and has forgotten a series before it comes again
+					table = rows.NewSeriesTable(16 << 20)
+					table.Stores = func(extent.Range) extent.Ranges { return nil }
+				}
 				raw, wire := make([]byte, 4<<20), make([]byte, 1<<20)
 				watch.last = time.Now()
 				for i, body := range bodies {

@@ -71,6 +71,10 @@ func checkLabelLimits(encoded string, limit quota.LabelLimits) (Reason, func() s
 
 func isASCII(s string) bool {
 	var all uint64
+	for ; len(s) >= 32; s = s[32:] {
+		b := []byte(s[:32])
+		all |= binary.LittleEndian.Uint64(b) | binary.LittleEndian.Uint64(b[8:]) | binary.LittleEndian.Uint64(b[16:]) | binary.LittleEndian.Uint64(b[24:])
+	}
 	for ; len(s) >= 8; s = s[8:] {
 		all |= binary.LittleEndian.Uint64([]byte(s[:8]))
 	}

@@ -31,6 +31,9 @@ type chunk struct {
 	origins [rows.ChunkSeries]origin
 	// sentAs is a hash of the labels that the relabelling has changed, or 0.
 	sentAs [rows.ChunkSeries]uint32
+	// sought says that the labels have been looked up, and are valid. found has the outcome.
+	sought [rows.ChunkSeries]bool
+	found  [rows.ChunkSeries]*rows.Handle
 	arena  []byte
 }
 
@@ -39,6 +42,13 @@ type chunk struct {
 func (c *Collector) startRaw(fields []byte) {
 	c.makeRoom()
 	c.pending.push(fields, true)
+}
+
+// startSought starts a series whose labels have just been looked up. They must be plain if that has found nothing.
+func (c *Collector) startSought(labels []byte, found *rows.Handle) {
+	c.startRaw(labels)
+	last := c.pending.count - 1
+	c.pending.sought[last], c.pending.found[last] = true, found
 }
 
 // startSeries starts the series with the labels in c.pairs, and the extra ones.
@@ -57,7 +67,7 @@ func (c *Collector) makeRoom() {
 
 func (p *chunk) push(labels []byte, raw bool) {
 	p.labels[p.count], p.raw[p.count], p.rows[p.count] = labels, raw, 0
-	p.points[p.count] = 0
+	p.points[p.count], p.sought[p.count], p.found[p.count] = 0, false, nil
 	p.count++
 }
 
@@ -83,12 +93,19 @@ func (c *Collector) settle() {
 	if c.rules.Quota.Relabels() {
 		c.relabelPending()
 	}
-	var series [rows.ChunkSeries]*rows.Handle
-	c.table.LookupAll(c.rules.Tenant, labels, series[:])
+	var unsought [rows.ChunkSeries][]byte
+	for i := range labels {
+		if !p.sought[i] {
+			unsought[i] = labels[i]
+		}
+	}
+	series := &p.found
+	c.table.LookupAll(c.rules.Tenant, unsought[:p.count], series[:])
 
+	var unchecked [rows.ChunkSeries]bool
 	rewritten := false
-	for i, sent := range labels {
-		if series[i] == nil && sent != nil && p.raw[i] && !isCanonical(fields.View(sent)) {
+	for i, sent := range unsought[:p.count] {
+		if unchecked[i] = series[i] == nil && sent != nil && !isPlain(fields.View(sent)); unchecked[i] && p.raw[i] && !isCanonical(fields.View(sent)) {
 			c.readLabelFields(sent)
 			labels[i], rewritten = c.encodePairs(), true
 		}
@@ -102,7 +119,7 @@ func (c *Collector) settle() {
 		if encoded == nil || series[i] != nil && !limited {
 			continue
 		}
-		if reason, why := c.check(fields.View(encoded), series[i] == nil, p.origins[i]); why != nil {
+		if reason, why := c.check(fields.View(encoded), series[i] == nil && unchecked[i], p.origins[i]); why != nil {
 			c.rejects.add(reason, p.rows[i], func() string { return describeSeries(fields.View(encoded)) + ": " + why() })
 			c.rejects.addPoint(p.points[i])
 			labels[i], series[i] = nil, nil

@@ -2,8 +2,10 @@ package parse
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 	"github.com/corvane-telemetry/stemma/internal/sys/prefetch"
 )
 
@@ -56,25 +58,25 @@ func (c *Collector) takeUsual(request *message) (n int) {
 }
 
 // addUsual adds the rows of the chunk's first n series, parsing only those that
-// the table lacks. It returns the index of one that is malformed, or -1.
+// are neither known nor plain. It returns the index of one that is malformed, or -1.
 func (c *Collector) addUsual(n int) int {
 	u := &c.usual
 	var found [rows.ChunkSeries]*rows.Handle
 	c.table.LookupAll(c.rules.Tenant, u.labels[:n], found[:])
-	for from := 0; from < n; {
-		to := from + 1
-		if found[from] != nil {
-			for to < n && found[to] != nil {
-				to++
-			}
-			c.settle()
-			c.batch.Series = append(c.batch.Series, found[from:to]...)
-			c.batch.AppendAll(&rows.Samples{Times: u.times[from:to], Values: u.values[from:to]})
-			c.charge((to - from) * rowMemoryBytes)
-		} else if !c.series1(u.whole[from]) {
-			return from
+	if !slices.Contains(found[:n], nil) {
+		c.settle()
+		c.batch.Series = append(c.batch.Series, found[:n]...)
+		c.batch.AppendAll(&rows.Samples{Times: u.times[:n], Values: u.values[:n]})
+		c.charge(n * rowMemoryBytes)
+		return -1
+	}
+	for i, s := range found[:n] {
+		if s != nil || isPlain(fields.View(u.labels[i])) {
+			c.startSought(u.labels[i], s)
+			c.add(u.times[i], u.values[i], "")
+		} else if !c.series1(u.whole[i]) {
+			return i
 		}
-		from = to
 	}
 	return -1
 }

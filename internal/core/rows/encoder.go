@@ -2,6 +2,7 @@ package rows
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"sync"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
@@ -147,16 +148,21 @@ func appendEdit(buf []byte, from, to string) []byte {
 	return fields.AppendSized(buf, to[:len(to)-suffix])
 }
 
-// Texts are compared longStep bytes at a time, then a quarter of that, and so on down to one.
-const longStep = 64
+// Texts are compared a word at a time. Most of a series' labels are its target's and come last, so ends are first compared in longer steps.
+const wordBytes, longStep = 8, 64
+
+func wordAt(s string, at int) uint64 { return binary.LittleEndian.Uint64([]byte(s[at : at+wordBytes])) }
 
 // sharedPrefix returns the number of bytes with which both texts begin.
 func sharedPrefix(a, b string) (n int) {
 	shorter := min(len(a), len(b))
-	for step := longStep; step > 0; step /= 4 {
-		for n+step <= shorter && a[n:][:step] == b[n:][:step] {
-			n += step
+	for ; n+wordBytes <= shorter; n += wordBytes {
+		if differs := wordAt(a, n) ^ wordAt(b, n); differs != 0 {
+			return n + bits.TrailingZeros64(differs)/8
 		}
+	}
+	for n < shorter && a[n] == b[n] {
+		n++
 	}
 	return n
 }
@@ -164,10 +170,16 @@ func sharedPrefix(a, b string) (n int) {
 // sharedSuffix returns the number of bytes with which both texts end.
 func sharedSuffix(a, b string) (n int) {
 	shorter := min(len(a), len(b))
-	for step := longStep; step > 0; step /= 4 {
-		for n+step <= shorter && a[len(a)-n-step:][:step] == b[len(b)-n-step:][:step] {
-			n += step
+	for n+longStep <= shorter && a[len(a)-n-longStep:][:longStep] == b[len(b)-n-longStep:][:longStep] {
+		n += longStep
+	}
+	for ; n+wordBytes <= shorter; n += wordBytes {
+		if differs := wordAt(a, len(a)-n-wordBytes) ^ wordAt(b, len(b)-n-wordBytes); differs != 0 {
+			return n + bits.LeadingZeros64(differs)/8
 		}
+	}
+	for n < shorter && a[len(a)-n-1] == b[len(b)-n-1] {
+		n++
 	}
 	return n
 }

@@ -1,5 +1,7 @@
 package rows
 
+import "github.com/corvane-telemetry/stemma/internal/sys/prefetch"
+
 // sightingBits is how many bits a sightings has for each hash that it remembers.
 // Up to one new hash in that many passes for one that was seen.
 const sightingBits = 32
@@ -10,12 +12,19 @@ type sightings struct {
 	words           []uint64 // nil until the first hash
 }
 
-// repeats notes a hash, and reports whether it came before.
-func (s *sightings) repeats(hash uint32) bool {
+func (s *sightings) word(hash uint32) *uint64 {
 	if s.words == nil {
 		s.words = make([]uint64, s.capacity*sightingBits/64+1)
 	}
-	word, bit := &s.words[uint64(hash)*uint64(len(s.words))>>32], uint64(1)<<(hash%64)
+	return &s.words[uint64(hash)*uint64(len(s.words))>>32]
+}
+
+// prefetch starts to load what repeats will need.
+func (s *sightings) prefetch(hash uint32) { prefetch.Value(s.word(hash)) }
+
+// repeats notes a hash, and reports whether it came before.
+func (s *sightings) repeats(hash uint32) bool {
+	word, bit := s.word(hash), uint64(1)<<(hash%64)
 	if *word&bit != 0 {
 		return true
 	}

@@ -36,8 +36,8 @@ const (
 //
 // The [Decoder]s of a table keep series too, and together have the same bound.
 type SeriesTable struct {
-	// Stores, if set before any use, reports whether this node keeps a key's rows.
-	Stores func(extent.Key) bool
+	// Stores, if set before any use, returns the keys whose rows this node keeps, at least among the given ones.
+	Stores func(among extent.Range) extent.Ranges
 
 	maxBytes int64
 	// pages is the directory, by id. opened counts all pages so far, and serves as a clock.
@@ -104,10 +104,10 @@ func (t *SeriesTable) InternAll(tenant string, labels [][]byte, found []*Handle)
 	t.resolve(tenant, labels, found, intern, nil)
 }
 
-// AdmitAll is [SeriesTable.InternAll] for series that may only be passing through.
+// AdmitAll is [SeriesTable.InternAll] for series that a look-up has just missed, and that may only be passing through.
 // Behind a load balancer a node sees most series once in hours, and keeping them
 // would push out its own. So one that it does not store gets a place, and a ref,
-// only when it comes a second time.
+// only when it comes a second time. Handles without a ref share their memory, so one that is to be kept must be interned.
 func (t *SeriesTable) AdmitAll(tenant string, labels [][]byte, found []*Handle) {
 	t.resolve(tenant, labels, found, intern, t.Stores)
 }
@@ -151,11 +151,11 @@ const (
 	intern
 )
 
-// resolve fills found. With stores set, a new series that is not stored here is interned only when it comes again.
-func (t *SeriesTable) resolve(tenant string, labels [][]byte, found []*Handle, miss onMiss, stores func(extent.Key) bool) {
+// resolve fills found. With stores set, the series are taken to be new, and one that is not stored here is interned only when it comes again.
+func (t *SeriesTable) resolve(tenant string, labels [][]byte, found []*Handle, miss onMiss, stores func(extent.Range) extent.Ranges) {
 	s := search{tenant: tenant, tenantBits: tenantBits(tenant), labels: labels, found: found}
 	next := 0
-	if len(s.labels) > 0 && s.found[0] == nil {
+	if len(s.labels) > 0 && s.found[0] == nil && stores == nil {
 		next = t.followRuns(&s)
 	}
 	for next < len(s.labels) {
@@ -165,9 +165,10 @@ func (t *SeriesTable) resolve(tenant string, labels [][]byte, found []*Handle, m
 				probes = append(probes, s.probe(next))
 			}
 		}
-		probes = t.findAll(&s, probes)
-		if stores != nil && len(probes) > 0 {
-			probes = t.withoutPassing(&s, probes, stores)
+		if stores == nil {
+			probes = t.findAll(&s, probes)
+		} else if len(probes) > 0 {
+			probes = t.withoutPassing(&s, probes, stores(TenantRange(tenant)))
 		}
 		if miss != lookUp && len(probes) > 0 {
 			t.addAll(&s, probes)
@@ -262,22 +263,40 @@ func (t *SeriesTable) findAll(s *search, probes []probe) []probe {
 }
 
 // withoutPassing gives handles without refs to the series that are neither stored here nor seen lately, and returns the other probes.
-func (t *SeriesTable) withoutPassing(s *search, probes []probe, stores func(extent.Key) bool) []probe {
-	kept, tenant := probes[:0], strings.Clone(s.tenant) // or all of the search would escape to the heap
+func (t *SeriesTable) withoutPassing(s *search, probes []probe, stored extent.Ranges) []probe {
+	var keys [ChunkSeries]extent.Key
+	var stays [ChunkSeries]bool
+	for i, p := range probes {
+		keys[i] = s.key(p)
+		stays[i] = stored.Contains(keys[i])
+	}
+	count, labelBytes := 0, 0
+	t.mu.Lock()
 	for _, p := range probes {
-		if key := s.key(p); stores(key) || t.repeats(p.hash) {
-			kept = append(kept, p)
-		} else {
-			s.found[p.index] = new(spelledHandle).set(key, tenant, string(s.labels[p.index]))
+		t.passed.prefetch(p.hash)
+	}
+	for i, p := range probes {
+		if stays[i] = stays[i] || t.passed.repeats(p.hash); !stays[i] {
+			count, labelBytes = count+1, labelBytes+len(s.labels[p.index])
 		}
 	}
-	return kept
-}
+	t.mu.Unlock()
 
-func (t *SeriesTable) repeats(hash uint32) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.passed.repeats(hash)
+	// They share their memory, as those of a spelled batch do.
+	kept, passing, text := probes[:0], make([]spelledHandle, count), strings.Builder{}
+	text.Grow(len(s.tenant) + labelBytes)
+	text.WriteString(s.tenant)
+	tenant := text.String()
+	for i, p := range probes {
+		if stays[i] {
+			kept = append(kept, p)
+			continue
+		}
+		from := text.Len()
+		text.Write(s.labels[p.index])
+		s.found[p.index], passing = passing[0].set(keys[i], tenant, text.String()[from:]), passing[1:]
+	}
+	return kept
 }
 
 // addAll interns the probes' series. Calls that run side by side fill different pages.

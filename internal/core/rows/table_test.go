@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
 )
@@ -149,7 +150,7 @@ func TestTableStaysBoundedUnderChurn(t *testing.T) {
 
 func TestAPassingSeriesIsKeptOnlyWhenItReturns(t *testing.T) {
 	table := rows.NewSeriesTable(0)
-	table.Stores = rows.TenantRange("own").Contains
+	table.Stores = func(extent.Range) extent.Ranges { return extent.RangesOf(rows.TenantRange("own")) }
 	admit := func(tenant string) *rows.Handle {
 		found := make([]*rows.Handle, 1)
 		table.AdmitAll(tenant, [][]byte{[]byte(numbered(1))}, found)

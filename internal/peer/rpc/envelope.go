@@ -57,9 +57,15 @@ func (e *Endpoint) seal(env envelope, msg any) (Message, error) {
 	start = fields.AppendSized(fields.AppendSized(fields.AppendSized(start, e.cluster), string(e.self)), string(env.to))
 	start = binary.LittleEndian.AppendUint64(start, uint64(env.cluster))
 	start = binary.AppendUvarint(start, e.generation.Load())
-	head := bytes.NewBuffer(append(start, flags))
-	err := cbor.MarshalToBuffer(msg, head)
-	out := Message{Head: head.Bytes()}
+	out := Message{Head: append(start, flags)}
+	var err error
+	if compact, ok := msg.(Compact); ok && allowsCompact(env.version) && compact.IsUsual() {
+		out.Head = compact.AppendCompact(append(out.Head, compactMark))
+	} else {
+		head := bytes.NewBuffer(out.Head)
+		err = cbor.MarshalToBuffer(msg, head)
+		out.Head = head.Bytes()
+	}
 	if carrier, ok := msg.(payloadCarrier); ok {
 		p := carrier.payload()
 		out.Body, out.Recycle, out.Stream = p.Bytes, p.Recycle, p.Stream

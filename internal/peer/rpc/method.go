@@ -10,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
 
 // ErrOtherCluster refuses a message from a process of another cluster.
@@ -164,7 +165,12 @@ func (m Method[Req, Reply]) Call(ctx context.Context, e *Endpoint, addr string, 
 
 func decode[T any](head, body []byte) (*T, error) {
 	msg := new(T)
-	if err := decoding.Unmarshal(head, msg); err != nil {
+	if compact, ok := any(msg).(Compact); ok && len(head) > 0 && head[0] == compactMark {
+		c := &fields.Cursor{Rest: head[1:]}
+		if compact.ReadCompact(c); !c.Done() {
+			return nil, fmt.Errorf("malformed %T in its compact form", msg)
+		}
+	} else if err := decoding.Unmarshal(head, msg); err != nil {
 		return nil, fmt.Errorf("malformed %T: %w", msg, err)
 	}
 	if carrier, ok := any(msg).(payloadCarrier); ok {

@@ -38,6 +38,10 @@ const (
 // balance relieves swamped nodes. If there is nothing to do for those, it evens out the rest.
 func (p *planner) balance(f Fleet) {
 	groups, moving := p.groups(), p.moving
+	// A larger fleet has larger pieces instead. A surge may soon be over, and is relieved with the fewest moves.
+	if p.serving <= coarserAbove && !f.Surging() {
+		p.pairTwins()
+	}
 	p.relieve(groups, flooded, evictShare)
 	p.relieve(groups, swamped, balanceShare)
 	// Moves copy nothing during a rebuild, and would only time out.
@@ -112,7 +116,7 @@ func (l *leveller) even(why string, share int, needsHelp func(*node) bool) {
 			return
 		}
 		n := slices.MaxFunc(uneven, func(a, b *node) int { return cmp.Compare(off(a), off(b)) })
-		if off(n) <= goal || !l.help(n, why) {
+		if off(n) <= goal || !l.shedTwins(n, why) && !l.help(n, why) {
 			uneven = slices.DeleteFunc(uneven, func(o *node) bool { return o == n })
 		}
 	}
@@ -140,7 +144,7 @@ func (l *leveller) help(n *node, why string) bool {
 		for _, s := range from.seats {
 			w := s.weight.times(l.by)
 			yield := gain(w, from, to) / (s.weight[bySteady] + moveCost)
-			if yield > bestYield && narrows(w, excess, gives) && l.mayShift(s, from, to, why) {
+			if yield > bestYield && narrows(w, excess, gives) && s.twinOn(from) == nil && l.mayShift(s, from, to, why) {
 				best, bestFrom, bestTo, bestYield = s, from, to, yield
 			}
 		}

@@ -56,6 +56,8 @@ type planner struct {
 	nodes  []*node
 	byID   map[quorum.NodeID]*node
 	shards []*shard
+	// twins has the lower of each pair.
+	twins []*shard
 	// serving counts the nodes that may have seats, and are neither draining nor forgotten. members includes those.
 	serving, members int
 	zones            Zones
@@ -94,6 +96,10 @@ type shard struct {
 	members [quorum.Replicas]*node
 	weight  weight
 	planned bool
+	// twin, if set, moves with it for balance.
+	twin *shard
+	// leaving and joining are those of the move that is under way or planned.
+	leaving, joining *node
 }
 
 func newPlanner(f Fleet, policy Policy) *planner {
@@ -148,7 +154,7 @@ func (p *planner) count(s *shard) {
 
 func (p *planner) shift(s *shard, from, to *node) {
 	from.load, to.load = from.load.minus(s.weight), to.load.plus(s.weight)
-	from.releasing = true
+	from.releasing, s.leaving, s.joining = true, from, to
 	p.moving++
 	to.fills++
 	to.incoming += s.Bytes

@@ -81,6 +81,33 @@ func TestGiantTenantGetsASeatOnEachNodeAndFewMore(t *testing.T) {
 	}
 }
 
+func TestAGiantTenantsPiecesShareNodesInASmallFleet(t *testing.T) {
+	for _, nodes := range []int{24, 36, 48} {
+		f, tenants := newFleet(nodes), unevenTenants(30*nodes, 7500*int64(nodes))
+		f.measure = func(keys extent.Range) placement.Load {
+			load := tenants.measure(keys)
+			load.Bytes = 1000 * load.Steady
+			if tenants.giant.Covers(keys) {
+				load.Quantiles = nil // as just after a split
+			}
+			return load
+		}
+		f.settle(t)
+		pieces, sets := 0, map[[quorum.Replicas]quorum.NodeID]bool{}
+		for _, s := range f.Shards {
+			if s.Keys.Overlaps(tenants.giant) {
+				pieces++
+				sets[[quorum.Replicas]quorum.NodeID(slices.Sorted(slices.Values(s.Voters())))] = true
+			}
+		}
+		require.LessOrEqual(t, 3*len(sets), 2*pieces)
+		require.Less(t, f.unevenness(rateOf), 0.15)
+		for _, n := range f.Nodes {
+			require.GreaterOrEqual(t, f.seats(n.ID), 5, "a lost node has a stand-in for each")
+		}
+	}
+}
+
 func TestWhereAShardIsCut(t *testing.T) {
 	key := func(tenant, series uint64) extent.Key { return extent.Key{Hi: tenant<<32 | series} }
 	quantiles := func(tenants ...uint64) (keys []extent.Key) {

@@ -74,6 +74,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Fair shares, with no limits configured](fair-shares.md) |
 | | [Lending idle cores, and shedding in order](lending-and-shedding.md) |
 | | [Cheaper calls for small requests](cheaper-calls.md) |
+| | [Fewer wake-ups, shared shipments and cheaper first meetings](fewer-wake-ups.md) |
 | | [Keeping one tenant from hurting the rest](limits.md) |
 | | [Limits for the whole cluster](cluster-limits.md) |
 | | [Relabelling at the door](relabelling.md) |

@@ -103,6 +103,7 @@ func (c *nodeCmd) openSeal(cfg *node.Config, log *slog.Logger) (release func(), 
 	if err != nil {
 		return nil, fmt.Errorf("--seal %s: %w", seal, err)
 	}
+	cfg.Seal = disk.InMemory(cfg.Seal)
 	return dirlock.Acquire(seal)
 }
 

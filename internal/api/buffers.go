@@ -2,9 +2,10 @@ package api
 
 import (
 	"math/bits"
-	"runtime"
 	"sync"
 	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
@@ -52,7 +53,7 @@ type lanes chan struct{}
 
 func newLanes() lanes {
 	const most = 4
-	return make(lanes, min(max(runtime.GOMAXPROCS(0)/4, 1), most))
+	return make(lanes, min(max(sched.Processors()/4, 1), most))
 }
 
 // enterLane waits for a lane if a body of this size needs one.

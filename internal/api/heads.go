@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/api/prom"
 	"github.com/corvane-telemetry/stemma/internal/sys/hangup"
 	"github.com/corvane-telemetry/stemma/internal/sys/linger"
+	"github.com/corvane-telemetry/stemma/internal/sys/quiet"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -46,7 +47,7 @@ type headListener struct {
 func (l *headListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if socket, ok := conn.(*net.TCPConn); ok {
-		return &headConn{Conn: &linger.Conn{TCPConn: socket}, listener: l}, nil
+		return &headConn{Conn: &linger.Conn{Conn: quiet.NewConn(socket)}, listener: l}, nil
 	}
 	return conn, err
 }

@@ -129,6 +129,7 @@ func (l *link) outstanding(f func(extent.WriteID)) {
 }
 
 func (l *link) drain() {
+	sched.AwaitCompany()
 	for parcels := l.next(); len(parcels) > 0; parcels = l.next() {
 		wanted := dropUnwanted(parcels)
 		if len(wanted) == 0 {

@@ -14,12 +14,15 @@ import (
 // A second try would only wait for the same slow member, with less time left.
 func (t *transit) step(ctx context.Context, usual time.Duration, isLastHope func() bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := t.rt.WithTimeout(ctx, writeTimeout)
-	t.rt.Go(func() {
-		if sched.Sleep(ctx, t.rt, usual) && !isLastHope() {
+	stop := sched.After(ctx, t.rt, usual, func() {
+		if !isLastHope() {
 			cancel()
 		}
 	})
-	return ctx, cancel
+	return ctx, func() {
+		stop()
+		cancel()
+	}
 }
 
 // isShort reports whether a member of a shard is silent, other than the node that is being waited for.

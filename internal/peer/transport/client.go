@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/quiet"
 )
 
 const (
@@ -110,9 +111,10 @@ func (c *Client) dial(addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket := raw
+	plain := quiet.Wrap(raw)
+	socket := plain
 	if err = watchForCuts(raw); err == nil && c.cfg.TLS != nil {
-		secured := secure(raw, tls.Client, c.cfg.TLS)
+		secured := secure(plain, tls.Client, c.cfg.TLS)
 		socket, err = secured, secured.HandshakeContext(ctx)
 	}
 	if err != nil {

@@ -23,6 +23,8 @@ const (
 	// so it is quickGap after a look that has found busySeries, as those at new heads do.
 	followGap, quickGap = 100 * time.Millisecond, 10 * time.Millisecond
 	busySeries          = 1024
+	// restGap takes its place on a node that is mostly idle and gets no new series, where looking cost as much as parsing.
+	restGap = 500 * time.Millisecond
 	// Most live series come to a new head within returnTime.
 	returnTime = 30 * time.Second
 	// mergedSegments of like size are made into one, unless that would have more than maxSegmentSeries.
@@ -117,12 +119,20 @@ func (b *Builder) RunHeads(ctx context.Context) {
 			}
 			b.rt.Wait(ctx, grown, wait)
 		}
-		if indexed >= busySeries && !b.cfg.Budget.Bypassed() {
+		switch {
+		case indexed >= busySeries && !b.cfg.Budget.Bypassed():
 			sched.Sleep(ctx, b.rt, quickGap)
-		} else {
+		case indexed == 0 && replayed && b.isCaughtUp():
+			sched.Sleep(ctx, b.rt, restGap)
+		default:
 			sched.Sleep(ctx, b.rt, followGap)
 		}
 	}
+}
+
+// isCaughtUp reports whether a node that has little to do has indexed all that it means to.
+func (b *Builder) isCaughtUp() bool {
+	return sched.IsNarrowed() && !slices.ContainsFunc(b.heads, func(f *followed) bool { return f.waiting() >= b.fewSeries() })
 }
 
 // Follow brings the index of each head up to date, but for a few series or a small node's backlog. Calls must not overlap.

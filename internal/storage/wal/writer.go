@@ -136,25 +136,34 @@ func (w *Writer) Add(head, body []byte) (Place, error) {
 // If it fails they are dropped, and unless Broken says otherwise the Writer
 // may be used again.
 func (w *Writer) Write() error {
+	buf := w.takePending()
+	if w.broken != nil || len(buf) == 0 {
+		return w.broken
+	}
+	_, err := w.file.WriteAt(buf, w.written)
+	return w.wrote(len(buf), err)
+}
+
+// takePending returns the buffered records, which are valid until the next is added.
+func (w *Writer) takePending() []byte {
 	buf := w.pending
 	w.pending = buf[:0]
 	if cap(buf) > keptBufferBytes {
 		w.pending = nil
 	}
-	if w.broken != nil {
-		return w.broken
-	}
-	if len(buf) == 0 {
-		return nil
-	}
-	if _, err := w.file.WriteAt(buf, w.written); err != nil {
+	return buf
+}
+
+// wrote notes how a write of records has ended.
+func (w *Writer) wrote(bytes int, err error) error {
+	if err != nil {
 		// Some of the records may be whole. They must not reappear after later ones.
 		w.reserved, w.broken = 0, errors.Join(w.file.Truncate(w.written), w.file.Sync())
-		return err
+	} else if bytes > 0 {
+		w.last = int64(bytes)
+		w.written += w.last
 	}
-	w.last = int64(len(buf))
-	w.written += w.last
-	return nil
+	return err
 }
 
 func (w *Writer) sync() error {
@@ -170,12 +179,22 @@ func (w *Writer) sync() error {
 // Commit makes the buffered records durable, with one write and one fsync.
 // It then leaves a sync point, so that damage to them is not taken for a torn tail.
 func (w *Writer) Commit() error {
-	if err := w.sync(); err != nil {
+	size := len(w.pending)
+	end := w.written + int64(size)
+	w.pending = appendSyncPoint(w.pending, w.salt, end, end)
+	buf := w.takePending()
+	if w.broken != nil {
+		return w.broken
+	}
+	outcome := disk.Commit(w.file, buf[:size], buf[size:], w.written)
+	if err := w.wrote(size, outcome.WriteErr); err != nil {
 		return err
 	}
-	point := appendSyncPoint(w.pending, w.salt, w.written, w.durable)
-	if _, err := w.file.WriteAt(point, w.written); err == nil { // otherwise the next record serves
-		w.written += int64(len(point))
+	if w.broken = outcome.SyncErr; w.broken != nil {
+		return w.broken
+	}
+	if w.durable = end; outcome.AfterErr == nil { // otherwise the next record serves
+		w.written += int64(len(buf) - size)
 	}
 	return nil
 }
@@ -192,8 +211,10 @@ func (w *Writer) Reserve(limit int64) bool {
 	}
 	start := max(w.reserved, w.written)
 	w.reserved = start + size
-	if _, err := w.file.WriteAt(zeros[:size], start); err == nil { // otherwise commits go on without
-		_ = w.sync() // Broken tells of a failure
+	if outcome := disk.Commit(w.file, zeros[:size], nil, start); outcome.WriteErr == nil { // otherwise commits go on without
+		if w.broken = outcome.SyncErr; w.broken == nil {
+			w.durable = w.written
+		}
 	}
 	return true
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"runtime"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -29,7 +28,7 @@ func (d osDir) List() ([]Entry, error) {
 	slices.Sort(names)
 	batches := slices.Collect(slices.Chunk(names, namesPerTask))
 	found := make([][]Entry, len(batches))
-	err = sched.Each(sched.Real, len(batches), runtime.GOMAXPROCS(0), func(i int) (err error) {
+	err = sched.Each(sched.Real, len(batches), sched.Processors(), func(i int) (err error) {
 		found[i], err = d.lookUpAll(dir, batches[i])
 		return err
 	})

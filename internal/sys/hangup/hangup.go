@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,14 +33,16 @@ func Check(ctx context.Context) error {
 	if !ok {
 		return nil
 	}
-	ready := 0
+	poll := unix.PollFd{Events: unix.POLLRDHUP}
 	raw, err := socket.SyscallConn()
 	if err == nil {
 		err = raw.Control(func(fd uintptr) {
-			ready, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0) // a failure tells nothing
+			// It does not wait, and so need not wake the scheduler's monitor. A failure tells nothing.
+			poll.Fd = int32(fd)
+			_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&poll)), 1, uintptr(unsafe.Pointer(&unix.Timespec{})), 0, 0, 0)
 		})
 	}
-	if err != nil || ready > 0 {
+	if err != nil || poll.Revents != 0 {
 		return errGone
 	}
 	return nil

@@ -6,11 +6,13 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/quiet"
 )
 
 // Conn is a connection that can be told to linger.
 type Conn struct {
-	*net.TCPConn
+	*quiet.Conn
 	patience atomic.Int64
 }
 

@@ -270,7 +270,7 @@ func (t *Turn) Yield(ctx context.Context) {
 // GiveWay keeps the turn, but lets all other requests go before work that is beyond a fair share.
 // The wait is not charged.
 func (t *Turn) GiveWay() {
-	if !t.lasts() || t.standing == Alone {
+	if sched.Pulse(); !t.lasts() || t.standing == Alone {
 		return
 	}
 	rt := t.shares.rt

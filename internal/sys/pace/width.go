@@ -73,6 +73,7 @@ func (p *processors) widthFor(class Class, requests bool) int {
 }
 
 func (p *processors) enter(ctx context.Context, class Class, requests bool) (done func(), err error) {
+	sched.Pulse()
 	s := &step{class: class, cost: 1, room: int64(p.widthFor(class, requests)), alone: true}
 	if err := p.pass(ctx, s); err != nil {
 		return nil, err

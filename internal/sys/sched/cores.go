@@ -6,7 +6,7 @@ import (
 )
 
 // Cores returns how many tasks the process can run at once.
-func Cores() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU()) }
+func Cores() int { return min(Processors(), runtime.NumCPU()) }
 
 // AddSpareProcessor gives Go one more processor than there are cores. A task keeps its processor through a short
 // system call, so a log that is always in fsync would leave one core idle however much work waits.

@@ -2,6 +2,7 @@ package sched
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,7 +11,8 @@ import (
 func CPUTime(rt Runtime) time.Duration {
 	var used unix.Timespec
 	if !Simulated(rt) {
-		_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // Linux always has this clock
+		// Linux always has this clock. Reading it cannot block, and so need not wake the scheduler's monitor.
+		_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&used)), 0)
 	}
 	return time.Duration(used.Nano())
 }

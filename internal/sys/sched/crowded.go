@@ -16,6 +16,9 @@ func Crowded(rt Runtime) bool {
 	if Simulated(rt) {
 		return true
 	}
+	if IsNarrowed() {
+		return false
+	}
 	now := nanotime()
 	if last := crowd.lookedAt.Load(); now-last >= int64(crowdGap) && crowd.lookedAt.CompareAndSwap(last, now) {
 		tasks := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"}}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/quiet"
 )
 
 // Go's scheduler has no priorities. A processor looks at the network only when it has no task to run, and
@@ -54,11 +56,15 @@ func (goRuntime) GiveWay(patience time.Duration) {
 	if over < 0 {
 		return
 	}
+	Pulse()
 	slice, processors := Slice, int64(runtime.GOMAXPROCS(0))
-	if _, all := t.count(); all < processors {
+	switch ready, all := t.count(); {
+	case ready == 0 && over >= longestStep && quiet.On():
+		// The task has most likely just woken, so the network has just been looked at.
+	case all < processors:
 		// Other processes may keep the core for longer than the patience. The next slice makes up for that.
 		slice = min(max(Slice, scale(Slice, stepAside(processors), patience)), longestSlice)
-	} else {
+	default:
 		yieldCore(processors)
 		if over < longestStep {
 			patience += scale(patience, min(over, mostOwed), Slice)
@@ -104,7 +110,7 @@ var schedYield = func() { _, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) 
 func (t *turn) count() (ready, all int64) {
 	metrics.Read(t.tasks[:])
 	ready = int64(t.tasks[0].Value.Uint64())
-	return ready, ready + int64(t.tasks[1].Value.Uint64()+t.tasks[2].Value.Uint64())
+	return ready, ready + int64(t.tasks[1].Value.Uint64()+t.tasks[2].Value.Uint64()) - quiet.Threads()
 }
 
 // line is the tasks that have given way. The first has the timer, and the others wait for that.

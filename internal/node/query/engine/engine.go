@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -73,7 +72,7 @@ func New(cfg Config) *Engine {
 		cfg.Now = func() (time.Time, error) { return time.Now(), nil }
 	}
 	if cfg.Shares == nil {
-		cfg.Shares = pace.NewShares(sched.Real, runtime.GOMAXPROCS(0))
+		cfg.Shares = pace.NewShares(sched.Real, sched.Processors())
 	}
 	cfg.Log, cfg.SlowAfter = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), cmp.Or(cfg.SlowAfter, DefaultSlowAfter)
 	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, DefaultMemoryBytes)

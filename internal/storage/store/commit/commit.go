@@ -124,6 +124,7 @@ func (p *Pipeline) Run(ctx context.Context) {
 		group := p.nextGroup()
 		if len(group) == 0 {
 			p.rt.Wait(ctx, p.wake, sched.Forever)
+			sched.AwaitCompany()
 			continue
 		}
 		p.write(group)

@@ -1,0 +1,104 @@
+package sched
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/quiet"
+)
+
+// While a processor is idle, Go wakes a thread for each task that becomes ready, and most of those find nothing to do.
+// So a process that has little work runs on one processor, and gets all of them back as soon as work piles up.
+// journal/fewer-wake-ups.md has the figures.
+
+const (
+	// calmLoad is how busy one processor may be for the process to be narrowed, and all for its system calls to be quiet.
+	calmLoad = 0.4
+	// Work has piled up when the process has run for pileUp beyond half of the time, as after 3 ms without a pause.
+	pileUp = 1500 * time.Microsecond
+	// pulseGap is the least time between two readings of the processors' clock.
+	pulseGap = time.Millisecond
+	// The load is judged every wideTick, or narrowTick. Work that never calls Pulse is noticed only then.
+	wideTick, narrowTick = 100 * time.Millisecond, 250 * time.Millisecond
+)
+
+var width struct {
+	// full is the processors that the process may have, or 0 while nothing narrows it.
+	full   atomic.Int64
+	narrow atomic.Bool
+	// pulsedAt and used are the two clocks at the last Pulse, and pile the work that had piled up by then.
+	pulsedAt, used, pile atomic.Int64
+}
+
+var piledUp = NewSignal()
+
+// Processors returns how many processors Go has when there is work for all.
+func Processors() int {
+	if full := width.full.Load(); full > 0 {
+		return int(full)
+	}
+	return runtime.GOMAXPROCS(0)
+}
+
+// IsNarrowed reports whether the process has so little work that it runs on one processor.
+func IsNarrowed() bool { return width.narrow.Load() }
+
+// Pulse widens the process if work has piled up. Whatever computes for long calls it every millisecond or so. It never blocks.
+func Pulse() {
+	if !IsNarrowed() {
+		return
+	}
+	now, last := nanotime(), width.pulsedAt.Load()
+	if now-last < int64(pulseGap) || !width.pulsedAt.CompareAndSwap(last, now) {
+		return
+	}
+	used := int64(CPUTime(Real))
+	pile := max(width.pile.Load()+used-width.used.Swap(used)-(now-last)/2, 0)
+	if width.pile.Store(pile); pile >= int64(pileUp) {
+		piledUp.Notify()
+		runtime.Gosched() // the task that widens needs the processor
+	}
+}
+
+// AwaitCompany lets the tasks that are ready go first, if the process is narrowed. A task that has just been
+// woken to send or commit would otherwise run at once, ahead of those that could share its call or its fsync.
+func AwaitCompany() {
+	if IsNarrowed() {
+		runtime.Gosched()
+	}
+}
+
+// FitWidth keeps the number of Go's processors in step with the work, up to what it is now, until ctx ends.
+func FitWidth(ctx context.Context) {
+	full := runtime.GOMAXPROCS(0)
+	width.full.Store(int64(full))
+	defer width.full.Store(0)
+	fit := func(busyCores float64) {
+		narrow, processors := busyCores < calmLoad, full
+		if narrow {
+			processors = 1
+		}
+		quiet.Set(busyCores < calmLoad*float64(full))
+		if narrow != IsNarrowed() {
+			width.pulsedAt.Store(nanotime())
+			width.used.Store(int64(CPUTime(Real)))
+			width.pile.Store(0)
+			width.narrow.Store(narrow)
+			runtime.GOMAXPROCS(processors)
+		}
+	}
+	defer fit(float64(full))
+	for ctx.Err() == nil {
+		began, used, tick := nanotime(), CPUTime(Real), wideTick
+		if IsNarrowed() {
+			tick = narrowTick
+		}
+		if Real.Wait(ctx, piledUp, tick) {
+			fit(float64(full))
+		} else {
+			fit(float64(CPUTime(Real)-used) / float64(nanotime()-began))
+		}
+	}
+}

@@ -1,0 +1,40 @@
+package sched_test
+
+import (
+	"context"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/quiet"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+func TestAnIdleProcessIsNarrowedAndWorkWidensIt(t *testing.T) {
+	const full = 8 // so many that only a Pulse ends quiet calls for one busy task
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(full))
+	cores := sched.Cores()
+	ctx, cancel := context.WithCancel(t.Context())
+	tasks := sched.NewGroup(sched.Real)
+	tasks.Go(func() { sched.FitWidth(ctx) })
+	defer tasks.Wait()
+	defer cancel()
+
+	awaitNarrow := func() {
+		require.Eventually(t, func() bool { return runtime.GOMAXPROCS(0) == 1 && quiet.On() }, time.Minute, 50*time.Millisecond)
+	}
+	awaitNarrow()
+	require.Equal(t, cores, sched.Cores(), "budgets are still sized for all processors")
+
+	for deadline := time.Now().Add(time.Minute); runtime.GOMAXPROCS(0) < full || quiet.On(); sched.Pulse() {
+		require.True(t, time.Now().Before(deadline), "it was never widened")
+	}
+	awaitNarrow()
+
+	cancel()
+	tasks.Wait()
+	require.Equal(t, full, runtime.GOMAXPROCS(0))
+	require.False(t, quiet.On())
+}

@@ -30,7 +30,7 @@ func TestBehindNginxACapHoldsThroughRestartsAndAFlood(t *testing.T) {
 	f := start(t, harness.Config{Nodes: nodes}, oneTenant)
 	shipped, err := os.ReadFile("../deploy/nginx.conf")
 	f.must(err)
-	url, _ := startNginx(f, regexp.MustCompile(`server 127.*\n`).ReplaceAllString(string(shipped), strings.Repeat("$0", nodes/3)))
+	url, _ := startNginx(f, regexp.MustCompile(`server 127.*\n`).ReplaceAllString(inTurns(shipped), strings.Repeat("$0", nodes/3)))
 	succeed(t, f.operator("tenants", "limits", "acme", "--active-series", fmt.Sprint(limit)))
 
 	ctx, stop := context.WithCancel(f.ctx)

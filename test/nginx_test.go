@@ -45,6 +45,11 @@ http {
 	%s
 }`
 
+// inTurns returns the shipped site with an agent's writes going to every node, as those of many agents would.
+func inTurns(shipped []byte) string {
+	return regexp.MustCompile(`(?m)^ *hash .*$`).ReplaceAllString(string(shipped), "")
+}
+
 // startNginx puts a site in front of the fixture's nodes, and returns its URL and the path of its log.
 func startNginx(f *fixture, site string) (url, log string) {
 	port, release, err := harness.ReservePorts(1)
@@ -84,7 +89,7 @@ func TestBehindNginx(t *testing.T) {
 	f.must(greedy.Advance(f.ctx, len(f.Nodes), loadgen.Plan{Senders: 1})) // which each node has it wait off
 
 	var url string
-	for _, site := range []string{plainNginx, string(manual)} {
+	for _, site := range []string{plainNginx, string(manual), inTurns(manual)} {
 		var log string
 		url, log = startNginx(f, site)
 		f.d.Client.Use(url)
@@ -150,7 +155,7 @@ func TestBehindNginxAFrozenNodeIsPassedOver(t *testing.T) {
 	manual, err := os.ReadFile("../deploy/nginx.conf")
 	f.must(err)
 	// The wait for a write is shortened, so that the test is quick.
-	url, _ := startNginx(f, strings.ReplaceAll(string(manual), " 25s;", " 3s;"))
+	url, _ := startNginx(f, strings.ReplaceAll(inTurns(manual), " 25s;", " 3s;"))
 	f.must(f.victim.Pause())
 	defer func() { f.must(f.victim.Resume()) }()
 	for _, path := range []string{"/api/v1/write", "/prometheus/api/v1/write", "/api/v1/push", "/otlp/v1/metrics"} {

@@ -8,6 +8,8 @@ credentialsSecret: ""
 zones: []
 zoneLabel: topology.kubernetes.io/zone
 clusterDomain: cluster.local
+# ClientIP keeps each agent on one node, which then knows its series. Use None if all clients come from a few addresses.
+sessionAffinity: ClientIP
 
 node:
   perZone: 1

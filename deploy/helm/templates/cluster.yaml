@@ -44,6 +44,7 @@ metadata:
   name: {{ .Release.Name }}
   labels: {{- include "stemma.labels" $nodes | nindent 4 }}
 spec:
+  sessionAffinity: {{ .Values.sessionAffinity }}
   selector: {{- include "stemma.labels" $nodes | nindent 4 }}
   ports:
     - {name: https, port: 9400}

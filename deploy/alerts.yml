@@ -189,6 +189,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot load a file of its credentials, and would not start again."
           description: Its log names the file. The last good one stays in use until it is mended.
+      - alert: StemmaLimitsBroken
+        expr: stemma_limits_file_broken == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot load its file of limits, and would not start again."
+          description: Its log names the line. The last good limits stay in force until it is mended.
       - alert: StemmaBug
         expr: increase(stemma_caught_panics_total[1h]) > 0 or (stemma_caught_panics_total > 0 unless stemma_caught_panics_total offset 1h)
         labels: { severity: warning }

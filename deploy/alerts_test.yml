@@ -199,6 +199,15 @@ tests:
       - eval_time: 6m
         expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: [{ labels: '{alertname="StemmaCredentialsBroken"}', value: 1 }]
+  - name: a file of limits that stays broken warns
+    interval: 1m
+    input_series:
+      - { series: 'stemma_limits_file_broken{instance="n0"}', values: '1x10' }
+      - { series: 'stemma_limits_file_broken{instance="n1"}', values: '0x5 1 0x4' }
+    promql_expr_test:
+      - eval_time: 6m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
+        exp_samples: [{ labels: '{alertname="StemmaLimitsBroken"}', value: 1 }]
   - name: one caught panic warns for an hour, even if it came before the first scrape
     interval: 1m
     input_series:

@@ -60,14 +60,14 @@ type usage struct {
 // Load reads a limits file, unless path is empty.
 func Load(path string, log *slog.Logger, metrics prometheus.Registerer) (*Registry, error) {
 	r := &Registry{path: path, log: log, usage: map[string]*usage{}}
-	if path == "" {
-		r.config.Store(new(config))
-		return r, nil
-	}
 	r.broken = promauto.With(metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "stemma_limits_file_broken",
 		Help: "1 while the limits file cannot be loaded, and the last good one stays in force.",
 	})
+	if path == "" {
+		r.config.Store(new(config))
+		return r, nil
+	}
 	if err := r.Reload(); err != nil {
 		return nil, err
 	}

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math"
 	"net"
-	"os"
 	"reflect"
 	"regexp"
 	"strings"
@@ -16,6 +15,8 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/common/model"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/logs"
 )
 
 // byteSize is a flag such as 1048576, 64MiB or 1.5 GB.
@@ -104,7 +105,7 @@ type logFlags struct {
 func (f logFlags) logger() *slog.Logger {
 	options := &slog.HandlerOptions{Level: f.LogLevel}
 	if f.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		return slog.New(logs.WithoutFloods(slog.NewJSONHandler(logs.Stderr, options)))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return slog.New(logs.WithoutFloods(slog.NewTextHandler(logs.Stderr, options)))
 }

@@ -4,6 +4,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"log"
 	"os"
 	"os/signal"
 	"reflect"
@@ -13,6 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/earlyheap"
+	"github.com/corvane-telemetry/stemma/internal/sys/logs"
 	_ "github.com/corvane-telemetry/stemma/internal/sys/noregistry"
 )
 
@@ -63,9 +65,12 @@ func main() {
 	}
 	trimVariables()
 	parser := newParser(grammarFor(args[0]))
+	if args[0] == "node" || args[0] == "control" {
+		outliveReaders(parser)
+	}
 	command, err := parser.Parse(args)
 	if err == nil {
-		err = cmp.Or(checkVariables(ourVariables(), command.Selected(), os.Stderr), checkPlaces(command))
+		err = cmp.Or(checkVariables(ourVariables(), command.Selected(), parser.Stderr), checkPlaces(command))
 	}
 	if err == nil {
 		command.BindTo(ctx, (*context.Context)(nil))
@@ -73,6 +78,18 @@ func main() {
 	}
 	stop()
 	parser.FatalIfErrorf(err)
+	parser.Exit(0)
+}
+
+// outliveReaders keeps a server running when its terminal closes, or whatever reads its log stalls or goes.
+func outliveReaders(parser *kong.Kong) {
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
+	log.SetOutput(logs.Stderr)
+	parser.Stderr = logs.Stderr
+	parser.Exit = func(code int) {
+		_ = logs.Stderr.Sync() // there is nowhere to say that it failed
+		os.Exit(code)
+	}
 }
 
 func newParser(grammar any) *kong.Kong {

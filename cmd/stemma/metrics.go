@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+	"github.com/corvane-telemetry/stemma/internal/sys/logs"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -31,5 +32,8 @@ func processMetrics(credentials *creds.Credentials) *prometheus.Registry {
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "stemma_caught_panics_total", Help: "Requests and rules that have failed by a bug, which the process has logged and outlived.",
 	}, func() float64 { return float64(sched.Mistakes()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "stemma_log_lines_dropped_total", Help: "Lines that were not logged because the reader of standard error had stalled or gone.",
+	}, func() float64 { return float64(logs.Stderr.Dropped()) })
 	return metrics
 }

@@ -9,12 +9,15 @@ import (
 )
 
 // frozenAfter is the silence after which systemd restarts a node. No proxy can tell its requests from slow ones.
-const frozenAfter = time.Minute
+const frozenAfter, lifeSignGap = time.Minute, 5 * time.Second
 
-// showLife starts systemd's watchdog and feeds it until the process exits. Without systemd it returns.
-func showLife(log *slog.Logger) {
+// showLife starts systemd's watchdog and feeds it, except while the process is unhealthy. Without systemd it returns.
+func showLife(log *slog.Logger, every time.Duration, unhealthy func() bool) {
 	message := fmt.Sprintf("WATCHDOG_USEC=%d\n%s", frozenAfter.Microseconds(), daemon.SdNotifyWatchdog)
-	for ; ; time.Sleep(frozenAfter / 12) {
+	for ; ; time.Sleep(every) {
+		if unhealthy() {
+			continue
+		}
 		if sent, err := daemon.SdNotify(false, message); err != nil {
 			log.Warn("cannot reach systemd", "error", err)
 		} else if !sent {

@@ -2,13 +2,14 @@ package etcd
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"syscall"
 
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/logs"
 )
 
 // etcd has no way back from a failed write: it logs that as fatal, or panics through its logger. Only a new process gets its member
@@ -16,7 +17,7 @@ import (
 
 // logger returns etcd's. What etcd calls errors are peers that restart, so it shows only worse.
 func (cfg Config) logger() *zap.Logger {
-	core := zapcore.NewCore(zapcore.NewJSONEncoder(zap.NewProductionEncoderConfig()), zapcore.Lock(os.Stderr), zap.DPanicLevel)
+	core := zapcore.NewCore(zapcore.NewJSONEncoder(zap.NewProductionEncoderConfig()), logs.Stderr, zap.DPanicLevel)
 	return zap.New(core, zap.AddStacktrace(zap.DPanicLevel),
 		zap.WithFatalHook(lastWords{cfg, zapcore.WriteThenFatal}), zap.WithPanicHook(lastWords{cfg, zapcore.WriteThenPanic}))
 }

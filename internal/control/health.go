@@ -15,7 +15,7 @@ const fullBelow = 0.02
 // exhaustedBelow is the free bytes under which such a disk counts as failed before any write has.
 const exhaustedBelow = 64 << 10
 
-// refillPatience is the longest that refilling excuses a slow disk.
+// refillPatience is the longest that refilling excuses a slow disk or link.
 const refillPatience = 15 * time.Minute
 
 // review has the judge weigh the nodes' latest reports, and sets each node's health. The caller holds u.mu.
@@ -29,6 +29,8 @@ func (u *upkeep) review(nodes []placement.Node, passed time.Duration) {
 		e.Exhausted = e.Full && n.FreeBytes < exhaustedBelow
 		if n.Live {
 			e.Report, e.Refilling = &u.presence(n.ID).beat.Health, u.refilling(n)
+		} else {
+			e.Refilling = u.keepers.rebuilding && u.keepers.tookPart[n.ID]
 		}
 		evidence = append(evidence, e)
 	}

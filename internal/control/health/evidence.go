@@ -29,7 +29,7 @@ type Node struct {
 	Full bool
 	// Exhausted says that it has none at all. Commits go on only until the room that the log has set aside is used.
 	Exhausted bool
-	// Refilling says that it is busy making up for a lost disk, its own or another's, which explains slow syncs.
+	// Refilling says that it is busy making up for a lost disk, its own or another's, which fills its disk and its link, and so explains slowness.
 	Refilling bool
 }
 
@@ -119,10 +119,9 @@ func (e evidence) answers(id quorum.NodeID) bool {
 	return e.answered[id] >= max(e.unanswered(id), 1)
 }
 
-// weigh returns what is wrong with a node that has been in touch for some time.
+// weigh returns what is wrong with a node that has been in touch for some time, apart from a slow link.
 func (e evidence) weigh(n Node, inTouchFor time.Duration) finding {
 	disk, unanswered, watchers := n.Report.Disk, e.unanswered(n.ID), len(e.sightings[n.ID])
-	roundTrip, timed := e.roundTrip(n.ID)
 	switch {
 	case disk.Failure != "":
 		return finding{Failed, disk.Failure}
@@ -132,10 +131,22 @@ func (e evidence) weigh(n Node, inTouchFor time.Duration) finding {
 		return finding{Unreachable, fmt.Sprintf("%d of the %d nodes that watch it get no answer at its address", unanswered, watchers)}
 	case !n.Refilling && StandsOut(disk.Sync, e.usualSync[n.onlyKeeps()], slowSync):
 		return finding{Slow, "its disk takes " + against(disk.Sync, e.usualSync[n.onlyKeeps()]) + " to sync"}
-	case timed && StandsOut(roundTrip, e.usualRoundTrip, slowRoundTrip):
-		return finding{Slow, "it takes " + against(roundTrip, e.usualRoundTrip) + " to answer other nodes"}
 	}
 	return finding{}
+}
+
+// weighLink finds a node slow if most of its watchers get a slow answer or none. That takes no heartbeat, which the same link may hold up.
+func (e evidence) weighLink(id quorum.NodeID) finding {
+	var slow []time.Duration
+	for _, s := range e.sightings[id] {
+		if !s.Silent && StandsOut(s.RoundTrip, e.usualRoundTrip, slowRoundTrip) {
+			slow = append(slow, s.RoundTrip)
+		}
+	}
+	if len(slow) == 0 || len(slow)+e.unanswered(id) < max(minWatchers, len(e.sightings[id])/2+1) {
+		return finding{}
+	}
+	return finding{Slow, "it takes " + against(Usual(slow), e.usualRoundTrip) + " to answer other nodes"}
 }
 
 func against(took, usual time.Duration) string {

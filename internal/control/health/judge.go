@@ -38,6 +38,8 @@ type nodeCase struct {
 	answers bool
 	// stuck says that its disk hangs now, and that no rebuild explains it.
 	stuck bool
+	// badLink says that its link was found slow outside a rebuild, and that it has not recovered since.
+	badLink bool
 	// early says that it was evicted for that, and has yet to be unwell for evictAfter.
 	early bool
 	// inTouchFor is 0 while the node is not in touch with control.
@@ -66,11 +68,14 @@ func (j *Judge) Review(nodes []Node, passed, evictAfter time.Duration) []Verdict
 		if c.Evicted {
 			c.evictedFor += passed
 		}
+		link := c.unexplained(e.weighLink(n.ID), n.Refilling)
 		if n.Report == nil {
-			c.lose(min(passed, maxStep))
+			if c.lose(link, min(passed, maxStep), evictAfter); link.state != OK {
+				inTouch = append(inTouch, c)
+			}
 			continue
 		}
-		f := e.weigh(n, c.inTouchFor)
+		f := cmp.Or(e.weigh(n, c.inTouchFor), link)
 		if f.state == OK && n.Full && c.Evicted && c.State == Failed {
 			f = finding{Failed, c.Reason}
 		}
@@ -116,12 +121,26 @@ func resume(n Node, evictAfter time.Duration) *nodeCase {
 
 // lose notes that the node is out of touch. That is dealt with as any death is, and only an eviction outlasts it.
 // Its time unwell only fades, or a node that is so slow as to beat late now and then would never be evicted.
-func (c *nodeCase) lose(step time.Duration) {
-	c.inTouchFor, c.wellFor, c.answers = 0, 0, false
-	if !c.Evicted {
+// One that still answers its peers slowly is no death.
+func (c *nodeCase) lose(link finding, step, evictAfter time.Duration) {
+	switch {
+	case c.Evicted:
+	case link.state != OK:
+		c.hear(link, step, evictAfter)
+	default:
 		c.State, c.Reason = OK, ""
 		c.unwellFor = max(c.unwellFor-step/2, 0)
 	}
+	c.inTouchFor, c.wellFor, c.answers, c.stuck = 0, 0, false, false
+}
+
+// unexplained returns a finding on the node's link, unless a rebuild may have filled that. It explains no fault that was there before it.
+func (c *nodeCase) unexplained(link finding, refilling bool) finding {
+	c.badLink = c.unwellFor > 0 && (c.badLink || !refilling && link.state != OK)
+	if refilling && !c.badLink {
+		return finding{}
+	}
+	return link
 }
 
 func (c *nodeCase) hear(f finding, step, evictAfter time.Duration) {

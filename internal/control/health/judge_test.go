@@ -191,3 +191,40 @@ func TestACongestedFleetEvictsNoNodeForBeingSlow(t *testing.T) {
 	require.True(t, f.Congested())
 	require.Len(t, f.after(900), 2, "its links have only become longer")
 }
+
+func TestAReceiverIsNotEvictedForTheLinkThatItFills(t *testing.T) {
+	f := newFleet(6)
+	for _, n := range f.nodes {
+		for i, s := range n.Report.Sightings {
+			if s.Node == "n0" {
+				n.Report.Sightings[i].RoundTrip = 80 * ms
+			}
+		}
+	}
+	f.nodes[0].Refilling = true
+	require.Empty(t, f.after(600))
+	f.nodes[0].Refilling = false
+	require.Empty(t, f.after(14))
+	f.nodes[0].Refilling = true // the next rebuild finds it slow already
+	require.Equal(t, []quorum.NodeID{"n0"}, f.after(1))
+}
+
+func TestALinkThatHoldsUpHeartbeatsIsJudgedAllTheSame(t *testing.T) {
+	f := newFleet(6)
+	f.after(10)
+	for watcher, n := range f.nodes {
+		for i, s := range n.Report.Sightings {
+			if s.Node == "n0" {
+				n.Report.Sightings[i].RoundTrip, n.Report.Sightings[i].Silent = 200*ms, watcher != 2
+			}
+		}
+	}
+	report := f.nodes[0].Report
+	for range 2 {
+		f.nodes[0].Report = report
+		require.Empty(t, f.after(2))
+		f.nodes[0].Report = nil
+		require.Empty(t, f.after(5))
+	}
+	require.Equal(t, []quorum.NodeID{"n0"}, f.after(1))
+}

@@ -131,6 +131,9 @@ func newPlanner(f Fleet, policy placement.Policy) *planner {
 		p.noteShort(n)
 	}
 	for _, s := range p.shelves {
+		if p.rebuilding {
+			p.presumeShort(s)
+		}
 		p.count(s)
 	}
 	p.NodeBytes = total * quorum.Replicas / int64(max(p.serving, 1))
@@ -142,14 +145,20 @@ func newPlanner(f Fleet, policy placement.Policy) *planner {
 	return p
 }
 
-// count adds a shelf to the nodes that it names.
-func (p *planner) count(s *shelf) {
-	spare := s.awaited // the most that there is of a copy which is no keeper's
+// spare returns the most that there is of a copy which is no keeper's.
+func (s *shelf) spare() int64 {
+	spare := s.awaited
 	for _, h := range s.holdings {
 		if h.node.Works() && !s.keepers.has(h.node) {
 			spare = max(spare, h.closed)
 		}
 	}
+	return spare
+}
+
+// count adds a shelf to the nodes that it names.
+func (p *planner) count(s *shelf) {
+	spare := s.spare()
 	for _, id := range s.Former {
 		if n := p.byID[id]; n.Works() {
 			n.outgoing, s.leaving = n.outgoing+s.holdingOf(n).closed, true

@@ -59,7 +59,7 @@ func (m *Monitor) scout(ctx context.Context, others []*quorum.Node, round int) {
 	}
 	further := others[maxWatched:min(len(others), aloneAmong)]
 	for i, n := range further {
-		p := &peer{node: *n}
+		p := &peer{node: *n, echoesDue: 1}
 		if i < len(before) && before[i].node == *n {
 			p = before[i]
 		}

@@ -43,8 +43,11 @@ type peer struct {
 	calling bool
 	// answered counts its answers, and missed the pings since the last.
 	answered, missed int
-	roundTrip        samples
-	disk             health.Disk
+	// echoesDue is how many of its next pings are to be followed by an echo.
+	echoesDue int
+	roundTrip samples
+	stalls    stalls
+	disk      health.Disk
 }
 
 func (p *peer) isSilent() bool { return p.missed >= silentAfter }
@@ -52,6 +55,14 @@ func (p *peer) isSilent() bool { return p.missed >= silentAfter }
 func (p *peer) isNewlySilent() bool { return p.isSilent() && p.missed < oldNewsAfter }
 
 func (p *peer) answers() bool { return p.answered > 0 && p.missed == 0 }
+
+// answersIn returns how long the node takes to answer, as far as that can be no chance.
+func (p *peer) answersIn() time.Duration {
+	if p.stalls.lossy() {
+		return max(p.roundTrip.least(), p.stalls.quickest+stallTime)
+	}
+	return p.roundTrip.least()
+}
 
 func (p *peer) isKnown() bool { return p.answered > 0 || p.isSilent() }
 
@@ -62,7 +73,7 @@ func (m *Monitor) checkPeers(ctx context.Context, round int) {
 	defer m.mu.Unlock()
 	usualSync, usualRoundTrip := m.usualSync(), m.usualRoundTrip()
 	inDoubt := func(p *peer) bool {
-		return p.answered == 0 || p.missed > 0 || p.disk.Failure != "" ||
+		return p.answered == 0 || p.echoesDue > 0 || p.stalls.lossy() || p.disk.Failure != "" ||
 			health.StandsOut(p.disk.Sync, usualSync, detourAbove) || health.StandsOut(p.roundTrip.last, usualRoundTrip, detourAbove)
 	}
 	known := make(map[quorum.NodeID]*peer, len(m.peers))
@@ -101,9 +112,13 @@ func (m *Monitor) checkPeers(ctx context.Context, round int) {
 	m.peersWell = len(late) == 0 && !slices.ContainsFunc(m.peers, inDoubt)
 
 	for i, p := range m.peers {
+		itsTurn := i == round%len(watched)
+		if itsTurn && (len(late) > 0 || !m.disk.idle && round/len(watched)%echoLaps == echoLaps-1) || m.isUnreachable(p.node.ID) {
+			p.echoesDue = max(p.echoesDue, 1)
+		}
 		undecided := p.watched && !p.isSilent() && (p.answered == 0 || p.missed > 0)
 		looksCloser := (inDoubt(p) || slices.Contains(late, p.node.ID)) && (round+i)%every == 0
-		if !p.calling && (i == round%len(watched) || undecided || looksCloser) {
+		if !p.calling && (itsTurn || undecided || looksCloser) {
 			p.calling = true
 			m.rt.Go(func() { m.call(ctx, p) })
 		}
@@ -139,20 +154,32 @@ func (r *ring) of(nodes []quorum.Node, self quorum.NodeID) []*quorum.Node {
 	return r.others
 }
 
-// call pings a node once.
+// call pings a node once, and has it echo if that is due.
 func (m *Monitor) call(ctx context.Context, p *peer) {
-	ctx, cancel := m.rt.WithTimeout(ctx, pingTimeout)
+	pinging, cancel := m.rt.WithTimeout(ctx, pingTimeout)
 	defer cancel()
 	began := m.rt.Uptime()
-	disk, err := ping.Call(ctx, m.cfg.Endpoint, rpc.Address(p.node), &struct{}{})
+	disk, err := ping.Call(pinging, m.cfg.Endpoint, rpc.Address(p.node), &struct{}{})
 	took := m.rt.Uptime() - began
+	m.mu.Lock()
+	echoes := err == nil && p.echoesDue > 0
+	m.mu.Unlock()
+	if echoes {
+		err = m.sendEcho(ctx, p.node)
+	}
+	echoTook := m.rt.Uptime() - began - took
 	defer m.steer()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	p.calling = false
 	if err != nil {
-		p.missed++
+		p.missed, p.echoesDue = p.missed+1, echoesAfterMiss
 		return
+	}
+	if p.stalls.add(took, echoTook) {
+		p.echoesDue = echoesAfterMiss
+	} else if echoes {
+		p.echoesDue--
 	}
 	p.answered, p.missed, p.disk = p.answered+1, 0, *disk
 	p.roundTrip.add(took)
@@ -171,7 +198,7 @@ func (m *Monitor) usualSync() time.Duration {
 func (m *Monitor) usualRoundTrip() time.Duration {
 	var times []time.Duration
 	for _, p := range m.witnesses() {
-		times = append(times, p.roundTrip.least())
+		times = append(times, p.answersIn())
 	}
 	return health.Usual(times)
 }

@@ -79,6 +79,7 @@ type Monitor struct {
 func New(cfg Config) *Monitor {
 	m := &Monitor{cfg: cfg, rt: cfg.Runtime, wasStranded: sched.NewSignal()}
 	ping.Handle(cfg.Endpoint, m.servePing)
+	echo.Handle(cfg.Endpoint, serveEcho)
 	m.register(cfg.Metrics)
 	return m
 }
@@ -113,8 +114,8 @@ func (m *Monitor) Report() (report health.Report, amiss bool) {
 	amiss = slices.Contains(m.slow(), m.cfg.Endpoint.Self())
 	for _, p := range m.peers {
 		if p.watched && p.isKnown() {
-			report.Sightings = append(report.Sightings, health.Sighting{Node: p.node.ID, RoundTrip: p.roundTrip.least(), Silent: p.isSilent()})
-			amiss = amiss || p.isNewlySilent() || m.isUnwell(p.node.ID) || health.StandsOut(p.roundTrip.least(), m.usualRoundTrip(), detourAbove)
+			report.Sightings = append(report.Sightings, health.Sighting{Node: p.node.ID, RoundTrip: p.answersIn(), Silent: p.isSilent()})
+			amiss = amiss || p.isNewlySilent() || m.isUnwell(p.node.ID) || health.StandsOut(p.answersIn(), m.usualRoundTrip(), detourAbove)
 		}
 	}
 	return report, amiss
@@ -167,6 +168,11 @@ func (m *Monitor) isUnwell(id quorum.NodeID) bool {
 	return slices.ContainsFunc(m.current(), func(v health.Verdict) bool { return v.Node == id && v.State != health.OK })
 }
 
+// isUnreachable reports whether control has found that a node's peers do not reach it. The caller holds m.mu.
+func (m *Monitor) isUnreachable(id quorum.NodeID) bool {
+	return slices.ContainsFunc(m.current(), func(v health.Verdict) bool { return v.Node == id && v.State == health.Unreachable })
+}
+
 // steer tells the endpoint which nodes to go round.
 func (m *Monitor) steer() {
 	m.mu.Lock()
@@ -187,7 +193,7 @@ func (m *Monitor) slow() (slow []quorum.NodeID) {
 		slow = append(slow, m.cfg.Endpoint.Self())
 	}
 	for _, p := range m.peers {
-		if p.isSilent() || limps(p.disk) || health.StandsOut(p.roundTrip.least(), usualRoundTrip, detourAbove) {
+		if p.isSilent() || limps(p.disk) || health.StandsOut(p.answersIn(), usualRoundTrip, detourAbove) {
 			slow = append(slow, p.node.ID)
 		}
 	}

@@ -19,6 +19,7 @@ const (
 var (
 	errCutOff     = errors.New("the node is unreachable: it reaches neither control nor any node that it watches")
 	errAlone      = errors.New("the node reaches none of the nodes that it watches")
+	errPingsOnly  = errors.New("the node's links carry pings and nothing larger: check the MTU")
 	errZoneCutOff = errors.New("the node's zone is unreachable: it reaches neither control nor any node in another zone")
 )
 

@@ -43,8 +43,10 @@ type peer struct {
 	calling bool
 	// answered counts its answers, and missed the pings since the last.
 	answered, missed int
-	// echoesDue is how many of its next pings are to be followed by an echo.
-	echoesDue int
+	// echoesDue is how many of its next pings are to be followed by an echo, and turns counts its turns since one was due.
+	echoesDue, turns int
+	// pingsOnly says that it has answered a ping and no echo, and not both since.
+	pingsOnly bool
 	roundTrip samples
 	stalls    stalls
 	disk      health.Disk
@@ -113,8 +115,11 @@ func (m *Monitor) checkPeers(ctx context.Context, round int) {
 
 	for i, p := range m.peers {
 		itsTurn := i == round%len(watched)
-		if itsTurn && (len(late) > 0 || !m.disk.idle && round/len(watched)%echoLaps == echoLaps-1) || m.isUnreachable(p.node.ID) {
-			p.echoesDue = max(p.echoesDue, 1)
+		if itsTurn && !m.disk.idle {
+			p.turns++
+		}
+		if itsTurn && len(late) > 0 || p.turns == turnsPerEcho || m.isUnreachable(p.node.ID) {
+			p.echoesDue, p.turns = max(p.echoesDue, 1), 0
 		}
 		undecided := p.watched && !p.isSilent() && (p.answered == 0 || p.missed > 0)
 		looksCloser := (inDoubt(p) || slices.Contains(late, p.node.ID)) && (round+i)%every == 0
@@ -171,7 +176,7 @@ func (m *Monitor) call(ctx context.Context, p *peer) {
 	defer m.steer()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	p.calling = false
+	p.calling, p.pingsOnly = false, err != nil && (echoes || p.pingsOnly)
 	if err != nil {
 		p.missed, p.echoesDue = p.missed+1, echoesAfterMiss
 		return

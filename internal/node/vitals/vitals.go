@@ -142,6 +142,8 @@ func (m *Monitor) Unready() error {
 		return errCutOff
 	case m.stranded():
 		return errZoneCutOff
+	case m.alone() && slices.ContainsFunc(m.peers, func(p *peer) bool { return p.pingsOnly }):
+		return errPingsOnly // no verdict may reach it
 	}
 	var alike int
 	own := m.ownVerdict()

@@ -118,7 +118,7 @@ func (m *Monitor) checkPeers(ctx context.Context, round int) {
 		if itsTurn && !m.disk.idle {
 			p.turns++
 		}
-		if itsTurn && len(late) > 0 || p.turns == turnsPerEcho || m.isUnreachable(p.node.ID) {
+		if itsTurn && p.turns > 0 && len(late) > 0 || p.turns == turnsPerEcho || m.isUnreachable(p.node.ID) {
 			p.echoesDue, p.turns = max(p.echoesDue, 1), 0
 		}
 		undecided := p.watched && !p.isSilent() && (p.answered == 0 || p.missed > 0)

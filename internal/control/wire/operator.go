@@ -1,7 +1,9 @@
 package wire
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/health"
@@ -96,6 +98,16 @@ type Overview struct {
 	Stuck Reasons
 	// Nodes is sorted by id.
 	Nodes []NodeOverview
+}
+
+// Of returns the view of one node, which is zero if there is none or o is nil.
+func (o *Overview) Of(id quorum.NodeID) NodeOverview {
+	if o != nil {
+		if i, found := slices.BinarySearchFunc(o.Nodes, id, func(n NodeOverview, id quorum.NodeID) int { return cmp.Compare(n.Node.ID, id) }); found {
+			return o.Nodes[i]
+		}
+	}
+	return NodeOverview{}
 }
 
 // NodeOverview is the controller's view of one node.

@@ -106,3 +106,28 @@ func TestAnEmptyControlThatHasHeardNoNodeShowsAsRebuilding(t *testing.T) {
 		s.awaitRebuilt(s.a)
 	})
 }
+
+// A heal that fills the links holds up the census's answers, while small calls still pass.
+func TestStatusCallsNoNodeDownForBeingSlowToAnswer(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.c.Kill()
+		s.Sleep(2 * time.Second)
+		for _, by := range []time.Duration{500 * time.Millisecond, 5 * time.Second} {
+			lift := s.delay(by, func(p simnet.Packet) bool { return p.From == s.b.Addr && p.Reply && p.Method == "admin.roll" })
+			for range 2 {
+				status := s.Status(s.a)
+				s.Zero(status.Refusing)
+				s.Regexp("^"+s.c.ID+" since ", status.Outlook.Down)
+				s.Equal(by < time.Second, s.statusOf(s.b, s.a).Up)
+				s.save(s.a)
+			}
+			lift()
+		}
+		s.b.Process.Pause()
+		s.Sleep(10 * time.Second)
+		s.NotZero(s.Status(s.a).Refusing)
+		s.b.Process.Resume()
+		s.c.Start()
+	})
+}

@@ -9,7 +9,9 @@ import (
 // is away, what the node itself has just answered decides.
 func setHealth(n *adminapi.NodeStatus, v health.Verdict) {
 	switch {
-	case v.State != health.OK && (n.Up || v.State == health.Unreachable):
+	case v.State != health.OK && (!n.Down() || v.State == health.Unreachable):
+	case n.Late:
+		v.State, v.Reason = health.Slow, n.Error
 	case !n.Up:
 		v.State, v.Reason = health.Unreachable, n.Error
 	case n.DiskError != "":

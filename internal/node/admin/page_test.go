@@ -130,7 +130,7 @@ func TestPageInABrowser(t *testing.T) {
 	mux := http.NewServeMux()
 	servePage(mux)
 	for path, reply := range map[string]func() any{
-		"status":  func() any { return current.Load().status() },
+		"status":  func() any { return current.Load().fullStatus() },
 		"traffic": func() any { return busyTenants() },
 		"holes":   func() any { return current.Load().holes() },
 		"parts": func() any {
@@ -147,6 +147,8 @@ func TestPageInABrowser(t *testing.T) {
 	b.await("#verdict", "Rows are missing")
 	b.await("#summary", "about 600 B left, at 20 B/s. Done in about 30 s.")
 	b.await("#zones .node.bad", "connection refused")
+	b.await("#summary [role=alert]", "2 of 6 shards refuse queries")
+	b.await("#summary", "down n5")
 	require.ElementsMatch(t, []string{"Zone a", "Zone b", "Zone c", "Zone " + markup("zone")}, b.texts("#zones h2"))
 	b.await("#holes code", "stemma holes accept "+current.Load().holes().Holes[0].ID)
 

@@ -10,12 +10,13 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
 )
 
-func (c censusView) refusing() (n adminapi.Refusing) {
+// refusing counts on the nodes that are late to do their work, although they have no report.
+func (c censusView) refusing(isLate func(quorum.NodeID) bool) (n adminapi.Refusing) {
 	failed, cutOff := c.failedDisks(), c.cutOffFromParts()
 	for _, r := range c.Table {
 		var commit, vouch int
 		for _, m := range r.Members {
-			if down, listed := c.Down[m.Node]; down || !listed || m.Forgotten || !r.Counts(m.Node) {
+			if down, listed := c.Down[m.Node]; down && !isLate(m.Node) || !listed || m.Forgotten || !r.Counts(m.Node) {
 				continue
 			}
 			seat := c.Seat(m.Node, r)
@@ -27,7 +28,7 @@ func (c censusView) refusing() (n adminapi.Refusing) {
 		if commit < needed || r.Halted() {
 			n.Writes++
 		}
-		if vouch < needed || len(r.Doubts) > 0 || c.lacksRows(r, cutOff) {
+		if vouch < needed || len(r.Doubts) > 0 || c.lacksRows(r, cutOff, isLate) {
 			n.Queries++
 		}
 	}
@@ -65,15 +66,16 @@ func (c censusView) cutOffFromParts() map[quorum.NodeID]bool {
 }
 
 // lacksRows reports whether some of a shard's saved rows are on no node that answers and reaches its parts.
-func (c censusView) lacksRows(r *quorum.Record, cutOff map[quorum.NodeID]bool) bool {
+func (c censusView) lacksRows(r *quorum.Record, cutOff map[quorum.NodeID]bool, isLate func(quorum.NodeID) bool) bool {
+	unheard := slices.ContainsFunc(r.Holders(), isLate) // it may have what the others find nowhere
 	for _, m := range r.Members {
-		if seat := c.Seat(m.Node, r); seat != nil && len(seat.Holes)+seat.NoCopy > 0 {
+		if seat := c.Seat(m.Node, r); seat != nil && (len(seat.Holes) > 0 || seat.NoCopy > 0 && !unheard) {
 			return true
 		}
 	}
 	isUp := func(id quorum.NodeID) bool {
 		down, listed := c.Down[id]
-		return listed && !down
+		return listed && (!down || isLate(id))
 	}
 	allCutOff := func(holders []quorum.NodeID) bool {
 		return slices.ContainsFunc(holders, isUp) && !slices.ContainsFunc(holders, func(id quorum.NodeID) bool { return isUp(id) && !cutOff[id] })

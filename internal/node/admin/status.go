@@ -28,6 +28,7 @@ func (a *Admin) Status(ctx context.Context) adminapi.Status {
 		s.Identity = id.String()
 	}
 	s.Waiting = c.waits(&s, a.cfg.Runtime.Now())
+	c.addOutlook(&s, a.cfg.Runtime.Now())
 	s.Warnings = append(s.Warnings, certificateWarnings(s.Nodes, a.cfg.Runtime.Now())...)
 	s.Warnings = append(s.Warnings, unconfirmedRules(a.cfg.View.Tenants())...)
 	s.Retention = describeRetention(calendar)
@@ -40,7 +41,7 @@ func (c censusView) status() adminapi.Status {
 	s := adminapi.Status{
 		Holes: len(holes.Holes), Doubts: len(holes.Doubts), Losses: len(holes.Accepted), Shards: len(c.Table),
 		Shelves: len(c.Shelves), ThreeCopies: c.ThreeCopies(), Waiting: []adminapi.Wait{},
-		Control: c.controlStatus(), Nodes: c.nodeStatuses(), Refusing: c.refusing(),
+		Control: c.controlStatus(), Nodes: c.nodeStatuses(), Refusing: c.refusing(c.IsLate),
 	}
 	for _, n := range s.Nodes {
 		s.Wants += n.Wants
@@ -177,7 +178,7 @@ func (c censusView) nodeStatuses() []adminapi.NodeStatus {
 func statusOf(w census.Witness) adminapi.NodeStatus {
 	n := adminapi.NodeStatus{ID: w.ID, Zone: w.Zone, Machine: w.Machine, Role: w.Role, URL: w.URL}
 	if w.Err != nil {
-		n.Error = w.Err.Error()
+		n.Error, n.Late = w.Err.Error(), w.Late
 		return n
 	}
 	r := w.Report
@@ -189,6 +190,7 @@ func statusOf(w census.Witness) adminapi.NodeStatus {
 	n.Parts, n.Bytes, n.Claims, n.RepairBytesIn = r.Parts, r.Bytes, r.Claims, r.BytesIn
 	n.FreeBytes, n.TotalBytes, n.DiskError, n.Quarantined = r.FreeBytes, r.TotalBytes, r.DiskError, r.Quarantined
 	n.Wants, n.BytesToMove, n.BucketError = r.Kept.Wants, r.Surplus, r.BucketError
+	n.DirFreeBytes, n.BucketFreeBytes = r.DirFreeBytes, r.BucketFreeBytes
 	n.Progress = adminapi.Progress{BytesDone: r.Healed, BytesPerSecond: r.Rate}
 	for _, s := range r.Shards {
 		n.Wants, n.Holes = n.Wants+s.Wants, n.Holes+len(s.Holes)
@@ -233,7 +235,7 @@ func (c censusView) shortOfCopies(r *quorum.Record, counted census.Copies, expla
 		case lack.Keeper == "":
 			why = append(why, "a node that kept past days is gone, and is not yet replaced")
 		case c.Down[lack.Keeper]:
-			why = append(why, fmt.Sprintf("%s keeps past days, and is down", lack.Keeper))
+			why = append(why, fmt.Sprintf("%s keeps past days, and %s", lack.Keeper, c.WhySilent(lack.Keeper)))
 		case slices.Contains(c.Unwell, lack.Keeper):
 			why = append(why, fmt.Sprintf("%s keeps past days, and %s", lack.Keeper, c.WhyUnwell(lack.Keeper)))
 		default:

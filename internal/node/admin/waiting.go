@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -30,16 +29,8 @@ func (c censusView) healWaits(s *adminapi.Status, now time.Time) (waits []admina
 	if s.Holes+s.Doubts > 0 {
 		waits = append(waits, adminapi.Wait{For: "an operator to salvage or accept what `stemma holes` lists"})
 	}
-	var away, stalled []adminapi.NodeStatus
-	for _, n := range s.Nodes {
-		switch {
-		case (!n.Up || n.Evicted) && n.Holds():
-			away = append(away, n)
-		case isStalled(n):
-			stalled = append(stalled, n)
-		}
-	}
-	if len(away) > 0 {
+	stalled := slices.DeleteFunc(slices.Clone(s.Nodes), func(n adminapi.NodeStatus) bool { return n.Evicted || !isStalled(n) })
+	if away := c.awaited(s); len(away) > 0 {
 		waits = append(waits, c.awaitReturn(away, now))
 	}
 	for _, n := range stalled[:min(len(stalled), phrase.MaxListed)] {
@@ -49,6 +40,21 @@ func (c censusView) healWaits(s *adminapi.Status, now time.Time) (waits []admina
 		waits = append(waits, adminapi.Wait{For: "room or a node, since " + why})
 	}
 	return waits
+}
+
+// awaited returns the nodes that are down or evicted, and whose rows have yet to be given to others.
+// One that has been replaced stays on the records until it is forgotten, and matters only if some rows are nowhere else.
+func (c censusView) awaited(s *adminapi.Status) []adminapi.NodeStatus {
+	hasStandIn := map[quorum.NodeID]bool{}
+	for _, r := range c.Table {
+		for _, m := range r.Members {
+			hasStandIn[m.For] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(s.Nodes), func(n adminapi.NodeStatus) bool {
+		replaced := c.Overview != nil && n.Shards+n.Shelves == 0 && !hasStandIn[n.ID] && s.Refusing.Queries == 0
+		return !n.Down() && !n.Evicted || !n.Holds() || replaced
+	})
 }
 
 // awaitReturn says how long the rows of some nodes that are down or evicted are left as they are.
@@ -64,17 +70,16 @@ func (c censusView) awaitReturn(away []adminapi.NodeStatus, now time.Time) admin
 		return w
 	}
 	left := c.Overview.ReplaceAfter
-	for _, n := range c.Overview.Nodes {
-		if slices.Contains(w.Nodes, n.Node.ID) {
-			left = min(left, cmp.Or(n.Patience, c.Overview.ReplaceAfter)-max(n.Quiet, n.EvictedFor))
-		}
+	for _, id := range w.Nodes {
+		left = min(left, c.waitLeft(id))
 	}
 	if left <= 0 {
 		w.For += ", or for other nodes to take over, which is due"
 		return w
 	}
-	w.For += ". After that other nodes copy the rows; `stemma forget` has them begin now"
-	w.Until = now.Add(left).Truncate(time.Second).UTC()
+	running := slices.ContainsFunc(away, func(n adminapi.NodeStatus) bool { return !n.Down() })
+	w.For += ". After that other nodes copy the rows; " + phrase.Choose(running, "a stop of the node and ", "") + "`stemma forget` has them begin now"
+	w.Until = toSecond(now.Add(left))
 	return w
 }
 

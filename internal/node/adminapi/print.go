@@ -23,8 +23,14 @@ import (
 
 // Print writes the verdict, the reasons for it and a table of nodes.
 func (s Status) Print(w io.Writer) {
-	if line := s.Refusing.line(s.Shards); line != "" {
+	if line := s.Refusing.Line(s.Shards); line != "" {
 		fmt.Fprintf(w, "REFUSING: %s\n", line)
+	} else if !s.Converged {
+		printTopic(w, "clients", s.Outlook.Clients)
+	}
+	if !s.Converged {
+		printTopic(w, "down", s.Outlook.Down)
+		printTopic(w, "three copies", s.Outlook.ThreeCopies)
 	}
 	fmt.Fprintf(w, "%s: %s, %s, %s, %s, %s\n", phrase.Choose(s.Converged, "converged", "NOT CONVERGED"),
 		phrase.Count(len(s.Nodes), "node"), phrase.Count(s.Shards, "shard"), phrase.Count(s.Wants, "want"), phrase.Count(s.Holes, "hole"), phrase.Count(s.Doubts, "doubt"))
@@ -60,13 +66,26 @@ func (s Status) Print(w io.Writer) {
 	mixed := len(versions.Nodes) > 1
 	for _, n := range s.Nodes {
 		if n.Up {
-			t.row(n.ID, n.Zone, n.state(), n.Shards, n.Shelves, n.Parts, phrase.Size(n.Bytes), phrase.Size(n.FreeBytes), n.Claims, n.Wants, phrase.Size(n.RepairBytesIn), n.notes(mixed))
+			t.row(n.ID, n.Zone, n.state(), n.Shards, n.Shelves, n.Parts, phrase.Size(n.Bytes), n.free(), n.Claims, n.Wants, phrase.Size(n.RepairBytesIn), n.notes(mixed))
 		} else {
 			t.row(n.ID, n.Zone, n.state(), n.Shards, n.Shelves, "-", "-", "-", "-", "-", "-", n.notes(mixed))
 		}
 	}
 	t.flush()
 	fmt.Fprint(w, columnLegend)
+}
+
+func printTopic(w io.Writer, topic, text string) {
+	if text != "" {
+		fmt.Fprintf(w, "%s: %s\n", topic, Printable(text))
+	}
+}
+
+func (n NodeStatus) free() string {
+	if n.DirFreeBytes == nil || n.BucketFreeBytes == nil {
+		return phrase.Size(n.FreeBytes)
+	}
+	return fmt.Sprintf("dir %s, bucket %s", phrase.Size(*n.DirFreeBytes), phrase.Size(*n.BucketFreeBytes))
 }
 
 const columnLegend = `
@@ -93,8 +112,10 @@ func (w Wait) String() string {
 
 func (n NodeStatus) state() string {
 	switch {
-	case !n.Up:
+	case n.Down():
 		return "down"
+	case n.Health != "ok" && n.Health != "":
+		return n.Health
 	case !n.Proven:
 		return "unproven"
 	case n.Holes > 0:
@@ -117,6 +138,7 @@ func (n NodeStatus) notes(withVersion bool) string {
 	note(n.Role != quorum.Both, string(n.Role))
 	note(n.Machine != "", "on "+n.Machine)
 	note(withVersion && n.Version != "", n.Version)
+	note(!n.DownSince.IsZero(), "since "+n.DownSince.Format(time.RFC3339))
 	note(n.Error != "", n.Error)
 	note(n.HealthReason != n.Error, n.Health+": "+n.HealthReason)
 	note(n.Evicted, "evicted")

@@ -16,6 +16,7 @@ import (
 
 // Status is the whole cluster, as one node found it.
 type Status struct {
+	Outlook Outlook `json:"outlook"`
 	// Refusing counts the shards that cannot take writes, or answer queries.
 	Refusing Refusing `json:"refusing"`
 	// Converged says that every shard's three members are up and proven, none is a
@@ -25,6 +26,8 @@ type Status struct {
 	// ThreeCopies says that every row saved before the call is readable on three
 	// healthy nodes, in three zones where there are three.
 	ThreeCopies bool `json:"three_copies"`
+	// ThreeCopiesAt is when that is expected to hold again if no node returns, waits included. It is absent if there is no estimate.
+	ThreeCopiesAt time.Time `json:"three_copies_at,omitzero"`
 	// BytesOnTwoCopies and BytesOnOneCopy estimate one copy of the rows that have no more than that.
 	BytesOnTwoCopies int64 `json:"bytes_on_two_copies"`
 	BytesOnOneCopy   int64 `json:"bytes_on_one_copy"`
@@ -54,6 +57,14 @@ type Status struct {
 	Progress Progress      `json:"progress"`
 	Control  ControlStatus `json:"control"`
 	Nodes    []NodeStatus  `json:"nodes"`
+}
+
+// Outlook has the sentences with which a status begins. They are for people, and may change.
+type Outlook struct {
+	Clients string `json:"clients"`
+	// Down is absent if no node is, and ThreeCopies if every row has them.
+	Down        string `json:"down,omitempty"`
+	ThreeCopies string `json:"three_copies,omitempty"`
 }
 
 // Wait is something that a heal is waiting for.
@@ -102,6 +113,10 @@ type NodeStatus struct {
 	Up      bool          `json:"up"`
 	Error   string        `json:"error,omitempty"`
 	Version string        `json:"version"`
+	// Late says that it is running, although it is not Up: it did not answer in time.
+	Late bool `json:"late,omitempty"`
+	// DownSince is when control last heard from it. A controller that has taken over since counts from then.
+	DownSince time.Time `json:"down_since,omitzero"`
 	// CertificateExpiry and the names of the Authorities that it trusts are absent in a cluster without credentials.
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
 	Authorities       []string  `json:"authorities,omitempty"`
@@ -133,9 +148,12 @@ type NodeStatus struct {
 	RepairBytesIn int64    `json:"repair_bytes_in"`
 	Progress      Progress `json:"progress"`
 
-	FreeBytes  int64  `json:"free_bytes"`
-	TotalBytes int64  `json:"total_bytes"`
-	DiskError  string `json:"disk_error,omitempty"`
+	// FreeBytes and TotalBytes are those of its fuller disk. If --dir and --bucket are on two, each also has its own figure.
+	FreeBytes       int64  `json:"free_bytes"`
+	TotalBytes      int64  `json:"total_bytes"`
+	DirFreeBytes    *int64 `json:"dir_free_bytes,omitempty"`
+	BucketFreeBytes *int64 `json:"bucket_free_bytes,omitempty"`
+	DiskError       string `json:"disk_error,omitempty"`
 	// BucketError is set while the node cannot reach S3.
 	BucketError string `json:"bucket_error,omitempty"`
 	// Quarantined names damaged part files that are being kept. A long list is cut short.
@@ -319,6 +337,9 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
+// Down reports whether the node is not known to be running.
+func (n NodeStatus) Down() bool { return !n.Up && !n.Late }
+
 // Holds reports whether any shard or shelf still names the node, or it has files that may have rows.
 func (n NodeStatus) Holds() bool {
 	return n.Shards+n.Former+n.Shelves+n.FormerShelves > 0 || len(n.Unread) > 0 && !n.UnreadAccepted
@@ -372,8 +393,8 @@ type Refusing struct {
 	Queries int `json:"queries"`
 }
 
-// line says so in a sentence, or returns "" if nothing is refused.
-func (n Refusing) line(shards int) string {
+// Line says so in a sentence, or returns "" if nothing is refused.
+func (n Refusing) Line(shards int) string {
 	of := func(refusing int) string {
 		return fmt.Sprintf("%d of %s %s", refusing, phrase.Count(shards, "shard"), phrase.Choose(refusing == 1, "refuses", "refuse"))
 	}

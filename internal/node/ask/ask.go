@@ -4,6 +4,7 @@ package ask
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -21,6 +22,9 @@ type Peers struct {
 	View     *member.View
 }
 
+// ErrNoAnswer ends a call that has run out of time.
+var ErrNoAnswer = errors.New("no answer")
+
 // One calls one node, for at most limit.
 func One[Req, Reply any](
 	ctx context.Context, p Peers, m rpc.Method[Req, Reply], node quorum.NodeID, req *Req, limit time.Duration,
@@ -29,7 +33,7 @@ func One[Req, Reply any](
 	defer cancel()
 	reply, err := m.Call(bounded, p.Endpoint, p.View.Addr(node), req)
 	if err != nil && bounded.Err() != nil && ctx.Err() == nil {
-		err = fmt.Errorf("no answer in %v", limit.Round(time.Millisecond))
+		err = fmt.Errorf("%w in %v", ErrNoAnswer, limit.Round(time.Millisecond))
 	}
 	return reply, err
 }

@@ -26,8 +26,8 @@ import (
 // A roll call finds who is there. Those that are then check their shards, without calling the others.
 const (
 	PingTimeout        = time.Second
-	suspectPingTimeout = 200 * time.Millisecond // for a node that has lately been silent
-	longestPing        = 3 * time.Second        // in a congested fleet
+	suspectPingTimeout = 200 * time.Millisecond // for a node that has been silent for seconds
+	longestPing        = 3 * time.Second        // in a congested fleet, and for a node that is known to be slow
 	checkTimeout       = 10 * time.Second
 	// timeoutPerNode is added to each of those, since all nodes are asked at once.
 	timeoutPerNode = 5 * time.Millisecond
@@ -136,9 +136,11 @@ type Report struct {
 
 	Parts, Claims                int
 	Bytes, FreeBytes, TotalBytes int64
-	DiskError, BucketError       string
-	Quarantined                  []lineage.PartID
-	Unread                       []string
+	// DirFreeBytes and BucketFreeBytes are set if those are on two disks.
+	DirFreeBytes, BucketFreeBytes *int64 `cbor:",omitempty"`
+	DiskError, BucketError        string
+	Quarantined                   []lineage.PartID
+	Unread                        []string
 }
 
 func (t *Taker) serveReport(ctx context.Context, req *reportRequest) (*Report, error) {
@@ -152,6 +154,9 @@ func (t *Taker) serveReport(ctx context.Context, req *reportRequest) (*Report, e
 		Kept: check.Kept, Shelves: len(t.cfg.View.MyShelves()), Surplus: t.surplusBytes(),
 		Parts: stats.Parts, Claims: stats.Claims, Bytes: stats.Bytes,
 		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, DiskError: stats.DiskError, BucketError: stats.BucketError,
+	}
+	if stats.TwoDisks {
+		r.DirFreeBytes, r.BucketFreeBytes = &stats.DirFreeBytes, &stats.PartsFreeBytes
 	}
 	r.CertificateExpiry, r.Authorities = max(t.cfg.Credentials.Expiry().Unix(), 0), t.cfg.Credentials.Authorities()
 	r.Backfilling = t.cfg.Store.Backfilling(t.cfg.View.History().Open) || t.cfg.View.Bulk().Reshaping
@@ -210,7 +215,11 @@ type Witness struct {
 	Warmth                                                            Warmth
 	Report                                                            *Report
 	Err                                                               error
+	// Late says that Err is only a time limit that a running node has missed.
+	Late bool
 }
+
+func (w Witness) compareID(id quorum.NodeID) int { return cmp.Compare(w.ID, id) }
 
 type seat struct {
 	node  quorum.NodeID
@@ -262,6 +271,7 @@ func (t *Taker) countOnce(ctx context.Context, terms repair.Terms) *Census {
 	asked := t.cfg.Runtime.Uptime()
 	t.collect(ctx, witnesses, terms)
 	t.logIfSlow(witnesses, began, asked)
+	t.noteLate(witnesses, overview)
 	c := Of(witnesses, t.cfg.View.Table())
 	c.Horizon = t.cfg.View.Horizon()
 	c.Overview, c.ControlErr, c.present, c.Unwell, c.leavers = overview, controlErr, terms.Nodes, terms.Unwell, leavers
@@ -312,9 +322,10 @@ func (t *Taker) beginOverview(ctx context.Context, decision bool) func() (*wire.
 // callRoll finds which nodes answer, and names them in terms.
 func (t *Taker) callRoll(ctx context.Context, terms *repair.Terms) []Witness {
 	nodes := t.peers.Nodes()
+	last, _ := t.overview.Get() // nil will do
 	witnesses, present := make([]Witness, len(nodes)), make([]*presence, len(nodes))
 	t.peers.Each(len(nodes), len(nodes), func(i int) {
-		limit := min(t.cfg.Endpoint.Stretch(phrase.Choose(t.cfg.View.Suspect(nodes[i].ID), suspectPingTimeout, PingTimeout)), longestPing)
+		limit := t.rollLimit(nodes[i].ID, last)
 		witnesses[i].Node = nodes[i]
 		present[i], witnesses[i].Err = ask.One(ctx, t.peers, rollMethod, nodes[i].ID, &rollCall{}, limit+allowanceFor(len(nodes)))
 	})

@@ -132,7 +132,7 @@ func (c *Census) Unfit(m quorum.Member, r *quorum.Record) string {
 	case m.Forgotten:
 		return fmt.Sprintf("%s is forgotten and not yet replaced", m.Node)
 	case c.Down[m.Node]:
-		return fmt.Sprintf("%s is down", m.Node)
+		return fmt.Sprintf("%s %s", m.Node, c.WhySilent(m.Node))
 	case slices.Contains(c.Unwell, m.Node):
 		return fmt.Sprintf("%s %s", m.Node, c.WhyUnwell(m.Node))
 	case seat == nil || seat.Record.Epoch != r.Epoch:

@@ -27,6 +27,7 @@ func (t *Taker) awaitMoves(ctx context.Context, c *Census, terms repair.Terms) {
 			}
 		}
 		t.collect(ctx, witnesses, terms)
+		t.noteLate(witnesses, c.Overview)
 		c.amend(witnesses, terms.Keys)
 		pause += pause / 2
 	}

@@ -19,5 +19,6 @@ func (s *Store) measureDisks(stats *Stats) {
 	if data.fullerThan(parts) {
 		fuller = data
 	}
+	stats.DirFreeBytes, stats.TwoDisks = data.free, s.cfg.BucketDir != nil
 	stats.FreeBytes, stats.TotalBytes, stats.PartsFreeBytes, stats.PartsTotalBytes = fuller.free, fuller.total, parts.free, parts.total
 }

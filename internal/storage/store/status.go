@@ -98,6 +98,9 @@ type Stats struct {
 	FreeBytes, TotalBytes int64
 	// PartsFreeBytes and PartsTotalBytes are those of the bucket's disk, or of Config.Dir if the bucket is remote.
 	PartsFreeBytes, PartsTotalBytes int64
+	// DirFreeBytes is that of Config.Dir, and TwoDisks says that the bucket is on another disk.
+	DirFreeBytes int64
+	TwoDisks     bool
 	// DiskError is a recent failure to write that no success has followed.
 	DiskError string
 	// BucketError says why a remote bucket is away.

@@ -28,30 +28,35 @@ function setVerdict(text, tone) {
 }
 
 function showSummary(status) {
-  const refusal = describeRefusals(status);
+  const { outlook } = status, refusal = status.refusing.writes + status.refusing.queries > 0;
   if (refusal && status.holes + status.doubts === 0) setVerdict("Requests are refused", "bad");
   else if (status.converged) setVerdict("Converged", "good");
   else if (status.holes + status.doubts > 0) setVerdict("Rows are missing", "bad");
-  else setVerdict(status.wants > 0 && status.nodes.every((node) => node.up) ? "Healing" : "Not converged", "warn");
+  else setVerdict(status.progress.bytes_short > 0 || status.wants > 0 && !status.nodes.some(isDown) ? "Healing" : "Not converged", "warn");
 
   const { control, nodes, progress } = status;
   show("control", control.up ? `Control: ${control.active}` : "Control is down: a node that starts takes no writes",
     control.processes?.length > 0 && ` · ${control.processes.filter((process) => process.up).length} of ${control.processes.length} up`,
     control.braked && " · braked", control.rebuilding && " · rebuilding");
-  const up = nodes.filter((node) => node.up).length;
+  const up = nodes.filter((node) => !isDown(node) && ["ok", "slow"].includes(node.health)).length;
+  const headline = (topic, tone, text, attributes = {}) =>
+    Boolean(text) && html("p", attributes, html("span", { class: `badge ${tone}` }, topic), " ", html("b", {}, withCommands(text)));
   show("summary",
-    refusal && html("p", { role: "alert" }, html("span", { class: "badge bad" }, "refusing"), " ", html("b", {}, refusal)),
+    refusal ? headline("refusing", "bad", outlook.clients, { role: "alert" })
+      : headline("clients", nodes.some((node) => node.late) || status.shards === 0 ? "warn" : "good", outlook.clients),
+    headline("down", "bad", outlook.down),
+    headline("three copies", "warn", outlook.three_copies),
     html("div", { class: "figures" },
-      figure(`${up} / ${nodes.length}`, "nodes up", up < nodes.length && "bad"),
+      figure(`${up} / ${nodes.length}`, "nodes working", up < nodes.length && "bad"),
       figure(status.three_copies ? "3" : "Under 3", "copies of every row", status.three_copies ? "good" : "warn"),
       figure(size(status.bytes_on_two_copies), "on two copies", status.bytes_on_two_copies > 0 && "warn"),
       figure(size(status.bytes_on_one_copy), "on one copy", status.bytes_on_one_copy > 0 && "bad"),
       figure(size(status.bytes_to_move), "to move"),
       figure(size(nodes.reduce((sum, node) => sum + node.bytes, 0)), "stored"),
-      figure(number(status.wants), "wants", status.wants > 0 && "warn"),
-      figure(number(status.stand_ins), "stand-ins", status.stand_ins > 0 && "warn"),
-      figure(number(status.holes), "holes", status.holes > 0 && "bad"),
-      figure(number(status.doubts), "doubts", status.doubts > 0 && "bad")),
+      figure(number(status.wants), "ranges to fetch", status.wants > 0 && "warn"),
+      figure(number(status.stand_ins), "seats held for absent nodes", status.stand_ins > 0 && "warn"),
+      figure(number(status.holes), "holes (lost rows)", status.holes > 0 && "bad"),
+      figure(number(status.doubts), "doubts (rows in question)", status.doubts > 0 && "bad")),
     progress.bytes_left > 0 && [bar(progress), html("p", {},
       `${size(progress.bytes_done)} fetched, about ${size(progress.bytes_left)} left, at ${size(progress.bytes_per_second)}/s`,
       progress.eta_seconds > 0 && `. Done in about ${duration(progress.eta_seconds)}.`,
@@ -64,11 +69,7 @@ function showSummary(status) {
     html("p", { class: "muted" }, particulars(status)));
 }
 
-function describeRefusals({ refusing, shards }) {
-  const lines = Object.entries(refusing).filter(([, n]) => n > 0)
-    .map(([what, n]) => `${number(n)} of ${count(shards, "shard")} ${n === 1 ? "refuses" : "refuse"} ${what}`);
-  return lines.length > 0 && lines.join(", and ");
-}
+const isDown = (node) => !node.up && !node.late;
 
 function describeUpgrade({ upgrade, shards }) {
   if (upgrade.cluster_version >= upgrade.newest || shards === 0) return [];
@@ -94,7 +95,7 @@ const bar = ({ bytes_done, bytes_left }) =>
   html("progress", { value: bytes_done, max: bytes_done + bytes_left || 1, "aria-label": "Healing" });
 
 function stateOf(node) {
-  if (!node.up) return ["down", "bad"];
+  if (isDown(node)) return ["down", "bad"];
   if (node.disk_error) return ["disk error", "bad"];
   if (node.bucket_error) return ["no bucket", "bad"];
   if (node.health !== "ok") return [node.health, node.health === "slow" ? "warn" : "bad"];
@@ -108,11 +109,14 @@ function drawNode(node, crowded) {
   const [state, tone] = stateOf(node);
   const href = linkTo("node", node.id);
   const holdings = `${count(node.shards, "shard")} · ${count(node.shelves, "shelf", "shelves")} · ${count(node.parts, "part")} · ${size(node.bytes)}`;
+  const free = "dir_free_bytes" in node
+    ? `${size(node.dir_free_bytes)} free in its directory, ${size(node.bucket_free_bytes)} in its bucket` : `${size(node.free_bytes)} free`;
   const trouble = node.disk_error || node.bucket_error || node.health_reason;
   if (crowded && tone === "good") return html("a", { href, class: "tile good", title: `${holdings} · ${node.version}` }, node.id);
   return html("a", { href, class: `node ${tone}`, title: node.version },
     html("div", {}, html("b", {}, node.id), html("span", { class: `badge ${tone}` }, state)),
-    html("p", { class: "muted" }, node.up ? `${holdings} · ${size(node.free_bytes)} free` : node.error),
+    html("p", { class: "muted" }, node.up ? `${holdings} · ${free}` : node.error),
+    Boolean(node.down_since) && html("p", {}, `since ${time(node.down_since)}`),
     node.up && Boolean(trouble) && html("p", {}, trouble),
     node.quarantined && html("p", {}, `${count(node.quarantined.length, "part")} in quarantine`),
     node.progress.bytes_left > 0 && bar(node.progress));

@@ -38,7 +38,7 @@ func TestANodeThatPassesOnlySmallPacketsStopsServing(t *testing.T) {
 				lift()
 				s.awaitReturn(s.a)
 				s.unaided()
-				s.NoError(s.a.Node.NotServing())
+				s.soon(time.Minute, "it serves again", func() bool { return s.a.Node.NotServing() == nil })
 			}, nodes(6), settled)
 		})
 	}

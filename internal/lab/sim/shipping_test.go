@@ -117,6 +117,7 @@ func TestANodeThatReturnsAfterTheLogHasGoneCopiesAtMostOneFlushAgain(t *testing.
 		s.compact(s.a, s.b)
 		s.heal()
 		s.awaitHealed()
+		s.Sleep(time.Second) // for the files that the copy has replaced to go
 		const had, missed, inTheSameFlush = 4, 4, 1
 		s.LessOrEqual(rowsInParts(s.c), (had+missed+inTheSameFlush)*len(s.Series))
 	}, partsOnly, idleCompactor)

@@ -17,7 +17,7 @@ import (
 const (
 	// echoBytes is more than a jumbo frame.
 	echoBytes = 10 << 10
-	// turnsPerEcho is how many of a watched node's turns share one echo, while no call is late. An idle node sends none.
+	// turnsPerEcho is how many of a watched node's turns share one echo, while no call is late. An idle node sends them only to one that is healing.
 	turnsPerEcho = 4
 	// echoesAfterMiss is how many must pass in a row before a node that has missed one, or stalled, is trusted on pings again.
 	echoesAfterMiss = 3

@@ -128,7 +128,9 @@ func (m *Monitor) checkPeers(ctx context.Context, round int) {
 			m.rt.Go(func() { m.call(ctx, p) })
 		}
 	}
-	m.scout(ctx, others, round)
+	if m.scout(ctx, others, round); m.alone() {
+		m.cfg.Endpoint.SayHealing(2 * tick) // so that even an idle watcher looks closer
+	}
 }
 
 // ring remembers the order in which nodes are watched, since sorting a large fleet at every tick would be most of an idle node's work.
@@ -167,7 +169,8 @@ func (m *Monitor) call(ctx context.Context, p *peer) {
 	disk, err := ping.Call(pinging, m.cfg.Endpoint, rpc.Address(p.node), &struct{}{})
 	took := m.rt.Uptime() - began
 	m.mu.Lock()
-	echoes := err == nil && p.echoesDue > 0
+	troubled := m.cfg.Endpoint.Healing(p.node.ID) && began > aloneAfter // all are healing when the whole cluster has just started
+	echoes := err == nil && (p.echoesDue > 0 || m.disk.idle && p.watched && troubled)
 	m.mu.Unlock()
 	if echoes {
 		err = m.sendEcho(ctx, p.node)
@@ -184,7 +187,7 @@ func (m *Monitor) call(ctx context.Context, p *peer) {
 	if p.stalls.add(took, echoTook) {
 		p.echoesDue = echoesAfterMiss
 	} else if echoes {
-		p.echoesDue--
+		p.echoesDue = max(p.echoesDue-1, 0)
 	}
 	p.answered, p.missed, p.disk = p.answered+1, 0, *disk
 	p.roundTrip.add(took)

@@ -237,6 +237,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 	u.review(fleet.Nodes, passed)
 	u.resumeEvictions(fleet.Nodes, now)
 	u.doubtAddresses(s, fleet.Nodes)
+	placement.CompareDisks(fleet.Nodes)
 	u.outages.Spare(fleet.Nodes, now, u.Policy)
 	u.absences.Time(fleet.Nodes, u.Policy)
 	for _, n := range fleet.Nodes {

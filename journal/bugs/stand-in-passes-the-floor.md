@@ -6,6 +6,6 @@
   And a new member took every write after the first that it held for one that it had missed. So once it had copied some early rows, the rest became a repair, which has no floor and no throttle.
 - **Fix:** each job of a bulk copy must fit above the floor. A member remembers which of its wants are from before its time. Both hold for moves too.
 - **Cost:** a move of the open days now keeps to the throttle until its end, and so can take longer. That was not measured.
-- **Open:** that memory ends with a restart or a split of the shard. The rest is then fetched as a repair, which stops at the reserve.
-  `TestKnownARestartedStandInLeavesATwentiethOfItsDiskFree` shows it. A start could take all that it knows and lacks for older rows, but that would also slow the repair of writes that it had missed. It was not tried.
-- **Tests:** `TestAStandInLeavesATwentiethOfItsDiskFree`, and a case of `TestWants`.
+- **Later:** that memory ends with a restart or a split of the shard, and the rest was then fetched as a repair, down to the reserve.
+  Now a stand-in copies no parts below the floor for writes that it knows of and that have two copies. They keep a repair's urgency, so nothing is slower while there is room, and after such a restart they do not keep to the throttle.
+- **Tests:** `TestAStandInLeavesATwentiethOfItsDiskFree`, `TestARestartedStandInLeavesATwentiethOfItsDiskFree`, and a case of `TestWants`.

@@ -190,7 +190,7 @@ func (p *planner) mayShift(s *shard, from, to *node, why string) bool {
 	// Writes need two members, so a swamped shard gains nothing until a second seat has moved, and its
 	// members are too busy to fill the first. Those that leave keep their rows until all three have them.
 	hurried := why == whySwamped && s.Bytes < youngBytes*s.Recent && len(s.Former) < quorum.Replicas && p.seated(s)
-	return (hurried || p.whole(s)) && (why == whySwamped || s.Age >= p.Settle) && p.mayLeave(s, seat) && to.accepts(s, s.Bytes, takesAbove) &&
+	return (hurried || p.whole(s)) && (why == whySwamped || s.Age >= p.Settle) && p.mayLeave(s, seat) && to.takes(s, s.Bytes) &&
 		to.ID != s.Failed && !to.isAiling() && !to.Wiped && !to.Mending && !to.Refilling &&
 		!slices.Contains(s.Former, to.ID) && s.crowd(seat, to.Site()) <= s.crowd(seat, from.Site())
 }

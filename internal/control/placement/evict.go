@@ -27,7 +27,7 @@ func (p *planner) evict(s *shard) {
 			continue
 		}
 		fits := func(bytes int64) func(*node) bool {
-			return func(n *node) bool { return n.accepts(s, bytes, takesAbove) && s.crowd(seat, n.Site()) <= crowd }
+			return func(n *node) bool { return n.takes(s, bytes) && s.crowd(seat, n.Site()) <= crowd }
 		}
 		if to := p.bestFor(s, seat, func(n *node) bool { return n.Well() && n.fills < maxFills && fits(s.Bytes)(n) }); to != nil {
 			p.begin(s, seat, to, s.Members[seat].For, why)
@@ -51,9 +51,14 @@ func (p *planner) leastCrowd(s *shard, seat int) int {
 	return p.zones.LeastCrowd(func(site quorum.Site) int { return s.crowd(seat, site) })
 }
 
-// sheds reports whether n must give s away for lack of space: its largest shard,
-// and only once the last one has been released.
+// takes reports whether n can be given a seat by choice, and copy some bytes for it.
+func (n *node) takes(s *shard, bytes int64) bool { return n.accepts(s, bytes, n.mark(takesAbove)) }
+
+// sheds reports whether n must give s away for lack of space. It gives up its largest shards, as many at once as will make
+// the room. If its parts take none, their size says nothing, and it gives up one at a time.
 func (n *node) sheds(s *shard) bool {
-	full := float64(n.FreeBytes) < shedsBelow*float64(n.TotalBytes)
-	return full && !n.releasing && s.Bytes > 0 && !slices.ContainsFunc(n.seats, func(o *shard) bool { return o.Bytes > s.Bytes })
+	if !n.Sheds(n.leaving) || s.Bytes == 0 || n.releasing && !n.PartsOnDisk() {
+		return false
+	}
+	return !slices.ContainsFunc(n.seats, func(o *shard) bool { return o.Bytes > s.Bytes && o.Move == nil && !o.planned })
 }

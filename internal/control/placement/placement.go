@@ -114,6 +114,8 @@ type Node struct {
 	// A draining or forgotten node gives up its seats and takes no others.
 	Draining, Forgotten   bool
 	FreeBytes, TotalBytes int64
+	// Raise is set by CompareDisks.
+	Raise float64
 	// Drained says that it is draining, and that no shard or shelf names it any more.
 	Drained bool
 	// Wiped says that it has just come back with an empty disk, and Mending that it is part of the rebuilding of one.

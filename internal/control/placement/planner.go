@@ -89,6 +89,8 @@ type node struct {
 	behind int
 	// releasing says that it is a former holder of some shard.
 	releasing bool
+	// leaving is the size of those, and of the seats that it is handing over.
+	leaving int64
 }
 
 type shard struct {
@@ -143,6 +145,7 @@ func (p *planner) count(s *shard) {
 	}
 	for _, id := range s.Former {
 		p.byID[id].releasing = true
+		p.byID[id].leaving += s.Bytes
 	}
 	if s.Move != nil {
 		p.shift(s, p.byID[s.Move.Leaving], p.byID[s.Move.Joining])
@@ -155,6 +158,7 @@ func (p *planner) count(s *shard) {
 func (p *planner) shift(s *shard, from, to *node) {
 	from.load, to.load = from.load.minus(s.weight), to.load.plus(s.weight)
 	from.releasing, s.leaving, s.joining = true, from, to
+	from.leaving += s.Bytes
 	p.moving++
 	to.fills++
 	to.incoming += s.Bytes
@@ -254,7 +258,7 @@ func (n *node) hasFree(share float64, afterBytes int64) bool {
 }
 
 // bestFor returns the node that should take a seat, or nil. It prefers, in this
-// order: neither having just failed to nor ailing, a zone that will be its own, one that is now, and a light load.
+// order: neither having just failed to nor ailing, a zone that will be its own, one that is now, room, and a light load.
 //
 // It returns none on another member's machine while the fleet has a third, even one that is away. The two could save a write between them.
 func (p *planner) bestFor(s *shard, seat int, eligible func(*node) bool) *node {
@@ -271,6 +275,9 @@ func (p *planner) bestFor(s *shard, seat int, eligible func(*node) bool) *node {
 		rank, load := crowds*p.lastingCrowd(s, seat, n.Site())+crowd, n.load.dot(s.weight)
 		if n.ID == s.Failed || n.isAiling() {
 			rank += crowds * crowds
+		}
+		if rank *= 2; n.Room() < 0 {
+			rank++
 		}
 		if (best == nil || rank < bestRank || (rank == bestRank && load < bestLoad)) && eligible(n) {
 			best, bestRank, bestLoad = n, rank, load

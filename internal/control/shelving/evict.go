@@ -55,7 +55,7 @@ func (p *planner) evictSet(from *set, leaver *node) {
 	for _, s := range slices.Clone(from.shelves) {
 		place := slices.Index(s.keepers[:], leaver)
 		why := p.whyLeave(s.keepers, place)
-		if why == "" || s.planned || p.full() || !s.mayBeLeft(why) || (why == whyFull && s.closed == 0) {
+		if why == "" || s.planned || p.full() || !s.mayBeLeft(why) || (why == whyFull && s.bytes == 0) {
 			continue
 		}
 		crowd := p.leastCrowd(s.keepers, place)

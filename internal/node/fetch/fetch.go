@@ -63,8 +63,10 @@ type Want struct {
 	Within extent.Range
 	// Unvouched says that this node will not vouch for the writes, and so needs no exact bounds on their times.
 	Unvouched bool
-	Urgency   Urgency
-	Holders   []quorum.NodeID
+	// Floored says that its parts leave as much of the disk free as a Bulk want's do, whatever its urgency.
+	Floored bool
+	Urgency Urgency
+	Holders []quorum.NodeID
 }
 
 // Wanter decides what a node should hold.

@@ -26,6 +26,8 @@ type cell struct {
 	keys extent.Range
 }
 
+func (w *Want) keepsFloor() bool { return w.Urgency == Bulk || w.Floored }
+
 func (w *Want) cell() cell { return cell{w.Day, w.Within} }
 
 // keepListing asks the wanters whenever their answer may have changed. Copying goes on meanwhile.
@@ -51,7 +53,7 @@ func (f *Fetcher) keepListing(ctx context.Context) {
 			f.rt.Wait(ctx, f.work, wait)
 			continue
 		}
-		if wants[len(wants)-1].Urgency == Bulk {
+		if slices.ContainsFunc(wants, (*Want).keepsFloor) {
 			stats := f.store.Stats()
 			f.mu.Lock()
 			f.queue.bulkFloor = stats.PartsTotalBytes / 100 * minFreePercent

@@ -241,7 +241,8 @@ func (d *deal) give(j job, perSource, inAll int) bool {
 // batchFor returns a new batch that can take j, if there is or may be one.
 func (d *deal) batchFor(j job, perSource, inAll int) *batch {
 	node, kind, urgency := j.from.node, j.kind(), j.cycle.want.Urgency
-	if left := d.room - d.bytes - j.bytes; kind != byID && kind != shipped && left < 0 || urgency == Bulk && left < d.bulkFloor {
+	left, makesParts := d.room-d.bytes-j.bytes, kind != byID && kind != shipped
+	if makesParts && left < 0 || (urgency == Bulk || makesParts && j.cycle.want.Floored) && left < d.bulkFloor {
 		return nil
 	}
 	for _, b := range d.batches {

@@ -208,6 +208,8 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 		if !atRisk.IsEmpty() {
 			w.Urgency = fetch.OneCopy
 		}
+		// After a restart or a split, a stand-in cannot tell older rows from those that it has missed, except that it knows of them.
+		w.Floored = seat != nil && seat.For != "" && atRisk.IsEmpty() && w.Extent.Overlaps(mine.Known.Extent)
 		if w.Extent.IsEmpty() && seat != nil && (seat.For == "" || why.overdue && !mayGoBack(rec, seat, copies)) {
 			w.Extent, w.Urgency = history, fetch.Bulk
 		}

@@ -37,7 +37,11 @@ const (
 	// A census looks again at the shards that it caught in the middle of a move, until it has paused for movePatience.
 	// On busy nodes the looks themselves take time, and none begins after moveTimeout.
 	movePatience, moveTimeout = 2 * time.Second, 5 * time.Second
-	firstMovePause            = 20 * time.Millisecond
+	// It waits for no more than so many nodes to repair, and for only crowdedTimeout if more shards are moving.
+	// Some of so many would still be at it.
+	maxAwaitedNodes, maxAwaitedShards = 64, 256
+	crowdedTimeout                    = 500 * time.Millisecond
+	firstMovePause                    = 20 * time.Millisecond
 
 	// OverviewLifetime is how long control's answer, or its silence, is reused.
 	OverviewLifetime = 500 * time.Millisecond
@@ -50,7 +54,7 @@ const (
 
 var (
 	rollMethod   = rpc.NewMethod[rollCall, presence]("admin.roll")
-	reportMethod = rpc.NewMethod[reportRequest, Report]("admin.report")
+	reportMethod = rpc.NewMethod[reportRequest, Report]("admin.report", errOtherRoll)
 )
 
 type rollCall struct {
@@ -74,6 +78,8 @@ type presence struct {
 	// Repairing says that it is fetching rows that are short of a copy.
 	Repairing bool   `cbor:",omitempty"`
 	Warmth    Warmth `cbor:",omitempty"`
+	// Roll is the digest of the one that it keeps.
+	Roll uint64 `cbor:",omitempty"`
 }
 
 // refusesWrites reports whether the node takes no writes, for a reason that will not pass in a moment.
@@ -91,7 +97,7 @@ func (t *Taker) serveRoll(ctx context.Context, call *rollCall) (*presence, error
 		BucketAway: t.cfg.Store.BucketAway() != nil, Unchecked: t.cfg.Unchecked() || t.cfg.Store.Unconfirmed(),
 		Failed: diskFailed || t.cfg.Store.CannotWrite(), Faltered: t.cfg.Session.Vitals.Faltered(),
 		LogWorks: !diskFailed, HeadsFull: t.cfg.Store.HeadsFull(), Repairing: t.cfg.Fetcher.Repairing(),
-		Warmth: t.cfg.Warmth(),
+		Warmth: t.cfg.Warmth(), Roll: t.rollDigest(),
 	}, nil
 }
 
@@ -99,12 +105,17 @@ type reportRequest struct {
 	// Within is how long the node may spend asking its partners.
 	Within time.Duration
 	Terms  repair.Terms
+	// Roll is the digest of the roll in Terms, or of the one that the node is to put there.
+	Roll        uint64 `cbor:",omitempty"`
+	RollLeftOut bool   `cbor:",omitempty"`
 }
 
 // Report is one node's account of itself.
 type Report struct {
 	// Registered says that this start has heard from control, and knows every shard.
 	Registered bool
+	// Roll is the digest of the one that it now keeps.
+	Roll uint64 `cbor:",omitempty"`
 	// Version and Supports are its build.
 	Version  string
 	Supports compat.Version `cbor:",omitempty"`
@@ -144,12 +155,16 @@ type Report struct {
 }
 
 func (t *Taker) serveReport(ctx context.Context, req *reportRequest) (*Report, error) {
+	terms, err := t.completeTerms(req)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := t.cfg.Runtime.WithTimeout(ctx, req.Within)
 	defer cancel()
 	registered := t.cfg.View.Ready()
-	check, stats := t.cfg.Repairer.Check(ctx, &req.Terms), t.cfg.Store.Stats()
+	check, stats := t.cfg.Repairer.Check(ctx, terms), t.cfg.Store.Stats()
 	r := &Report{
-		Registered: registered, Bound: t.cfg.View.Bound(), Version: t.cfg.Endpoint.Build.Release, Supports: t.cfg.Endpoint.Build.Supports,
+		Registered: registered, Roll: req.Roll, Bound: t.cfg.View.Bound(), Version: t.cfg.Endpoint.Build.Release, Supports: t.cfg.Endpoint.Build.Supports,
 		Shards: check.Shards, BytesIn: check.BytesIn, Tenants: make([][]string, len(check.Shards)),
 		Kept: check.Kept, Shelves: len(t.cfg.View.MyShelves()), Surplus: t.surplusBytes(),
 		Parts: stats.Parts, Claims: stats.Claims, Bytes: stats.Bytes,
@@ -208,6 +223,9 @@ type Witness struct {
 	quorum.Node
 	// agreed is the shards that it may check the short way.
 	agreed []repair.Glance
+	// roll is the digest of the one that it keeps, and keys, if set, all that it is asked about.
+	roll uint64
+	keys extent.Ranges
 	// took is how long its report was waited for.
 	took time.Duration
 	// These are from its answer to the roll call.
@@ -301,6 +319,9 @@ func (t *Taker) awaitRepairs(ctx context.Context, witnesses []Witness) bool {
 			repairing = append(repairing, w.ID)
 		}
 	}
+	if len(repairing) > maxAwaitedNodes {
+		return false
+	}
 	_, _ = ask.All(ctx, t.peers, rollMethod, repairing, &rollCall{Patient: true}, 2*PingTimeout) // the next roll call finds who has gone
 	return len(repairing) > 0
 }
@@ -322,12 +343,15 @@ func (t *Taker) beginOverview(ctx context.Context, decision bool) func() (*wire.
 // callRoll finds which nodes answer, and names them in terms.
 func (t *Taker) callRoll(ctx context.Context, terms *repair.Terms) []Witness {
 	nodes := t.peers.Nodes()
+	if allowanceFor(len(nodes)) > OverviewPatience { // control's word saves that much for each node that is down
+		t.overview.Refresh()(ctx, OverviewPatience)
+	}
 	last, _ := t.overview.Get() // nil will do
 	witnesses, present := make([]Witness, len(nodes)), make([]*presence, len(nodes))
 	t.peers.Each(len(nodes), len(nodes), func(i int) {
-		limit := t.rollLimit(nodes[i].ID, last)
+		limit := t.rollLimit(last.Of(nodes[i].ID), nodes[i].ID, allowanceFor(len(nodes)))
 		witnesses[i].Node = nodes[i]
-		present[i], witnesses[i].Err = ask.One(ctx, t.peers, rollMethod, nodes[i].ID, &rollCall{}, limit+allowanceFor(len(nodes)))
+		present[i], witnesses[i].Err = ask.One(ctx, t.peers, rollMethod, nodes[i].ID, &rollCall{}, limit)
 	})
 	glances := make([][]repair.Glance, len(nodes))
 	terms.Nodes, terms.Stamps = nil, nil
@@ -337,7 +361,7 @@ func (t *Taker) callRoll(ctx context.Context, terms *repair.Terms) []Witness {
 			glances[i], witnesses[i].bucketAway, witnesses[i].failed = present[i].Glances, present[i].BucketAway, present[i].Failed
 			witnesses[i].unchecked, witnesses[i].Faltered = present[i].Unchecked, present[i].Faltered
 			witnesses[i].RefusesWrites, witnesses[i].repairing = present[i].refusesWrites(), present[i].Repairing
-			witnesses[i].Warmth = cmp.Or(present[i].Warmth, t.guessWarmth(w.ID))
+			witnesses[i].Warmth, witnesses[i].roll = cmp.Or(present[i].Warmth, t.guessWarmth(w.ID)), present[i].Roll
 		}
 	}
 	for i, agreed := range repair.Agree(glances) {
@@ -363,13 +387,15 @@ func unwell(overview *wire.Overview) (nodes []quorum.NodeID) {
 
 // collect gets a report from each witness that has not failed to answer.
 func (t *Taker) collect(ctx context.Context, witnesses []Witness, terms repair.Terms) {
-	allowance := allowanceFor(len(terms.Nodes))
+	allowance, digest := allowanceFor(len(terms.Nodes)), rollOf(&terms).digest()
 	t.peers.Stagger(ctx, len(witnesses), func(i int) {
 		if w := &witnesses[i]; w.Err == nil {
-			req := &reportRequest{checkTimeout + allowance, terms}
-			req.Terms.Agreed = w.agreed
+			req := reportRequest{Within: checkTimeout + allowance, Terms: terms, Roll: digest}
+			if req.Terms.Agreed = w.agreed; w.keys != nil {
+				req.Terms.Keys = w.keys
+			}
 			began := t.cfg.Runtime.Uptime()
-			w.Report, w.Err = ask.One(ctx, t.peers, reportMethod, w.ID, req, req.Within+PingTimeout+allowance)
+			t.askForReport(ctx, w, req, req.Within+PingTimeout+allowance)
 			w.took = t.cfg.Runtime.Uptime() - began
 		}
 	})

@@ -14,16 +14,19 @@ import (
 
 // A heal fills links and queues, so a node that misses a time limit need not be down.
 
-// rollLimit returns how long a node has to answer the roll call.
-func (t *Taker) rollLimit(id quorum.NodeID, last *wire.Overview) time.Duration {
-	switch e := t.cfg.Endpoint; {
-	case last.Of(id).Health.State == health.Slow && last.Of(id).Quiet < 2*longestPing:
-		return longestPing
-	case e.Unreachable(id):
-		return min(e.Stretch(suspectPingTimeout), longestPing)
-	default:
-		return min(e.Stretch(PingTimeout), longestPing)
+// longQuiet is longer than the time between two heartbeats.
+const longQuiet = 6 * time.Second
+
+// rollLimit returns how long a node has to answer the roll call, given control's last view of it.
+// One that has fallen silent for control too gets no allowance for the size of the fleet.
+func (t *Taker) rollLimit(seen wire.NodeOverview, id quorum.NodeID, allowance time.Duration) time.Duration {
+	e := t.cfg.Endpoint
+	if seen.Quiet >= longQuiet {
+		allowance = min(allowance, suspectPingTimeout)
+	} else if seen.Health.State == health.Slow {
+		return longestPing + allowance
 	}
+	return min(e.Stretch(phrase.Choose(e.Unreachable(id), suspectPingTimeout, PingTimeout)), longestPing) + allowance
 }
 
 // noteLate marks the witnesses that ran out of time, although this node and control have both lately heard from them.
@@ -31,7 +34,7 @@ func (t *Taker) noteLate(witnesses []Witness, o *wire.Overview) {
 	for i, w := range witnesses {
 		if errors.Is(w.Err, ask.ErrNoAnswer) && !t.cfg.Endpoint.Unreachable(w.ID) {
 			n := o.Of(w.ID)
-			witnesses[i].Late = n.Health.State.Works() && (n.Live || n.Health.State == health.Slow && n.Quiet < 2*longestPing)
+			witnesses[i].Late = n.Health.State.Works() && (n.Live || n.Health.State == health.Slow && n.Quiet < longQuiet)
 		}
 	}
 }

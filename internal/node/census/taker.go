@@ -42,6 +42,7 @@ type Taker struct {
 	// overview keeps control off the path of status, which is polled hard and must answer while control is down.
 	overview ask.Cache[wire.Overview]
 	meter    meter
+	roll     atomic.Pointer[keptRoll]
 	surplus  surplus
 	// restTill is the uptime before which TakeRested takes no census.
 	restTill atomic.Int64

@@ -63,7 +63,7 @@ func TestANodeWithALossyLinkIsEvicted(t *testing.T) {
 	}, nodes(6), settled)
 }
 
-// The link to its peers goes bad as the node is dealt its share. It then reaches no source, and so reports that it has nothing to copy.
+// The link to its peers goes bad as the node is dealt its share. It then reaches no source, and so cannot tell what it has to copy.
 func TestAReceiverWithABadLinkLosesItsShareWithinSeconds(t *testing.T) {
 	playSpread(t, func(s *spread) {
 		zone, _ := s.zoneOf(s.x)

@@ -54,7 +54,7 @@ func (k *Keeper) Copying() shelving.Copying {
 	copying := shelving.Copying{Seen: 1}
 	for _, record := range k.View.MyShelves() {
 		var examined bool
-		k.update(record.Keys, func(s *shelf) { examined = s.surveyed })
+		k.update(record.Keys, func(s *shelf) { examined = s.surveyed && slices.ContainsFunc(s.answers, func(a answer) bool { return !a.failing }) })
 		if !examined && record.Keeps(k.View.Self()) {
 			copying.Seen = 0
 			break

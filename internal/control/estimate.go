@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 )
@@ -38,7 +39,9 @@ func (e *estimate) update(loads []*placement.Load) placement.Load {
 		e.prior = e.last
 	}
 	seen := min(load.Watched.Seconds()/placement.RecentSpan.Seconds(), 1)
-	blend := func(measured, prior int64) int64 { return int64(seen*float64(measured) + (1-seen)*float64(prior)) }
+	blend := func(measured, prior int64) int64 {
+		return int64(math.Round(seen*float64(measured) + (1-seen)*float64(prior)))
+	}
 	load.Bytes, load.Steady, load.Recent = bytes, blend(load.Steady, e.prior.Steady), blend(load.Recent, e.prior.Recent)
 	e.last = load
 	return load

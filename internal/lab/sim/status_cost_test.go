@@ -36,7 +36,9 @@ func TestAStatusSendsTheRollAgainIfAnotherHasReplacedIt(t *testing.T) {
 	play(t, func(s *story) {
 		s.Status(s.a)
 		s.delay(2*time.Second, func(p simnet.Packet) bool { return p.From == s.a.Addr && p.Method == "admin.report" && !p.Reply })
-		s.drop(func(p simnet.Packet) bool { return p.From == s.b.Addr && p.To == s.a.Addr && p.Method == "admin.roll" && !p.Reply })
+		s.drop(func(p simnet.Packet) bool {
+			return p.From == s.b.Addr && p.To == s.a.Addr && p.Method == "admin.roll" && !p.Reply
+		})
 		other := s.Go(func() { s.False(s.statusOf(s.a, s.b).Up) })
 		s.True(s.Status(s.a).Converged)
 		other()

@@ -54,7 +54,7 @@ func (k *Keeper) Copying() shelving.Copying {
 	copying := shelving.Copying{Seen: 1}
 	for _, record := range k.View.MyShelves() {
 		var examined bool
-		k.update(record.Keys, func(s *shelf) { examined = s.surveyed && slices.ContainsFunc(s.answers, func(a answer) bool { return !a.failing }) })
+		k.update(record.Keys, func(s *shelf) { examined = s.surveyed && slices.ContainsFunc(s.answers, isAnswering) })
 		if !examined && record.Keeps(k.View.Self()) {
 			copying.Seen = 0
 			break
@@ -112,3 +112,5 @@ func (k *Keeper) sizesOf(keys extent.Range, held extent.ByDay) []daySize {
 	}
 	return sizes
 }
+
+func isAnswering(a answer) bool { return !a.failing }

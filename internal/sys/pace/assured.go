@@ -18,6 +18,7 @@ func (s *Shares) NewAssured(all, assured int, each Most) *Places {
 		}
 		return refused
 	})
+	p.forQueries = true
 	p.lends = func(l *line, now time.Duration) bool {
 		turns := s.turns.lines[l.account]
 		return p.counted < all && l.held < min(loanFactor*each[Heavy], each[Light]) &&

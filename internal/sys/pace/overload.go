@@ -12,16 +12,24 @@ const (
 	fullShare = 0.9
 	// burstLasts is how long a line may stand and still be a burst, such as the panels of one dashboard.
 	burstLasts = 500 * time.Millisecond
+	// A write is late after lateWrite. If that is for lack of CPU, the node counts as overloaded for starvedFor.
+	// A lone tenant's queries are held back for writesFirstFor, which is long because that makes its writes prompt again.
+	lateWrite, starvedFor, writesFirstFor = 250 * time.Millisecond, 2 * time.Second, 10 * time.Second
+	// starvedShare is the share of the time for which tasks wait for a processor in a process that is short of CPU.
+	starvedShare = 0.75
 )
 
-// load is how a node's processors have lately been used. It goes by the process's own CPU time,
-// which neither a slow disk nor a crowded host can raise. Shares.mu guards it.
+// load is how a node's processors have lately been used. It goes by the process's own CPU time
+// and run queue, which a slow disk does not raise. Shares.mu guards it.
 type load struct {
 	cpuTime func() time.Duration
+	crowded func() bool
 	// used is what that returned at the uptime readAt. heavySince is the time of heavy tenants' turns since, apart from writes'.
 	used, readAt, heavySince time.Duration
 	// busy and heavy are the processors that the process, and those turns, have kept busy.
 	busy, heavy float64
+	// queued is the share of the time for which tasks have waited for a processor.
+	queued float64
 }
 
 func (l *load) update(now time.Duration) {
@@ -32,6 +40,9 @@ func (l *load) update(now time.Duration) {
 	weight := 1 - math.Exp(-passed/float64(loadTime))
 	l.busy += weight * (float64(used-l.used)/passed - l.busy)
 	l.heavy += weight * (float64(l.heavySince)/passed - l.heavy)
+	if l.queued -= weight * l.queued; l.crowded() {
+		l.queued += weight
+	}
 	l.used, l.readAt, l.heavySince = used, now, 0
 }
 
@@ -42,10 +53,24 @@ func (s *Shares) hasIdleProcessor(*line, time.Duration) bool {
 }
 
 // overloaded reports whether the processors are full, and mostly of other work than heavy tenants' queries.
-// Those give way to all the rest, so while they have half, nothing else is short. The caller holds mu.
+// Those give way to all the rest, so while they have half, nothing else is short, unless writes say so. The caller holds mu.
 func (s *Shares) overloaded(now time.Duration) bool {
 	s.load.update(now)
-	return s.load.busy >= fullShare*float64(s.processors) && s.load.heavy < float64(s.processors)/2
+	return now < s.starvedTill || s.load.busy >= fullShare*float64(s.processors) && s.load.heavy < float64(s.processors)/2
+}
+
+// NoteWrite is told how long a write has taken. If it was late for lack of CPU, heavy tenants' queries are held back, and so are
+// those of a tenant that is alone. A process that a quota or a crowded host starves fills no processor, but its tasks queue.
+func (s *Shares) NoteWrite(took time.Duration) {
+	if s == nil || took < lateWrite {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.rt.Uptime()
+	if s.load.update(now); s.load.busy >= fullShare*float64(s.processors) || s.load.busy > 0 && s.load.queued >= starvedShare {
+		s.starvedTill, s.writesFirstTill = now+starvedFor, now+writesFirstFor
+	}
 }
 
 // Overloaded reports whether heavy tenants are held to their shares, and have queries shed.
@@ -63,5 +88,5 @@ func (p *Places) Sheds(tenant string) bool {
 	defer s.mu.Unlock()
 	now := s.rt.Uptime()
 	l := p.lines[s.accounts[tenant]]
-	return l != nil && l.waiters.Len() > 0 && now-l.formed >= burstLasts && s.standing(l.account, now) == Heavy && s.overloaded(now)
+	return l != nil && l.waiters.Len() > 0 && now-l.formed >= burstLasts && l.standing(false, now) == Heavy && s.overloaded(now)
 }

@@ -205,3 +205,44 @@ func TestALineThatHasStalledRefusesNobodyEarly(t *testing.T) {
 		require.EqualValues(t, requests, served.Load())
 	})
 }
+
+func TestALoneTenantsQueriesAreShedOnlyForItsLateWrites(t *testing.T) {
+	onSixProcessors(t, func(n tenants) {
+		places := n.Shares.NewAssured(100, 4, Most{Alone: 100, Light: 32, Heavy: 2})
+		n.Shares.crowded = func() bool { return false }
+		n.keepBusy(3) // as when a disk is slow
+		time.Sleep(time.Second)
+		n.Shares.NoteWrite(time.Second)
+		n.keepBusy(6)
+		time.Sleep(time.Second)
+		n.Shares.NoteWrite(lateWrite / 2)
+		require.Len(t, n.queue(places, "lone", 10), 10)
+
+		n.Shares.NoteWrite(time.Second)
+		require.Empty(t, n.queue(places, "lone", 10))
+		time.Sleep(burstLasts)
+		require.True(t, places.Sheds("lone"))
+		for range 20 {
+			write := n.Shares.WriteTurn("lone")
+			require.NoError(t, write.Begin(n.t.Context()), "its writes may still have the whole node")
+		}
+
+		time.Sleep(writesFirstFor)
+		require.False(t, places.Sheds("lone"))
+	})
+}
+
+func TestAStarvedProcessIsOverloadedWhileItsWritesAreLate(t *testing.T) {
+	withHeavy(t, func(n tenants) {
+		n.keepBusy(0.1)
+		for _, crowded := range []bool{false, true} {
+			n.Shares.crowded = func() bool { return crowded }
+			time.Sleep(time.Second)
+			require.False(t, n.Shares.Overloaded())
+			n.Shares.NoteWrite(time.Second)
+			require.Equal(t, crowded, n.Shares.Overloaded())
+		}
+		time.Sleep(starvedFor)
+		require.False(t, n.Shares.Overloaded())
+	})
+}

@@ -36,6 +36,8 @@ type Places struct {
 	waiting []*line
 	// inTurn says that those take turns, whatever they have used. The work in such a place may be done on another node.
 	inTurn bool
+	// forQueries says that all but urgent waiters are queries.
+	forQueries bool
 }
 
 // rule says whether a tenant may have another place, given how many it holds and how many are counted in all.
@@ -161,9 +163,9 @@ func (p *Places) take(ctx context.Context, tenant string, limit time.Duration, u
 		return Place{}, nil
 	}
 	if l.waiters.Len() == 0 {
-		if v := l.verdict(now); v != refused {
+		if v := l.verdict(urgent, now); v != refused {
 			defer s.mu.Unlock()
-			return l.grant(v, now), nil
+			return l.grant(v, urgent, now), nil
 		}
 		p.waiting, l.formed = append(p.waiting, l), now
 	}
@@ -226,6 +228,14 @@ func (l *line) join(w *waiter) *list.Element {
 	return l.waiters.PushBack(w)
 }
 
+// AwaitedByAnother reports whether any other tenant waits for a place.
+func (p *Places) AwaitedByAnother(tenant string) bool {
+	s := p.shares
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(p.waiting, func(l *line) bool { return l.account != s.accounts[tenant] })
+}
+
 // Taken returns how many places are held, less those that a tenant took beyond its share while it was alone.
 func (p *Places) Taken() int {
 	p.shares.mu.Lock()
@@ -250,7 +260,7 @@ func (p *Places) serve(now time.Duration) {
 		var allowed verdict
 		for _, l := range p.waiting {
 			if next == nil || !p.inTurn && l.account.use(now) < next.account.use(now) {
-				if v := l.verdict(now); v != refused {
+				if v := l.verdict(l.waiters.Front().Value.(*waiter).urgent, now); v != refused {
 					next, allowed = l, v
 				}
 			}
@@ -264,28 +274,37 @@ func (p *Places) serve(now time.Duration) {
 		if i := slices.Index(p.waiting, next); i >= 0 && p.inTurn {
 			p.waiting = append(slices.Delete(p.waiting, i, i+1), next)
 		}
-		w.place = next.grant(allowed, now)
+		w.place = next.grant(allowed, w.urgent, now)
 		close(w.ready)
 	}
 }
 
-func (l *line) verdict(now time.Duration) verdict {
+func (l *line) standing(urgent bool, now time.Duration) Standing {
+	s := l.places.shares
+	standing := s.standing(l.account, now)
+	if standing == Alone && l.places.forQueries && !urgent && now < s.writesFirstTill {
+		return Heavy
+	}
+	return standing
+}
+
+func (l *line) verdict(urgent bool, now time.Duration) verdict {
 	p := l.places
-	v := p.rule(p.shares.standing(l.account, now), l.held, p.counted-p.surplus)
+	v := p.rule(l.standing(urgent, now), l.held, p.counted-p.surplus)
 	if v == refused && p.lends != nil && p.lends(l, now) {
 		return granted
 	}
 	return v
 }
 
-func (l *line) grant(v verdict, now time.Duration) Place {
+func (l *line) grant(v verdict, urgent bool, now time.Duration) Place {
 	if l.held++; v == granted {
 		l.places.counted++
 	}
 	if l.hasSurplus() {
 		l.places.surplus++
 	}
-	return Place{l, v, l.places.shares.standing(l.account, now)}
+	return Place{l, v, l.standing(urgent, now)}
 }
 
 func (l *line) hasSurplus() bool { return l.places.share > 0 && l.held > l.places.share }

@@ -66,6 +66,8 @@ type Shares struct {
 	// sweepAt is the uptime at which the accounts of absent tenants are next dropped.
 	sweepAt time.Duration
 	load    load
+	// Until these uptimes late writes make the node overloaded, and the queries of a tenant that is alone stand as a heavy one's.
+	starvedTill, writesFirstTill time.Duration
 }
 
 // account is one tenant's use of the node.
@@ -73,12 +75,17 @@ type account struct {
 	// used is its time on processors, as it had faded by the uptime usedAt.
 	used         float64
 	usedAt, seen time.Duration
+	// came is the uptime at which it was first seen.
+	came time.Duration
 	// burst is the same as used, but fades over burstTime.
 	burst float64
 	// owed is time that it has spent and not yet waited off.
 	owed time.Duration
 	// lines counts the Places at which it holds a place or waits for one.
 	lines int
+	// shed has no Tenant. Its last request was refused at the uptime shedAt, and its last write at writeShedAt.
+	shed                Shed
+	shedAt, writeShedAt time.Duration
 }
 
 func (a *account) use(now time.Duration) float64 {
@@ -94,9 +101,10 @@ func NewShares(rt sched.Runtime, processors int) *Shares {
 	s := &Shares{rt: rt, processors: processors, accounts: map[string]*account{}}
 	s.crowded = func() bool { return sched.Crowded(rt) }
 	s.load = load{cpuTime: func() time.Duration { return sched.CPUTime(rt) }, used: sched.CPUTime(rt), readAt: rt.Uptime()}
+	s.load.crowded = func() bool { return s.crowded() }
 	s.turns, s.paces = s.newPlaces(s.turnRule), s.newPlaces(s.turnRule)
 	// Paces are not lent: they stand for work on other nodes, which could not be taken back.
-	s.turns.lends = s.hasIdleProcessor
+	s.turns.lends, s.turns.forQueries = s.hasIdleProcessor, true
 	return s
 }
 
@@ -123,7 +131,7 @@ func (s *Shares) see(tenant string, now time.Duration) *account {
 	}
 	a := s.accounts[tenant]
 	if a == nil {
-		a = &account{}
+		a = &account{came: now}
 		s.accounts[tenant] = a
 	}
 	if a.seen = now; a != s.latest {
@@ -174,6 +182,14 @@ func (s *Shares) Standing(tenant string) Standing {
 	defer s.mu.Unlock()
 	now := s.rt.Uptime()
 	return s.standing(s.see(tenant, now), now)
+}
+
+// CameWithin reports whether a tenant has been present for less than some time.
+func (s *Shares) CameWithin(tenant string, within time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	a := s.accounts[tenant]
+	return a != nil && s.rt.Uptime()-a.came < within
 }
 
 // Turn is one task's right to compute for a tenant. It may begin and end many times. The zero Turn never waits.

@@ -42,6 +42,7 @@ func (c *Call) awaitPlace() (err error) {
 		limit = sched.Forever
 	} else if c.places.Sheds(c.tenant) {
 		shed.overload.Inc()
+		c.shares.NoteShed(pace.Shed{Tenant: c.tenant, Queries: 1})
 		return &Error{http.StatusTooManyRequests, "unavailable",
 			fmt.Errorf("this node is overloaded, and tenant %q is asking for more than its share of it", c.tenant)}
 	}
@@ -51,6 +52,7 @@ func (c *Call) awaitPlace() (err error) {
 		return context.Cause(c.life)
 	case !c.place.Held():
 		shed.line.Inc()
+		c.shares.NoteShed(pace.Shed{Tenant: c.tenant, Queries: 1})
 		return tooManyWaiting(c.tenant)
 	case hangup.Check(c.life) != nil: // on a busy node, the server may notice only after the query has run
 		shed.gone.Inc()

@@ -20,7 +20,20 @@ type Matcher struct {
 	// shape and compiled are nil if plain only compares strings.
 	shape    func() shape
 	compiled func() (*regexp.Regexp, error)
+	judge    Judge
 }
+
+// Judge is asked in place of Matcher.MatchSlowly, and may know the verdict already.
+type Judge func(m Matcher, value string, pay Pay) (bool, error)
+
+// JudgedBy returns a Matcher that leaves the values which may be slow to judge, unless that is nil.
+func (m Matcher) JudgedBy(judge Judge) Matcher {
+	m.judge = judge
+	return m
+}
+
+// Plain returns the matcher that m agrees with.
+func (m Matcher) Plain() *labels.Matcher { return m.plain }
 
 // shape has an expression's terms, and the length of the longest value that it surely matches within QuickSteps.
 type shape struct{ terms, quickBytes int }
@@ -102,6 +115,14 @@ func (m Matcher) Matches(value string, pay Pay) (bool, error) {
 	if m.IsQuick(len(value)) {
 		return m.plain.Matches(value), nil
 	}
+	if m.judge != nil {
+		return m.judge(m, value, pay)
+	}
+	return m.MatchSlowly(value, pay)
+}
+
+// MatchSlowly is Matches for a value that is not IsQuick.
+func (m Matcher) MatchSlowly(value string, pay Pay) (bool, error) {
 	re, err := m.compiled()
 	if err != nil {
 		return false, err

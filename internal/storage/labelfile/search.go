@@ -26,6 +26,8 @@ type Selector struct {
 	Within   extent.Ranges
 	// Err, if set, is asked after each value is matched, and during a slow match. Its error ends the search.
 	Err func() error
+	// Judge, if set, takes the matches that may be slow.
+	Judge pattern.Judge
 }
 
 // Search returns the entries of the series that match, sorted within each section, and perhaps a few others:
@@ -108,7 +110,7 @@ func (s *section) match(set *bitset.BitSet, sel Selector, steps []step, few uint
 }
 
 func (s *section) addDiffering(set *bitset.BitSet, sel Selector, step step) {
-	matcher, pay := pattern.Guard(step.Matcher), func(int) error {
+	matcher, pay := pattern.Guard(step.Matcher).JudgedBy(sel.Judge), func(int) error {
 		if sel.Err == nil {
 			return nil
 		}

@@ -140,7 +140,7 @@ func (g *gather) takeKey(ctx context.Context) {
 		if len(series.Labels) >= longLabelBytes {
 			g.turn.Yield(ctx)
 		}
-		if g.matches(ctx, series) && g.sel.covers(series) {
+		if g.sel.covers(series) && g.matches(ctx, series) {
 			g.findDeletions(series)
 			g.take(ctx, series, rest[:same])
 			g.deleting = g.deleting[:0]

@@ -57,7 +57,8 @@ func (sc *scan) read(ctx context.Context, keys extent.Range) *Page {
 		matchers := slices.DeleteFunc(slices.Clone(sc.sel.Matchers), func(m *labels.Matcher) bool { return !narrows(m) })
 		sc.findFiles(ctx)
 		sc.narrow(ctx, func(s *search, from *searcher) ([]labelfile.Entry, error) {
-			return s.File().Search(from, labelfile.Selector{Tenant: sc.sel.Tenant, Matchers: matchers, Within: s.keys, Err: from.pausing(ctx)}, sc.allowed.take)
+			sel := labelfile.Selector{Tenant: sc.sel.Tenant, Matchers: matchers, Within: s.keys, Err: from.pausing(ctx), Judge: sc.judge}
+			return s.File().Search(from, sel, sc.allowed.take)
 		})
 		sc.declineIfCold(ctx)
 	}

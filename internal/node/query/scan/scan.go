@@ -48,6 +48,8 @@ type scan struct {
 	guarded pattern.Selector
 	// deleted has its deletions.
 	deleted tenant.Sieve
+	// slowSteps adds up the work of its slow matches.
+	slowSteps atomic.Int64
 	// quick is what quickMatchers returns.
 	quick     []*labels.Matcher
 	quickOnce sync.Once
@@ -74,8 +76,8 @@ type scan struct {
 	failure atomic.Pointer[error]
 }
 
-// scanPage is Scan, but evaluates no twins.
-func (r *Scanner) scanPage(ctx context.Context, req *Request) (*Page, error) {
+// tryPage is one attempt at scanPage.
+func (r *Scanner) tryPage(ctx context.Context, req *Request) (*Page, error) {
 	plan := req.Selection.Plan
 	if len(req.Want.Keys()) == 0 || (plan != nil && !plan.Valid()) {
 		return nil, ErrMalformed
@@ -109,6 +111,10 @@ func (r *Scanner) scanPage(ctx context.Context, req *Request) (*Page, error) {
 	defer snapshot.Close()
 	sc := &scan{Scanner: r, place: place, sel: &req.Selection, optional: req.Optional, long: req.Long, small: req.Small}
 	sc.guarded, sc.deleted.Scopes = pattern.GuardAll(sc.sel.Matchers), sc.sel.Deleted
+	judge := sc.judge
+	for i, m := range sc.guarded {
+		sc.guarded[i] = m.JudgedBy(judge)
+	}
 	if sc.pageRows = r.cfg.PageRows; sc.sel.PageRows > 0 {
 		sc.pageRows = min(sc.pageRows, sc.sel.PageRows)
 	}

@@ -55,6 +55,7 @@ type Scanner struct {
 	index     *labelindex.Index
 	pool      *pool
 	bookmarks *lru.Cache[bookmarkID, bookmark]
+	verdicts  *lru.Cache[verdictID, bool]
 	// checking is the one place for a scan that checks many unindexed series of a head.
 	checking *pace.Places
 	// patterns and borrowersPatterns are the memory for long regular expressions.
@@ -76,7 +77,7 @@ func New(rt sched.Runtime, st *store.Store, index *labelindex.Index, reg prometh
 	r.patterns = newClaims(rt, cfg.Shares, cfg.Memory.Class("patterns", cfg.ScanBytes/patternShare))
 	r.borrowersPatterns = newClaims(rt, cfg.Shares, cfg.Memory.Class("patterns", cfg.ScanBytes/patternShare))
 	r.allowances = cfg.Memory.Class("scan_keys", cmp.Or(cfg.KeyBytes, defaultKeyBytes))
-	r.checking = cfg.Shares.NewSingle()
+	r.checking, r.verdicts = cfg.Shares.NewSingle(), lru.New[verdictID, bool](mostVerdicts)
 	r.pages = promauto.With(reg).NewCounter(prometheus.CounterOpts{Name: "stemma_query_pages_total", Help: "Pages of rows that this node scanned."})
 	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_query_index_bytes", Help: "Memory taken by label indexes."},
 		func() float64 { return float64(index.Bytes()) })

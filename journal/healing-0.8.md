@@ -9,7 +9,7 @@
 | One heal of six had a write p99 of 140 ms | Its calm was also twice the usual | Trace it. The receiver's fsyncs share the disk with all three logs there. |
 | A zone's return still spreads over 7 s | 31% of a returning node's time, on 0.7.1 | Remove `followSpread` at cluster version 8, now that sources only copy. |
 | Survivors of a zone's cut use 2.1 to 2.3 times their calm CPU | [Warming up](warming-up.md) | Let stand-ins only log. |
-| A large new tenant swamps the three nodes of its first shard | [A harder start](where-the-time-goes.md#a-harder-start) | Repeat it with shipped logs, since each move cost a flush. |
+| A large new tenant swamps the three nodes of its first shard | [A harder start](where-the-time-goes.md#a-harder-start) | [Fixed on 24 nodes](starting-at-full-load.md). Repeat it on 400. |
 
 Two failures of the simulator showed on a schedule that no commit has, and neither is fixed. A new node whose registration was delivered twice counted as having lost its data, which raised a needless doubt.
 In one of 24 seeds of a story of rule 16, nodes stayed split between two controls. Any change that redraws the schedules may meet them again.

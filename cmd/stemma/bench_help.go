@@ -52,6 +52,7 @@ func (*benchFleet) Help() string {
 	partition       1,000  A zone is cut off for five minutes, and all compact.
 	zone-cut           12  A zone is cut off for two minutes.
 	new-tenant         24  A large tenant begins at its full rate.
+	full-start         24  All tenants begin at once, in a new cluster.
 	second-failure     12  A node dies, and then the one that shares most with it.
 	replace            30  A node dies for good.
 	grow              100  A quarter more nodes join.

@@ -224,6 +224,9 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 		if p.beat != nil {
 			n.FreeBytes, n.TotalBytes, n.RemoteBucket = p.beat.FreeBytes, p.beat.TotalBytes, p.beat.RemoteBucket
 			n.Refilling, n.DiskFails = p.beat.Refilling, p.beat.Health.Disk.Failure != ""
+			if n.Quiet < u.Policy.StandInAfter { // it beats late
+				n.SwampedBy = p.beat.Health.SwampedBy
+			}
 		}
 		if n.Quiet >= u.Policy.StandInAfter && !n.Forgotten {
 			quiet++
@@ -254,7 +257,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 		u.lastSurge, u.registered = now, len(s.ids)
 	}
 	// In a rebuild, balance would hand the wiped node its seats straight back.
-	if u.keepers.rebuilding || u.judge.Congested() {
+	if fleet.Congested = u.judge.Congested(); u.keepers.rebuilding || fleet.Congested {
 		u.lastSurge = now
 	}
 	fleet.Rested, fleet.Stalled, fleet.Arrivals = now-u.lastSurge, now-u.lastArrival, u.arrivals

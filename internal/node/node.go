@@ -212,7 +212,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	n.gauge = shardload.New(n.Budget.Runtime(pace.Balance), n.Store)
 	n.Vitals = vitals.New(vitals.Config{
 		Runtime: rt, Endpoint: n.Endpoint, Nodes: n.View.Roster, Store: n.Store, Dir: cfg.Dir, RemoteBucket: cfg.RemoteBucket,
-		BucketDir: cfg.BucketDir, Metrics: cfg.Metrics,
+		BucketDir: cfg.BucketDir, Metrics: cfg.Metrics, SwampedBy: func() *extent.Range { return n.Router.SwampedBy() },
 	})
 	n.Session = member.NewSession(member.SessionConfig{
 		View: n.View, Store: n.Store, Places: places, Log: log, Self: cfg.Self, Home: cfg.Home, Controls: cfg.Controls,
@@ -268,7 +268,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	})
 	n.Census = census.NewTaker(census.Config{
 		Runtime: background, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Keeper: n.Keeper,
-		Credentials: cfg.Credentials, Fetcher: n.Fetcher, Log: log, Unchecked: n.unsampled, Warmth: n.warmth,
+		Credentials: cfg.Credentials, Fetcher: n.Fetcher, Log: log, Unchecked: n.unsampled, Warmth: n.warmth, Shares: n.Budget.Shares,
 	})
 	n.Admin = admin.New(admin.Config{
 		Runtime: background, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Census: n.Census,

@@ -1,4 +1,6 @@
-# A large new tenant stopped all writes (R18): eight causes fixed, and still open
+# A large new tenant stopped all writes (R18): fixed, as far as one machine shows
+
+[Starting at full load](../starting-at-full-load.md) has the last causes and their fixes. This page ends where that one begins.
 
 **Found by** [a run on 405 nodes](../keepers-at-400.md), whose fixes had only unit and planner tests.
 
@@ -164,7 +166,7 @@ A router that refuses a curbed tenant also rations queries. A tenant with fewer 
 
 The cost is the curbed tenant's rate, until its requests are prompt again. `TestATenantThatOverloadsTheFleetEarnsItsRequestsAgain` is the test.
 
-## What remains
+## What remained in 0.7.1
 
 - In that scene the others still take seconds, a few of them fail, and control evicts one or two nodes as slow.
 - A member that is sent no writes at all rations nothing, so queries alone can still bury it.
@@ -185,4 +187,4 @@ The scene of 24 capped nodes ran for 25 s, two at a time. The others' failures a
 | Queries are rationed from that moment | 1, 1, 0 |
 | Both | 1, 0, 0 |
 
-The next thing to try is to let small tenants' writes pass a large one's on each link. `TestKnownOthersAreServedBesideAVeryLargeNewTenant` has a smaller scene, and may fail.
+The next thing to try is to let small tenants' writes pass a large one's on each link. `TestKnownOthersAreServedBesideAVeryLargeNewTenant` has a smaller scene, and failed now and then.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -56,6 +57,8 @@ type Report struct {
 	Sightings []Sighting
 	// Told is the last verdict on the node itself. A controller that has just taken over carries on from it.
 	Told Verdict
+	// SwampedBy has the keys of the tenant that sends it more rows than it can save, if any does.
+	SwampedBy *extent.Range `cbor:",omitempty"`
 }
 
 // Disk is what a node has found of its own disk.

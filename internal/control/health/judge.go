@@ -48,6 +48,9 @@ type nodeCase struct {
 	unwellFor  time.Duration
 	wellFor    time.Duration
 	evictedFor time.Duration
+	swamping   swamping
+	// overloaded says that its load explains any slowness.
+	overloaded bool
 }
 
 // Review takes in the evidence after some more time has passed. A node is evicted once it has been unwell for evictAfter, or at once if only its disk hangs.
@@ -84,7 +87,12 @@ func (j *Judge) Review(nodes []Node, passed, evictAfter time.Duration) []Verdict
 			c.Hung = disk.Hung
 		}
 		c.answers, c.stuck = e.answers(n.ID), c.Hung && n.Report.Disk.Hung && !n.Refilling
+		c.swamping.observe(n.Report.SwampedBy, min(passed, maxStep))
 		inTouch = append(inTouch, c)
+	}
+	tenants := overloaders(inTouch, nodes)
+	for _, c := range inTouch {
+		c.overloaded = c.swamping.left > 0 && tenants[c.swamping.tenant]
 	}
 	j.observe(e.usualAnswer, min(passed, maxStep))
 	evict(inTouch, allowanceFor(nodes), evictAfter, j.Congested())
@@ -172,7 +180,7 @@ func (c *nodeCase) hear(f finding, step, evictAfter time.Duration) {
 func evict(cases []*nodeCase, allowed allowance, evictAfter time.Duration, congested bool) {
 	var due []*nodeCase
 	for _, c := range cases {
-		excused := c.State == OK || c.State == Slow && congested
+		excused := c.State == OK || c.State == Slow && (congested || c.overloaded)
 		if c.Evicted || (!excused && (c.unwellFor >= evictAfter || c.hangsAlone(cases)) && !c.sharesFault(cases)) {
 			due = append(due, c)
 		}

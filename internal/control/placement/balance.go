@@ -131,6 +131,8 @@ func (l *leveller) help(n *node, why string) bool {
 	if !gives && n.fills >= maxFills {
 		return false
 	}
+	// Hot shards that cannot move just now are soon cut, or can. Moving all the others meanwhile would only make the node busier.
+	onlyHot := why == whySwamped && n.lastingLoad() < swamped
 	var (
 		best             *shard
 		bestFrom, bestTo *node
@@ -142,8 +144,11 @@ func (l *leveller) help(n *node, why string) bool {
 			from, to = n, partner
 		}
 		for _, s := range from.seats {
+			if onlyHot && !s.isHot() || l.congested && !s.swamps {
+				continue
+			}
 			w := s.weight.times(l.by)
-			yield := gain(w, from, to) / (s.weight[bySteady] + moveCost)
+			yield := gain(w, from, to, s.leastGap()) / (s.weight[bySteady] + moveCost)
 			if yield > bestYield && narrows(w, excess, gives) && s.twinOn(from) == nil && l.mayShift(s, from, to, why) {
 				best, bestFrom, bestTo, bestYield = s, from, to, yield
 			}
@@ -153,6 +158,18 @@ func (l *leveller) help(n *node, why string) bool {
 		l.shiftTo(best, bestFrom, bestTo, why)
 	}
 	return best != nil
+}
+
+func (s *shard) isHot() bool { return s.weight[byRecent] >= halvedAbove }
+
+// lastingLoad returns the recent rate of n's shards, less those that are leaving, and hot ones that may yet be cut.
+func (n *node) lastingLoad() (load float64) {
+	for _, s := range n.seats {
+		if !s.planned && s.Move == nil && (!s.isHot() || s.Watched >= RecentSpan && !s.swamps && len(s.Former) == 0) {
+			load += s.weight[byRecent]
+		}
+	}
+	return load
 }
 
 func (p *planner) shiftTo(s *shard, from, to *node, why string) {
@@ -167,10 +184,18 @@ func (l *leveller) partners(n *node, takers bool) []*node {
 	return partners[:min(len(partners), maxPartners)]
 }
 
-// gain returns how much moving w lowers the sum of squared loads. It is zero if that would
-// turn the difference between the nodes around, which only leads to more moves.
-func gain(w weight, from, to *node) float64 {
-	if gap := w.dot(from.load.minus(to.load)); gap >= 2*w.dot(w) {
+// leastGap returns how many times its own weight two nodes must differ by for s to move. With less than two the difference
+// turns around, which only leads to more moves. But two pieces of a tenant that swamps nodes must part, whatever else those have.
+func (s *shard) leastGap() float64 {
+	if s.swamps {
+		return 1.5
+	}
+	return 2
+}
+
+// gain returns how much moving w lowers the sum of squared loads, or zero if the nodes differ by under leastGap times w.
+func gain(w weight, from, to *node, leastGap float64) float64 {
+	if gap := w.dot(from.load.minus(to.load)); gap >= leastGap*w.dot(w) {
 		return gap - w.dot(w)
 	}
 	return 0
@@ -191,6 +216,6 @@ func (p *planner) mayShift(s *shard, from, to *node, why string) bool {
 	// members are too busy to fill the first. Those that leave keep their rows until all three have them.
 	hurried := why == whySwamped && s.Bytes < youngBytes*s.Recent && len(s.Former) < quorum.Replicas && p.seated(s)
 	return (hurried || p.whole(s)) && (why == whySwamped || s.Age >= p.Settle) && p.mayLeave(s, seat) && to.takes(s, s.Bytes) &&
-		to.ID != s.Failed && !to.isAiling() && !to.Wiped && !to.Mending && !to.Refilling &&
+		to.ID != s.Failed && !to.isAiling() && to.SwampedBy == nil && !to.Wiped && !to.Mending && !to.Refilling &&
 		!slices.Contains(s.Former, to.ID) && s.crowd(seat, to.Site()) <= s.crowd(seat, from.Site())
 }

@@ -76,6 +76,8 @@ type Fleet struct {
 	Rested time.Duration
 	// NodeBytes is what the mean node stores, closed days included.
 	NodeBytes int64
+	// Congested says that the fleet is short of CPU as a whole. Only a tenant that swamps a few nodes is then cut, or moved for balance.
+	Congested bool
 	// Rebuilding says that the shelves of a lost disk are being copied.
 	Rebuilding bool
 	// Window is how many moves may be under way before those that can wait do. See NextWindow.
@@ -134,6 +136,8 @@ type Node struct {
 	EvictedFor time.Duration
 	// Hung says that it has failed only in that a write to its disk does not end.
 	Hung bool
+	// SwampedBy has the keys of the tenant that sends it more rows than it can save, if any does.
+	SwampedBy *extent.Range
 }
 
 // Shard is a record and what its members last said of it.

@@ -35,6 +35,9 @@ func Plan(f Fleet, policy Policy) (steps []Step, stuck map[quorum.NodeID]string)
 	// Splits come before moves, since a piece that moves after every cut is copied many times.
 	falling := p.manySeatsSilent()
 	if !falling {
+		p.unchoke()
+	}
+	if !falling && !p.congested {
 		for _, s := range p.shards {
 			p.split(s)
 		}
@@ -44,8 +47,9 @@ func Plan(f Fleet, policy Policy) (steps []Step, stuck map[quorum.NodeID]string)
 		for _, s := range p.shards {
 			p.evict(s)
 		}
-		p.balance(f)
-		p.join()
+		if p.balance(f); !p.congested {
+			p.join()
+		}
 	}
 	return p.steps[:min(len(p.steps), maxSteps)], p.stuck
 }
@@ -59,12 +63,12 @@ type planner struct {
 	// twins has the lower of each pair.
 	twins []*shard
 	// serving counts the nodes that may have seats, and are neither draining nor forgotten. members includes those.
-	serving, members int
-	zones            Zones
-	braked           bool
-	stuck            map[quorum.NodeID]string
-	pace             pacer
-	heavy            Heavy
+	serving, members  int
+	zones             Zones
+	braked, congested bool
+	stuck             map[quorum.NodeID]string
+	pace              pacer
+	heavy             Heavy
 	// moving counts the moves under way or planned.
 	moving, window int
 	stalled        time.Duration
@@ -102,6 +106,8 @@ type shard struct {
 	twin *shard
 	// leaving and joining are those of the move that is under way or planned.
 	leaving, joining *node
+	// swamps says that one of its tenants swamps some node.
+	swamps bool
 }
 
 func newPlanner(f Fleet, policy Policy) *planner {
@@ -116,11 +122,15 @@ func newPlanner(f Fleet, policy Policy) *planner {
 		}
 	}
 	p.zones, p.braked, p.stuck = ZonesOf(members, policy), Braked(f.Nodes, policy), map[quorum.NodeID]string{}
-	shards, scale := make([]shard, len(f.Shards)), f.scale()
+	p.congested = f.Congested
+	shards, scale, swampers := make([]shard, len(f.Shards)), f.scale(), f.swampers()
 	for i := range shards {
 		s := &shards[i]
 		s.Shard = f.Shards[i]
 		s.weight = s.weigh(scale)
+		if s.swamps = s.Recent > 0 && swampers.Overlaps(s.Keys); s.swamps {
+			s.weight[byRecent] = max(s.weight[byRecent], chokedShare)
+		}
 		p.shards = append(p.shards, s)
 		p.count(s)
 	}

@@ -83,11 +83,19 @@ func (p *planner) split(s *shard) {
 	}
 	size, why := p.size(s.Load)
 	pieces, whole := 2, math.Inf(1)
-	coarser := min(max(math.Sqrt(float64(p.serving)/coarserAbove), 1), coarsest)
-	if sure*largestTenant(s.Quantiles) > coarser*wholeShare {
-		pieces, whole = min(max(int(math.Round(size/(coarser*pieceShare))), pieces), maxPieces), coarser*wholeShare
+	if most := p.coarser() * wholeShare; sure*largestTenant(s.Quantiles) > most {
+		pieces, whole = min(max(p.piecesFor(size), pieces), maxPieces), most
 	}
 	p.cut(s, cuts(s.Quantiles, size, pieces, whole), why)
+}
+
+func (p *planner) coarser() float64 {
+	return min(max(math.Sqrt(float64(p.serving)/coarserAbove), 1), coarsest)
+}
+
+// piecesFor returns how many pieces a tenant of some size is cut into.
+func (p *planner) piecesFor(size float64) int {
+	return int(math.Round(size / (p.coarser() * pieceShare)))
 }
 
 // halve splits a shard that is within the limits, and yet fits nowhere. It reports whether it could.
@@ -110,10 +118,12 @@ func (p *planner) size(l Load) (share float64, why string) {
 	return rate * heavyShare, "the shard is hot"
 }
 
-func (p *planner) maySplit(s *shard) bool {
+func (p *planner) maySplit(s *shard) bool { return s.Watched >= p.Settle && p.mayCut(s) }
+
+func (p *planner) mayCut(s *shard) bool {
 	// With three nodes, each holds every shard however they are cut.
 	return p.serving > quorum.Replicas && len(p.shards)+p.splits < p.serving*maxShardsPerNode &&
-		len(s.Quantiles) > 0 && s.Watched >= p.Settle && !s.planned && s.Move == nil &&
+		len(s.Quantiles) > 0 && !s.planned && s.Move == nil &&
 		!slices.ContainsFunc(s.members[:], p.crowded)
 }
 

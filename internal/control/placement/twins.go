@@ -37,7 +37,7 @@ func (s *shard) twinOn(n *node) *shard {
 // shedTwins plans the move of two twins from a node that would be too heavy with its twins alone, and reports
 // whether there was one. Their taker may end above the mean, and then gives light shards away.
 func (l *leveller) shedTwins(n *node, why string) bool {
-	if l.fits(l.twinLoad(n)) {
+	if l.congested || l.fits(l.twinLoad(n)) {
 		return false
 	}
 	paired := slices.DeleteFunc(slices.Clone(l.twins), func(s *shard) bool { return !s.willSit(n) || !s.twin.willSit(n) })

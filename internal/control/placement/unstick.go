@@ -40,7 +40,7 @@ func (l *leveller) trade(n *node) bool {
 		for _, out := range n.seats {
 			for _, in := range partner.seats {
 				w := out.weight.minus(in.weight).times(l.by)
-				if g := gain(w, n, partner); g > bestGain && excess.minus(w).most() <= excess.most()-minTrade &&
+				if g := gain(w, n, partner, 2); g > bestGain && excess.minus(w).most() <= excess.most()-minTrade &&
 					l.mayShift(out, n, partner, why) && l.mayShift(in, partner, n, why) {
 					given, taken, with, bestGain = out, in, partner, g
 				}

@@ -54,6 +54,7 @@ type scenario struct {
 var scenarios = map[string]scenario{
 	"steady":         {nodes: 100, before: 10, hold: 2 * time.Minute, event: (*fleetRun).steady, minServed: 1},
 	"cost":           {nodes: 24, hold: 45 * time.Second, configure: makeSmall, event: (*fleetRun).steady, minServed: 1, senders: 100},
+	"full-start":     {nodes: 24, hold: time.Minute, configure: makeSmall, event: (*fleetRun).fullStart, minServed: minServedShare},
 	"second-failure": {nodes: 12, before: 40, hold: time.Minute, event: (*fleetRun).secondFailure, minServed: minServedShare},
 	"replace":        {nodes: 30, before: 400, hold: 30 * time.Second, noise: true, configure: replaceSoon, event: (*fleetRun).replace, minServed: minServedShare},
 	"grow":           {nodes: 100, before: 400, hold: time.Minute, configure: leaveRoom, event: (*fleetRun).grow, minServed: 1},

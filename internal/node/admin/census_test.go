@@ -21,6 +21,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/census"
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
 	"github.com/corvane-telemetry/stemma/internal/node/verify"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
 const today extent.Day = 20823
@@ -439,4 +440,14 @@ func TestStatusShowsVersionsAndWarnsOfCertificates(t *testing.T) {
 	require.Contains(t, printed(status), "version: v1 on n0, n2; v2 on n1\n")
 	require.Contains(t, certificateWarnings(status.Nodes, now)[0], "the certificate of n0 expires on 2027-02-03")
 	require.Empty(t, certificateWarnings(status.Nodes[1:], now))
+}
+
+func TestStatusSaysWhoIsShed(t *testing.T) {
+	f := newFleet(6, 6)
+	f.nodes[1].Report.Shed = []pace.Shed{{Tenant: "small", Writes: 1}, {Tenant: "large", Queries: 5}}
+	f.nodes[4].Report.Shed = []pace.Shed{{Tenant: "large", Writes: 2, Queries: 6}}
+	require.Equal(t, []string{
+		`tenant "large" is being shed for overload on n1, n4: so far 2 of its writes and 11 of its queries were refused`,
+		`tenant "small" is being shed for overload on n1: so far 1 of its writes and 0 of its queries were refused`,
+	}, f.census().status().Warnings)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
 // A census has two rounds, so that a frozen node costs little time and a slow one is still heard.
@@ -152,6 +153,8 @@ type Report struct {
 	DiskError, BucketError        string
 	Quarantined                   []lineage.PartID
 	Unread                        []string
+	// Shed has the tenants whose requests it is refusing the most.
+	Shed []pace.Shed `cbor:",omitempty"`
 }
 
 func (t *Taker) serveReport(ctx context.Context, req *reportRequest) (*Report, error) {
@@ -177,6 +180,7 @@ func (t *Taker) serveReport(ctx context.Context, req *reportRequest) (*Report, e
 	r.Backfilling = t.cfg.Store.Backfilling(t.cfg.View.History().Open) || t.cfg.View.Bulk().Reshaping
 	r.Refilling = registered && t.cfg.Session.Disk().Loss != member.NoLoss
 	r.Unread = stats.Unread[:min(len(stats.Unread), phrase.MaxListed)]
+	r.Shed = t.cfg.Shares.Shedding()
 	if stats.Quarantined > 0 {
 		r.Quarantined = t.quarantined()
 	}

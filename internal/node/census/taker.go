@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -31,6 +32,7 @@ type Config struct {
 	// Unchecked reports whether the start has yet to see that its parts can be read.
 	Unchecked func() bool
 	Warmth    func() Warmth
+	Shares    *pace.Shares
 }
 
 // Taker takes one node's censuses, and answers those of the others. It is safe for concurrent use.

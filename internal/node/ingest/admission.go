@@ -13,6 +13,9 @@ import (
 const (
 	// maxWait is how long a request waits for its turn. With the time to save it, that is within a sender's usual timeout.
 	maxWait = 3 * time.Second
+	// shortWait takes its place for a request that will probably be refused: its line moves too slowly, having
+	// moved leastMoves times, or another of its tenant's has been refused in the last maxWait.
+	shortWait, leastMoves = 900 * time.Millisecond, 8
 	// Past these numbers of waiting requests, in all and of one tenant, more are refused at once.
 	maxWaiting, maxTenantWaiting = 16384, 1024
 )
@@ -35,6 +38,8 @@ type admission struct {
 type line struct {
 	tickets list.List
 	turn    *list.Element
+	// moves counts those that were admitted.
+	moves int
 }
 
 // ticket is one request's place, first in a line and then in the window. admission.mu guards it.
@@ -44,6 +49,8 @@ type ticket struct {
 	state  ticketState
 	// place is its element in its line while waiting, and in the window's list while counted.
 	place *list.Element
+	// moves is its line's as it joined.
+	moves int
 	// admitted is closed, and began set to the uptime, when it has waited for its turn and got it.
 	admitted chan struct{}
 	began    time.Duration
@@ -92,6 +99,7 @@ func (r *Router) Admit(ctx context.Context, tenant string, rows int, mayWait boo
 	if refusal != nil {
 		leave()
 		r.shed.Inc()
+		r.cfg.Shares.NoteShed(pace.Shed{Tenant: tenant, Writes: 1})
 		return nil, nil, refusal
 	}
 	return context.WithValue(ctx, ticketKey{}, t), leave, nil
@@ -99,18 +107,22 @@ func (r *Router) Admit(ctx context.Context, tenant string, rows int, mayWait boo
 
 // await takes a request through the door, into the window and to a processor.
 func (r *Router) await(ctx context.Context, t *ticket, mayWait bool) error {
-	var patience time.Duration
-	if mayWait {
-		patience = maxWait
+	a, came, patience := &r.admission, r.rt.Uptime(), maxWait
+	if !mayWait {
+		patience = 0
+	} else if r.cfg.Shares.ShedAWrite(t.tenant, maxWait) {
+		patience = shortWait
 	}
-	a, deadline := &r.admission, r.rt.Uptime()+patience
 	if t.door, _ = r.door.TakeWithin(ctx, t.tenant, patience); !t.door.Held() {
 		return ErrOverShare
 	}
 	a.window.narrowed.Store(r.cfg.Store.ReadsAwaitReplay())
 	in := a.enter(t, r.rt.Uptime(), mayWait)
 	if !in && t.admitted != nil {
-		r.rt.Wait(ctx, t.admitted, max(deadline-r.rt.Uptime(), 0))
+		waitTill := func(d time.Duration) bool { return r.rt.Wait(ctx, t.admitted, max(came+d-r.rt.Uptime(), 0)) }
+		if joined := r.rt.Uptime(); !waitTill(shortWait) && a.timeAhead(t, r.rt.Uptime()-joined) < patience-shortWait {
+			waitTill(patience)
+		}
 		in = a.stopWaiting(t, r.rt.Uptime())
 	}
 	if !in {
@@ -149,6 +161,7 @@ func (r *Router) admitted(ctx context.Context, tenant string, rows int, save fun
 	r.admission.correct(t, rows)
 	err := save(t)
 	r.admission.leave(t, r.rt.Uptime(), err == nil)
+	r.cfg.Shares.NoteWrite(r.rt.Uptime() - t.began)
 	return err
 }
 
@@ -171,7 +184,7 @@ func (a *admission) enter(t *ticket, now time.Duration, mayWait bool) bool {
 		own.turn = a.turns.PushBack(own)
 		a.lines[t.tenant] = own
 	}
-	t.place, t.admitted = own.tickets.PushBack(t), make(chan struct{})
+	t.place, t.moves, t.admitted = own.tickets.PushBack(t), own.moves, make(chan struct{})
 	a.waiting++
 	return false
 }
@@ -191,10 +204,25 @@ func (a *admission) serveLines(now time.Duration) {
 			return
 		}
 		a.turns.MoveToBack(next.turn)
+		next.moves++
 		a.takeOut(t)
 		a.window.add(t, now)
 		close(t.admitted)
 	}
+}
+
+// timeAhead returns how much longer t will wait if its line goes on as it has since t joined, or zero if that cannot be told.
+func (a *admission) timeAhead(t *ticket, waited time.Duration) time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if t.state != waiting || a.lines[t.tenant].moves < t.moves+leastMoves {
+		return 0
+	}
+	var ahead time.Duration
+	for e := t.place; e != nil; e = e.Prev() {
+		ahead += waited
+	}
+	return ahead / time.Duration(a.lines[t.tenant].moves-t.moves)
 }
 
 // takeOut takes a waiting ticket out of its line.
@@ -237,6 +265,12 @@ func (a *admission) leave(t *ticket, now time.Duration, saved bool) {
 		a.window.remove(t, now, saved)
 		a.serveLines(now)
 	}
+}
+
+func (a *admission) curb(tenant string, now time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.window.curbs.begin(tenant, now)
 }
 
 func (a *admission) isCurbed(tenant string, now time.Duration) bool {

@@ -38,9 +38,11 @@ type coordination struct {
 func (r *Router) coordinate(rec *quorum.Record, day extent.Day, batch *rows.Packed) (*coordination, error) {
 	// Only here does a refusal save work. A replica that refused would have to fetch the rows later.
 	if batch.Len() > 0 && r.isGlutted(batch.Series[0].Tenant()) {
+		r.noteShortOfMemory(batch.Series[0].Tenant())
 		return nil, errBusy
 	}
 	if !r.cfg.Table.Welcomes(batch.Series) {
+		r.noteShortOfMemory(batch.Series[0].Tenant())
 		return nil, errNoRoom
 	}
 	c := &coordination{store: r.cfg.Store, record: rec, decided: make(chan struct{})}
@@ -193,13 +195,16 @@ func (r *Router) serveForward(ctx context.Context, msg *shipment) (*receipt, err
 		return nil, err // the router has given up, and has handed the writes to another member
 	}
 	if len(msg.Items) > 0 { // a ping never waits
+		defer r.noteIfBehind(msg.Line, len(msg.Bytes), r.rt.Uptime())
 		if r.isGlutted(msg.Line) {
 			r.busy.Inc()
+			r.noteShortOfMemory(msg.Line)
 			return nil, errBusy
 		}
 		place := r.forwarded.enter(ctx, msg.Line, len(msg.Bytes))
 		if place == nil {
 			r.turnAway()
+			r.noteShortOfCPU(msg.Line, len(msg.Bytes))
 			return nil, errBusy
 		}
 		defer r.forwarded.leave(place)

@@ -37,7 +37,8 @@ type gluts struct {
 
 type glut struct {
 	bytes float64
-	at    time.Duration // uptime
+	// came and at are the uptimes of its first write and its last.
+	came, at time.Duration
 }
 
 func (g *glut) left(now time.Duration) float64 {
@@ -53,7 +54,7 @@ func (g *gluts) add(tenant string, bytes int64, now time.Duration) {
 	}
 	own := g.byTenant[tenant]
 	if own == nil {
-		own = &glut{at: now}
+		own = &glut{came: now, at: now}
 		g.byTenant[strings.Clone(tenant)] = own // or it would keep a page of series
 	}
 	own.bytes, own.at = own.left(now)+float64(bytes), now
@@ -65,6 +66,14 @@ func (g *gluts) exceeds(tenant string, bytes int64, now time.Duration) bool {
 	defer g.mu.Unlock()
 	own := g.byTenant[tenant]
 	return own != nil && len(g.byTenant) > 1 && own.left(now) > float64(bytes)
+}
+
+// cameWithin reports whether a tenant has only lately begun to write to the node.
+func (g *gluts) cameWithin(tenant string, lately, now time.Duration) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	own := g.byTenant[tenant]
+	return own != nil && now-own.came < lately
 }
 
 // noteGlut accounts for a write that has been queued in the log.

@@ -85,10 +85,11 @@ type transit struct {
 // maxMessageRows is the size at which coalescing stops. A larger write travels alone.
 func (t *transit) maxMessageRows() int { return max(t.maxQueuedRows/messagesPerLink, 1) }
 
-// peer is this node's two links to another.
+// peer is this node's links to another.
 type peer struct {
-	forwarding *link
-	replica    *replica
+	// In an overload, heavy tenants' writes are forwarded on bulk. The others' then neither wait for its lanes nor are refused with its calls.
+	forwarding, bulk *link
+	replica          *replica
 	// busyRelay has the tenants whose rows it has just had no room to relay.
 	busyRelay sched.Pauses[string]
 }
@@ -107,6 +108,7 @@ type Router struct {
 	senders              senders
 	refusals             refusals
 	gluts                gluts
+	swamp                swamp
 	// forwarded and relayed bound what other routers have this node do.
 	forwarded, relayed *intake
 	// Shipments of each kind take turns of their own to be decoded, so that new writes do not crowd out those that are half saved.
@@ -177,6 +179,7 @@ func (r *Router) peer(id quorum.NodeID) *peer {
 		labels := rows.NewEncoder()
 		p = &peer{
 			forwarding: &link{transit: &r.transit, peer: id, method: forward, lanes: forwardLanes, timeout: forwardTimeout, labels: labels},
+			bulk:       &link{transit: &r.transit, peer: id, method: forward, lanes: forwardLanes, timeout: forwardTimeout, labels: labels},
 			replica:    newReplica(&link{transit: &r.transit, peer: id, method: replicate, lanes: replicateLanes, hold: replicateHold, timeout: replicateTimeout, labels: labels}, r.cfg, r.refused),
 		}
 		r.peers[id] = p

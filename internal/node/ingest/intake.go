@@ -45,7 +45,8 @@ func (r *Router) noteSwamped() { r.swampedTill.Store(int64(r.rt.Uptime() + swamp
 
 // noteIfLate notes a shipment that has been here for long.
 func (r *Router) noteIfLate(began time.Duration) {
-	if now := r.rt.Uptime(); now-began > intakePatience {
+	now := r.rt.Uptime()
+	if r.cfg.Shares.NoteWrite(now - began); now-began > intakePatience {
 		r.lateTill.Store(int64(now + lateFor))
 	}
 }

@@ -145,7 +145,8 @@ func (r *Router) save(ctx context.Context, p piece) error {
 	write := rows.Write{Keys: p.record.Keys, Day: p.day, Batch: p.batch.Pack()}
 	return r.race(ctx, &r.forwarding, members, func(a *attempt, report func(error)) error {
 		if a.node != self {
-			return r.peer(a.node).forwarding.send(&parcel{record: p.record, write: write, tenant: p.batch.Series[0].Tenant(), done: report, unwanted: ctx.Err})
+			tenant := p.batch.Series[0].Tenant()
+			return r.linkFor(tenant, a.node).send(&parcel{record: p.record, write: write, tenant: tenant, done: report, unwanted: ctx.Err})
 		}
 		c, err := r.coordinate(p.record, p.day, r.interned(write.Batch))
 		if err == nil {
@@ -157,6 +158,16 @@ func (r *Router) save(ctx context.Context, p piece) error {
 		}
 		return err
 	})
+}
+
+// linkFor returns the link on which to forward a tenant's writes. In the calm all share one, and so share calls.
+func (r *Router) linkFor(tenant string, to quorum.NodeID) *link {
+	p := r.peer(to)
+	strained := r.admission.isSlow() || r.endpoint.Congestion() > 1
+	if p.bulk.busy.On(r.rt, tenant) || strained && r.cfg.Shares.Standing(tenant) == pace.Heavy {
+		return p.bulk
+	}
+	return p.forwarding
 }
 
 // interned returns a batch in the form in which this node may keep it. Rows that were

@@ -77,6 +77,9 @@ func (r *Router) dispatch(ctx context.Context, t *ticket, pieces []piece, save f
 		t.endTurn()
 		return r.each(pieces, save)
 	}
+	if r.cfg.Shares.CameWithin(t.tenant, curbFor) {
+		r.admission.curb(t.tenant, r.rt.Uptime())
+	}
 	pieces = slice(pieces, min(max(int(sliceWork/perRow), leastSliceRows), sliceRows))
 	errs, tasks, room := make([]error, len(pieces)), sched.NewGroup(r.rt), sched.NewSemaphore(r.rt, cellsAtOnce)
 	for i, p := range pieces {

@@ -114,6 +114,9 @@ func (v *View) Suspect(n quorum.NodeID) bool { return v.endpoint.Suspect(n) }
 // node, or its standing in one, next changes.
 func (v *View) Changed() <-chan struct{} { return v.changed.Next() }
 
+// BeatSoon has the node report to control now, and not when its next heartbeat is due.
+func (v *View) BeatSoon() { v.changed.Notify() }
+
 // Table returns the newest record seen for every key.
 func (v *View) Table() quorum.Table {
 	v.mu.RLock()

@@ -53,6 +53,8 @@ type Layout struct {
 	Shards  []extent.Range
 	History quorum.History
 	Heavy   placement.Heavy
+	// SwampedBy, if set, has keys whose shards may be cut however few rows they have managed to take.
+	SwampedBy *extent.Range
 }
 
 // question is all that a weighing depends on.
@@ -110,7 +112,7 @@ func (g *Gauge) Read(layout Layout, seated func(int) bool) []*placement.Load {
 		l := f.rates(now)
 		l.Bytes, loads[i] = size.bytes, &l
 		switch bytes, rate := heavy.Times(l); {
-		case rate > max(bytes, 1):
+		case rate > max(bytes, 1), l.Recent > 0 && layout.SwampedBy != nil && keys.Overlaps(*layout.SwampedBy):
 			l.Quantiles = f.quantiles(now)
 		case bytes > 1:
 			l.Quantiles, stale = size.quantiles, stale || size.quantiles == nil

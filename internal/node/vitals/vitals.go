@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/corvane-telemetry/stemma/internal/control/health"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
@@ -45,6 +46,8 @@ type Config struct {
 	// BucketDir is the directory of a bucket that has a disk of its own, and otherwise nil.
 	BucketDir disk.Dir
 	Metrics   prometheus.Registerer
+	// SwampedBy, if set, gives that part of a health.Report.
+	SwampedBy func() *extent.Range
 }
 
 // Monitor is safe for concurrent use.
@@ -108,10 +111,13 @@ func (m *Monitor) rest(ctx context.Context) bool {
 
 // Report returns the evidence for a heartbeat. While anything is amiss, control should have it often.
 func (m *Monitor) Report() (report health.Report, amiss bool) {
+	if m.cfg.SwampedBy != nil {
+		report.SwampedBy = m.cfg.SwampedBy()
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	report = health.Report{Disk: m.disk.found, Told: m.ownVerdict()}
-	amiss = slices.Contains(m.slow(), m.cfg.Endpoint.Self())
+	report.Disk, report.Told = m.disk.found, m.ownVerdict()
+	amiss = report.SwampedBy != nil || slices.Contains(m.slow(), m.cfg.Endpoint.Self())
 	for _, p := range m.peers {
 		if p.watched && p.isKnown() {
 			report.Sightings = append(report.Sightings, health.Sighting{Node: p.node.ID, RoundTrip: p.answersIn(), Silent: p.isSilent()})

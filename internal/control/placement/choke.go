@@ -1,0 +1,93 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// A shard whose members cannot save all that it is sent is choked. Its rate then shows only what three nodes can do, which may be
+// less than the mean node's, and nobody knows how much is on offer: senders wait for their answers. So the tenant that swamps them
+// is cut by the number of nodes that could help, and its pieces are placed as if each were large. journal/starting-at-full-load.md has the figures.
+
+const (
+	// mostChokePieces bounds one such cut, since a tenant that needs only two nodes keeps all its pieces. Those that choke are cut again.
+	mostChokePieces = 8
+	// chokedShare is the least that a shard of a tenant which swamps any node weighs, by its recent rate.
+	chokedShare = 0.75
+)
+
+// swampers returns the keys of the tenants that swamp nodes. There are none if that is true of half
+// the fleet: it is then short as a whole, and moving a tenant would only give it more to do.
+func (f Fleet) swampers() (tenants extent.Ranges) {
+	var swamped []extent.Range
+	for _, n := range f.Nodes {
+		if n.SwampedBy != nil {
+			swamped = append(swamped, *n.SwampedBy)
+		}
+	}
+	if len(swamped) > quorum.Replicas && 2*len(swamped) >= f.countBut(quorum.KeeperOnly) {
+		return nil
+	}
+	return extent.RangesOf(swamped...)
+}
+
+// chokedBy returns the keys of the tenant that swamps two members of s, or nil. It is nil too while those two share
+// another shard of that tenant, since such pieces need to move and not to be cut.
+func (s *shard) chokedBy() *extent.Range {
+	for i, a := range s.members {
+		for _, b := range s.members[:i] {
+			tenant := a.SwampedBy
+			if tenant == nil || b.SwampedBy == nil || *tenant != *b.SwampedBy || !s.Keys.Overlaps(*tenant) {
+				continue
+			}
+			isSibling := func(o *shard) bool { return o != s && o.Keys.Overlaps(*tenant) && o.Member(b.ID) != nil }
+			if !slices.ContainsFunc(a.seats, isSibling) {
+				return tenant
+			}
+		}
+	}
+	return nil
+}
+
+// unchoke cuts the choked shards, into no more pieces than there are nodes with room for them.
+func (p *planner) unchoke() {
+	choked := slices.DeleteFunc(slices.Clone(p.shards), func(s *shard) bool { return !s.swamps || s.chokedBy() == nil })
+	var helpers int
+	for _, n := range p.nodes {
+		if n.Serves() && n.Well() && n.SwampedBy == nil {
+			helpers++
+		}
+	}
+	// A tenant that has as many shards as one with a third of all rows is measured well enough, even while it sends a backlog.
+	enough := p.piecesFor(float64(p.serving) / quorum.Replicas / 3)
+	for _, s := range choked {
+		tenant, has := *s.chokedBy(), 0
+		for _, o := range p.shards {
+			if o.Keys.Overlaps(tenant) {
+				has++
+			}
+		}
+		pieces := min(1+helpers/quorum.Replicas/len(choked), (enough+has-1)/has, mostChokePieces)
+		if size, _ := p.size(s.Load); pieces > 1 && (pieces >= p.piecesFor(size) || !p.maySplit(s)) && p.mayCut(s) {
+			p.cut(s, chokeCuts(s.Quantiles, tenant, pieces), "the shard is choked")
+		}
+	}
+}
+
+// chokeCuts divides a tenant evenly, and parts it from the shard's other tenants, which then need not move.
+func chokeCuts(quantiles []extent.Key, tenant extent.Range, pieces int) []extent.Key {
+	own := slices.DeleteFunc(slices.Clone(quantiles), func(k extent.Key) bool { return !tenant.Contains(k) })
+	if len(own) < pieces {
+		return nil
+	}
+	keys := []extent.Key{tenant.First}
+	for i := 1; i < pieces; i++ {
+		keys = append(keys, own[len(own)*i/pieces])
+	}
+	if tenant.Last != extent.All.Last {
+		keys = append(keys, tenant.Last.Next())
+	}
+	return slices.Compact(keys)
+}

@@ -76,11 +76,21 @@ All of the others' requests were served. **What lent turns gain and cost on core
 - **That a line's recent pace predicts it.** The 29 refused writes followed a stall of the node. A gap between two moves now counts for 100 ms at most, which only a unit test has checked.
 - **That more places are the cure,** or that they only move the pain. They help while the core has time, and not after.
 
+## Writes go first, and hear sooner
+
+| Change | Why this way |
+|---|---|
+| A write that takes over 250 ms makes the node overloaded for 2 s, if its cores are full or tasks have queued for them for three quarters of the time. | That covers a quota or a crowded host, and still not a slow disk. |
+| It also makes a lone tenant's queries stand as a heavy one's, for 10 s. | Making the tenant heavy would halve its writes too. |
+| A write is refused after 0.9 s if its line moves too slowly, or if another of its tenant's has just been refused. | A fixed second would refuse writes that a move or a failover holds up briefly. |
+
+Only unit tests show the last two. The first was part of [another change's runs](starting-at-full-load.md#runs).
+
 ## Not done
 
-- A write that waits for the router's window is told after 3 s, not one. [Refusing it sooner costs the CPU that saving needs](overload.md), and the window's pace doubles with each round trip after an outage.
+- The first writes of a stall are told after 3 s, and one that was admitted may fail after 8.
 - A line that moves under ten times a second is seldom refused early.
 - Heavy writes borrow nothing, since their work is on other nodes.
-- A tenant that is alone is never shed, so its queries can still crowd out its writes.
-- A router sheds by its own CPU, and knows nothing of an overloaded replica's. A node that gets under 90% of its cores, by a fractional quota or a crowded host, is never overloaded.
-- Heals have their old place in the order, and `stemma status` does not say what is shed.
+- A router sheds by its own CPU, and knows nothing of an overloaded replica's.
+- Heals have their old place in the order.
+- An import stops at the first batch after its client's close has arrived. That close queues behind the bytes that were already sent, and only sending the client something would show it sooner.

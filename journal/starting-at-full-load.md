@@ -34,10 +34,57 @@ It showed what the large run had: the tenant never recovered, healthy nodes were
 | Cut and reseat in one step | Not built. It needs a new rule of replication, and three moves take under a second once the members have time for them. |
 | Cut by the number of nodes that could help | Chosen. It may overshoot, so it stops at the number of shards that a tenant with a third of all rows would have. Measured rates take over from there. |
 
-In a planner's model where a node has room for one mean node's rate, a tenant of 45 times that ends on 408 nodes in PIECES. No other tenant's seat moves.
+In a planner's model where a node has room for one mean node's rate, a tenant of 45 times that ends on 408 nodes in 57 shards, after 168 moves. No other tenant's seat moves.
 
 ## Runs
 
 Each line is one run on a busy machine. No answer was wrong, and no other tenant's request failed. The counts of moves include about 20 that spread the other tenants before the event.
 
-RUNS
+| Build | Rows saved | Failed writes, of 675 | Failed queries, of 1,080 | Writes prompt after | Moves | Splits | Evictions |
+|---|---|---|---|---|---|---|---|
+| Before | 48% | 481 | 778 | Never | 182 | 24 | 4 |
+| Cuts for a swamp of 1.5 s, with no eviction and no light seat moved | All | 118 | 511 | Not in 45 s | 63 | 19 | 0 |
+| Named at once, and cut in more pieces | All | 40 | 210 | 24 s | 45 | 15 | 0 |
+| With the changes at the routers too | All | 98 | 367 | 25 s | 65 | 17 | 0 |
+
+With twice the rows and 2.5 times the queries, all 24 nodes were full and no build became prompt in 45 s. The build before saved 13% of the rows, with 214 moves and 2 evictions.
+The new cuts and relief alone saved 99.6%, with 124 moves and still 2 evictions. With the excuse it was 93%, 68 moves and none.
+
+`TestKnownOthersAreServedBesideAVeryLargeNewTenant` has nine nodes on one core, so no spreading can help it. It measures the routers' part.
+
+| Build | Runs in which another tenant's request failed | Their slowest write in each run, s |
+|---|---|---|
+| Before | 1 of 2 | Not kept |
+| With the changes to placement | 1 of 2 | 5.1, 20.9 |
+| With the second link, and overload by late writes | 1 of 6 | 5.5, 5.6, 13.3, 5.0, 5.8, 4.5 |
+| With the slow start too | 0 of 4 | 3.6, 2.7, 4.7, 3.9 |
+
+### All tenants at once
+
+```sh
+stemma bench fleet full-start --nodes 12 --cpus 8-10 --tls --sticky --series 2400000 --tenants 600 --live 160000 --queries 160 --days 0 --calm 2s --hold 60s --verify 0.005
+```
+
+This is the scene that [collapsed for good](benchmarks-for-healing.md#what-went-wrong) on 24 nodes and four cores. On twelve nodes and three cores, **neither build collapsed,** so it is not shown that this is cured.
+
+| Rows a second | Build | Writes served; prompt after | Queries served; prompt after | Moves |
+|---|---|---|---|---|
+| 100,000 | 0.7.1 | All; 4 s | All; at once | 54 |
+| | New | All; 15 s | 99.95%; 16 s | 30 |
+| 160,000 | 0.7.1 | 99.5%; 20 s | 87%; 54 s | 28 |
+| | New | 99.0%; 30 s | 94%; 34 s | 10 |
+
+The new build's writes were worse in both. It spreads the largest tenant while the cores are still full, which is the likely cause.
+
+## Wrong guesses
+
+- **That the moves were slow because each cost a flush.** Probably most of them were needless.
+- **That control's test for congestion would stop moves on a starved fleet.** It goes by the least of recent round trips, and cuts went on among nine nodes on one core. A congested fleet now makes fewer moves, but only a planner's test shows that.
+- **That the large tenant's steady queue hurt the others.** It was its first second's requests.
+
+## Not done
+
+- Nothing here has run on more than 24 real nodes, or after a power cut. A node that has just started takes five seconds to name a tenant, and none is cut while half of the nodes are swamped.
+- The first three nodes still spend about half a minute on the series that they took in the first seconds. The tenant's queries fail meanwhile, since they need those rows.
+- A flood of queries alone names no tenant.
+- Seats are balanced by rows. In the calm of the twelve nodes, the busiest used 1.5 times the mean CPU. A seat's queries are read from one member of three, and sticky clients load nodes that no move can relieve, so rates by shard would explain only part of that.

@@ -33,10 +33,10 @@ func (c *Collector) rejectBlocked(labels [][]byte, series []*rows.Handle) {
 	if c.rules.Blocking == nil || from == b.Len() || slices.Min(b.Times[from:]) >= c.rules.unblockedFrom() {
 		return
 	}
-	var selecting tenant.Scopes
 	for i, encoded := range labels {
-		if selecting = selecting[:0]; encoded != nil {
-			selecting = c.rules.Blocking.Selecting(selecting, fields.View(encoded))
+		var selecting tenant.Scopes
+		if encoded != nil {
+			selecting = c.rules.Blocking.Selecting(fields.View(encoded))
 		}
 		for end := from + p.rows[i]; from < end; from++ {
 			t := b.Times[from]

@@ -23,6 +23,11 @@ import (
 // loadedAPI serves a workload from a member that holds it all. It flushes after
 // every flushSteps, so the rows after the last of those stay in the log.
 func loadedAPI(b *testing.B, w *loadgen.Workload, keep func(series int) bool, steps, flushSteps int) *API {
+	api, _ := loadedCluster(b, w, keep, steps, flushSteps)
+	return api
+}
+
+func loadedCluster(b *testing.B, w *loadgen.Workload, keep func(series int) bool, steps, flushSteps int) (*API, *querytest.Cluster) {
 	cluster := querytest.New(b, sched.Real, querytest.Options{Workers: runtime.GOMAXPROCS(0), Dir: b.TempDir(), IndexBytes: 96 << 20})
 	b.Cleanup(cluster.Close)
 	node, kept := cluster.Nodes[0], map[int]*rows.Series{}
@@ -45,7 +50,7 @@ func loadedAPI(b *testing.B, w *loadgen.Workload, keep func(series int) bool, st
 	}
 	node.Follow()
 	cluster.Nodes[1].Inherit(node)
-	return newAPI(engine.Config{Reader: node.Reader})
+	return newAPI(engine.Config{Reader: node.Reader}), cluster
 }
 
 // discard is a ResponseWriter that keeps only the status.

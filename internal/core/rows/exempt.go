@@ -92,14 +92,10 @@ func (s *Samples) ForgetExemptions() {
 
 // RemoveUnlessExempt is Remove for the samples that do not name a deletion.
 func (s *Samples) RemoveUnlessExempt(minT, maxT int64, id uint64) {
-	if len(s.Extras) == 0 {
-		s.Remove(minT, maxT)
-		return
-	}
 	kept, _ := slices.BinarySearch(s.Times, minT)
 	next := kept
 	for ; next < s.Len() && s.Times[next] <= maxT; next++ {
-		if IsExempt(s.Extras[next], id) {
+		if IsExempt(s.Extra(next), id) {
 			s.set(kept, s, next)
 			kept++
 		}

@@ -58,8 +58,9 @@ type Scope struct {
 	MaxTime   int64    `cbor:"4,keyasint" json:"max_time"`
 	// Blocks says that such rows are rejected from then on, and so are never exempt.
 	Blocks bool `cbor:"5,keyasint,omitempty" json:"blocks,omitempty"`
-	// Redacted says that the selectors have hashes in place of their values.
-	Redacted bool `cbor:"6,keyasint,omitempty" json:"redacted,omitempty"`
+	// Salt, unless it is 0, says that the selectors are redacted: they have hashes in place of their values.
+	// A tenant's deletions share one as a rule, so that a query hashes each value once.
+	Salt uint64 `cbor:"6,keyasint,omitempty" json:"salt,omitempty,string"`
 
 	compiling sync.Once
 	compiled  compiled
@@ -91,8 +92,8 @@ func (s *Scope) Select(selectors [][]*labels.Matcher) error {
 		for i, m := range matchers {
 			switch guarded := pattern.Guard(m); {
 			case m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual:
-				m = &labels.Matcher{Type: m.Type, Name: m.Name, Value: s.stored(m.Value)}
-			case s.Redacted:
+				m = &labels.Matcher{Type: m.Type, Name: m.Name, Value: redact(s.Salt, m.Value)}
+			case s.Salt != 0:
 				return errors.New("a regular expression cannot be redacted: give a selector for each value")
 			default:
 				if terms += guarded.Terms(); terms > maxScopeTerms || !guarded.IsQuick(longestValue) {
@@ -128,26 +129,40 @@ func (s *Scope) Bytes() (n int) {
 
 // Until returns the Scope with an end no later than a time. It is for one that has not been stored yet.
 func (s *Scope) Until(maxT int64) *Scope {
-	return &Scope{ID: s.ID, Selectors: s.Selectors, MinTime: s.MinTime, MaxTime: min(s.MaxTime, maxT), Blocks: s.Blocks, Redacted: s.Redacted}
+	return &Scope{ID: s.ID, Selectors: s.Selectors, MinTime: s.MinTime, MaxTime: min(s.MaxTime, maxT), Blocks: s.Blocks, Salt: s.Salt}
 }
 
 // Unnamed returns the Scope without its selectors.
 func (s *Scope) Unnamed() *Scope { return &Scope{ID: s.ID, MinTime: s.MinTime, MaxTime: s.MaxTime} }
 
-// stored returns a label's value as the selectors have it.
-func (s *Scope) stored(value string) string {
-	if !s.Redacted || value == "" {
+// redact returns a label's value as the selectors with a salt have it.
+func redact(salt uint64, value string) string {
+	if salt == 0 || value == "" {
 		return value
 	}
 	var scratch [128]byte
-	sum := sha256.Sum256(append(binary.LittleEndian.AppendUint64(scratch[:0], uint64(s.ID)), value...))
+	sum := sha256.Sum256(append(binary.LittleEndian.AppendUint64(scratch[:0], salt), value...))
 	return "#" + base64.RawURLEncoding.EncodeToString(sum[:redactedBytes])
+}
+
+// redactLabels returns at least the named ones of some encoded labels, with such values.
+func redactLabels(salt uint64, encoded string, names []string) string {
+	if salt == 0 {
+		return encoded
+	}
+	var hashed []byte
+	for name, value := range rows.AllLabels(encoded) {
+		if slices.Contains(names, name) {
+			hashed = rows.AppendLabel(hashed, name, redact(salt, value))
+		}
+	}
+	return string(hashed)
 }
 
 // ready parses the selectors at their first use. If it cannot, they select nothing, so that no row is erased in doubt.
 func (s *Scope) ready() *compiled {
 	s.compiling.Do(func() {
-		c, named := &s.compiled, !s.Redacted
+		c, named := &s.compiled, s.Salt == 0
 		c.selectors, _ = selectorParser.ParseMetricSelectors(s.Selectors)
 		for _, matchers := range c.selectors {
 			c.byLabel.add(keyOf(matchers), matchers)
@@ -170,15 +185,11 @@ func (s *Scope) ready() *compiled {
 // Selects reports whether the Scope has the series with some encoded labels.
 func (s *Scope) Selects(encoded string) bool {
 	c := s.ready()
-	if s.Redacted {
-		var hashed []byte
-		for name, value := range rows.AllLabels(encoded) {
-			if slices.Contains(c.names, name) {
-				hashed = rows.AppendLabel(hashed, name, s.stored(value))
-			}
-		}
-		encoded = string(hashed)
-	}
+	return c.selects(redactLabels(s.Salt, encoded, c.names))
+}
+
+// selects is Selects for labels whose values are as the selectors have them.
+func (c *compiled) selects(encoded string) bool {
 	for matchers := range c.byLabel.candidates(encoded) {
 		if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(rows.LabelValue(encoded, m.Name)) }) {
 			return true
@@ -190,13 +201,13 @@ func (s *Scope) Selects(encoded string) bool {
 // Matchers returns the selectors for a search among some series, given all the values that those have of each label.
 func (s *Scope) Matchers(valuesOf func(name string) iter.Seq[string]) [][]*labels.Matcher {
 	c := s.ready()
-	if !s.Redacted {
+	if s.Salt == 0 {
 		return c.selectors
 	}
 	plain := map[string]string{}
 	for _, name := range c.names {
 		for value := range valuesOf(name) {
-			plain[s.stored(value)] = strings.Clone(value)
+			plain[redact(s.Salt, value)] = strings.Clone(value)
 		}
 	}
 	all := make([][]*labels.Matcher, len(c.selectors))

@@ -45,7 +45,7 @@ func TestStoredSelectorsKeepTheirMeaning(t *testing.T) {
 			require.Equal(t, slices.Contains(values.in, value), selects, "%s on %q", stored, value)
 		}
 	}
-	redacted := &tenant.Scope{ID: 1, Redacted: true, Selectors: []string{`{v="#rmEhyIulVfZMPYEhI-t5nRKA"}`}}
+	redacted := &tenant.Scope{Salt: 1, Selectors: []string{`{v="#rmEhyIulVfZMPYEhI-t5nRKA"}`}}
 	require.True(t, redacted.Selects(rows.EncodeLabels(labels.FromStrings("v", "a"))))
 }
 
@@ -72,8 +72,8 @@ func TestASieveFindsWhatEachMatcherWould(t *testing.T) {
 		}
 		var sieve tenant.Sieve
 		var want tenant.Scopes
-		for id := range tenant.DeletionID(4) {
-			s, selects := &tenant.Scope{ID: id + 1, Redacted: rapid.Bool().Draw(t, "redacted")}, false
+		for id := range tenant.DeletionID(12) {
+			s, selects := &tenant.Scope{ID: id + 1, Salt: rapid.Uint64Max(2).Draw(t, "salt")}, false
 			selectors := rapid.SliceOfN(rapid.SliceOfN(rapid.Custom(func(t *rapid.T) *labels.Matcher {
 				return labels.MustNewMatcher(labels.MatchType(rapid.IntRange(0, 3).Draw(t, "type")), names.Draw(t, "name"), values.Draw(t, "value"))
 			}), 1, 2), 1, 2).Draw(t, "selectors")
@@ -85,14 +85,17 @@ func TestASieveFindsWhatEachMatcherWould(t *testing.T) {
 			}
 			encoded, err := cbor.Marshal(tenant.SeriesDeletion{Scope: s})
 			require.NoError(t, err)
-			require.False(t, s.Redacted && strings.Contains(string(encoded), "secret"))
+			require.False(t, s.Salt != 0 && strings.Contains(string(encoded), "secret"))
 			var stored tenant.SeriesDeletion
 			require.NoError(t, cbor.Unmarshal(encoded, &stored))
 			if sieve.Scopes = append(sieve.Scopes, stored.Scope); selects {
 				want = append(want, stored.Scope)
 			}
 		}
-		require.ElementsMatch(t, want, sieve.Selecting(nil, rows.EncodeLabels(series.Labels())))
+		sieve.Selecting(rows.EncodeLabels(labels.FromStrings(names.Draw(t, "another's name"), values.Draw(t, "its value"))))
+		for range 2 { // the second verdict may be remembered
+			require.ElementsMatch(t, want, sieve.Selecting(rows.EncodeLabels(series.Labels())))
+		}
 	})
 }
 

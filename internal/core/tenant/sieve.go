@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -92,29 +93,80 @@ func (ss Scopes) Sum() (sum uint64) {
 	return sum
 }
 
-// Sieve finds the deletions that select a series, at a cost that hardly grows with their number. It is safe for concurrent use.
+const (
+	// fewScopes are quicker to try than to remember.
+	fewScopes = 3
+	// A Sieve remembers verdicts until they take verdictsBytes, at verdictBytes each beside their labels and deletions.
+	verdictsBytes, verdictBytes = 2 << 20, 128
+)
+
+// Sieve finds the deletions that select a series. It passes over those that name another value, and judges the labels
+// that the rest test only once for all the series that share them. It is safe for concurrent use.
 type Sieve struct {
 	Scopes   Scopes
 	indexing sync.Once
-	byLabel  postings[*Scope]
+	bySalt   []salted
+	// names are those of the labels that any tests. verdicts has the result for each combination of those labels.
+	names      []string
+	verdicts   sync.Map
+	remembered atomic.Int64
 }
 
-// Selecting appends the deletions that select the series with some encoded labels.
-func (sv *Sieve) Selecting(found Scopes, encoded string) Scopes {
-	sv.indexing.Do(func() {
-		for _, s := range sv.Scopes {
-			if c := s.ready(); s.Redacted || len(c.byLabel.rest) > 0 {
-				sv.byLabel.add(nil, s)
-			} else {
-				for _, matchers := range c.selectors {
-					sv.byLabel.add(keyOf(matchers), s)
-				}
+// salted has the deletions with one salt, or with none.
+type salted struct {
+	salt    uint64
+	byLabel postings[*Scope]
+}
+
+func (sv *Sieve) index() {
+	for _, s := range sv.Scopes {
+		c, i := s.ready(), slices.IndexFunc(sv.bySalt, func(group salted) bool { return group.salt == s.Salt })
+		if i < 0 {
+			i, sv.bySalt = len(sv.bySalt), append(sv.bySalt, salted{salt: s.Salt})
+		}
+		if len(c.byLabel.rest) > 0 {
+			sv.bySalt[i].byLabel.add(nil, s)
+		} else {
+			for _, matchers := range c.selectors {
+				sv.bySalt[i].byLabel.add(keyOf(matchers), s)
 			}
 		}
-	})
-	for s := range sv.byLabel.candidates(encoded) {
-		if !slices.Contains(found, s) && s.Selects(encoded) {
-			found = append(found, s)
+		sv.names = append(sv.names, c.names...)
+	}
+	sv.names = slices.Compact(slices.Sorted(slices.Values(sv.names)))
+}
+
+// Selecting returns the deletions that select the series with some encoded labels. The caller must not change the result.
+func (sv *Sieve) Selecting(encoded string) Scopes {
+	if sv.indexing.Do(sv.index); len(sv.Scopes) <= fewScopes {
+		return sv.judge(encoded)
+	}
+	var scratch [256]byte
+	tested := scratch[:0]
+	for name, value := range rows.AllLabels(encoded) {
+		if slices.Contains(sv.names, name) {
+			tested = rows.AppendLabel(tested, name, value)
+		}
+	}
+	key := string(tested)
+	if found, ok := sv.verdicts.Load(key); ok {
+		return found.(Scopes)
+	}
+	found := sv.judge(key)
+	if sv.remembered.Load() < verdictsBytes {
+		sv.remembered.Add(int64(verdictBytes + len(key) + 8*cap(found)))
+		sv.verdicts.Store(key, found)
+	}
+	return found
+}
+
+func (sv *Sieve) judge(encoded string) (found Scopes) {
+	for _, group := range sv.bySalt {
+		stored := redactLabels(group.salt, encoded, sv.names)
+		for s := range group.byLabel.candidates(stored) {
+			if !slices.Contains(found, s) && s.ready().selects(stored) {
+				found = append(found, s)
+			}
 		}
 	}
 	return found
@@ -135,7 +187,7 @@ func (ss Scopes) eachCovered(batch *rows.Batch) iter.Seq2[int, Scopes] {
 		for row := 0; row < batch.Len() && len(sieve.Scopes) > 0; row++ {
 			if h := batch.Series[row]; h != last {
 				last, text = h, h.AppendLabels(text[:0])
-				selecting = sieve.Selecting(selecting[:0], fields.View(text))
+				selecting = sieve.Selecting(fields.View(text))
 			}
 			covering = covering[:0]
 			for _, s := range selecting {

@@ -39,7 +39,13 @@ func (a *Admin) scopeOf(req adminapi.SeriesRequest) (*tenant.Scope, error) {
 		return nil, err
 	}
 	id := tenant.DeletionID(max(a.cfg.Runtime.Uint64(), 1))
-	scope := &tenant.Scope{ID: id, MinTime: req.MinTime, MaxTime: req.MaxTime, Blocks: req.Block, Redacted: req.Redact}
+	scope := &tenant.Scope{ID: id, MinTime: req.MinTime, MaxTime: req.MaxTime, Blocks: req.Block}
+	if req.Redact {
+		scope.Salt = uint64(id)
+		for _, d := range a.cfg.View.Tenant(req.Tenant).Series {
+			scope.Salt = cmp.Or(d.Salt, scope.Salt)
+		}
+	}
 	if req.UntilNow {
 		now, doubt := a.cfg.View.Clock.Now()
 		if doubt != nil {

@@ -27,7 +27,7 @@ func describeSeries(r *tenant.Rule, d tenant.SeriesDeletion) adminapi.SeriesDele
 	}
 	return adminapi.SeriesDeletion{
 		ID: d.ID, Tenant: r.Name, State: state, Selectors: d.Selectors, Start: within(d.MinTime), End: within(d.MaxTime),
-		Blocks: d.Blocks, Redacted: d.Redacted, DeletedAt: adminapi.TimeAt(d.At),
+		Blocks: d.Blocks, Redacted: d.Salt != 0, DeletedAt: adminapi.TimeAt(d.At),
 	}
 }
 

@@ -115,7 +115,7 @@ func deletedBy(scopes tenant.Scopes) func(Exemplar) bool {
 	sieve := &tenant.Sieve{Scopes: scopes}
 	return func(e Exemplar) bool {
 		during := func(d *tenant.Scope) bool { return d.During(e.Time, e.Time) }
-		return slices.ContainsFunc(scopes, during) && slices.ContainsFunc(sieve.Selecting(nil, e.Series), during)
+		return slices.ContainsFunc(scopes, during) && slices.ContainsFunc(sieve.Selecting(e.Series), during)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -24,6 +25,8 @@ type File struct {
 	cache *Cache
 	// memory has the bytes of a file that is not stored.
 	memory []byte
+	// selects has the results of MaySelect.
+	selects sync.Map
 }
 
 // Open reads the footer of a file of size bytes. The cache may be nil.

@@ -15,12 +15,28 @@ func (f *File) HasTenant(from io.ReaderAt, described Section, tenant string) (bo
 	return len(found) > 0, s.err
 }
 
-// Selected returns up to most entries, in order, of the tenant's series in a section that any of some deletions selects.
-func (f *File) Selected(from io.ReaderAt, described Section, name string, scopes tenant.Scopes, most int) (entries []Entry, _ error) {
-	if len(scopes) == 0 {
-		return nil, nil
+// selection names a section and a deletion of series.
+type selection struct {
+	head piece
+	id   tenant.DeletionID
+}
+
+// MaySelect reports whether a deletion of series selects any of a section, or that cannot be read. It searches only the first time.
+func (f *File) MaySelect(from io.ReaderAt, described Section, p tenant.Purge) bool {
+	key := selection{described.headAt, p.Series.ID}
+	if selects, known := f.selects.Load(key); known {
+		return selects.(bool)
 	}
-	s := f.open(from, described)
+	entries, err := f.Selected(from, described, p, 1)
+	if err == nil {
+		f.selects.Store(key, len(entries) > 0)
+	}
+	return len(entries) > 0 || err != nil
+}
+
+// Selected returns up to most entries, in order, of the series in a section that a deletion of series selects.
+func (f *File) Selected(from io.ReaderAt, described Section, p tenant.Purge, most int) (entries []Entry, _ error) {
+	s, name := f.open(from, described), p.Tenant
 	defer s.close()
 	valuesOf := func(label string) iter.Seq[string] {
 		return func(yield func(string) bool) {
@@ -32,17 +48,15 @@ func (f *File) Selected(from io.ReaderAt, described Section, name string, scopes
 		}
 	}
 	all := s.newSet()
-	for _, scope := range scopes {
-		for _, matchers := range scope.Matchers(valuesOf) {
-			sel, one := Selector{Tenant: name, Matchers: matchers}, f.open(from, described)
-			if steps, possible := one.plan(sel); possible {
-				set := one.tenantSet(name)
-				one.match(set, sel, steps, 0)
-				all.InPlaceUnion(set)
-			}
-			one.close()
-			s.fail(one.err)
+	for _, matchers := range p.Series.Matchers(valuesOf) {
+		sel, one := Selector{Tenant: name, Matchers: matchers}, f.open(from, described)
+		if steps, possible := one.plan(sel); possible {
+			set := one.tenantSet(name)
+			one.match(set, sel, steps, 0)
+			all.InPlaceUnion(set)
 		}
+		one.close()
+		s.fail(one.err)
 	}
 	for n := range all.EachSet() {
 		if entries = append(entries, s.entry(int(n))); len(entries) == most {

@@ -21,7 +21,7 @@ func selected(file *labelfile.File, from io.ReaderAt, p tenant.Purge, most int) 
 		if !p.MayLieIn(section.Keys, file.Day.Start(), file.Day.End()) {
 			continue
 		}
-		entries, err := file.Selected(from, section, p.Tenant, tenant.Scopes{p.Series}, most)
+		entries, err := file.Selected(from, section, p, most)
 		if err != nil {
 			return nil, err
 		}

@@ -19,7 +19,7 @@ func (s *Selection) Meets(d *tenant.Scope, keys extent.Ranges) bool {
 // findDeletions finds those that select the series which is about to be taken.
 func (g *gather) findDeletions(series *rows.Series) {
 	if len(g.deleted.Scopes) > 0 {
-		g.deleting = g.deleted.Selecting(g.deleting[:0], series.Labels)
+		g.deleting = g.deleted.Selecting(series.Labels)
 	}
 }
 
@@ -37,9 +37,8 @@ func (g *gather) dropDeleted(from *source, run *rows.Samples) {
 
 // mayListDeleted reports whether a section of a label file may list a series only for rows that are deleted.
 func (sc *scan) mayListDeleted(s *search, from *searcher, section labelfile.Section) bool {
-	scopes := slices.DeleteFunc(sc.deleted.Scopes.During(section.MinTime, section.MaxTime), func(d *tenant.Scope) bool {
-		return !d.MayLieIn(sc.sel.Tenant, extent.Ranges{section.Keys})
+	return slices.ContainsFunc(sc.deleted.Scopes, func(d *tenant.Scope) bool {
+		p := tenant.PurgeOf(sc.sel.Tenant, d)
+		return p.MayLieIn(section.Keys, section.MinTime, section.MaxTime) && s.File().MaySelect(from, section, p)
 	})
-	entries, err := s.File().Selected(from, section, sc.sel.Tenant, scopes, 1)
-	return len(entries) > 0 || err != nil
 }

@@ -143,7 +143,7 @@ func (g *gather) takeKey(ctx context.Context) {
 		if g.sel.covers(series) && g.matches(ctx, series) {
 			g.findDeletions(series)
 			g.take(ctx, series, rest[:same])
-			g.deleting = g.deleting[:0]
+			g.deleting = nil
 		}
 		rest = rest[same:]
 	}

@@ -81,8 +81,8 @@ func (t *term) keepTenants(d *draft) {
 		}
 		r := old.Clone()
 		if r.Series = series; stored(old) {
-			r.Purged, purges = old.Floor, true
-			r.AnnexPurged = old.AnnexFloor
+			r.Purged, purges = old.Floor, purges || awaitsPurge(old)
+			r.AnnexPurged, r.Undoing = old.AnnexFloor, nil
 		}
 		r.MoveHorizon(horizon, d.Waited)
 		r.RaiseFloor(r.HiddenSince(ripe))
@@ -99,11 +99,15 @@ func (t *term) keepTenants(d *draft) {
 	}
 }
 
-// floorsStored returns a test of whether what a rule has given up has yet to be purged, and may be. The caller holds t.mu.
+func awaitsPurge(r *tenant.Rule) bool {
+	return r.Purged < r.Floor || r.AnnexPurged < r.AnnexFloor || r.Series.Any(tenant.GivenUp)
+}
+
+// floorsStored returns a test of whether a rule has a purge or an undo that waits for nodes to store it, and need wait no longer. The caller holds t.mu.
 func (t *term) floorsStored(s *state) func(*tenant.Rule) bool {
 	answers := map[quorum.Epoch]bool{} // thousands of rules may share a version
 	return func(r *tenant.Rule) bool {
-		if r.Unconfirmed != nil || (r.Purged >= r.Floor && r.AnnexPurged >= r.AnnexFloor && !r.Series.Any(tenant.GivenUp)) {
+		if r.Unconfirmed != nil || !awaitsPurge(r) && len(r.Undoing) == 0 {
 			return false
 		}
 		if _, asked := answers[r.Version]; !asked {

@@ -192,6 +192,7 @@ func (r *Rule) lesser(o *Rule, trusted bool) *Rule {
 		Floor: max(min(r.Floor, o.Floor), purged), Purged: purged,
 		AnnexFloor: max(min(r.AnnexFloor, o.AnnexFloor), annexPurged), AnnexPurged: annexPurged,
 		Series: lesserSeries(r.Series, o.Series, r.Series, purging.Series), UndoneSeries: r.UndoneSeries,
+		Undoing: r.Undoing.withAll(Hidden, o.Undoing),
 	}
 	for _, id := range o.UndoneSeries {
 		l.noteUndone(id)

@@ -41,6 +41,8 @@ type Rule struct {
 	// Series needs cluster version 8. UndoneSeries has the last few that were undone, so that the command can be repeated.
 	Series       SeriesDeletions `cbor:"50,keyasint,omitempty" json:"series,omitempty"`
 	UndoneSeries []DeletionID    `cbor:"51,keyasint,omitempty" json:"undone_series,omitempty"`
+	// Undoing has those whose undo a rebuilt control could still forget. They hide nothing, but new rows go on being exempt from them.
+	Undoing SeriesDeletions `cbor:"52,keyasint,omitempty" json:"undoing,omitempty"`
 }
 
 // Wait says that the rows before Line have been hidden since control's count of confirmed time stood at Since.

@@ -56,7 +56,7 @@ type Scope struct {
 	Selectors []string `cbor:"2,keyasint,omitempty" json:"selectors,omitempty"`
 	MinTime   int64    `cbor:"3,keyasint" json:"min_time"`
 	MaxTime   int64    `cbor:"4,keyasint" json:"max_time"`
-	// Blocks says that such rows are rejected from then on, and so are never exempt.
+	// Blocks says that such rows are rejected from then on, in place of being exempt.
 	Blocks bool `cbor:"5,keyasint,omitempty" json:"blocks,omitempty"`
 	// Salt, unless it is 0, says that the selectors are redacted: they have hashes in place of their values.
 	// A tenant's deletions share one as a rule, so that a query hashes each value once.

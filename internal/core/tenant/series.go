@@ -122,6 +122,17 @@ func (r *Rule) Scopes(test func(SeriesDeletion) bool) (some Scopes) {
 	return some
 }
 
+// mayApply returns the deletions that apply or may yet do so again, and that pass a test or are being undone.
+func (r *Rule) mayApply(test func(SeriesDeletion) bool) Scopes {
+	some := r.Scopes(test)
+	for _, d := range r.Undoing {
+		if r.AllSeries().Find(d.ID).Stage == 0 {
+			some = append(some, d.Scope)
+		}
+	}
+	return some
+}
+
 // Confirms reports whether the rule hides a deletion's rows without waiting for an operator's word.
 func (r *Rule) Confirms(id DeletionID) bool { return r.Series.Find(id).Stage != 0 }
 
@@ -142,6 +153,9 @@ func (r *Rule) SeriesPurges(stage SeriesStage) (purges Purges) {
 
 // UndoSeries ends a deletion that is not given up.
 func (r *Rule) UndoSeries(id DeletionID) {
+	if d := r.AllSeries().Find(id); d.Stage != 0 {
+		r.Undoing = r.Undoing.With(d)
+	}
 	r.Series = r.Series.Without(func(d SeriesDeletion) bool { return d.ID == id })
 	r.noteUndone(id)
 }

@@ -207,7 +207,7 @@ func (ss Scopes) eachCovered(batch *rows.Batch) iter.Seq2[int, Scopes] {
 func (r *Rule) Exempt(batch *rows.Batch) {
 	var ids, lastIDs []uint64
 	var sent, exempt string
-	for row, covering := range r.Scopes(func(d SeriesDeletion) bool { return !d.Blocks }).eachCovered(batch) {
+	for row, covering := range r.mayApply(func(d SeriesDeletion) bool { return !d.Blocks }).eachCovered(batch) {
 		ids = ids[:0]
 		for _, s := range covering {
 			ids = append(ids, uint64(s.ID))
@@ -223,10 +223,10 @@ func (r *Rule) Exempt(batch *rows.Batch) {
 	}
 }
 
-// DeletesAny reports whether a deletion of series, confirmed or not, takes any row of a batch of the tenant's.
+// DeletesAny reports whether a deletion of series that applies, or may yet, takes any row of a batch of the tenant's.
 // Such a batch must not be acknowledged.
 func (r *Rule) DeletesAny(batch *rows.Batch) bool {
-	for row, covering := range r.Scopes(nil).eachCovered(batch) {
+	for row, covering := range r.mayApply(nil).eachCovered(batch) {
 		if slices.ContainsFunc(covering, func(s *Scope) bool { return s.Takes(batch.Times[row], batch.Extra(row)) }) {
 			return true
 		}

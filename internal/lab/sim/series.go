@@ -108,7 +108,7 @@ func (c *Cluster) admit(n *node.Node, sent []*Row) (stored []*Row) {
 	for _, r := range sent {
 		r = r.asSent
 		r.lastSent = c.World.Elapsed()
-		if rule := n.View.Tenant(r.series.Tenant); len(rule.AllSeries()) > 0 {
+		if rule := n.View.Tenant(r.series.Tenant); len(r.fate.deletions) > 0 {
 			batch := r.batch()
 			if rule.Exempt(batch); rule.DeletesAny(batch) {
 				continue
@@ -202,6 +202,15 @@ func (c *Cluster) undoSeries(id tenant.DeletionID) error {
 	})
 	c.note("deletion of series undone", id, err)
 	return err
+}
+
+// TryUndoSeries tries the undo once. If that fails, the deletion may or may not apply from then on.
+func (c *Cluster) TryUndoSeries(via *Host, d *Deletion) error {
+	d.undos = append(d.undos, call{c.World.Elapsed(), never})
+	return c.tryCommand(via, func(ctx context.Context, n *node.Node) error {
+		_, err := n.Admin.UndoSeries(ctx, d.IDs[0])
+		return err
+	})
 }
 
 // CleanSeries calls clean_tombstones once.
@@ -301,7 +310,7 @@ func (c *Cluster) DeleteMarker() *Deletion {
 }
 
 // AwaitSeriesErased calls clean_tombstones until it succeeds. No disk may then have a deleted row.
-// It reports false if the call instead names a damaged part that is kept for an accepted loss, as the manual allows.
+// It reports false if the call instead names a damaged part or pack that is kept for an accepted loss, as the manual allows.
 func (c *Cluster) AwaitSeriesErased(name string) bool {
 	var err error
 	c.Await("clean_tombstones succeeds", func() bool {
@@ -326,7 +335,8 @@ func (c *Cluster) namesKeptPart(text string) bool {
 		return false
 	}
 	return slices.ContainsFunc(c.Hosts, func(h *Host) bool {
-		return h.Serving() && slices.ContainsFunc(h.Node.Store.Parts(), func(p store.PartStatus) bool { return p.Quarantined && strings.Contains(text, p.File) })
+		named := func(p store.PartStatus) bool { return p.Quarantined && strings.Contains(text, p.File) }
+		return h.Serving() && strings.Contains(text, " "+string(h.ID)+" may") && (slices.ContainsFunc(h.Node.Store.Parts(), named) || len(h.Node.Store.Unread()) > 0)
 	})
 }
 

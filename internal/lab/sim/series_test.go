@@ -301,3 +301,20 @@ func TestAnUnconfirmedDeletionOfSeriesRefusesItsRowsAndPurgesNone(t *testing.T) 
 		})
 	}
 }
+
+// The one node that has heard of the undo takes rows. Control then loses its data, and the others bring the deletion back.
+func TestRowsOutliveAnUndoThatIsLost(t *testing.T) {
+	playSeries(t, func(s *story) {
+		d := s.DeleteSeries(firstMetric())
+		lifts := []func(){s.deafen(s.b), s.deafen(s.c)}
+		s.ErrorContains(s.TryUndoSeries(s.a, d), "too few nodes")
+		s.resend(s.a, d)
+		s.rebuildWithoutA(func() { lifts[0](); lifts[1]() })
+		s.Len(s.b.Node.View.Tenant(sim.Doomed).Series, 1)
+		s.everyRead(s.b, s.c)
+
+		s.a.AwaitServing()
+		s.NoError(s.UndoSeries(d))
+		s.Empty(s.b.Node.View.Tenant(sim.Doomed).Undoing, "an undo that is stored costs writes nothing")
+	}, patientControl)
+}

@@ -6,7 +6,11 @@
 // A read must learn of a saved write. A rebuild ends the search, as it does in package putback.
 package tenures
 
-import "github.com/corvane-telemetry/stemma/internal/lab/model/search"
+import (
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/model/search"
+)
 
 const (
 	neverReturns search.Clause = "16: a node never returns to an earlier tenure"
@@ -32,7 +36,7 @@ func Checks() []search.Check {
 		checks = append(checks, search.Needs(name, model{without: clause}, clause, search.ShortAnswer))
 	}
 	const start = "two controls, of which the new one marks a start"
-	return append(append(checks, ruleChecks()...),
+	return append(slices.Concat(checks, ruleChecks(), seriesChecks()),
 		search.Holds(start, model{marks: true}, search.WholeAnswer, search.Doubted),
 		search.Needs(start, model{marks: true, without: bothFirst}, bothFirst, search.ShortAnswer))
 }

@@ -13,6 +13,9 @@ var seriesBugs = []bug{
 	{"series, D2: a row without its exemption is acknowledged", "TestANodeThatMissedADeletionOfSeriesNeitherShowsNorLosesRows", []edit{
 		{"core/tenant/sieve.go", "return s.Takes(batch.Times[row], batch.Extra(row))", "return s.Blocks && row >= 0"},
 	}},
+	{"series, D2: rows are not exempt once an undo has begun", "TestRowsOutliveAnUndoThatIsLost", []edit{
+		{"core/tenant/series.go", "r.Undoing = r.Undoing.With(d)", ""},
+	}},
 	{"series, D3: an erase rewrites rows without their exemptions", "TestCleaningClearsPartsLogsAndLabelFiles", []edit{
 		{"storage/compact/erase.go", "		m.rowsIn += int64(run.Len())\n", "		m.rowsIn += int64(run.Len())\nrun.ForgetExemptions()\n"},
 	}},

@@ -33,7 +33,7 @@ func TestANearlyFullDiskIsRelievedWhileItsNeighboursHaveRoom(t *testing.T) {
 		for _, h := range s.Hosts {
 			h.Disk.SetFaults(simdisk.Faults{Capacity: capacity})
 		}
-		s.a.Disk.Put("other", "program", make([]byte, capacity*92/100))
+		s.a.Disk.Put("other", "program", make([]byte, capacity*92/100-s.a.Disk.Used()))
 		empty := func() bool { return s.a.Node.Store.Stats().Bytes == 0 }
 		s.soon(time.Minute, "it has given its rows away", empty)
 		for range 30 {

@@ -169,10 +169,12 @@ func TestAJoinerWaitsOutItsRelease(t *testing.T) {
 		s.save(s.a)
 		s.drop(fetches(s.a))
 
-		// A release begins with a flush. It is still at that when a is moved back.
-		begun, over := s.stall(s.a, ".part", 4*time.Second)
+		// A release waits for a flush that is under way. It is still at that when a is moved back.
+		begun, over := s.stall(s.a, ".part", 6*time.Second)
+		s.a.Node.Store.Cut(extent.All)
+		s.Await("a is flushing", begun)
 		s.moveOut(s.a)
-		s.Await("a is releasing", begun)
+		s.Sleep(2 * time.Second) // for the release to begin
 		s.moveBack(s.a, joiner)
 		s.Await("the release is over", func() bool { return over() && held(s.a) == 0 })
 		s.awaitProven(s.a)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -17,15 +18,28 @@ const mirrorTrimGap = time.Minute
 
 // Release gives up a former holder's copy. Within keys, the parts lose the keys at which a cell's Held covers them,
 // so that must be what the owners were seen to hold. Its Known.Extent then leaves known, except for what a file still has.
+// A head that has nothing else goes without being flushed. The others are flushed first.
 func (s *Store) Release(ctx context.Context, keys extent.Range, upTo []Cell) error {
 	s.dropParked(keys, upTo)
-	if err := s.Flush(ctx, keys); err != nil {
+	released := func(h *dayHead) bool {
+		c := CellOn(upTo, h.day)
+		return !h.pieced.Load() && c.Held.Intersect(c.Known.Extent).Clip(keys).Contains(h.extent())
+	}
+	if err := s.awaitReplay(ctx, keys, extent.MinDay, extent.MaxDay); err != nil {
 		return err
 	}
+	if err := s.flushNow(ctx, func(h *dayHead) bool { return h.keys.Overlaps(keys) && !released(h) }); err != nil {
+		return err
+	}
+	heads, done, err := s.withhold(ctx, func(h *dayHead) bool { return h.keys.Overlaps(keys) && released(h) })
+	if err != nil {
+		return err
+	}
+	defer done()
 	defer hold(s.shrinking)()
 	edit := new(index.Edit)
 	for _, c := range upTo {
-		d, commit := s.copyOfDay(c.Day)
+		d, commit := s.copyOfDay(c.Day, heads...)
 		if e := c.Known.Extent.Clip(keys); d.known.Extent.Overlaps(e) {
 			day, staying := s.dropping(d, c.Held.Clip(keys))
 			edit.Days = append(edit.Days, d.forgetting(day, e.Subtract(staying), commit))
@@ -34,12 +48,41 @@ func (s *Store) Release(ctx context.Context, keys extent.Range, upTo []Cell) err
 	if len(edit.Days) == 0 {
 		return nil
 	}
-	if err := s.edit(&pendingEdit{Edit: edit, then: func() { s.mirrorIsStale = true }}); err != nil {
+	if err := s.edit(&pendingEdit{Edit: edit, first: func() { s.dropHeads(heads) }, then: func() { s.mirrorIsStale = true }}); err != nil {
 		return err
 	}
 	s.trimMirror()
 	s.wakeJanitor.Notify()
 	return nil
+}
+
+// withhold freezes the heads for which chosen, which runs under s.mu, is true. Nothing writes them into parts until done is called.
+func (s *Store) withhold(ctx context.Context, chosen func(*dayHead) bool) (heads []*dayHead, done func(), err error) {
+	if err := s.flushing.Acquire(ctx); err != nil {
+		return nil, nil, err
+	}
+	s.locked(func() {
+		heads = slices.DeleteFunc(s.allHeads(), func(h *dayHead) bool { return !chosen(h) })
+		for _, h := range heads {
+			h.frozen, h.ending = true, endingWhole
+		}
+	})
+	return heads, func() {
+		for _, h := range heads {
+			s.stopEnding(h)
+		}
+		s.flushing.Release()
+		s.wakeFlusher.Notify()
+	}, nil
+}
+
+// dropHeads takes heads away, as an edit buries their writes. The caller holds s.mu.
+func (s *Store) dropHeads(heads []*dayHead) {
+	for _, h := range heads {
+		d := s.dayIfAny(h.day)
+		d.heads, d.shrunk = slices.DeleteFunc(d.heads, func(o *dayHead) bool { return o == h }), true
+	}
+	s.recountHeads()
 }
 
 // trimMirror takes released writes out of the mirror if that is due, and otherwise returns how soon it will be.
@@ -84,11 +127,11 @@ func (s *Store) Drop(_ context.Context, writes extent.ByDay) error {
 	return s.edit(&pendingEdit{Edit: edit})
 }
 
-// copyOfDay returns a day as it is now, and the number of the last write committed.
-func (s *Store) copyOfDay(number extent.Day) (d *day, commit uint64) {
+// copyOfDay returns a day as it is now but for some heads, and the number of the last write committed.
+func (s *Store) copyOfDay(number extent.Day, without ...*dayHead) (d *day, commit uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.dayIfAny(number).copied(), s.lastLogged()
+	return s.dayIfAny(number).copied(without...), s.lastLogged()
 }
 
 // dropping returns the edit that takes from a day's parts the keys at which e covers them, and what then stays in files or heads.

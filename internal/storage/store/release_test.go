@@ -1,11 +1,13 @@
 package store_test
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
@@ -29,5 +31,64 @@ func TestDropDeletesOnlyCoveredRowsAndKeepsKnown(t *testing.T) {
 			n.checkHonest()
 			n.restartSealed()
 		}
+	})
+}
+
+func TestAReleasedHeadIsNotFlushed(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{})
+		halves := extent.All.Split(2)
+		require.NoError(t, n.append(w.newWrite(today, halves[0], 40), w.newWrite(today, halves[1], 40)))
+		n.disk.SetHook(func(op simdisk.Op) error {
+			require.False(t, op.Dir == "bucket" && op.Kind.Changes(), "a part is written")
+			return nil
+		})
+		require.NoError(t, n.Release(ctx, halves[0], n.Cells(halves[0], today, today)))
+		n.disk.SetHook(nil)
+		require.Len(t, n.Heads()[0].Heads, 1)
+
+		for range 2 {
+			requireExtent(t, ids(2, 2).Clip(halves[1]), n.cell(today).Known.Extent)
+			requireExtent(t, ids(2, 2).Clip(halves[1]), n.cell(today).Held)
+			n.checkHonest()
+			n.restartSealed()
+		}
+		require.NoError(t, n.append(w.writes[0]), "the shard may move back")
+		n.start()
+		require.True(t, n.cell(today).Held.HasWrite(halves[0], w.writes[0].ID))
+	})
+}
+
+func TestAReleaseKeepsAHeadWithAWriteThatTheOwnersLack(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{})
+		n.write(2)
+		upTo := n.cell(today)
+		upTo.Held = ids(1, 1)
+		require.NoError(t, n.Release(ctx, extent.All, []store.Cell{upTo}))
+		for range 2 {
+			require.True(t, n.cell(today).Held.Contains(ids(2, 2)))
+			n.checkHonest()
+			n.restartSealed()
+		}
+	})
+}
+
+func TestAReleaseThatFailsKeepsItsHeads(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{})
+		n.write(2)
+		n.disk.SetHook(func(op simdisk.Op) error {
+			if op.Kind.Changes() {
+				return syscall.EIO
+			}
+			return nil
+		})
+		require.Error(t, n.Release(ctx, extent.All, []store.Cell{n.cell(today)}))
+		requireExtent(t, ids(1, 2), n.cell(today).Held)
+		n.disk.SetHook(nil)
+		n.checkHonest()
+		n.flush()
+		require.Empty(t, n.Heads())
 	})
 }

@@ -1,12 +1,15 @@
 package sim_test
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 )
 
@@ -42,6 +45,41 @@ func TestAZoneHasItsCopiesLongBeforeItsSeats(t *testing.T) {
 		s.Sleep(15 * time.Second)
 		s.InDelta(len(s.Table())/2, s.Status(s.a).StandIns, float64(len(s.Table())/2-1), "some seats are back, and not all")
 	}, manyShards, pacedMoves)
+}
+
+func TestAZoneFollowsAllItsShardsAtOnceAndNobodyFlushesForIt(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.cutZone(s.c)
+		for s.Status(s.a).StandIns < len(s.Table()) {
+			s.save(s.a)
+			s.Sleep(time.Second)
+		}
+		s.save(s.a)
+		var first, last time.Duration
+		s.heal()
+		s.drop(func(p simnet.Packet) bool {
+			if calls(s.c, "repair.offer")(p) {
+				last = s.World.Elapsed()
+				first = cmp.Or(first, last)
+			}
+			return false
+		})
+		for _, h := range s.Hosts {
+			h.Disk.SetHook(func(op simdisk.Op) error {
+				s.False(op.Dir == sim.BucketDir && op.Kind == simdisk.Create && strings.Contains(op.Name, ".part"), "%s writes %s", h.ID, op.Name)
+				return nil
+			})
+		}
+		s.soon(11*time.Second, "three copies", func() bool { return s.Status(s.a).ThreeCopies })
+		s.Positive(first)
+		s.Less(last-first, time.Second, "no shard waits for its turn")
+		s.Sleep(45 * time.Second)
+		s.Converge() // the stand-ins have released their copies
+		for _, h := range s.Hosts {
+			h.Disk.SetHook(nil)
+		}
+	}, manyShards, pacedMoves, shipsAll, func(s *sim.Settings) { s.Tuning.FlushInterval = time.Hour })
 }
 
 func TestAFollowersCopyDoesNotSaveAWrite(t *testing.T) {

@@ -6,7 +6,7 @@ import "time"
 const liveFor = time.Minute
 
 // seatPatience is how long a node that is back waits to follow a shard, or for its seat, before it fetches what it has missed there.
-// It outlasts followSpread. Fetching ahead would only have to be done again for the newest rows.
+// Fetching ahead would only have to be done again for the newest rows.
 const seatPatience = 10 * time.Second
 
 // contactState is the outcome of the last survey of a partner.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -15,11 +16,9 @@ import (
 // its surveys ask the members to send it their new writes, and it then fetches what it has missed, once.
 
 const (
-	// followSpread is the time over which a node begins to follow its shards, one after another. That spreads the sources' work.
-	followSpread = 7 * time.Second
-	// reunionSpread is that over which it and its partners first survey each other again.
+	// reunionSpread is the time over which the partners of a zone that is back first survey it again.
 	reunionSpread = 3 * time.Second
-	// followLook is how often it looks whether it can begin.
+	// followLook is how often a node looks whether it has become well enough to follow.
 	followLook = 250 * time.Millisecond
 )
 
@@ -32,24 +31,23 @@ const (
 	keepingUp
 )
 
-// followShards has the node follow each shard that awaits it, until ctx ends.
+// followShards has the node follow each shard that awaits it, until ctx ends. It begins with all
+// at once: their sources only copy, and do that at the pace of their background budgets.
 func (r *Repairer) followShards(ctx context.Context) {
-	var gap time.Duration
+	var spread followSpread
 	for ctx.Err() == nil {
 		changed := r.view.Changed()
 		awaiting := slices.DeleteFunc(r.view.Mine(), func(rec *quorum.Record) bool { return !rec.MayFollow(r.view.Self()) })
 		switch due := r.dueToFollow(awaiting); {
 		case len(awaiting) == 0:
-			gap = 0
+			spread = followSpread{}
 			r.rt.Wait(ctx, changed, sched.Forever)
 		case len(due) == 0:
-			sched.Sleep(ctx, r.rt, followLook)
-		case gap == 0: // a quiet fleet's seats come back before this pause is over
-			gap = followSpread / time.Duration(len(r.view.Mine())+1)
-			sched.Sleep(ctx, r.rt, sched.Jitter(r.rt, gap))
+			r.rt.Wait(ctx, r.mayFollow, followLook)
+		case r.view.ClusterVersion() < compat.V8:
+			spread.followOne(ctx, r, due)
 		default:
-			r.beginToFollow(due[r.rt.Uint64()%uint64(len(due))])
-			sched.Sleep(ctx, r.rt, gap)
+			r.beginToFollow(due...)
 		}
 	}
 }
@@ -78,13 +76,15 @@ func (r *Repairer) presentMembers(rec *quorum.Record) []copyOf {
 	return slices.DeleteFunc(r.copies(rec), func(c copyOf) bool { return c.reliance != present || rec.Member(c.node) == nil })
 }
 
-func (r *Repairer) beginToFollow(rec *quorum.Record) {
+func (r *Repairer) beginToFollow(records ...*quorum.Record) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.following[rec.Keys] = catchingUp
-	for _, n := range rec.Voters() {
-		if p := r.partners[n]; p != nil {
-			p.wake.Notify()
+	for _, rec := range records {
+		r.following[rec.Keys] = catchingUp
+		for _, n := range rec.Voters() {
+			if p := r.partners[n]; p != nil {
+				p.wake.Notify()
+			}
 		}
 	}
 }
@@ -101,7 +101,7 @@ func (r *Repairer) awaitReunion(p *partner) {
 	}
 }
 
-// canWait reports whether a partner has been out of touch, and stand-ins have its seats or this node's.
+// canWait reports whether a partner has been out of touch, and stand-ins have its seats.
 func (r *Repairer) canWait(p *partner) bool {
 	r.mu.Lock()
 	shared, inTouch := p.shared, p.contact.state == answering
@@ -109,9 +109,7 @@ func (r *Repairer) canWait(p *partner) bool {
 	if inTouch || r.awaitsAny(shared, p.id) || slices.ContainsFunc(shared, func(rec *quorum.Record) bool { return rec.Move != nil }) {
 		return false
 	}
-	// Until a node that is back has heard from control, most of its records still show it in its seats.
-	return slices.ContainsFunc(r.view.Mine(), func(rec *quorum.Record) bool { return rec.MayFollow(r.view.Self()) }) ||
-		!slices.ContainsFunc(shared, func(rec *quorum.Record) bool { return !rec.MayFollow(p.id) })
+	return r.spreadsItsReturn() || !slices.ContainsFunc(shared, func(rec *quorum.Record) bool { return !rec.MayFollow(p.id) })
 }
 
 // followedKeys returns the keys of the shards that the node follows.

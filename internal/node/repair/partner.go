@@ -212,6 +212,7 @@ func knowsAll(rec *quorum.Record, node quorum.NodeID) bool {
 // file keeps the outcome of a survey, and wakes the fetch loop if it may have work.
 func (r *Repairer) file(p *partner, holdings []*holding, err error, told news) {
 	defer r.surveyed.Notify()
+	defer r.mayFollow.Notify()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err != nil {

@@ -76,6 +76,8 @@ type Repairer struct {
 	phase time.Duration
 	// untidy wakes the loop that disowns and releases.
 	untidy sched.Signal
+	// mayFollow is set when a record or an answer has come that may let the node follow another shard.
+	mayFollow sched.Signal
 	// work is the Fetcher's signal that there may be new wants.
 	work      sched.Signal
 	surveyed  sched.Broadcast
@@ -110,7 +112,7 @@ func New(cfg Config) *Repairer {
 	cfg.SyncInterval = cmp.Or(cfg.SyncInterval, DefaultSyncInterval)
 	r := &Repairer{
 		cfg: cfg, rt: cfg.Runtime, view: cfg.View, store: cfg.Store,
-		untidy: cfg.Keeper.Untidy, work: cfg.Fetcher.Work(),
+		untidy: cfg.Keeper.Untidy, work: cfg.Fetcher.Work(), mayFollow: sched.NewSignal(),
 		partners: map[quorum.NodeID]*partner{}, lagging: map[extent.Range]lag{}, completing: map[quorum.Ref][]quorum.NodeID{},
 	}
 	r.closed = newClosedMemory()
@@ -178,6 +180,7 @@ func (r *Repairer) meetPartners(ctx context.Context, tasks *sched.Group) {
 		}
 	}
 	r.untidy.Notify()
+	r.mayFollow.Notify()
 }
 
 // Missed tells repair that this node or peer lacks writes that the other coordinated.

@@ -33,6 +33,12 @@ var shippingBugs = []bug{
 	{"shipping: a slow receiver is never sent a flush", "TestASlowReceiverIsSentAFlush", []edit{
 		{"node/fetch/cargo.go", "return speed > 0 &&", "return speed < 0 &&"},
 	}},
+	{"shipping: a stand-in flushes the rows that it releases", "TestAZoneFollowsAllItsShardsAtOnceAndNobodyFlushesForIt", []edit{
+		{"storage/store/release.go", "h.keys.Overlaps(keys) && !released(h)", "h.keys.Overlaps(keys)"},
+	}},
+	{"shipping: a zone follows its shards one by one", "TestAZoneFollowsAllItsShardsAtOnceAndNobodyFlushesForIt", []edit{
+		{"node/repair/following.go", "r.view.ClusterVersion() < compat.V8", "r.view.ClusterVersion() <= compat.V8"},
+	}},
 	{"shipping: it begins before the finish", "TestNothingIsShippedBeforeTheFinish", []edit{
 		{"node/fetch/cycle.go", "f.view.ClusterVersion() >= compat.V8", "f.view.ClusterVersion() >= compat.V7"},
 	}},

@@ -33,7 +33,7 @@ func TestWhatAMemberMissesIsOnePart(t *testing.T) {
 
 // The flush makes dozens of parts. Repair must not wait out a timeout for each.
 func TestASourceThatFallsSilentAfterItsFlushIsLeft(t *testing.T) {
-	play(t, func(s *story) {
+	playFlushed(t, 128<<10, func(s *story) {
 		s.c.Kill()
 		for range 5 {
 			s.save(s.a)
@@ -49,14 +49,14 @@ func TestASourceThatFallsSilentAfterItsFlushIsLeft(t *testing.T) {
 		s.Sleep(30 * time.Second)
 		s.NotEmpty(flusher)
 		s.True(holdsAll(s.c, s.a))
-	}, idleCompactor, beforeTheFinish, func(s *sim.Settings) {
+	}, idleCompactor, func(s *sim.Settings) {
 		s.SeriesPerTenant, s.Tuning.MaxPartBytes, s.Tuning.RepairFlushRows = 400, 1500, 5
 	})
 }
 
 // A source says nothing while it flushes, for longer than any other call may be silent.
 func TestALargeFlushIsWaitedFor(t *testing.T) {
-	play(t, func(s *story) {
+	playFlushed(t, 8<<20, func(s *story) {
 		s.c.Kill()
 		for range 55 { // over a million rows in the log, which are cheap to check because they repeat
 			s.NoError(s.Write(s.a, slices.Repeat(s.Scrape(), 500)))
@@ -73,7 +73,7 @@ func TestALargeFlushIsWaitedFor(t *testing.T) {
 		s.Sleep(15 * time.Second)
 		s.Equal(1, flushes)
 		s.True(holdsAll(s.c, s.a))
-	}, beforeTheFinish)
+	})
 }
 
 // Nothing that a node does by itself after a start may count as a reader that waits for replay.

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,10 +12,29 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// largeHeads has repair ask for flushes, which at the newest cluster version only a slow receiver does.
-func largeHeads(s *sim.Settings) {
-	beforeTheFinish(s)
-	s.SeriesPerTenant, s.Tuning.RepairFlushRows = 400, 5
+func largeHeads(s *sim.Settings) { s.SeriesPerTenant, s.Tuning.RepairFlushRows = 400, 5 }
+
+// playFlushed plays a story in which c has its sources flush, at both cluster versions.
+// At the newer, c has so much room on its disk, which is enough for the parts and too little for the log.
+func playFlushed(t *testing.T, roomBytes int64, tell func(*story), changes ...setting) {
+	t.Helper()
+	t.Parallel()
+	t.Run("before the finish", func(t *testing.T) { play(t, tell, append(slices.Clip(changes), beforeTheFinish)...) })
+	t.Run("after it", func(t *testing.T) {
+		play(t, func(s *story) {
+			s.drop(func(p simnet.Packet) bool {
+				if calls(s.c, "repair.offer")(p) { // a start undoes it
+					s.c.Disk.SetFaults(simdisk.Faults{Capacity: s.c.Disk.Used() + roomBytes})
+				}
+				return false
+			})
+			parcels := s.countCalls("repair.parcel")
+			tell(s)
+			s.Zero(*parcels)
+			s.heal()
+			s.c.Disk.SetFaults(simdisk.Faults{})
+		}, changes...)
+	})
 }
 
 func rowsInParts(h *sim.Host) (rows int) {
@@ -41,7 +61,7 @@ func (s *story) missALargeHead() (rows int) {
 }
 
 func TestBothSourcesShareTheFlushOfALargeHead(t *testing.T) {
-	play(t, func(s *story) {
+	playFlushed(t, 128<<10, func(s *story) {
 		rows := s.missALargeHead()
 		a, b := rowsInParts(s.a), rowsInParts(s.b)
 		s.awaitHealed()
@@ -57,7 +77,7 @@ func TestBothSourcesShareTheFlushOfALargeHead(t *testing.T) {
 }
 
 func TestASourceLosesPowerBetweenThePiecesOfAFlush(t *testing.T) {
-	play(t, func(s *story) {
+	playFlushed(t, 128<<10, func(s *story) {
 		s.missALargeHead()
 		var asked int
 		s.drop(func(p simnet.Packet) bool {
@@ -80,7 +100,7 @@ func TestASourceLosesPowerBetweenThePiecesOfAFlush(t *testing.T) {
 }
 
 func TestARepairInterruptsItsSourcesRoutineFlushes(t *testing.T) {
-	play(t, func(s *story) {
+	playFlushed(t, 128<<10, func(s *story) {
 		rows := s.missALargeHead()
 		var asked *sim.Host
 		held := true

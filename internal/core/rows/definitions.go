@@ -16,11 +16,16 @@ func Definitions(batch []byte, visit func(tenant []byte)) ([]byte, error) {
 	var tenant, next []byte
 	for i := range count {
 		c.Varint()
-		next = edit(c, next, tenant)
-		if _, _, _ = c.Uvarint(), c.Uvarint(), c.Sized(); c.Failed { // the edit of the labels
+		same := len(c.Rest) > 2 && len(tenant) < 0x80 && string(c.Rest[:3]) == string([]byte{byte(len(tenant)), 0, 0})
+		if same && i > 0 { // nearly all are, and that edit keeps the whole of the last
+			c.Rest = c.Rest[3:]
+		} else {
+			next = edit(c, next, tenant)
+		}
+		if c.edit(); c.Failed { // of the labels
 			return nil, fmt.Errorf("%w: definition %d of %d", ErrMalformed, i, count)
 		}
-		if i == 0 || !bytes.Equal(next, tenant) {
+		if i == 0 || !same && !bytes.Equal(next, tenant) {
 			tenant, next = next, tenant
 			visit(tenant)
 		}

@@ -23,7 +23,9 @@ const (
 	// A flush must be expected to save a quarter of its time and flushMargin, since it also takes the source's processors.
 	flushMargin = 50 * time.Millisecond
 	// The speed of the receiver counts once it has been measured for measuredAfter, and until it has had no shipment for measuredFor.
-	measuredAfter, measuredFor = 300 * time.Millisecond, time.Minute
+	measuredAfter, measuredFor = 400 * time.Millisecond, time.Minute
+	// Nor does it count while the sources compute for over one part in computingShare of a parcel's time.
+	computingShare = 3
 	// unshippedFor is how long a cell comes in another way from a source whose shipment of it was given up.
 	unshippedFor = 30 * time.Second
 )
@@ -146,7 +148,7 @@ func (f *Fetcher) allowShipping(offers [][]*source) {
 		return
 	}
 	// A log takes room for its parts too, and several are shipped at once.
-	const roomShare = 2 * minBatches
+	const roomShare = 2 * 2 * shipmentsPerSource
 	room, now := f.store.RoomToAdopt()/roomShare, f.rt.Uptime()
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -183,6 +185,8 @@ type intake struct {
 	// bytes came while it was busy, up to the uptime at, when the total was seen.
 	bytes, seen int64
 	busy, at    time.Duration
+	// underWay adds up how long parcels took from their call until their turn to be written, and computing their sources' part in that.
+	underWay, computing time.Duration
 }
 
 // change counts a shipment that begins, or with -1 one that ends.
@@ -191,14 +195,15 @@ func (in *intake) change(by int, now time.Duration) {
 	if in.running > 0 {
 		in.bytes, in.busy = in.bytes+total-in.seen, in.busy+now-in.at
 	} else if now > in.at+measuredFor {
-		in.bytes, in.busy = 0, 0
+		*in = intake{total: in.total}
 	}
 	in.running, in.seen, in.at = in.running+by, total, now
 }
 
-// speed returns bytes a second, or 0 if that is not known.
+// speed returns bytes a second, or 0 if that is not known. It is not while the sources' processors
+// are the limit, as they are for the labels with which every shipment begins. A flush would need far more of them.
 func (in intake) speed(now time.Duration) float64 {
-	if in.change(0, now); in.busy < measuredAfter {
+	if in.change(0, now); in.busy < measuredAfter || computingShare*in.computing > in.underWay {
 		return 0
 	}
 	return float64(in.bytes) / in.busy.Seconds()

@@ -85,12 +85,14 @@ func (q *queue) shipping(day extent.Day, last uint32) *cycle {
 
 func TestTheLargestShipmentsGoFirstToWhicheverSourceIsFree(t *testing.T) {
 	q := newQueue()
-	for day := range extent.Day(6) {
+	for day := range extent.Day(10) {
 		q.shipping(day, 500+100*uint32(day))
 	}
 	batches := q.start(0)
-	require.Equal(t, []extent.Day{5, 4, 3, 2}, daysOf(batches))
-	require.Equal(t, []quorum.NodeID{"b", "c", "b", "c"}, []quorum.NodeID{batches[0].node, batches[1].node, batches[2].node, batches[3].node})
+	require.Equal(t, []extent.Day{9, 8, 7, 6, 5, 4, 3, 2}, daysOf(batches))
+	for i, b := range batches {
+		require.Equal(t, []quorum.NodeID{"b", "c"}[i%2], b.node)
+	}
 	q.endBatch(batches[3], time.Second)
 	next := q.start(time.Second)
 	require.Equal(t, []extent.Day{1}, daysOf(next))
@@ -124,6 +126,25 @@ func TestAStalledShipmentIsTakenOver(t *testing.T) {
 	require.Equal(t, stopped, stalled.state)
 	require.Equal(t, quorum.NodeID("c"), next[0].node)
 	require.Equal(t, shipped, next[0].kind)
+}
+
+func TestAnUntriedSourceTakesOverAShipmentThatIsFarBehindTheOthers(t *testing.T) {
+	for others, want := range map[int64]batchState{100e6: stopped, 2e6: waiting, 0: waiting} {
+		q := newQueue()
+		q.shipping(1, 1000)
+		behind := q.start(0)[0]
+		behind.state = waiting
+		q.recordOf("of another shard").speed = speed{bytes: others, took: time.Second}
+		q.start(time.Second)
+		require.Equal(t, want, behind.state, "beside %d bytes a second", others)
+	}
+}
+
+func TestSourcesThatComputeDoNotMakeTheReceiverLookSlow(t *testing.T) {
+	in := intake{total: new(atomic.Int64), bytes: 50e6, busy: time.Second, underWay: 10 * time.Second, computing: 5 * time.Second}
+	require.Zero(t, in.speed(0))
+	in.computing = time.Second
+	require.InDelta(t, 50e6, in.speed(0), 1)
 }
 
 func TestWaitingShipmentsArePlannedAgainOnceTheReceiverHasProvedSlow(t *testing.T) {

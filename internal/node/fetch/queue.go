@@ -18,6 +18,8 @@ const (
 	// A source runs batchesPerSource batches at once, or more until minBatches run in all. A few
 	// keep the disk busy, and more only take cores and fsyncs from requests.
 	batchesPerSource, minBatches, maxBatches = 2, 4, 16
+	// A shipment waits for six syncs whatever its size, so more of those run at once.
+	shipmentsPerSource = 4
 	// So many batches may be committing beside those, so that copying does not stop for syncs.
 	overlappedCommits = 4
 	// jobsPerBatch is the most jobs that share their calls and syncs.

@@ -66,13 +66,13 @@ func (d *deal) handShipments(now time.Duration) {
 	for _, j := range d.takeWaiting(shipped) {
 		taken := j
 		for _, s := range j.cycle.sources {
-			if d.copies[s.node] < min(d.copies[taken.from.node], batchesPerSource) && d.mayRelieve(s, now) {
+			if d.copies[s.node] < min(d.copies[taken.from.node], shipmentsPerSource) && d.mayRelieve(s, now) {
 				if other, ok := s.shipmentLike(j); ok {
 					taken = other
 				}
 			}
 		}
-		if !d.give(taken, batchesPerSource, maxBatches) {
+		if !d.give(taken, shipmentsPerSource, maxBatches) {
 			j.cycle.jobs = append(j.cycle.jobs, j)
 		}
 	}
@@ -151,7 +151,7 @@ func (q *queue) overtake(now time.Duration, d *deal) (gave bool) {
 			continue
 		}
 		canHelp := func(s *source) bool {
-			return s.node != b.node && d.copies[s.node] < batchesPerSource && q.mayRelieve(s, now) && q.recordOf(s.node).speed.outruns(soFar)
+			return s.node != b.node && d.copies[s.node] < batchesPerSource && q.mayRelieve(s, now) && q.likelySpeed(s.node, b.node).outruns(soFar)
 		}
 		if jobs, ok := replace(b.jobs[b.done:], canHelp); ok {
 			b.stop()

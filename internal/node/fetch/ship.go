@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -24,10 +25,6 @@ const (
 
 // copyShipments does a batch of shipments. Each of the source's segments that has some of their writes becomes one here.
 func (f *Fetcher) copyShipments(ctx, reading context.Context, b *batch) (err error) {
-	if b.urgency != Bulk {
-		f.countShipment(1)
-		defer f.countShipment(-1)
-	}
 	defer func() {
 		if err != nil && !errors.Is(err, errStopped) {
 			f.barShipping(b, func(job) bool { return true })
@@ -56,11 +53,27 @@ func (f *Fetcher) copyShipments(ctx, reading context.Context, b *batch) (err err
 	return nil
 }
 
-func (f *Fetcher) countShipment(by int) {
+func (f *Fetcher) countShipment(b *batch, by int) {
+	if b.urgency == Bulk {
+		return
+	}
 	now := f.rt.Uptime()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.queue.intake.change(by, now)
+}
+
+// countParcel notes a parcel that is about to be written, and was asked for at an uptime.
+func (f *Fetcher) countParcel(b *batch, reply *parcelReply, asked time.Duration) {
+	if f.bytesIn.Add(int64(len(reply.Bytes))); b.urgency == Bulk {
+		return
+	}
+	f.cfg.Budget.KeepHeadStart()
+	took := f.rt.Uptime() - asked
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.queue.intake.underWay += took
+	f.queue.intake.computing += reply.Computing
 }
 
 // adopt copies one segment's share of a batch. Whatever has come is committed, even if the source then fails.
@@ -82,7 +95,9 @@ func (f *Fetcher) adopt(ctx, reading context.Context, b *batch, wants extent.ByD
 		}
 		return err
 	}
+	asked := make([]time.Duration, len(m.Ends))
 	read := func(ctx context.Context, i int) (*parcelReply, error) {
+		asked[i] = f.rt.Uptime()
 		order := store.ParcelOrder{Number: m.Number, Salt: m.Salt, Wants: wants, To: m.Ends[i]}
 		if i > 0 {
 			order.From = m.Ends[i-1]
@@ -94,13 +109,16 @@ func (f *Fetcher) adopt(ctx, reading context.Context, b *batch, wants extent.ByD
 		return cutShort
 	}
 	ahead := min(max(len(m.Ends)/parcelsPerCall, leastParcelsAhead), mostParcelsAhead)
+	f.countShipment(b, 1) // the syncs that begin and end it say nothing of the speed
+	ended := sync.OnceFunc(func() { f.countShipment(b, -1) })
+	defer ended()
 	for reply, err := range sched.Ahead(reading, f.rt, len(m.Ends), ahead, read) {
 		if err != nil {
 			cutShort = f.answered(b, 0, err)
 			break
 		}
 		_ = f.answered(b, left[0], nil) // it fails only with an error
-		f.bytesIn.Add(int64(len(reply.Bytes)))
+		f.countParcel(b, reply, asked[len(asked)-len(left)])
 		f.view.OverhearTenants(reply.News)
 		if cutShort = f.refusePurged(b, reply.Tenants); cutShort != nil {
 			break
@@ -118,6 +136,7 @@ func (f *Fetcher) adopt(ctx, reading context.Context, b *batch, wants extent.ByD
 			}
 		}
 	}
+	ended()
 	return cmp.Or(commit(), cutShort)
 }
 

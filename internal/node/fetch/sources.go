@@ -88,6 +88,20 @@ func (q *queue) isOutrun(node quorum.NodeID, others []quorum.NodeID, now time.Du
 	})
 }
 
+// likelySpeed returns a node's speed or, if it has supplied nothing yet, that of all sources but one together.
+// In a large fleet each shard has other sources, so the one that could take over has seldom been tried.
+func (q *queue) likelySpeed(node, but quorum.NodeID) (all speed) {
+	if own := q.recordOf(node).speed; own.bytes > 0 {
+		return own
+	}
+	for other, r := range q.records {
+		if p := r.speed; other != but {
+			all = speed{all.bytes + p.bytes, all.took + p.took, all.waited + p.waited, all.credit + p.credit}
+		}
+	}
+	return all
+}
+
 func (q *queue) recordOf(node quorum.NodeID) *record {
 	if q.records[node] == nil {
 		q.records[node] = &record{sliceBytes: maxSliceBytes}
@@ -103,6 +117,7 @@ func (f *Fetcher) sourcesFor(w Want) []source {
 	for _, node := range w.Holders {
 		best = min(best, f.cfg.Endpoint.ScoreWithin(node, slowFor))
 	}
+	best = max(best, rpc.Outrun) // to lose one race for a write says too little to leave a source idle for a whole cycle
 	for _, node := range w.Holders {
 		f.mu.Lock()
 		r, outrun := *f.queue.recordOf(node), f.queue.isOutrun(node, w.Holders, now)

@@ -3,6 +3,7 @@ package fetch
 import (
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
@@ -121,6 +122,8 @@ type (
 		Tenants     []string `cbor:",omitempty"`
 		// News has the rules that the asker lacks, if any.
 		News *tenant.News `cbor:",omitempty"`
+		// Computing is that of the Parcel.
+		Computing time.Duration `cbor:",omitempty"`
 	}
 
 	// flushRequest asks for a want to be flushed, and then offered.

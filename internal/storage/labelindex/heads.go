@@ -105,6 +105,10 @@ type segment struct {
 // RunHeads indexes the series that come to the store's heads, until ctx ends.
 func (b *Builder) RunHeads(ctx context.Context) {
 	for st := b.cfg.Store; ctx.Err() == nil; {
+		if b.cfg.Budget.HealsFirst() {
+			sched.Sleep(ctx, b.rt, followGap)
+			continue
+		}
 		grown, replayed := st.Changes(), !st.Replaying()
 		before := b.followedSeries.Load()
 		// A pass keeps alive the heads that are flushed meanwhile. Writes are refused if that takes too much memory, but a replay goes on.

@@ -113,9 +113,9 @@ func (s *Store) ReadParcel(ctx context.Context, order ParcelOrder, buffer func(s
 	if len(picks) > 1 && size > s.LogReadBytes() {
 		return nil, errors.New("the parcel is too large")
 	}
-	parcel := &segment.Parcel{Bytes: buffer(int(size))[:0]}
+	parcel := &segment.Parcel{Bytes: buffer(int(size))[:0], Uptime: s.rt.Uptime}
 	for some := range slices.Chunk(picks, packedAtOnce) {
-		pace.Yield(ctx)
+		parcel.Compute(func() { pace.Yield(ctx) })
 		if err := seg.Pack(parcel, some); err != nil {
 			if !slices.Contains(s.shippingSegments(), seg) { // it may have been closed
 				return nil, errLeftLog

@@ -91,6 +91,24 @@ func TestUrgentWorkGetsEveryProcessorAndTheRestKeepsOne(t *testing.T) {
 	}
 }
 
+func TestAHeadStartIsKeptForAWhileOnly(t *testing.T) {
+	onMachine(t, func(m *machine) {
+		m.Cold(time.Minute)
+		m.For(m.ctx, pace.TwoCopies)
+		keep := func(d time.Duration) {
+			for range d / (100 * time.Millisecond) {
+				m.KeepHeadStart()
+				m.sleep(100 * time.Millisecond)
+			}
+		}
+		keep(4 * time.Second)
+		require.True(t, m.HealsFirst())
+		require.Equal(t, 1, pace.Width(m.For(m.ctx, pace.Flush)))
+		keep(3 * time.Second)
+		require.False(t, m.HealsFirst())
+	})
+}
+
 func TestWorkThatIsGivenUpFreesItsPlace(t *testing.T) {
 	onMachine(t, func(m *machine) {
 		for range 50 {

@@ -10,6 +10,22 @@ func (b *Budget) Repairing() bool {
 	return p.rt.Uptime() < p.repairTill
 }
 
+// KeepHeadStart has routine work go on giving a repair its head start for a moment. It is for copies that are soon over.
+func (b *Budget) KeepHeadStart() {
+	if b == nil {
+		return
+	}
+	p := b.processors
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if now := p.rt.Uptime(); now < p.headStartTill {
+		p.headStartTill = min(max(p.headStartTill, now+maxYields*yieldTime), p.repairBegan+longestHeadStart)
+	}
+}
+
+// HealsFirst reports whether requests go round the node while a repair has its head start. Whatever only they need can then wait.
+func (b *Budget) HealsFirst() bool { return b.Bypassed() && b.processors.repairIsYoung() }
+
 // Cold notes that the node has just started, and that for so long requests will go to others if they can.
 func (b *Budget) Cold(d time.Duration) { b.coldTill.Store(int64(b.cfg.Runtime.Uptime() + d)) }
 

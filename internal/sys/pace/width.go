@@ -15,6 +15,8 @@ const (
 	yieldTime = 20 * time.Millisecond
 	maxYields = 10
 	repairGap = 10 * time.Second
+	// longestHeadStart bounds what KeepHeadStart makes of it.
+	longestHeadStart = 6 * time.Second
 
 	// stepBytes is the memory of the largest kind of step, a merge's: its decoded input,
 	// an encoder, and the output that waits for its turn to be written.
@@ -27,8 +29,8 @@ type processors struct {
 	count int
 	// affordable is how many of them there is memory to keep busy.
 	affordable int
-	// These are the uptimes until which the latest repair has its head start, and until which it counts as going on.
-	headStartTill, repairTill time.Duration
+	// These are the uptimes at which the latest repair began, until which it has its head start, and until which it counts as going on.
+	repairBegan, headStartTill, repairTill time.Duration
 }
 
 func newProcessors(rt sched.Runtime, count int, memoryBytes int64) *processors {
@@ -47,7 +49,7 @@ func (p *processors) noteRepair() (isNew bool) {
 	defer p.mu.Unlock()
 	now := p.rt.Uptime()
 	if isNew = now >= p.repairTill; isNew {
-		p.headStartTill = now + headStart
+		p.repairBegan, p.headStartTill = now, now+headStart
 	}
 	p.repairTill = now + repairGap
 	return isNew

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"sync"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -108,8 +110,22 @@ type Parcel struct {
 	Bytes []byte
 	// Tenants has, sorted, those whose series the records spell out.
 	Tenants []string
+	// Uptime, if set, has Computing add up the time that went to processors, or to waiting for one, and not to the disk.
+	Uptime    func() time.Duration
+	Computing time.Duration
+}
 
-	span, plain, packed []byte
+// packing is the memory in which records are read and compressed.
+type packing struct{ span, plain, packed []byte }
+
+var packings = sync.Pool{New: func() any { return new(packing) }}
+
+// Compute runs f, and adds its time to Computing.
+func (p *Parcel) Compute(f func()) {
+	if p.Uptime != nil {
+		defer func(began time.Duration) { p.Computing += p.Uptime() - began }(p.Uptime())
+	}
+	f()
 }
 
 // Pack verifies the picked records and adds them to a parcel, with those that spell out series compressed. It decodes no row.
@@ -118,10 +134,12 @@ func (s *Segment) Pack(p *Parcel, picks []Pick) error {
 	for i := range picks {
 		places[i] = picks[i].Place
 	}
-	return s.file.Visit(places, &p.span, func(i int, head, body []byte) error {
+	mem := packings.Get().(*packing)
+	defer packings.Put(mem)
+	return s.file.Visit(places, &mem.span, func(i int, head, body []byte) error {
 		e, err := parseEntry(wal.Record{Head: head})
 		if err == nil && e.Defines {
-			body, err = p.compress(body, picks[i].LabelsOnly)
+			p.Compute(func() { body, err = p.compress(mem, body, picks[i].LabelsOnly) })
 		}
 		if err != nil {
 			return err
@@ -135,9 +153,9 @@ func (s *Segment) Pack(p *Parcel, picks []Pick) error {
 }
 
 // compress notes the tenants that a body defines series of, and returns what to send of it.
-func (p *Parcel) compress(body []byte, onlyLabels bool) ([]byte, error) {
-	p.plain = p.plain[:0]
-	body, err := expand(body, &p.plain)
+func (p *Parcel) compress(mem *packing, body []byte, onlyLabels bool) ([]byte, error) {
+	mem.plain = mem.plain[:0]
+	body, err := expand(body, &mem.plain)
 	if err != nil {
 		return nil, err
 	}
@@ -152,12 +170,12 @@ func (p *Parcel) compress(body []byte, onlyLabels bool) ([]byte, error) {
 	if onlyLabels {
 		body = rows.AppendWithoutRows(body[:0], definitions)
 	}
-	p.packed = slices.Grow(p.packed[:0], 1+s2.MaxEncodedLen(len(body)))
-	block := s2.Encode(p.packed[1:cap(p.packed)], body)
+	mem.packed = slices.Grow(mem.packed[:0], 1+s2.MaxEncodedLen(len(body)))
+	block := s2.Encode(mem.packed[1:cap(mem.packed)], body)
 	if len(block) >= len(body) {
 		return body, nil
 	}
-	return append(p.packed, compressed)[:1+len(block)], nil
+	return append(mem.packed, compressed)[:1+len(block)], nil
 }
 
 // expand returns the batch in a body. If that is compressed, it appends it to *scratch, in which the body may lie.

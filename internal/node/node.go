@@ -193,7 +193,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		PutOff: cfg.PutOff, Memory: n.Memory, RemoteBucket: cfg.RemoteBucket, Metrics: cfg.Metrics,
 	})
 	background := n.Budget.Runtime(pace.TwoCopies)
-	n.Endpoint.Yield = func() { sched.Yield(background) }
+	n.Endpoint.Yield, n.Endpoint.Called = func() { sched.Yield(background) }, n.Budget.Called
 	changed := sched.NewSignal()
 	n.Store, err = store.Open(ctx, store.Config{
 		Node: string(cfg.Self.ID), Runtime: rt, Dir: cfg.Dir, Seal: cfg.Seal, Bucket: places.Bucket(), Table: n.Table, Log: log, Metrics: cfg.Metrics,
@@ -216,7 +216,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	})
 	n.Session = member.NewSession(member.SessionConfig{
 		View: n.View, Store: n.Store, Places: places, Log: log, Self: cfg.Self, Home: cfg.Home, Controls: cfg.Controls,
-		RemoteBucket: cfg.RemoteBucket, Reports: n.reports, Vitals: n.Vitals,
+		RemoteBucket: cfg.RemoteBucket, Reports: n.reports, Vitals: n.Vitals, Budget: n.Budget,
 	})
 	n.Router = ingest.New(n.life, ingest.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Table: n.Table, Log: log, Metrics: cfg.Metrics,

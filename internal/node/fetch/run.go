@@ -69,7 +69,11 @@ func (f *Fetcher) dispatch(ctx context.Context, tasks *sched.Group) time.Duratio
 	}
 	if healing {
 		f.cfg.Endpoint.SayHealing(healingFor)
-		f.cfg.Budget.Spared(healingFor)
+		if bulk.Helping {
+			f.cfg.Budget.Helping(healingFor)
+		} else {
+			f.cfg.Budget.Spared(healingFor)
+		}
 		f.healing.Notify()
 	}
 	f.unsupplied(unsupplied...)

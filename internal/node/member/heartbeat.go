@@ -63,6 +63,7 @@ func (c *beatCalls) next(ctx context.Context, changed <-chan struct{}, call func
 
 // beatOnce makes one heartbeat, and stops waiting for its answer if there is something new to report.
 func (s *Session) beatOnce(ctx context.Context, calls *beatCalls) error {
+	s.noteCapacity()
 	changed := s.View.Changed()
 	room, answered := roomOf(s.Store.Stats()), s.View.testimonies()
 	report, amiss := s.Vitals.Report()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -12,18 +13,20 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // memo is what a node keeps on its disk for its next start.
 type memo struct {
 	wire.Testimony
-	// All but Controls are of the DiskState.
+	// All but Controls and Capacity are of the DiskState.
 	Refilling extent.Ranges `cbor:",omitempty"`
 	Controls  *controlAddrs `cbor:",omitempty"`
 	Unlisted  bool          `cbor:",omitempty"`
 	Unchecked bool          `cbor:",omitempty"`
 	OwesScrub bool          `cbor:",omitempty"`
+	Capacity  pace.Capacity `cbor:",omitzero"`
 }
 
 func (s *Session) memo(testimony wire.Testimony) memo {
@@ -31,7 +34,7 @@ func (s *Session) memo(testimony wire.Testimony) memo {
 	d := s.Disk()
 	return memo{
 		Testimony: testimony, Unlisted: d.Check == Unlisted, Unchecked: d.Loss == MayBeOld, OwesScrub: d.OwesScrub,
-		Refilling: d.Refilling, Controls: s.controls.Load(),
+		Refilling: d.Refilling, Controls: s.controls.Load(), Capacity: s.Budget.Capacity(),
 	}
 }
 
@@ -66,10 +69,22 @@ func (s *Session) recall(meta []byte) {
 		return false
 	})
 	s.recallControls(stored.Controls)
+	s.Budget.Recall(stored.Capacity)
+	s.capacity = stored.Capacity
 	// An earlier release stored its purge line under this name, and no calendar.
 	var released struct{ Horizon extent.Day }
 	if cbor.Unmarshal(meta, &released) == nil && released.Horizon > 0 {
 		s.remembered.Calendar = calendar.At(released.Horizon)
+	}
+}
+
+// noteCapacity has the memo stored again if the disk's capacity has changed. On a noisy disk it often does, so that waits for capacityGap.
+func (s *Session) noteCapacity() {
+	const capacityGap = 10 * time.Minute
+	c, now := s.Budget.Capacity(), s.rt.Uptime()
+	if !c.IsLike(s.capacity) && (s.capacityAt == 0 || now-s.capacityAt >= capacityGap) {
+		s.capacity, s.capacityAt = c, now
+		s.changeDisk(func(*DiskState) bool { return true })
 	}
 }
 

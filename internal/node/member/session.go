@@ -20,6 +20,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -40,6 +41,8 @@ type SessionConfig struct {
 	Controls []string
 	// Vitals has the evidence of health for a heartbeat, and takes the verdicts.
 	Vitals *vitals.Monitor
+	// Budget knows the capacity of the disk, which the session keeps for the next start.
+	Budget *pace.Budget
 	// RemoteBucket says that Store's parts are not on its disk.
 	RemoteBucket bool
 	// Reports describes the node's shards and shelves for a heartbeat.
@@ -83,6 +86,9 @@ type Session struct {
 	// heavy and shelvesHeard are what the last heartbeat was told. Only heartbeats use them.
 	heavy        placement.Heavy
 	shelvesHeard uint64
+	// capacity is the last that was to be stored, at the uptime capacityAt. Only heartbeats use them.
+	capacity   pace.Capacity
+	capacityAt time.Duration
 	// emptiedBucket says that this start found its bucket without a label. Only Join uses it.
 	emptiedBucket bool
 	// unformed is the generation with which it registered, if control had no records then.

@@ -52,8 +52,8 @@ var writeShares, readShares = shares{2.0 / 3, 0.8}, shares{0.8, 0.87}
 
 // observation is what a lane saw in one period.
 type observation struct {
-	length time.Duration
-	bytes  int64
+	length        time.Duration
+	bytes, pieces int64
 	// stalled is how long late pieces were at the disk, and held how long the limit kept pieces waiting.
 	stalled, held time.Duration
 	// longest is the time of the slowest piece.
@@ -72,7 +72,8 @@ func (o observation) hurt() bool { return o.felt && o.stalled > 0 }
 type rate struct {
 	// Both are in bytes a second, and zero until then.
 	limit, capacity float64
-	step            float64
+	// confirmed is the last capacity that has been met twice.
+	confirmed, step float64
 	// draining is how many more periods the limit may wait before it climbs.
 	draining int
 	// noisy is for how many more periods a late request says nothing.
@@ -87,7 +88,8 @@ type rate struct {
 // interrupt says that the next period does not follow on from the last.
 func (r *rate) interrupt() { r.recent, r.full = nil, 0 }
 
-func (r *rate) steer(o observation, s shares) {
+// steer takes in a period, and reports whether that has shown the disk to be full.
+func (r *rate) steer(o observation, s shares) bool {
 	calm := len(r.recent) == spanPeriods && !slices.ContainsFunc(r.recent, observation.hurt)
 	r.recent = append(r.recent[max(0, len(r.recent)-spanPeriods+1):], o)
 	if r.full++; !r.saturated(o) {
@@ -102,12 +104,13 @@ func (r *rate) steer(o observation, s shares) {
 	if calm {
 		r.futileCuts = 0
 	}
-	switch speed, full := r.speedIfFull(); {
+	speed, full := r.speedIfFull()
+	switch {
 	case full:
 		r.futileCuts++
 		r.step = boldStep
-		if speed > alikeShare*r.capacity && r.capacity > alikeShare*speed {
-			r.step = shyStep
+		if alike(speed, r.capacity) {
+			r.step, r.confirmed = shyStep, speed
 		}
 		r.capacity = max(speed, minCapacity)
 		r.limit, r.draining = s.usual*r.capacity, drainPeriods
@@ -121,12 +124,13 @@ func (r *rate) steer(o observation, s shares) {
 	case r.draining > 0 && !calm:
 		r.draining--
 	case calm && o.hurt() && r.noisy == 0 && r.limit > s.near*r.capacity:
-		r.limit, r.step = s.usual*r.capacity, shyStep
+		r.limit, r.step, r.confirmed = s.usual*r.capacity, shyStep, r.capacity
 	case o.held > 0:
 		r.draining = 0
 		r.limit *= 1 + r.step
 		r.step = min(r.step*stepGrowth, maxStep)
 	}
+	return full
 }
 
 // saturated reports whether the disk was given more than it could do. Late pieces alone do not show that: others may
@@ -151,6 +155,8 @@ func (r *rate) speedIfFull() (speed float64, full bool) {
 	mild := speed > fastDisk || slices.ContainsFunc(run, func(o observation) bool { return o.longest < longStall })
 	return speed, !mild || r.full >= fastFullPeriods
 }
+
+func alike(a, b float64) bool { return a > alikeShare*b && b > alikeShare*a }
 
 func speedOf(periods []observation) float64 {
 	var total observation

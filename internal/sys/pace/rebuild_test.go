@@ -1,0 +1,234 @@
+package pace_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// spindle is a node whose disk may have to seek whenever it turns to another file, and for every commit.
+type spindle struct {
+	*node
+	seek  time.Duration
+	file  int
+	moved float64
+}
+
+const logFile = 0
+
+func (s *spindle) access(file int, bytes int64) {
+	if file != s.file || file == logFile {
+		s.free = max(s.free, s.rt.Uptime()) + s.seek
+	}
+	s.file = file
+	if s.use(bytes); file != logFile {
+		s.moved += float64(bytes)
+	}
+}
+
+// commitInGroups has the requests that arrive during one commit share the next.
+func (s *spindle) commitInGroups(gap time.Duration) {
+	var waiting []time.Duration
+	arrived := sched.NewSignal()
+	s.tasks.Go(func() {
+		for s.sleep(sched.Jitter(s.rt, gap)) {
+			waiting = append(waiting, s.rt.Uptime())
+			arrived.Notify()
+		}
+	})
+	s.tasks.Go(func() {
+		for s.rt.Wait(s.ctx, arrived, sched.Forever) && s.ctx.Err() == nil {
+			group, began := waiting, s.rt.Uptime()
+			waiting = nil
+			s.access(logFile, 4<<10)
+			s.Committed(s.rt.Uptime() - began)
+			for _, at := range group {
+				s.commits = append(s.commits, s.rt.Uptime()-at)
+			}
+		}
+	})
+}
+
+type spindleFile struct {
+	*spindle
+	id int
+}
+
+func (f spindleFile) ReadAt(p []byte, _ int64) (int, error) {
+	f.access(f.id, int64(len(p)))
+	return len(p), nil
+}
+
+// supply reads two files as a source does.
+func (s *spindle) supply() {
+	for id := 1; id <= 2; id++ {
+		s.tasks.Go(func() {
+			for buf := make([]byte, mib); s.ctx.Err() == nil; {
+				_, _ = pace.ReaderAt(s.For(s.ctx, pace.TwoCopies), spindleFile{s, id}).ReadAt(buf, 0) // it fails only as the test ends
+			}
+		})
+	}
+}
+
+// receive writes four files as a receiver does.
+func (s *spindle) receive() {
+	for id := 1; id <= 4; id++ {
+		s.tasks.Go(func() {
+			for ctx := s.For(s.ctx, pace.TwoCopies); ; {
+				bytes := pace.WriteBytes(ctx)
+				done, err := pace.Write(ctx, bytes)
+				if err != nil {
+					return
+				}
+				s.access(id, bytes)
+				done()
+			}
+		})
+	}
+}
+
+// look returns the share of the disk's speed that the work gets over some time, and the p99 of requests.
+func (s *spindle) look(d time.Duration) (share float64, p99 time.Duration) {
+	s.moved = 0
+	_, p99 = s.watch(d)
+	speed := s.speed
+	if s.limit > 0 {
+		speed = s.limit
+	}
+	return s.moved / d.Seconds() / speed, p99
+}
+
+// beside runs some work on a disk that has had ten seconds of commits alone.
+func beside(t *testing.T, d disk, seek time.Duration, test func(s *spindle, calm time.Duration)) {
+	t.Helper()
+	simulate(t, d, func(n *node) {
+		s := &spindle{node: n, seek: seek}
+		s.commitInGroups(10*time.Millisecond + 5*seek)
+		_, calm := s.look(10 * time.Second)
+		test(s, calm)
+	})
+}
+
+func TestANodeThatHelpsWithARebuildKeepsItsCommitsFast(t *testing.T) {
+	beside(t, cappedDisk, 0, func(s *spindle, calm time.Duration) {
+		s.Helping(time.Hour)
+		s.receive()
+		share, p99 := s.look(time.Minute)
+		require.Greater(t, share, 0.7)
+		require.Less(t, p99, 2*calm)
+	})
+}
+
+func TestAVerySlowDiskHelpsWithNoLimit(t *testing.T) {
+	simulate(t, disk{speed: 2000 * mib, latency: time.Millisecond, limit: 400e3}, func(n *node) {
+		n.commitEvery(100 * time.Millisecond)
+		n.Helping(time.Hour)
+		n.write(pace.TwoCopies)
+		speeds, _ := n.watch(time.Minute)
+		require.Greater(t, speeds[pace.TwoCopies], 0.85*400e3)
+	})
+}
+
+func TestPiecesShrinkOnADiskThatIsOneQueue(t *testing.T) {
+	for name, work := range map[string]func(*spindle){"a source": (*spindle).supply, "a receiver": (*spindle).receive} {
+		beside(t, disk{speed: 150 * mib, latency: time.Millisecond}, 0, func(s *spindle, calm time.Duration) {
+			work(s)
+			s.sleep(10 * time.Second)
+			share, p99 := s.look(time.Minute)
+			t.Logf("%s: %.0f%% of the disk, and a p99 of %v where the calm has %v", name, 100*share, p99, calm)
+			require.Greater(t, share, 0.7, name)
+			require.Less(t, p99, 5*calm, name)
+		})
+	}
+}
+
+func TestTheLimitDoesNotCollapseOnADiskThatSeeks(t *testing.T) {
+	for name, work := range map[string]func(*spindle){"a source": (*spindle).supply, "a receiver": (*spindle).receive} {
+		beside(t, disk{speed: 150 * mib, latency: 200 * time.Microsecond}, 8*time.Millisecond, func(s *spindle, calm time.Duration) {
+			work(s)
+			s.sleep(10 * time.Second)
+			share, p99 := s.look(time.Minute)
+			t.Logf("%s: %.0f%% of the disk, and a p99 of %v where the calm has %v", name, 100*share, p99, calm)
+			require.Greater(t, share, 0.25, name)
+			require.Less(t, p99, 5*calm, name)
+		})
+	}
+}
+
+func TestARecalledCapacitySparesTheFirstSeconds(t *testing.T) {
+	var learnt pace.Capacity
+	var first time.Duration
+	beside(t, cappedDisk, 0, func(s *spindle, _ time.Duration) {
+		s.receive()
+		_, first = s.look(10 * time.Second)
+		s.sleep(20 * time.Second)
+		learnt = s.Capacity()
+	})
+	require.InEpsilon(t, cappedDisk.limit, learnt.Writes, 0.15)
+	beside(t, cappedDisk, 0, func(s *spindle, calm time.Duration) {
+		s.Recall(learnt)
+		s.receive()
+		share, p99 := s.look(10 * time.Second)
+		t.Logf("%.0f%% of the disk, and a p99 of %v, not %v", 100*share, p99, first)
+		require.Less(t, p99, 2*calm)
+	})
+	faster := cappedDisk
+	faster.limit *= 5
+	beside(t, faster, 0, func(s *spindle, _ time.Duration) {
+		s.Recall(learnt)
+		s.receive()
+		s.sleep(15 * time.Second)
+		share, _ := s.look(10 * time.Second)
+		require.Greater(t, share, 0.6)
+	})
+}
+
+// fetchOverLink has a node's small calls share a link with eight calls for rows, and returns the rows' share of it and the others' p99.
+// Small calls take longer by lateBy once the rows flow, wherever they are sent.
+func fetchOverLink(t *testing.T, helping bool, lateBy time.Duration) (share float64, p99 time.Duration) {
+	t.Helper()
+	simulate(t, disk{speed: 120 * mib, latency: time.Millisecond}, func(n *node) {
+		s, late := &spindle{node: n}, time.Duration(0)
+		n.tasks.Go(func() {
+			for n.sleep(sched.Jitter(n.rt, 5*time.Millisecond)) {
+				n.tasks.Go(func() {
+					began := n.rt.Uptime()
+					n.Queried()
+					n.use(500)
+					n.sleep(late)
+					n.commits = append(n.commits, n.rt.Uptime()-began)
+					n.Called(n.rt.Uptime() - began)
+				})
+			}
+		})
+		n.sleep(5 * time.Second)
+		if late = lateBy; helping {
+			n.Helping(time.Hour)
+		}
+		for range 8 {
+			n.tasks.Go(func() {
+				for done, err := n.Fetch(n.ctx, mib); err == nil && n.ctx.Err() == nil; done, err = n.Fetch(n.ctx, mib) {
+					s.access(1, mib)
+					done(mib)
+				}
+			})
+		}
+		n.sleep(2 * time.Second)
+		share, p99 = s.look(time.Minute)
+	})
+	t.Logf("%.0f%% of the link, and a p99 of %v", 100*share, p99)
+	return share, p99
+}
+
+func TestARebuildLeavesRoomOnItsLink(t *testing.T) {
+	_, unpaced := fetchOverLink(t, false, 0)
+	share, p99 := fetchOverLink(t, true, 0)
+	require.Greater(t, share, 0.7)
+	require.Less(t, p99, unpaced/4)
+	share, _ = fetchOverLink(t, true, 20*time.Millisecond)
+	require.Greater(t, share, 0.9, "a delay that it does not cause")
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
 // These stories are of rebuilds that begin although the node will be back, and of waits that outlast a controller.
@@ -205,4 +206,46 @@ func TestTheOpenDaysOfAFailedDiskAreNotWaitedFor(t *testing.T) {
 		s.awaitEviction(s.a)
 		s.soon(15*time.Second, "others have its rows", func() bool { return !s.awaited(s.a) && !s.keepsShelves(s.a) && s.Status(s.b).ThreeCopies })
 	}, func(s *sim.Settings) { s.Policy.ReplaceAfter = time.Hour })
+}
+
+// Unlike one that was given up, this former keeper has control's word that it may delete.
+func TestAFormerKeeperThatIsLetGoKeepsTheOnlyCopyInItsZone(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		s.handOver()
+		s.lifts = append(s.lifts, s.z.WrongAddress(), s.c.WrongAddress()) // so that control gives their zone nothing
+		s.Sleep(time.Minute)
+		s.shelve(s.x, s.y, s.a)
+		s.Sleep(time.Minute)
+		s.False(s.shelf().Keeps(s.z.ID) || s.z.Node.View.MayGetBack(s.shelf()))
+		s.requireHolders(s.x, s.y, s.z, s.a)
+		s.heal()
+	})
+}
+
+func TestOnlyTheOtherReceiversOfARebuildKeepTheirLimits(t *testing.T) {
+	playSpread(t, func(s *spread) {
+		zone, _ := s.zoneOf(s.x)
+		for _, h := range zone {
+			s.False(h.Node.View.Bulk().Helping)
+			s.drop(fetches(h))
+		}
+		s.x.Wipe()
+		s.x.AwaitServing()
+		s.Sleep(3 * time.Second)
+		for _, h := range zone {
+			s.Equal(h != s.x, h.Node.View.Bulk().Helping, h)
+		}
+		s.heal()
+	})
+}
+
+func TestANodeRemembersTheCapacityOfItsDisk(t *testing.T) {
+	play(t, func(s *story) {
+		capacity := pace.Capacity{Reads: 200e6, Writes: 100e6}
+		s.a.Node.Budget.Recall(capacity)
+		s.Sleep(10 * time.Second)
+		s.a.PowerCut()
+		s.a.AwaitServing()
+		s.Equal(capacity, s.a.Node.Budget.Capacity())
+	})
 }

@@ -5,7 +5,7 @@ var operationBugs = []bug{
 	{"zones: a former member deletes its zone's last copy", "TestAFormerHolderKeepsTheOnlyCopyInItsZone", []edit{
 		{"node/repair/release.go", " || r.staysForZone(f)", ""},
 	}},
-	{"zones: a former keeper deletes its zone's last copy", "TestAFormerHolderKeepsTheOnlyCopyInItsZone", []edit{
+	{"zones: a former keeper deletes its zone's last copy", "TestAFormerKeeperThatIsLetGoKeepsTheOnlyCopyInItsZone", []edit{
 		{"node/keep/release.go", " && !r.View.StaysForZone(h.Keepers[:]...)", ""},
 	}},
 	{"zones: the last node of a drained zone keeps its rows", "TestAZoneCanBeDrainedAway", []edit{

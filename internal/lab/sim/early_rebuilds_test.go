@@ -149,6 +149,26 @@ func TestADrainedNodeThatReturnsGetsNothingBack(t *testing.T) {
 	}, twoWaits)
 }
 
+func TestLateRowsOfADeadMemberDoNotOutlastItsRebuild(t *testing.T) {
+	playSpread(t, func(s *spread) {
+		writeLate := func() {
+			_ = s.Write(s.a, s.NewRows(s.World.Now().AddDate(0, 0, -3), s.Series[s.World.Rand.IntN(len(s.Series))])) // it may meet a move
+			s.Sleep(500 * time.Millisecond)
+		}
+		for range 40 {
+			writeLate()
+		}
+		s.b.Kill()
+		for s.keepsShelves(s.b) {
+			writeLate()
+		}
+		for began := s.World.Elapsed(); !s.Status(s.a).ThreeCopies; writeLate() {
+			s.Less(s.World.Elapsed()-began, 10*time.Second)
+		}
+		s.b.Start()
+	}, func(s *sim.Settings) { s.Policy.ReplaceLoneAfter = 10 * time.Second })
+}
+
 // failOver has another term of control begin.
 func (s *spread) failOver() {
 	for _, m := range s.Control.Members {

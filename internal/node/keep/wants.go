@@ -111,6 +111,8 @@ func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 	busy, inFlight := k.busyHolders(h, backfill), k.inFlight(h)
 	// A former keeper stays on the record until the keepers all have what any of them had, so those rows do not wait.
 	awaited := len(h.Former) > 0 && !k.View.Bulk().Reshaping
+	// A silent member may be the node that is being rebuilt, whose late rows are short of a copy too.
+	rebuilding := k.View.Bulk().Rebuilding
 	var seemsUnsafe bool
 	// A member with only two other holders need not wait to believe a shortage: no late answer could bring a third copy.
 	certain := seated && len(h.answers) < quorum.Replicas
@@ -121,7 +123,7 @@ func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 		settled := h.delivered.On(d.Day)
 		for i, a := range h.answers {
 			theirs := surplus[i].On(d.Day)
-			if theirs.IsEmpty() || a.failing && (now-a.asked > liveFor || h.replaced(a)) {
+			if theirs.IsEmpty() || a.failing && (now-a.asked > liveFor || rebuilding || h.replaced(a)) {
 				continue
 			}
 			if copies.Add(theirs); !zoned || k.View.Zone(a.node) == zone {

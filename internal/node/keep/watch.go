@@ -15,9 +15,10 @@ import (
 type watch struct {
 	*Keeper
 	// These are as they were at the last look.
-	history quorum.History
-	seats   extent.Ranges
-	days    []store.Cell
+	history    quorum.History
+	seats      extent.Ranges
+	days       []store.Cell
+	rebuilding bool
 	// stored is the keys on which days has anything.
 	stored extent.Ranges
 
@@ -51,8 +52,17 @@ func (w *watch) look() time.Duration {
 	if now >= w.nextBackstop {
 		ask, w.nextBackstop = extent.Ranges{extent.All}, now+sched.Jitter(w.rt, backstopIntervals*w.SyncInterval)
 	}
+	rebuilding := w.View.Bulk().Rebuilding
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if rebuilding && !w.rebuilding {
+		for _, s := range w.shelves {
+			if s.waiting { // for late rows, which may have lost a copy
+				s.askEveryone(now)
+			}
+		}
+	}
+	w.rebuilding = rebuilding
 	for _, keys := range changes.any {
 		for _, s := range w.overlapping(keys) {
 			s.examineAt = min(s.examineAt, now)

@@ -74,8 +74,8 @@ type Bulk struct {
 	Reshaping bool
 	// Copying says that control is moving rows among the nodes.
 	Copying bool
-	// Helping says that it is rebuilding a lost disk, which is not this node's.
-	Helping bool
+	// Rebuilding says that it is rebuilding a lost disk, and Helping that that is not this node's.
+	Rebuilding, Helping bool
 }
 
 // Paused reports whether moves wait for the rebuild of a lost disk.
@@ -292,7 +292,11 @@ func (v *View) apply(u *wire.Update) {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.bulk = Bulk{u.BulkBytesPerSecond, u.Braked, u.Reshaping, u.Copying, u.Heavy.MovingShelfBytes > 0 && v.disk.Loss == NoLoss}
+	rebuilding := u.Heavy.MovingShelfBytes > 0
+	if rebuilding && !v.bulk.Rebuilding {
+		v.changed.Notify()
+	}
+	v.bulk = Bulk{u.BulkBytesPerSecond, u.Braked, u.Reshaping, u.Copying, rebuilding, rebuilding && v.disk.Loss == NoLoss}
 	if u.Seal != nil && u.Seal.Generation > v.seal.Generation {
 		v.seal.Generation, v.seal.Start = u.Seal.Generation, u.Seal.Start
 		v.endpoint.SetGeneration(u.Seal.Generation)

@@ -50,6 +50,9 @@ var shelvingBugs = []bug{
 	{"returns: seats stay with their successors", "TestANodeThatReturnsAfterItsRebuildHasItsSeatsBack", []edit{
 		{"control/unseated.go", "later = d.awaitAgain(n.ID)", "later = nil"},
 	}},
+	{"rebuild: a dead member's late rows still count", "TestLateRowsOfADeadMemberDoNotOutlastItsRebuild", []edit{
+		{"node/keep/wants.go", "rebuilding := k.View.Bulk().Rebuilding", "rebuilding := false"},
+	}},
 	{"waits: a failover restarts them", "TestAFailoverOfControlRestartsNoWait", []edit{
 		{"control/waits.go", "if !due {", "if true || !due {"},
 	}},

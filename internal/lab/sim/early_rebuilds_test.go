@@ -242,7 +242,7 @@ func TestAFormerKeeperThatIsLetGoKeepsTheOnlyCopyInItsZone(t *testing.T) {
 	})
 }
 
-func TestOnlyTheOtherReceiversOfARebuildKeepTheirLimits(t *testing.T) {
+func TestOnlyTheOtherReceiversOfARebuildPaceTheirLinks(t *testing.T) {
 	playSpread(t, func(s *spread) {
 		zone, _ := s.zoneOf(s.x)
 		for _, h := range zone {

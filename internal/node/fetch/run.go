@@ -69,10 +69,8 @@ func (f *Fetcher) dispatch(ctx context.Context, tasks *sched.Group) time.Duratio
 	}
 	if healing {
 		f.cfg.Endpoint.SayHealing(healingFor)
-		if bulk.Helping {
+		if f.cfg.Budget.Spared(healingFor); bulk.Helping {
 			f.cfg.Budget.Helping(healingFor)
-		} else {
-			f.cfg.Budget.Spared(healingFor)
 		}
 		f.healing.Notify()
 	}

@@ -113,26 +113,6 @@ func beside(t *testing.T, d disk, seek time.Duration, test func(s *spindle, calm
 	})
 }
 
-func TestANodeThatHelpsWithARebuildKeepsItsCommitsFast(t *testing.T) {
-	beside(t, cappedDisk, 0, func(s *spindle, calm time.Duration) {
-		s.Helping(time.Hour)
-		s.receive()
-		share, p99 := s.look(time.Minute)
-		require.Greater(t, share, 0.7)
-		require.Less(t, p99, 2*calm)
-	})
-}
-
-func TestAVerySlowDiskHelpsWithNoLimit(t *testing.T) {
-	simulate(t, disk{speed: 2000 * mib, latency: time.Millisecond, limit: 400e3}, func(n *node) {
-		n.commitEvery(100 * time.Millisecond)
-		n.Helping(time.Hour)
-		n.write(pace.TwoCopies)
-		speeds, _ := n.watch(time.Minute)
-		require.Greater(t, speeds[pace.TwoCopies], 0.85*400e3)
-	})
-}
-
 func TestPiecesShrinkOnADiskThatIsOneQueue(t *testing.T) {
 	for name, work := range map[string]func(*spindle){"a source": (*spindle).supply, "a receiver": (*spindle).receive} {
 		beside(t, disk{speed: 150 * mib, latency: time.Millisecond}, 0, func(s *spindle, calm time.Duration) {

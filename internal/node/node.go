@@ -193,7 +193,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		PutOff: cfg.PutOff, Memory: n.Memory, RemoteBucket: cfg.RemoteBucket, Metrics: cfg.Metrics,
 	})
 	background := n.Budget.Runtime(pace.TwoCopies)
-	n.Endpoint.Yield, n.Endpoint.Called = func() { sched.Yield(background) }, n.Budget.Called
+	n.Endpoint.Yield = func() { sched.Yield(background) }
 	changed := sched.NewSignal()
 	n.Store, err = store.Open(ctx, store.Config{
 		Node: string(cfg.Self.ID), Runtime: rt, Dir: cfg.Dir, Seal: cfg.Seal, Bucket: places.Bucket(), Table: n.Table, Log: log, Metrics: cfg.Metrics,

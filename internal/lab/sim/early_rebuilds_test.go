@@ -242,23 +242,6 @@ func TestAFormerKeeperThatIsLetGoKeepsTheOnlyCopyInItsZone(t *testing.T) {
 	})
 }
 
-func TestOnlyTheOtherReceiversOfARebuildPaceTheirLinks(t *testing.T) {
-	playSpread(t, func(s *spread) {
-		zone, _ := s.zoneOf(s.x)
-		for _, h := range zone {
-			s.False(h.Node.View.Bulk().Helping)
-			s.drop(fetches(h))
-		}
-		s.x.Wipe()
-		s.x.AwaitServing()
-		s.Sleep(3 * time.Second)
-		for _, h := range zone {
-			s.Equal(h != s.x, h.Node.View.Bulk().Helping, h)
-		}
-		s.heal()
-	})
-}
-
 func TestANodeRemembersTheCapacityOfItsDisk(t *testing.T) {
 	play(t, func(s *story) {
 		capacity := pace.Capacity{Reads: 200e6, Writes: 100e6}

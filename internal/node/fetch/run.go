@@ -69,9 +69,7 @@ func (f *Fetcher) dispatch(ctx context.Context, tasks *sched.Group) time.Duratio
 	}
 	if healing {
 		f.cfg.Endpoint.SayHealing(healingFor)
-		if f.cfg.Budget.Spared(healingFor); bulk.Helping {
-			f.cfg.Budget.Helping(healingFor)
-		}
+		f.cfg.Budget.Spared(healingFor)
 		f.healing.Notify()
 	}
 	f.unsupplied(unsupplied...)

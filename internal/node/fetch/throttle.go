@@ -1,11 +1,8 @@
 package fetch
 
 import (
-	"context"
 	"math"
 	"time"
-
-	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
 // bulkBurst is how much of the bulk rate may start at once.
@@ -49,19 +46,4 @@ func (t *throttle) wait() time.Duration {
 	}
 	seconds := min(t.owed/float64(t.rate), maxRetry.Seconds())
 	return time.Duration(math.Ceil(seconds * float64(time.Second)))
-}
-
-// askBlocks calls for blocks once this node's link has room for them.
-func (f *Fetcher) askBlocks(ctx context.Context, from quorum.NodeID, req *blocksRequest) (*blocksReply, error) {
-	done, err := f.cfg.Budget.Fetch(ctx, req.bytes())
-	if err != nil {
-		return nil, err
-	}
-	reply, err := call(ctx, f, fetchBlocks, from, req)
-	if err != nil {
-		done(0)
-		return nil, err
-	}
-	done(req.bytes())
-	return reply, nil
 }

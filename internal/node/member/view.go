@@ -74,8 +74,8 @@ type Bulk struct {
 	Reshaping bool
 	// Copying says that control is moving rows among the nodes.
 	Copying bool
-	// Rebuilding says that it is rebuilding a lost disk, and Helping that that is not this node's.
-	Rebuilding, Helping bool
+	// Rebuilding says that it is rebuilding a lost disk.
+	Rebuilding bool
 }
 
 // Paused reports whether moves wait for the rebuild of a lost disk.
@@ -296,7 +296,7 @@ func (v *View) apply(u *wire.Update) {
 	if rebuilding && !v.bulk.Rebuilding {
 		v.changed.Notify()
 	}
-	v.bulk = Bulk{u.BulkBytesPerSecond, u.Braked, u.Reshaping, u.Copying, rebuilding, rebuilding && v.disk.Loss == NoLoss}
+	v.bulk = Bulk{u.BulkBytesPerSecond, u.Braked, u.Reshaping, u.Copying, rebuilding}
 	if u.Seal != nil && u.Seal.Generation > v.seal.Generation {
 		v.seal.Generation, v.seal.Start = u.Seal.Generation, u.Seal.Start
 		v.endpoint.SetGeneration(u.Seal.Generation)

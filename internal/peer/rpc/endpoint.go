@@ -35,8 +35,6 @@ type Endpoint struct {
 	Raised func()
 	// Yield, if set before the first call, lets requests go before background calls.
 	Yield func()
-	// Called, if set before the first call, is told how long each small one to another node took.
-	Called func(time.Duration)
 
 	cluster    string
 	identity   atomic.Uint64

@@ -152,9 +152,7 @@ func (m Method[Req, Reply]) Call(ctx context.Context, e *Endpoint, addr string, 
 	} else {
 		took := e.health.rt.Uptime() - began
 		if m.lane == Small && to != "" {
-			if e.health.congestion.note(took); e.Called != nil {
-				e.Called(took)
-			}
+			e.health.congestion.note(took)
 		}
 		e.health.answered(to, m.lane == Small && took > e.Stretch(lateAfter))
 	}

@@ -30,6 +30,9 @@ Until then the receivers see a third live copy, and go on only at the throttle's
 | Leave those seats with stand-ins, and only have them copy early | Rejected on paper: a deal neither counts nor cuts a stand-in's seats, so a large one would set the time | |
 
 In a story on nine nodes, a node that returns after its whole rebuild deletes no row, and its zone fetches no further byte.
+On real processes, a node with 71 MB got all its shelves back in each of ten returns, and the cluster had converged 16 to 20 s after its start in nine. One took 39 s. It fetched 1 or 2 MB in eight of them, and 10 and 13 MB after two long rebuilds.
+
+From death to three copies took **60.2 s** on six nodes, of which the copy of 49 MB was 2.2. That is one run of `stemma bench recover dead-node --nodes 6 --size 0.02 --disk-rate 150MB` on four cores, with the proof by wiping. The wait runs from the last heartbeat, so it was 58 s.
 
 ## Other changes to the waits
 
@@ -60,5 +63,6 @@ The gain is that a dead node's rows have two copies for 8 minutes, not 22. The c
 ## What is left
 
 - A node that keeps coming back for over 15 s and going for over a minute has its rebuild begun and cancelled each time. Nothing learns from that.
+- In a cluster with tiny shelves, the successors' unmerged copies change the weights, and balance may move a few shelves after a return.
 - A control that is rebuilt from the nodes forgets whom it had given up on. Such a node gets rows and seats again only by balance.
 - With more or fewer zones than three, the record does not say which keeper was the successor. Control guesses, and a wrong guess adds a set of keepers until the fleet is tidied.

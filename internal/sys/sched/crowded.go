@@ -12,12 +12,10 @@ const crowdGap, crowdedFor = 5 * time.Millisecond, 20 * time.Millisecond
 var crowd struct{ lookedAt, until atomic.Int64 }
 
 // Crowded reports whether more tasks want a core than there are. A simulated process has no measure of that, and assumes so.
+// A narrowed one can be crowded too: under a quota or on a full host, it gets little CPU however much work it has.
 func Crowded(rt Runtime) bool {
 	if Simulated(rt) {
 		return true
-	}
-	if IsNarrowed() {
-		return false
 	}
 	now := nanotime()
 	if last := crowd.lookedAt.Load(); now-last >= int64(crowdGap) && crowd.lookedAt.CompareAndSwap(last, now) {

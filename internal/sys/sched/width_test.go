@@ -38,3 +38,18 @@ func TestAnIdleProcessIsNarrowedAndWorkWidensIt(t *testing.T) {
 	require.Equal(t, full, runtime.GOMAXPROCS(0))
 	require.False(t, quiet.On())
 }
+
+func TestANarrowedProcessCanBeCrowded(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	ctx, cancel := context.WithCancel(t.Context())
+	tasks := sched.NewGroup(sched.Real)
+	tasks.Go(func() { sched.FitWidth(ctx) })
+	defer tasks.Wait()
+	defer cancel()
+	require.Eventually(t, func() bool {
+		for range 100 * sched.Cores() {
+			go runtime.Gosched()
+		}
+		return sched.IsNarrowed() && sched.Crowded(sched.Real)
+	}, time.Minute, 50*time.Millisecond)
+}

@@ -109,6 +109,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Healing a dense node](dense-heals.md) |
 | | [Shipping the log in place of a flush](shipping-the-log.md) |
 | | [Rolling restarts, and what a warm-up costs](warming-up.md) |
+| | [Stand-ins only log](parked-writes.md) |
 | | [A merge barrier, and no write id on rows](barrier-or-row-ids.md) |
 | | [Backups by extent, restores by block](backups.md) |
 | | [A place's backups form histories](backup-histories.md) |

@@ -66,5 +66,6 @@ The moves cost the same on larger nodes, so their share should fall there. Loggi
 ## What went wrong
 
 - **The benchmark's ratio can flatter.** It said 1.53 and 1.29 for the parked run above, and 1.32 and 1.34 for another. Both calms had balancing moves in them, with their flushes.
-  Against the quiet seconds of the same run, the worst of the cut was about 2.0, and that of the return 1.7. Use a `--calm` of over a minute.
+  Against the quiet seconds of the same run, the worst of the cut was about 2.0, and that of the return 1.7. With `--calm 65s`, a third run said **2.00 and 2.24**.
+- In that run the return's hump was back, as flushes: the starved receivers had asked for parts in place of the log.
 - A peer's request to flush one cell waited for the replay of the whole day, and would have woken every cell.

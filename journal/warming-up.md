@@ -52,7 +52,7 @@ Three starts of 1.5 M series took 17.5 CPU-seconds in their first eight seconds.
 
 ## Stand-ins
 
-A stand-in's head is indexed only once queries have checked four times its series, which is about what the index costs. So a second failure needs no rule of its own.
+Stand-ins now [only log](parked-writes.md), and the following applies once they have replayed. A stand-in's head is indexed only once queries have checked four times its series, which is about what the index costs. So a second failure needs no rule of its own.
 A follower waits only while it heals, since it would otherwise index just as its seat and its clients came back.
 
 These runs of `bench fleet zone-cut` had six nodes, 900,000 series and a cut of a minute. They were made before logs were shipped.
@@ -67,9 +67,36 @@ These runs of `bench fleet zone-cut` had six nodes, 900,000 series and a cut of 
 The label file of a small flush that a repair waits for is now put off. **That gained almost nothing here:** it moved 0.12 of the return's 2.07 CPU-s of label files.
 The rest were of larger heads or of routine flushes. It is meant for fleets of small nodes, and was not measured on one.
 
+## The replay of shipped logs
+
+With shipped logs a dense node was warm after 33 to 38 s, and after 50 to 65 s in a second heal.
+
+At a fifth of the size, replay and index took 13 of the node's 21 CPU-seconds until it was warm, on cores that ran at about 0.6 of their idle speed. That puts the full size at about 40 CPU-seconds.
+So **the roofline of this design is about 12 s** on the 3.3 cores that third copies leave, after the 2 s in which replay gives way to the copy. A node then stays cold for 2 s more. Five seconds would need heads that are not built from the log.
+
+A second heal was slower for three reasons:
+
+- The start replays the first heal's segments too, so it has twice the rows. That is as it should be.
+- It counted them as its own, of which only four may be live, and so flushed every head in the middle of the replay. Heads that passed half of their bound did the same.
+- New heads then filled at the live rate, and the node took that for meeting series for the first time. That keeps it cold for a whole scrape, which is 20 s.
+
+| Change | Gain by itself |
+|---|---|
+| Decode a write once, into memory that is used again; read varints without a branch; fill heads by runs | 12.1 to 12.6 CPU-s became 10.6 to 11.1, for 70 M rows of 1.6 M series, in three alternating runs. A cell's share of a request has runs of one or two series, so naming them had cost more than reading their samples. |
+| All processors while no query reads the node; the largest job first; decode a wave while the last fills the heads | Not measured apart. |
+| No flush for the log's sake until the replay has ended, and none for memory below two thirds of the bound | Not measured apart. |
+| Judge a first scrape by the growth of the table of series, and not of heads | Not measured apart. A fifth of the size has too low a rate to show it. |
+| Take a processor for 16 writes at a time, and not for each | **Nothing above the noise:** 13.8 to 14.8 CPU-s against 13.8 to 15.3. Not kept. |
+
+Three nodes and the load shared four busy cores in the runs below, so the cold node never got two. They had the command at the top of this page, less the roll, the backlog and `--node-cores`, and with `--cores=4`.
+
+| Live rows a second | Warm before, s: first and second heal | After |
+|---|---|---|
+| 75,000 | 19.5 and 21.4 | 12.7 and 14.8 |
+| 15,000 | 12.9 and 14.6 | 10.8 and 15.7 |
+
 ## What was not built
 
 - **Replay cell by cell.** The study expected it to shorten the cold time. A segment's definitions serve all its cells, and are half of the replay, so they would be read in a pass of their own first.
   Coldness is also said of a whole node. Clients would gain only while all three members are cold, since they otherwise go round: after two kills with `--admit serving`, no request failed,
   and until the node was warm the p99s were 28 ms for writes and 22 for queries, against 26 and 10 in the calm.
-- **All processors for a cold node's replay.** It gets half of them while writes arrive, though those are only third copies. Nodes of one core cannot show the gain, so this is the next thing to try.

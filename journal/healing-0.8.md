@@ -5,10 +5,10 @@
 | Gap | The measurement | What to try |
 |---|---|---|
 | A dense heal takes 2.1 to 2.8 s, and a plain copy of the missed rows as parts 0.3 to 0.4 s | It fetches 1.8 to 2.5 GB, which is 2.5 to 3.2 times the missing bytes, at about 0.85 GB/s | Fewer bytes: a tighter encoding of rows in the log, or compressing them on the way. |
-| The node is warm after 33 to 38 s, and after 50 to 65 s in a second heal. 0.7.1 took 24 to 39 s for a first | In a smaller run, the replay was over half of the node's CPU | Give a cold node's replay all of its cores, and find why a second heal is slower. |
+| The node was warm after 33 to 38 s, and after 50 to 65 s in a second heal. 0.7.1 took 24 to 39 s for a first | [The replay has since got all cores, and a second heal no longer flushes in the middle of it](warming-up.md#the-replay-of-shipped-logs). That was measured only at a fifth of the size, on busy cores. The roofline is about 16 s in all | Measure it at full size. |
 | One heal of six had a write p99 of 140 ms | Its calm was also twice the usual | Trace it. The receiver's fsyncs share the disk with all three logs there. |
 | A zone's return still spreads over 7 s | 31% of a returning node's time, on 0.7.1 | Remove `followSpread` at cluster version 8, now that sources only copy. |
-| Survivors of a zone's cut use 2.1 to 2.3 times their calm CPU | [Warming up](warming-up.md) | Let stand-ins only log. |
+| Survivors of a zone's cut use 2.0 times their calm CPU, and 1.7 to 2.2 times in its return | [Stand-ins only log](parked-writes.md), but still intern every series and spell it out again. These were small nodes on busy cores | Measure it at full size. Log the sender's bytes, and make the surveys of a move cheaper. |
 | A large new tenant swamps the three nodes of its first shard | [A harder start](where-the-time-goes.md#a-harder-start) | [Fixed on 24 nodes](starting-at-full-load.md). Repeat it on 400. |
 
 Two failures of the simulator showed on a schedule that no commit has, and neither is fixed. A new node whose registration was delivered twice counted as having lost its data, which raised a needless doubt.

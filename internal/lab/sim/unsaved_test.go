@@ -18,7 +18,7 @@ func (s *story) commitAlone() {
 	s.hoard()
 	s.Error(s.Write(s.a, s.Scrape()))
 	s.Greater(held(s.a), before)
-	s.Sleep(5 * time.Second) // for the last attempt to fail
+	s.Sleep(9 * time.Second) // for the last attempt to fail, which may wait as long as a request
 }
 
 // hoard keeps a's rows from every other node, but lets them survey it.

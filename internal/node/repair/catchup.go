@@ -22,7 +22,8 @@ const (
 	// undecidedPatience is how long a catch-up waits for the rows of those writes.
 	undecidedPatience = time.Second
 	// If they do not come, it waits for up to verdictPatience until they are decided, and asks every verdictPause.
-	verdictPatience, verdictPause = 4 * time.Second, 100 * time.Millisecond
+	// That is as long as a coordinator waits for one member while the other is silent.
+	verdictPatience, verdictPause = 8 * time.Second, 100 * time.Millisecond
 )
 
 // purposeOf says why a peer is to be surveyed about a shard now.

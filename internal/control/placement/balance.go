@@ -38,9 +38,8 @@ const (
 // balance relieves swamped nodes. If there is nothing to do for those, it evens out the rest.
 func (p *planner) balance(f Fleet) {
 	groups, moving := p.groups(), p.moving
-	// A larger fleet has larger pieces instead. A surge may soon be over, and is relieved with the fewest moves.
-	if p.serving <= coarserAbove && !f.Surging() {
-		p.pairTwins()
+	if p.serving <= coarserAbove { // a larger fleet has larger pieces instead
+		p.pairTwins(len(slices.MinFunc(groups, func(a, b []*node) int { return len(a) - len(b) })))
 	}
 	p.relieve(groups, flooded, evictShare)
 	p.relieve(groups, swamped, balanceShare)

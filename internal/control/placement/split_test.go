@@ -108,6 +108,22 @@ func TestAGiantTenantsPiecesShareNodesInASmallFleet(t *testing.T) {
 	}
 }
 
+func TestTwinsDoNotKeepALoneTenantsFirstNodesSwamped(t *testing.T) {
+	for _, nodes := range []int{12, 24, 48} {
+		f, tenants := newFleet(nodes), unevenTenants(30*nodes, 7500*int64(nodes))
+		tenants.keys = slices.DeleteFunc(tenants.keys, func(k extent.Key) bool { return !tenants.giant.Contains(k) })
+		f.measure, f.Rested = tenants.measure, 0 // so that only relief moves anything
+		f.settle(t)
+		loads := map[quorum.NodeID]int64{}
+		for _, s := range f.Shards {
+			for _, n := range s.Voters() {
+				loads[n] += s.Recent
+			}
+		}
+		require.Less(t, slices.Max(slices.Collect(maps.Values(loads))), int64(2*3*7500), "%d nodes", nodes)
+	}
+}
+
 func TestWhereAShardIsCut(t *testing.T) {
 	key := func(tenant, series uint64) extent.Key { return extent.Key{Hi: tenant<<32 | series} }
 	quantiles := func(tenants ...uint64) (keys []extent.Key) {

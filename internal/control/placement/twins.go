@@ -10,8 +10,9 @@ import "slices"
 const twinsShare = 0.8
 
 // pairTwins pairs the pieces of each tenant that share a node. It goes from the first on, so that every plan finds the same pairs.
-func (p *planner) pairTwins() {
-	for i := 1; i < len(p.shards); i++ {
+// A node may have room for only one pair, so there must be no more than a zone has nodes.
+func (p *planner) pairTwins(most int) {
+	for i := 1; i < len(p.shards) && len(p.twins) < most; i++ {
 		low, high := p.shards[i-1], p.shards[i]
 		// Pieces are moved as soon as they are cut, before their nodes have reported any quantiles.
 		if TenantStart(high.Keys.First) == high.Keys.First || min(low.weight[byRecent], high.weight[byRecent]) < heavyShare ||

@@ -148,7 +148,7 @@ func (l *leveller) help(n *node, why string) bool {
 			}
 			w := s.weight.times(l.by)
 			yield := gain(w, from, to, s.leastGap()) / (s.weight[bySteady] + moveCost)
-			if yield > bestYield && narrows(w, excess, gives) && s.twinOn(from) == nil && l.mayShift(s, from, to, why) {
+			if yield > bestYield && narrows(w, excess, gives) && s.twin == nil && l.mayShift(s, from, to, why) {
 				best, bestFrom, bestTo, bestYield = s, from, to, yield
 			}
 		}

@@ -9,31 +9,25 @@ import "slices"
 // Under wholeShare they are what is left of a tenant that has shrunk, and balance needs them apart.
 const twinsShare = 0.8
 
-// pairTwins pairs the pieces of each tenant that share a node. It goes from the first on, so that every plan finds the same pairs.
+// pairTwins pairs the pieces of each tenant that share their nodes. It goes from the first on, so that every plan finds the same pairs.
 // A node may have room for only one pair, so there must be no more than a zone has nodes.
 func (p *planner) pairTwins(most int) {
 	for i := 1; i < len(p.shards) && len(p.twins) < most; i++ {
 		low, high := p.shards[i-1], p.shards[i]
 		// Pieces are moved as soon as they are cut, before their nodes have reported any quantiles.
-		if TenantStart(high.Keys.First) == high.Keys.First || min(low.weight[byRecent], high.weight[byRecent]) < heavyShare ||
-			!slices.ContainsFunc(low.members[:], func(n *node) bool { return slices.Contains(high.members[:], n) }) {
+		if TenantStart(high.Keys.First) == high.Keys.First || min(low.weight[byRecent], high.weight[byRecent]) < heavyShare || !low.willSitWith(high) {
 			continue
 		}
 		both := low.weight.plus(high.weight)
-		if rate := max(both[bySteady], both[byRecent]); rate >= wholeShare && rate <= twinsShare && low.Failed == "" && high.Failed == "" {
+		if rate := max(both[bySteady], both[byRecent]); rate >= wholeShare && rate <= twinsShare && low.mayPair() && high.mayPair() {
 			low.twin, high.twin, p.twins = high, low, append(p.twins, low)
 		}
 		i++
 	}
 }
 
-// twinOn returns the shard's twin if that has a seat on n too.
-func (s *shard) twinOn(n *node) *shard {
-	if s.twin != nil && slices.Contains(s.twin.members[:], n) {
-		return s.twin
-	}
-	return nil
-}
+// mayPair reports false for a shard that must be free to move, or whose last move failed and might hold up another's.
+func (s *shard) mayPair() bool { return !s.swamps && s.Failed == "" }
 
 // shedTwins plans the move of two twins from a node that would be too heavy with its twins alone, and reports
 // whether there was one. Their taker may end above the mean, and then gives light shards away.
@@ -71,4 +65,14 @@ func (l *leveller) twinLoad(n *node) (sum weight) {
 
 func (s *shard) willSit(n *node) bool {
 	return n == s.joining || n != s.leaving && slices.Contains(s.members[:], n)
+}
+
+// willSitWith reports whether two shards will have the same members once their moves have ended.
+func (s *shard) willSitWith(other *shard) bool {
+	return !slices.ContainsFunc(s.members[:], func(n *node) bool {
+		if n == s.leaving {
+			n = s.joining
+		}
+		return !other.willSit(n)
+	})
 }

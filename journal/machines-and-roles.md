@@ -86,6 +86,9 @@ It also said that a wiped member already deals its seats out. It did so only if 
 One of 150 seeds that kill whole machines did not converge, for a reason that 0.7.1 has too. A stand-in left the older rows to the member that it awaited, once that answered. But the seat could not go back while the third member was away,
 and the stand-in, which had rebooted, could not be proven. It now copies them unless the seat can go back.
 
+Over those 150 seeds, 59% of queries were served, which is under the simulator's floor of 60%. The usual 20 seeds serve 69%. These storms often kill two or all of three machines.
+The same storms with no machines named served 68%, on a later commit. The likely cause is the stand-ins that three machines now go without, but that was not traced.
+
 ## A machine of four nodes among nine
 
 `stemma bench recover dead-machine` destroys it, and no operator acts. The roofline is the other eight disks of its zone, each writing at 77% of its cap.
@@ -93,6 +96,10 @@ and the stand-in, which had rebooted, could not be proven. It now copies them un
 | Run | Lost | Copying | Share of the roofline | Busiest receiver ÷ mean |
 |---|---|---|---|---|
 | Four cores for everything, caps of 1 MB/s, 90 days in parts of 8 kB | 107 MB | 25.4 s | 68% | 1.06 |
+| The same with 7 days, beside other work, and proven by wiping | 98 MB | 27.6 s | 57% | 1.11 |
+
+Both miss the target of 75%, and both are too short for it. The first copied at 86% of the roofline between its fifth and its seventeenth second, and lost the rest in starting and ending.
+The second had 96% of its bytes after 16 s, which is the roofline, and then waited for the open day. On those shared cores and slow disks, clients' p99 rose about fifty times.
 
 
 ## What is left

@@ -51,6 +51,8 @@ These are shares of profiles on a busy machine. One round of whole runs gave 99 
 
 Work that never calls `sched.Pulse` can hold a narrowed node's one processor for up to 250 ms, until the next tick wakes the monitor. Queries, parsing, background work and peers' messages all call it.
 Go also puts off a change of width until a collection has ended.
+A flood of new series, under the race detector on a crowded host, ran out of time with one node waiting like that. Its CPU time had been low only because other programs had the cores.
+So a node now stays wide while it collects more often than every 3 s, or has other tasks at work when it is judged. That came after the runs above.
 
 ## Twins
 

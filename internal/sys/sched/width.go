@@ -3,6 +3,7 @@ package sched
 import (
 	"context"
 	"runtime"
+	"runtime/metrics"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	pulseGap = time.Millisecond
 	// The load is judged every wideTick, or narrowTick. Work that never calls Pulse is noticed only then.
 	wideTick, narrowTick = 100 * time.Millisecond, 250 * time.Millisecond
+	// Collections count as frequent if two end within collectionGap.
+	collectionGap = 3 * time.Second
 )
 
 var width struct {
@@ -90,15 +93,44 @@ func FitWidth(ctx context.Context) {
 		}
 	}
 	defer fit(float64(full))
+	pressure := newPressure()
 	for ctx.Err() == nil {
 		began, used, tick := nanotime(), CPUTime(Real), wideTick
 		if IsNarrowed() {
 			tick = narrowTick
 		}
-		if Real.Wait(ctx, piledUp, tick) {
+		if Real.Wait(ctx, piledUp, tick) || pressure.isOn() {
 			fit(float64(full))
 		} else {
 			fit(float64(CPUTime(Real)-used) / float64(nanotime()-began))
 		}
 	}
+}
+
+// pressure finds the work that the processors' clock misses or that a Pulse comes too late for. Tasks may be waiting because other
+// programs have the cores. And Go changes its width only between collections, so a process that is often in one must stay wide.
+type pressure struct {
+	samples     [3]metrics.Sample
+	collections uint64
+	// lastAt is the time by which the last collection had ended, and frequentTill that until which they count as frequent.
+	lastAt, frequentTill int64
+}
+
+func newPressure() *pressure {
+	return &pressure{samples: [3]metrics.Sample{
+		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"},
+	}}
+}
+
+func (p *pressure) isOn() bool {
+	metrics.Read(p.samples[:])
+	now, collections := nanotime(), p.samples[0].Value.Uint64()
+	if collections > p.collections {
+		if collections > p.collections+1 || now-p.lastAt < int64(collectionGap) {
+			p.frequentTill = now + int64(collectionGap)
+		}
+		p.collections, p.lastAt = collections, now
+	}
+	othersAtWork := p.samples[1].Value.Uint64()+p.samples[2].Value.Uint64() > 1
+	return now < p.frequentTill || othersAtWork && !IsNarrowed()
 }

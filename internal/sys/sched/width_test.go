@@ -33,6 +33,12 @@ func TestAnIdleProcessIsNarrowedAndWorkWidensIt(t *testing.T) {
 	}
 	awaitNarrow()
 
+	// These take too little time to widen it by their load.
+	require.Eventually(t, func() bool {
+		runtime.GC()
+		return runtime.GOMAXPROCS(0) == full
+	}, time.Minute, 300*time.Millisecond)
+
 	cancel()
 	tasks.Wait()
 	require.Equal(t, full, runtime.GOMAXPROCS(0))

@@ -86,6 +86,12 @@ All of the others' requests were served. **What lent turns gain and cost on core
 
 Only unit tests show the last two. The first was part of [another change's runs](starting-at-full-load.md#runs).
 
+The zone's cut above ran twice more, with `--live 300000 --queries 900 --busy 0.7`. The calms were 64% and 73% busy. Every write and every query of the other tenants was served.
+The largest tenant had 674 and 446 queries refused. In the first run another 1,897 of them failed, and their cause was not kept.
+
+`bench fair burst --node-cpus 8/9/10 --rate 10000 --queries 60 --duration 12s` ran once on each build. The others' p99 rose 7.6 times for writes and 9.3 for queries, against 19 and 15 on 0.7.1.
+**That misses the goal of five,** on nodes of one core of a busy host. The flood had 15 requests a second refused, where 0.7.1 had none.
+
 ## Not done
 
 - The first writes of a stall are told after 3 s, and one that was admitted may fail after 8.

@@ -46,6 +46,13 @@ Each line is one run on a busy machine. No answer was wrong, and no other tenant
 | Cuts for a swamp of 1.5 s, with no eviction and no light seat moved | All | 118 | 511 | Not in 45 s | 63 | 19 | 0 |
 | Named at once, and cut in more pieces | All | 40 | 210 | 24 s | 45 | 15 | 0 |
 | With the changes at the routers too | All | 98 | 367 | 25 s | 65 | 17 | 0 |
+| 0.7.1, with the host much busier from here on | 13% | 593 | 975 | Never | 763 | 24 | 23 |
+| The same | 8% | 625 | 978 | Never | 733 | 28 | 22 |
+| All the changes, once [idle nodes were narrowed](fewer-wake-ups.md) | 23% | 589 | 722 | Never | 123 | 22 | 2 |
+| The same | 13% | 625 | 786 | Never | 111 | 20 | 2 |
+| And a narrowed node may count as crowded | All | 213 | 532 | 42 s; none failed after 25 | 64 | 15 | 0 |
+
+A capped node uses so little CPU that it was narrowed, and a narrowed one never counted as crowded. So it named no tenant. Only this benchmark showed that: no test in the gate takes a swamp from a real node to control's cut.
 
 With twice the rows and 2.5 times the queries, all 24 nodes were full and no build became prompt in 45 s. The build before saved 13% of the rows, with 214 moves and 2 evictions.
 The new cuts and relief alone saved 99.6%, with 124 moves and still 2 evictions. With the excuse it was 93%, 68 moves and none.
@@ -58,6 +65,9 @@ The new cuts and relief alone saved 99.6%, with 124 moves and still 2 evictions.
 | With the changes to placement | 1 of 2 | 5.1, 20.9 |
 | With the second link, and overload by late writes | 1 of 6 | 5.5, 5.6, 13.3, 5.0, 5.8, 4.5 |
 | With the slow start too | 0 of 4 | 3.6, 2.7, 4.7, 3.9 |
+| The same, with the host much busier | 0 of 3 | 7.5, 4.5, 4.9 |
+
+A write fails at 8 s, so the margin is thin.
 
 ### All tenants at once
 
@@ -76,6 +86,11 @@ This is the scene that [collapsed for good](benchmarks-for-healing.md#what-went-
 
 The new build's writes were worse in both. It spreads the largest tenant while the cores are still full, which is the likely cause.
 
+### After all nodes were killed
+
+`stemma bench backlog --restart --cpus 8-10 --agents 2000 --tenants 20 --rows 300 --outage 15s` ran once on each build, to see what the sooner refusals cost.
+The new one caught up in 12.6 s at 77% of its capacity, with 507 refusals. 0.7.1 took 15.2 s at 70%, with 805.
+
 ## Wrong guesses
 
 - **That the moves were slow because each cost a flush.** Probably most of them were needless.
@@ -84,7 +99,7 @@ The new build's writes were worse in both. It spreads the largest tenant while t
 
 ## Not done
 
-- Nothing here has run on more than 24 real nodes, or after a power cut. A node that has just started takes five seconds to name a tenant, and none is cut while half of the nodes are swamped.
+- Nothing here has run on more than 24 real nodes, or after a power cut of more than six. A node that has just started takes five seconds to name a tenant, and none is cut while half of the nodes are swamped.
 - The first three nodes still spend about half a minute on the series that they took in the first seconds. The tenant's queries fail meanwhile, since they need those rows.
 - A flood of queries alone names no tenant.
 - Seats are balanced by rows. In the calm of the twelve nodes, the busiest used 1.5 times the mean CPU. A seat's queries are read from one member of three, and sticky clients load nodes that no move can relieve, so rates by shard would explain only part of that.

@@ -26,9 +26,6 @@ const (
 	measuredAfter, measuredFor = 400 * time.Millisecond, time.Minute
 	// Nor does it count while the sources compute for over one part in computingShare of a parcel's time.
 	computingShare = 3
-	// One task writes a shipment, at about a quarter of a fast disk's speed. So one is halved, and brings
-	// its labels twice, if its writes fill halvedSlices slices and are halvedLabels times as large as the labels.
-	halvedSlices, halvedLabels = 16, 2
 	// unshippedFor is how long a cell comes in another way from a source whose shipment of it was given up.
 	unshippedFor = 30 * time.Second
 )
@@ -114,40 +111,21 @@ func shipmentFor(want extent.Extent, sources []*source) (best job, found bool) {
 	return best, found
 }
 
-// shared cuts a large shipment so that several batches and both sources can share it. It is cut where its source's segments end,
-// which costs little, since each has its own labels. The pieces share what a flush would take, by their size.
-func (j job) shared() (jobs []job) {
+// bySegment cuts a large shipment where its source's segments end, so that several batches and both sources can share it.
+// That costs little, since each segment has its own labels. The pieces share what a flush would take, by their size.
+func (j job) bySegment() (jobs []job) {
 	if j.bytes <= slicesPerCommit*j.from.sliceBytes {
 		return []job{j}
 	}
 	left := j.writes
 	for _, stock := range j.from.Shippable.Stocks {
-		piece := j.part(left.Intersect(stock.Writes))
-		left = left.Subtract(piece.writes)
-		if c := piece.cargo; j.from.want.Urgency != Bulk && c.bytes > max(halvedSlices*j.from.sliceBytes, halvedLabels*c.labelBytes) {
-			early := earlierHalf(piece.writes)
-			jobs, piece = append(jobs, j.part(early)), j.part(piece.writes.Subtract(early))
+		if writes, c := j.from.cargoOf(left.Intersect(stock.Writes)); !writes.IsEmpty() {
+			share := float64(c.bytes) / float64(max(j.cargo.bytes, 1))
+			c.flushTime, c.partBytes = time.Duration(share*float64(j.cargo.flushTime)), int64(share*float64(j.cargo.partBytes))
+			jobs, left = append(jobs, job{from: j.from, writes: writes, cargo: &c, bytes: c.bytes + c.labelBytes}), left.Subtract(writes)
 		}
-		jobs = append(jobs, piece)
 	}
-	return slices.DeleteFunc(jobs, func(j job) bool { return j.writes.IsEmpty() })
-}
-
-// part returns the job that ships some of another's writes.
-func (j job) part(e extent.Extent) job {
-	writes, c := j.from.cargoOf(e)
-	share := float64(c.bytes) / float64(max(j.cargo.bytes, 1))
-	c.flushTime, c.partBytes = time.Duration(share*float64(j.cargo.flushTime)), int64(share*float64(j.cargo.partBytes))
-	return job{from: j.from, writes: writes, cargo: &c, bytes: c.bytes + c.labelBytes}
-}
-
-// earlierHalf returns the first half of each run of writes.
-func earlierHalf(e extent.Extent) extent.Extent {
-	runs := slices.Clone(e.IDs().Runs())
-	for i, r := range runs {
-		runs[i].First += (r.Last - r.First + 1) / 2
-	}
-	return e.WithoutIDs(extent.IDsOf(runs...))
+	return jobs
 }
 
 // route is one cell from one source.

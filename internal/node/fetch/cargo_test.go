@@ -116,17 +116,6 @@ func TestBothSourcesShipTheSegmentsOfOneLargeCell(t *testing.T) {
 	require.InEpsilon(t, bytes["b"], bytes["c"], 0.01)
 }
 
-func TestBothSourcesShipHalfOfOneVeryLargeSegment(t *testing.T) {
-	q := newQueue()
-	q.shipping(1, 10_000).sources[1] = dense("c", 10_000)
-	jobs := jobsOf(q.start(0))
-	got, bytes := fetched(jobs)
-	require.Len(t, jobs, 2)
-	require.False(t, jobs[0].writes.Overlaps(jobs[1].writes))
-	require.Equal(t, writes(1, 10_000), got)
-	require.InEpsilon(t, bytes["b"], bytes["c"], 0.01)
-}
-
 func TestAStalledShipmentIsTakenOver(t *testing.T) {
 	q := newQueue()
 	q.shipping(1, 1000)

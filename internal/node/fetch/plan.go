@@ -106,7 +106,7 @@ func plan(want extent.Extent, sources []*source) []job {
 	}
 	var jobs []job
 	if j, ok := shipmentFor(want, sources); ok {
-		jobs, want = j.shared(), want.Subtract(j.writes)
+		jobs, want = j.bySegment(), want.Subtract(j.writes)
 	}
 	for _, j := range flushes(want, sources) {
 		jobs, want = append(jobs, j), want.Subtract(j.flush)

@@ -29,7 +29,7 @@ The source sends its records as they lie, with its own refs. The receiver writes
 | When may an adopted segment go? | When no head names it. | Own segments go by their numbers. An adopted one has a higher number than the active one, so it would have stayed until that ended, and hurrying it would have flushed every new head. |
 | Purged rows | The source lists the tenants that a parcel defines. The receiver refuses the parcel if a purge reaches one of them on that day, and the cell comes another way. | Filtering rows means decoding them. Leaving them to the eraser misses the labels of a tenant that has no wanted row. |
 | Tombstones | Commit numbers are set aside at the start. A commit leaves out what a tombstone has buried since, as a start would. | Numbering each parcel waits for the node's own fsync once a megabyte. |
-| Log or flush? | Ship at once, measure for 0.3 s, and turn to a flush if that would end sooner. | A node that has just started has no earlier measurement. |
+| Log or flush? | Ship at once, measure for 0.4 s, and turn to a flush if that would end sooner. | A node that has just started has no earlier measurement. |
 
 A write of which only some keys are wanted, as after a split, is not shipped. Reading by id and flushing in pieces stay for that, for a few rows, for slow receivers and for cluster version 7.
 
@@ -64,6 +64,59 @@ At an eighth of the size, both sources were wiped 0.04 s after status said `thre
 | Measuring the receiver by the bytes on the wire, and planning again what has not started | 8.6 s to 4.5 s on a link of 19 MB/s, at an eighth of the size. f018b79c took 4.1 s, so finding out costs 0.4 s. |
 
 Planning again when a want gains a holder was not measured by itself. Nor was the rule that two sources share parts only if that leaves no sliver of every series.
+
+## A zone's return
+
+At version 8 a node that is back follows all its shards as soon as their members have answered, and surveys them without a pause. The sources' background budgets set the pace.
+Only the survivors still spread their first surveys, since nothing waits for those. In the simulator, with six nodes, the last shard was asked for 0 to 0.4 s after the first, where the timer took 5 s.
+Three copies came 1.6 to 2.3 s after the return. Up to 2 s of that passed before the first request, and was not shortened further. None of this was timed on real processes.
+
+A former holder used to flush its heads in order to delete the parts. It now drops a head that the members hold whole, under the same tombstone.
+A source that has supplied nothing yet counts as being as fast as the others together, so that it can overtake a slow one. In a large fleet most sources have one shard for a receiver, and so had no record.
+
+## At full size
+
+These are single runs of `stemma bench heal --dense --node-cores 4 --window 6s --after 0s --admit serving --requests 300`, on 32 idle cores and one disk that writes 2.0 GB/s.
+So the kill's 2.5 GB need 1.2 s, and the start and status 0.3 s more. Runs marked * had another benchmark beside them. A plain copy of the same bytes took 0.36 to 1.5 s from run to run, so small differences mean nothing.
+
+| Build | Case | Three copies, s | Write p99, and the calm's, ms | Query p99, and the calm's, ms |
+|---|---|---|---|---|
+| 57143052 | Kill* | 3.58 | 12.3, 5.7 | 9.1, 5.7 |
+| With direct writes | Kill* | 4.22 | 73, 5.8 | 8.4, 5.9 |
+| | A minute* | 2.58 | 41, 7.1 | 30, 7.0 |
+| | Disks of 150 MB/s*; links of 150 MB/s* | 18.2; 10.4 | 13.9, 4.8; 91, 4.1 | 6.9, 4.8; 20, 4.5 |
+| | The reference heal* | 0.34 and 0.44 | 10.4, 4.5 | 6.3, 4.2 |
+| With those and the changes below | Kill | 4.89 | 79, 4.3 | 17, 4.7 |
+| | A minute | **0.71** | 10.6, 4.6 | 11.6, 5.6 |
+| | Pause*; wipe* | 3.79; 5.58 | 262, 4.3; 170, 4.3 | 47, 5.0; 15, 5.1 |
+| | Disks of 150 MB/s*, beside f018b79c | 18.9, against 18.8 | 27, against 18 | 28, against 19 |
+| **The changes alone, which stayed** | Kill | **3.14** | 9.9, 4.9 | 8.8, 6.3 |
+| And the largest cell in halves | Kill | 3.53; 2.69* | 8.8, 5.7 | 7.4, 6.1 |
+| | Pause*; wipe* | 3.64; 3.24 | 13.5, 11.6; 23, 8.3 | 10.3, 8.5; 17, 7.3 |
+| | The reference heal* | 0.38 and 3.73 | 9.5 and 348, 5.5 | 6.5 and 39, 4.3 |
+
+The heal of 2.69 s ended with the proof: both sources were wiped 0.1 s later, and a sample of 4 million rows came back. The reference heal of 3.73 s waited for its disk 95% of the time, probably behind that other run.
+With capped disks, 4.6 s go to reading the node's own log before it asks for anything.
+
+**The kill is not near its roofline.** The receiver keeps 3.2 to 3.5 of its four cores busy. By profiles at an eighth of the size, about half of that is live rows, whose series are all new to it. The page cache is most of the rest.
+The sources' work is small. These changes were made together, and not timed apart:
+
+| Found | Change |
+|---|---|
+| A shipment waits for six syncs, and 24 of them ran four at a time | Four run at each source. |
+| Replay began after the repair's head start of 2 s, and labels were indexed throughout | Shipments keep the head start for up to 6 s, and a bypassed node indexes no head in it. |
+| Fresh memory was a fifth of a source's work, and finding the tenants another fifth | The memory is pooled, and an unchanged tenant is skipped. |
+| In three heals, one source did nothing for a whole cycle. Losing one race for a write is enough for that | That no longer counts as slow. |
+| Two heals at an eighth turned to a flush, and took 4.9 and 9.4 s. Their first 0.3 s had gone to labels and syncs | The syncs are not timed, and nothing is concluded while the sources compute for over a third of a parcel's time. |
+
+| Tried or considered | Outcome |
+|---|---|
+| Writing past the page cache, as parts are | Slower, and the writes' p99 rose eightfold. Removed. |
+| Shipping the largest cell in halves, from both sources | It had ended a second after all others, but the halves ended no sooner, and brought their labels twice. Removed; 650adfe6 has it. |
+| A flag for "the same step in time" | Not built. It would save about 3 of 8 bytes a row, but only because the benchmark's backlog sends ten rows of each series together. |
+| Compressing rows for a slow receiver | Not built. It might let flushing in pieces go. That stays, since the capped heals depend on it. |
+
+Four missed hours were run only at a sixteenth of the size, on a machine with a load of 100: 463 MB took 9.7 s, which says little.
 
 ## What went wrong
 

@@ -77,7 +77,7 @@ A source that has supplied nothing yet counts as being as fast as the others tog
 ## At full size
 
 These are single runs of `stemma bench heal --dense --node-cores 4 --window 6s --after 0s --admit serving --requests 300`, on 32 idle cores and one disk that writes 2.0 GB/s.
-So the kill's 2.5 GB need 1.2 s, and the start and status 0.3 s more. Runs marked * had another benchmark beside them. A plain copy of the same bytes took 0.36 to 1.5 s from run to run, so small differences mean nothing.
+So the kill's 2.5 GB need 1.2 s, and the start and status 0.3 s more. Runs marked * had another benchmark beside them. A plain copy of the 770 MB of missed parts took 0.36 to 1.5 s from run to run, so small differences mean nothing.
 
 | Build | Case | Three copies, s | Write p99, and the calm's, ms | Query p99, and the calm's, ms |
 |---|---|---|---|---|

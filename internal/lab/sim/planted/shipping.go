@@ -33,7 +33,7 @@ var shippingBugs = []bug{
 	{"shipping: a slow receiver is never sent a flush", "TestASlowReceiverIsSentAFlush", []edit{
 		{"node/fetch/cargo.go", "return speed > 0 &&", "return speed < 0 &&"},
 	}},
-	{"shipping: a stand-in flushes the rows that it releases", "TestAZoneFollowsAllItsShardsAtOnceAndNobodyFlushesForIt", []edit{
+	{"shipping: a former holder flushes the rows that it releases", "storage/store.TestAReleasedHeadIsNotFlushed", []edit{
 		{"storage/store/release.go", "h.keys.Overlaps(keys) && !released(h)", "h.keys.Overlaps(keys)"},
 	}},
 	{"shipping: a zone follows its shards one by one", "TestAZoneFollowsAllItsShardsAtOnceAndNobodyFlushesForIt", []edit{

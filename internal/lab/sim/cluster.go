@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simsched"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -38,6 +39,9 @@ type Options struct {
 // Cluster is a running simulation. Its methods are called by the story, or by
 // tasks that the story starts. A check that fails ends the run.
 type Cluster struct {
+	// stormBackups, if set, has a whole backup that was made during a storm.
+	stormBackups *place.Place
+
 	Settings
 	World   *simsched.World
 	Net     *simnet.Network

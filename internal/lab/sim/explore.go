@@ -150,11 +150,11 @@ func (s *storm) rage() {
 	if s.ZoneCuts {
 		tasks.Go(s.cutZones)
 	}
-	if s.Namesakes {
-		tasks.Go(s.meddle)
-	}
 	if s.SeriesDeletions {
 		tasks.Go(s.meddleWithSeries)
+		tasks.Go(s.backUpOnce)
+	} else if s.Namesakes {
+		tasks.Go(s.meddle)
 	}
 	if s.World.Chance(0.5) {
 		tasks.Go(s.lag)

@@ -22,6 +22,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
@@ -287,6 +288,18 @@ func (s *storm) meddleWithSeries() {
 	}
 }
 
+// backUpOnce may make a backup at some point of a storm, which deletions and purges may overtake.
+func (s *storm) backUpOnce() {
+	if s.stormBackups != nil || s.World.Chance(0.5) || !s.rest(s.ctx, s.length) {
+		return
+	}
+	if via, to := s.anyServing(), s.NewPlace(); via != nil {
+		if made, err := s.Backup(via, to); err == nil && made.State == place.Whole && len(made.Gaps) == 0 {
+			s.stormBackups = &to
+		}
+	}
+}
+
 // decideSeries undoes the unconfirmed deletions of a tenant that the operator has undone before, or never saw succeed.
 func (c *Cluster) decideSeries(name string) {
 	for _, listed := range c.listDeletions(name) {
@@ -340,9 +353,16 @@ func (c *Cluster) namesKeptPart(text string) bool {
 	})
 }
 
-// eraseMarker ends a run: once the marker's deletion is cleaned up, no file may have it, and the replicas must agree.
+// eraseMarker ends a run. It restores any backup. Once the marker's deletion is cleaned up, no file may have it, and the replicas must agree.
 func (c *Cluster) eraseMarker() {
 	c.DeleteMarker()
+	if c.stormBackups != nil {
+		if _, err := c.Restore(c.anyServing(), *c.stormBackups); err != nil {
+			c.Failf("restore: %w", err)
+		}
+		_ = c.QueryAll(c.anyServing(), true) // the ledger judges the answers
+		c.Settle()
+	}
 	if !c.AwaitSeriesErased(c.Series[0].Tenant) {
 		return
 	}

@@ -28,7 +28,9 @@ func TestSeedsWithSeriesDeletions(t *testing.T) {
 	if count == steadySeeds {
 		count /= 5
 	}
-	explore(t, count, seriesDeletions)
+	explore(t, count, seriesDeletions, func(s *sim.Settings) {
+		s.Namesakes, s.RivalControls = s.Tenants > 1, s.Controls == 3 && s.Writers == 1
+	})
 }
 
 // playSeries is playTenants in which the first series has the marker.

@@ -52,7 +52,7 @@ type Settings struct {
 	Busy bool
 
 	Tenants, SeriesPerTenant int
-	// Namesakes makes the first two tenants Doomed and Namesake, and has storms delete the first.
+	// Namesakes makes the first two tenants Doomed and Namesake, and has storms delete the first, unless they delete series.
 	Namesakes bool
 	// SeriesDeletions gives the first series a label with the Marker, and has storms delete some of its tenant's series.
 	SeriesDeletions bool

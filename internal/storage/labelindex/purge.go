@@ -56,10 +56,19 @@ func (s *Stored) hasPurged(ctx context.Context, st *store.Store, purges, cleanOf
 	from := s.Reader()
 	has, err = hasPurged(s.File(), from, purges, cleanOf)
 	from.Close(err)
+	var deletions tenant.Purges
 	for _, p := range purges {
-		if !has && err == nil && p.Series != nil && p.Reaches(s.day) && !cleanOf.Has(p) {
-			has, err = s.listsDeleted(ctx, st, p, purges)
+		if p.Series != nil && p.Reaches(s.day) && !cleanOf.Has(p) {
+			deletions = append(deletions, p)
 		}
+	}
+	for len(deletions) > 0 && !has && err == nil {
+		n := 1 // a tenant's lie together
+		for n < len(deletions) && deletions[n].Tenant == deletions[0].Tenant {
+			n++
+		}
+		has, err = s.listsDeleted(ctx, st, deletions[:n], purges)
+		deletions = deletions[n:]
 	}
 	return has, err
 }

@@ -15,7 +15,7 @@ import (
 // A deletion of series may leave some rows of a series that it selects, so a file may rightly list that. The rule
 // is that it may do so only while some part of its day has such a row. That too asks nothing about the file's past.
 
-// selected returns the keys, sorted, of up to most series in each section of a file that a deletion of series selects on its day.
+// selected returns the keys of up to most series in each section of a file that a deletion of series selects on its day.
 func selected(file *labelfile.File, from io.ReaderAt, p tenant.Purge, most int) (keys []extent.Key, _ error) {
 	for _, section := range file.Sections {
 		if !p.MayLieIn(section.Keys, file.Day.Start(), file.Day.End()) {
@@ -29,8 +29,7 @@ func selected(file *labelfile.File, from io.ReaderAt, p tenant.Purge, most int) 
 			keys = append(keys, e.Key)
 		}
 	}
-	slices.SortFunc(keys, extent.Key.Compare)
-	return slices.Compact(keys), nil
+	return keys, nil
 }
 
 // listsSelected reports whether a file lists any series that a deletion among some purges selects on its day.
@@ -46,13 +45,21 @@ func listsSelected(file *labelfile.File, from io.ReaderAt, purges tenant.Purges)
 	return false, nil
 }
 
-// listsDeleted reports whether an opened file lists a series that a deletion selects, and of which all the purges leave no row here.
-func (s *Stored) listsDeleted(ctx context.Context, st *store.Store, p tenant.Purge, all tenant.Purges) (bool, error) {
-	from := s.Reader()
-	keys, err := selected(s.File(), from, p, math.MaxInt)
-	if from.Close(err); len(keys) == 0 {
-		return false, err
+// listsDeleted reports whether an opened file lists a series that one of a tenant's deletions selects, and of which all the purges leave no row here.
+func (s *Stored) listsDeleted(ctx context.Context, st *store.Store, deletions, all tenant.Purges) (bool, error) {
+	var keys []extent.Key
+	for _, p := range deletions {
+		from := s.Reader()
+		more, err := selected(s.File(), from, p, math.MaxInt)
+		if from.Close(err); err != nil {
+			return false, err
+		}
+		keys = slices.Compact(slices.SortedFunc(slices.Values(append(keys, more...)), extent.Key.Compare))
 	}
+	if len(keys) == 0 {
+		return false, nil
+	}
+	p := deletions[0]
 	snapshot := st.SnapshotParts(extent.Range{First: keys[0], Last: keys[len(keys)-1]}, s.day, s.day)
 	defer snapshot.Close()
 	for _, day := range snapshot.Days {

@@ -17,6 +17,8 @@ type search struct {
 	block  func(Block) bool
 	series func(*rows.Series) bool
 	row    func(time int64, extra string) bool
+	// each, if set, is told of every series with such a row, and the search goes on.
+	each func(*rows.Series)
 	// live, if set, has the keys of the blocks that can be read. The others count as having any row.
 	live *extent.Ranges
 }
@@ -56,8 +58,6 @@ func (r *Reader) HasUnpurged(name string, purges tenant.Purges) (bool, error) {
 // It reads only the blocks with a live key.
 func (r *Reader) Surviving(name string, purges tenant.Purges, keys []extent.Key, live extent.Ranges) (found []extent.Key, err error) {
 	var selecting tenant.Purges
-	var sought bool
-	var key extent.Key
 	_, err = r.has(search{
 		tenant: name, times: extent.Period{MinTime: math.MinInt64, MaxTime: math.MaxInt64},
 		block: func(b Block) bool {
@@ -65,17 +65,14 @@ func (r *Reader) Surviving(name string, purges tenant.Purges, keys []extent.Key,
 			return i < len(keys) && b.Keys.Contains(keys[i]) && live.Overlaps(b.Keys)
 		},
 		series: func(s *rows.Series) bool {
-			if _, sought = slices.BinarySearchFunc(keys, s.Key, extent.Key.Compare); sought {
-				key, selecting = s.Key, purges.Selecting(s, selecting)
+			_, sought := slices.BinarySearchFunc(keys, s.Key, extent.Key.Compare)
+			if sought {
+				selecting = purges.Selecting(s, selecting)
 			}
 			return sought
 		},
-		row: func(time int64, extra string) bool {
-			if sought && !selecting.Take(time, extra) {
-				found, sought = append(found, key), false
-			}
-			return false
-		},
+		row:  func(time int64, extra string) bool { return !selecting.Take(time, extra) },
+		each: func(s *rows.Series) { found = append(found, s.Key) },
 	})
 	return found, err
 }
@@ -103,7 +100,13 @@ func (r *Reader) has(s search) (bool, error) {
 			if err != nil {
 				return false, err
 			}
-			has, err := filter.each(contents, func(_ *rows.Series, i int, _ extent.Periods) (bool, error) { return s.in(contents, i, &scratch) })
+			has, err := filter.each(contents, func(series *rows.Series, i int, _ extent.Periods) (bool, error) {
+				has, err := s.in(contents, i, &scratch)
+				if has && s.each != nil {
+					s.each(series)
+				}
+				return has && s.each == nil, err
+			})
 			if has || err != nil {
 				return has, err
 			}
@@ -114,8 +117,9 @@ func (r *Reader) has(s search) (bool, error) {
 
 // in searches one series of a block.
 func (s search) in(c *Contents, i int, scratch *rows.Samples) (bool, error) {
-	if s.row == nil {
-		return c.HasRows(i, s.times.MinTime, s.times.MaxTime, scratch)
+	// The first page usually decides, and is far less to decode than a run.
+	if has, err := c.HasRows(i, s.times.MinTime, s.times.MaxTime, scratch); !has || s.row == nil || s.row(scratch.Times[0], scratch.Extra(0)) {
+		return has, err
 	}
 	for run, err := range c.Runs(i, s.times.MinTime, s.times.MaxTime, scratch) {
 		if err != nil {

@@ -16,7 +16,7 @@ import (
 // Remnant is a file that has, or may have, purged rows of a tenant.
 type Remnant struct{ Tenant, File string }
 
-// LoggedRemnants returns the log's remnants of some purges. Every row of a head is in the log too.
+// LoggedRemnants returns a remnant in the log for each tenant that has any of some purges. Every row of a head is in the log too.
 // With unopened set it includes the segments that are not read any more, if the store ever had the tenant.
 func (s *Store) LoggedRemnants(ctx context.Context, purges tenant.Purges, unopened bool) (remnants []Remnant, err error) {
 	if err := s.awaitReadable(ctx, nil); err != nil {
@@ -35,9 +35,11 @@ func (s *Store) LoggedRemnants(ctx context.Context, purges tenant.Purges, unopen
 	if err := s.awaitReadable(ctx, readable); err != nil {
 		return nil, err
 	}
+	purges = slices.Clone(purges)
 	for _, seg := range readable {
-		for _, p := range seg.Purged(purges) {
-			remnants = append(remnants, Remnant{p.Tenant, segment.Name(seg.Number)})
+		for _, name := range seg.Purged(purges) {
+			remnants = append(remnants, Remnant{name, segment.Name(seg.Number)})
+			purges = slices.DeleteFunc(purges, func(p tenant.Purge) bool { return p.Tenant == name })
 		}
 	}
 	for _, p := range purges {

@@ -35,11 +35,7 @@ So the two were put in one program and alternated 61 times over 20,000 series. T
 | Sifting two periods | 62, 74 and 117 ms | 62, 71 and 123 ms |
 | `BenchmarkErase`, eight alternating runs | 61 to 87 ns a row | 60 to 79 ns a row |
 
-## What a deletion of series must still change
+## Since then
 
-Selectors and a first time go in `Purge.Times`, `Bounds` and `During`. The code below speaks of a tenant's line in time, and not of rows, so the predicate does not reach it.
-
-- Verify's replies and `usage.remnants` name purges as 0.7.1 does, by tenant and time.
-- `Purges.Floor` is the time before which a tenant has lost every row. A restore copies a block whole if it begins after that, so it must ask `During` too.
-- `storage/place` compares the lines of two backups, and a label file is rebuilt from its tenant's line.
-- A row that is exempt from a deletion differs from its neighbours only in its extra. `Takes`, `Drop` and the filter would have to look at that.
+[Deleting series](deleting-series.md) extended this predicate. An exempt row differs from its neighbours only in its extra, so periods
+no longer suffice: `Times` and `Kept` gave way to `Selects` and `Selecting`, which ask about a series, and `Takes` and `Drop`, which see each row.

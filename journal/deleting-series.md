@@ -1,0 +1,78 @@
+# Deleting series
+
+**Problem.** A customer sends a label with personal data, or an hour of wrong values. The rows must vanish from every read at once and from
+every disk soon, while corrected rows for the same series and times still count. Nodes share no clock and no order of writes, and any of them
+may return with an old disk. The user's page is [docs/wrong-data.md](../docs/wrong-data.md).
+
+**Decision.** A deletion is a `tenant.Scope` (a random id, selectors and two times) in the tenant's rule. It is
+[hidden, given up and then purged](hide-then-purge.md), as a tenant is. A writer that knows a deletion puts its id in the extra of each row
+that it covers. That *exemption* makes the row count. With `block=true`, such rows are refused instead.
+
+| | Invariant |
+|---|---|
+| D1 | A row acknowledged before the call began lacks the id, which is drawn after the call arrives |
+| D2 | A covered row whose write began after the 204 is acknowledged only with the id. The writer looks at the rule again after saving |
+| D3 | One write id means the same bytes everywhere: exemptions are added before a write is numbered, and never change on disk |
+| D4 | A part has every row of its extent, except those of a purged deletion |
+| D5 | No row is erased while a rebuilt control could forget the deletion |
+| D6 | A query uses one set of deletions on all replicas, or is refused |
+| D7 | No client sees an exemption, or a row twice |
+| D8 | A deletion's selectors and times never change, and its record outlives every row that it covers |
+
+A write that overlaps the call may go either way. There are four traps:
+
+1. Borrowed rows have been filtered and have lost their exemptions. Filtering them again hides resent rows.
+2. A block's bounds and a label file answer without reading a row, so neither is trusted where a deletion reaches.
+3. Exemptions outlive their deletion, after an undo or a restore. Every read removes them, and then collapses equal rows.
+4. [Rival controls' rules](rival-rules.md) are joined by id. A purged deletion stays, and one that only one branch has is unconfirmed.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Save a write again when it meets a new deletion | It gets 503 instead. The sender repeats it, and the node knows the deletion by then |
+| List applied deletions in a new format of label file | Not needed. A file may list a selected series only while a part has a surviving row of it, and a peer's file that lists one is not copied |
+| After a start, ask the label index whether a part is clean | Unsafe: a clean file can cover a part that is not yet erased. Clean parts are remembered only in memory |
+| Put deletions in the result cache's key | The key is computed before the poll that learns them. They are in the result's basis |
+| Stop shipping logs during a deletion | Shipped segments count as remnants, and the search for remnants clears them |
+| A salt for each redacted deletion | 100 of them made a query 19 times as dear. They now share one, and a read remembers its verdict on each label value |
+
+## Evidence
+
+- **The model** (`lab/model/tenures`) holds in 44,954,319 states with six changes (one run; the gate uses four), and fails without any of four
+  clauses. Designing it found a loss that the design had missed: a row saved while only one node had heard of an undo had no exemption, and
+  was deleted if that undo was lost with control. Writers now exempt rows until the undo is firm (`Rule.Undoing`).
+- **The simulator's oracle** judges only by when calls began and ended. The first 300 storms failed four times. Twice a search trusted the
+  remembered footer of a label file that had been swapped, which is fixed. The others, and two more in a later run, were damaged files that are kept
+  for an accepted loss. The oracle allows those only while `clean_tombstones` names them. Of at least 473 further storms, with backups, restores and rival controls, one failed: seed 11140
+  raised a doubt, after control lost its data, that the simulator could not explain. Its cause is not known.
+- **Planted bugs** for each invariant and trap: `go run ./internal/lab/sim/planted -only '^series'`.
+- **Prometheus 3** with its admin API gave the same answers after 24 drawn deletions, for each of 10 seeds.
+- **Real processes:** a marker label leaves every disk, including that of a node that returns on an old one (`test/series_test.go`).
+
+## Cost
+
+The machine was very busy, so these are shares of a profile, or the least CPU time of three runs.
+
+**No deletion.** Three nodes took 100,000 rows and 20 queries a second. Of 810 samples, every look-up and check of the rule, old and new, had under 1%, and the
+new functions had none. Two builds were not timed against each other: the noise was over 10%.
+
+**100 deletions** (`BenchmarkDeletions`), as a ratio to none. The target of 1.5 is missed by some of the smallest reads.
+
+| Read | With none | With 100 |
+|---|---|---|
+| 51,000 series | 292 ms | 1.0 to 1.4 |
+| 969 series | 13 ms | 0.9 to 1.1, or 1.6 if the deletions cut times |
+| One series | 0.4 ms | 1.35 to 1.65 |
+| A label's values | 7 ms | 1.1 to 1.8, or 2.6 with regular expressions |
+
+**Erasing.** With three nodes on four cores, and four deletions that touched every series, `clean_tombstones` took 12.3 s for 530 MB a node, or 43 MB/s.
+It was 12 MB/s until the searches of label files and logs stopped at their first answer. Nothing larger was measured, nor a heal during an erase.
+
+## Known limits
+
+- Each start rereads the parts that a purged deletion reaches, at about 5 CPU-seconds for 530 MB. The search of logs is not paced.
+- A damaged file that is kept for an accepted loss keeps its bytes. `clean_tombstones` names it, and does not succeed.
+- Limits' status and metadata can name a deleted metric for 20 minutes. Resent exemplars stay hidden.
+- `repeat-purge` does not repeat a deletion that was only hidden at the last backup.
+- The storms of backups' marks and the history checker draw no deletions of series.

@@ -79,6 +79,7 @@ type historyLocal struct {
 	NodeFlag     []string `help:"A flag for every node, such as --node-flag=--keep-log=1m." sep:"none"`
 	ControlFlag  []string `help:"A flag for every control process, such as --control-flag=--replace-after=5s." sep:"none"`
 	Volumes      bool     `help:"Also hang, fill and throttle disks, on file systems made for that. Needs root."`
+	Commands     bool     `help:"Also delete series, undo and purge that, and set limits."`
 }
 
 func (c *historyLocal) Run(ctx context.Context) error {
@@ -92,7 +93,7 @@ func (c *historyLocal) Run(ctx context.Context) error {
 			Binary: c.Binary, Dir: dir, Nodes: c.Nodes, TLS: c.TLS, NodeFlags: c.NodeFlag, ControlFlags: c.ControlFlag,
 			Keepers: c.Keepers, Bucket: c.Bucket,
 		},
-		Tenants: c.Tenants, Timeout: c.Timeout, Volumes: c.Volumes,
+		Tenants: c.Tenants, Timeout: c.Timeout, Volumes: c.Volumes, Commands: c.Commands,
 	}
 	if c.MachineDisks > 0 {
 		local.Cluster.Edit = harness.OnMachines(c.MachineDisks)

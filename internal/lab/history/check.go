@@ -15,18 +15,20 @@ type Promise string
 
 // The promises. docs/history-checker.md says how each is checked.
 const (
-	NeverLost       Promise = "P1, P2, P6: a saved row is not lost"
-	NeverTwice      Promise = "P3: no row counts twice"
-	NeverShort      Promise = "P4, P7: no saved row is silently skipped"
-	Converges       Promise = "P5: replicas converge unaided"
-	NothingInvented Promise = "a tenant reads only what it sent"
-	CommandsHold    Promise = "a deletion and its undo hold once they have succeeded"
-	GroupsHold      Promise = "a confirmed change of rule groups holds"
-	RulesAreRight   Promise = "no rule records or alerts on a short answer, and an alert keeps its time"
-	HonestStatus    Promise = "status tells the truth"
-	ClearReplies    Promise = "replies are as documented"
-	Serves          Promise = "requests are served"
-	StaysUp         Promise = "no process crashes"
+	NeverLost         Promise = "P1, P2, P6: a saved row is not lost"
+	NeverTwice        Promise = "P3: no row counts twice"
+	NeverShort        Promise = "P4, P7: no saved row is silently skipped"
+	Converges         Promise = "P5: replicas converge unaided"
+	NothingInvented   Promise = "a tenant reads only what it sent"
+	CommandsHold      Promise = "a deletion and its undo hold once they have succeeded"
+	SeriesStayDeleted Promise = "no answer has the rows of deleted series"
+	LimitsHold        Promise = "a limit that was set by command holds"
+	GroupsHold        Promise = "a confirmed change of rule groups holds"
+	RulesAreRight     Promise = "no rule records or alerts on a short answer, and an alert keeps its time"
+	HonestStatus      Promise = "status tells the truth"
+	ClearReplies      Promise = "replies are as documented"
+	Serves            Promise = "requests are served"
+	StaysUp           Promise = "no process crashes"
 )
 
 const (
@@ -44,26 +46,20 @@ type checker struct {
 	faults []Event
 	doom   doom
 	rules  ruling
+	edits  *edits
+	limits limiting
 	report Report
 }
 
 // Check judges a record, which it ranges over twice. At least the share minServed of
 // its writes, and of its queries, must have been served. The error is about the record itself.
 func Check(events iter.Seq2[Event, error], minServed float64) (*Report, error) {
-	c := &checker{ledger: newLedger(), report: Report{
-		Faults: map[string]int{}, Broken: map[Promise]int{}, Failures: map[string]int{}, SavedBy: map[string]int{},
-	}}
+	c := newChecker()
 	for e, err := range events {
-		switch {
-		case err != nil:
+		if err != nil {
 			return nil, err
-		case e.Run != nil:
-			c.run = e.Run
-		case e.Write != nil:
-			c.ledger.add(e)
-		case e.Fault != nil:
-			c.faults = append(c.faults, e)
 		}
+		c.gather(e)
 	}
 	if c.run == nil {
 		return nil, errors.New("the record names no run")
@@ -77,6 +73,26 @@ func Check(events iter.Seq2[Event, error], minServed float64) (*Report, error) {
 	}
 	c.conclude(minServed)
 	return &c.report, nil
+}
+
+func newChecker() *checker {
+	return &checker{ledger: newLedger(), edits: newEdits(), report: Report{
+		Faults: map[string]int{}, Broken: map[Promise]int{}, Failures: map[string]int{}, SavedBy: map[string]int{}, Edits: map[string]int{},
+	}}
+}
+
+// gather is the first pass, and event the second.
+func (c *checker) gather(e Event) {
+	switch {
+	case e.Run != nil:
+		c.run = e.Run
+	case e.Write != nil:
+		c.ledger.add(e)
+	case e.Edit != nil:
+		c.edits.add(e)
+	case e.Fault != nil:
+		c.faults = append(c.faults, e)
+	}
 }
 
 func (c *checker) event(e Event) {
@@ -93,6 +109,10 @@ func (c *checker) event(e Event) {
 		c.doomed(e)
 	case e.Ruled != nil:
 		c.ruled(e)
+	case e.Edit != nil:
+		c.edited(e)
+	case e.Limited != nil:
+		c.limited(e)
 	case e.Step != nil:
 		c.step(e)
 	case e.Fault != nil && !e.Fault.Episode:
@@ -111,12 +131,16 @@ func (c *checker) violate(e Event, promise Promise, format string, args ...any) 
 	c.report.Violations = append(c.report.Violations, v)
 }
 
-// request counts a write or a query, and checks its status code. Every request is valid.
-func (c *checker) request(e Event, share *Share) {
+// statusCode checks that of a request which is valid.
+func (c *checker) statusCode(e Event) {
 	if e.Code != 0 && !e.succeeded() && e.Code != http.StatusServiceUnavailable {
 		c.violate(e, ClearReplies, "HTTP %d: %s", e.Code, e.Error)
 	}
-	if !e.Load {
+}
+
+// request counts a write or a query, and checks its status code.
+func (c *checker) request(e Event, share *Share) {
+	if c.statusCode(e); !e.Load {
 		return
 	}
 	share.count(e.served())
@@ -251,6 +275,9 @@ func (c *checker) conclude(minServed float64) {
 	}
 	if r.Tolerated.Ratio() < toleratedShare {
 		c.violate(Event{}, Serves, "%v of those that no fault excuses, where %g%% are required", r.Tolerated, 100*toleratedShare)
+	}
+	if len(c.edits.writes) > 0 && (r.HiddenChecked == 0 || r.LimitChanges == 0) {
+		c.violate(Event{}, Serves, "%d deleted rows were seen to be hidden, and %d limits were set", r.HiddenChecked, r.LimitChanges)
 	}
 	if len(r.Convergences) == 0 {
 		c.violate(Event{}, Converges, "the cluster was never seen to converge")

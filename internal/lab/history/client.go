@@ -82,6 +82,11 @@ func newClient(target Target, run string, record *recorder) *client {
 	return &client{Target: target, run: run, record: record, http: &http.Client{Transport: transport, Timeout: target.Timeout}}
 }
 
+// patient returns a client for commands. One that was given up on could take effect after the next, so it waits for each reply.
+func (c *client) patient() *client {
+	return &client{Target: c.Target, record: c.record, http: &http.Client{Transport: c.http.Transport}}
+}
+
 type request struct {
 	method, path, tenant, token string
 	contentType, encoding       string
@@ -213,8 +218,9 @@ func (c *client) status(ctx context.Context) error {
 	return nil
 }
 
+func seconds(millis int64) string { return fmt.Sprintf("%d.%03d", millis/1000, millis%1000) }
+
 func (q Query) path(run string) string {
-	seconds := func(millis int64) string { return fmt.Sprintf("%d.%03d", millis/1000, millis%1000) }
 	endpoint, matches := map[Kind]string{Export: "export", SeriesList: "series", JobNames: "label/job/values", LabelNames: "labels"}[q.Kind]
 	var form url.Values
 	switch last := q.To + q.Offset; {

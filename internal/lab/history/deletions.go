@@ -39,8 +39,7 @@ type Doomed struct {
 
 // meddle starts that client. stop returns once its last request has ended.
 func (s *session) meddle(ctx context.Context, tokens Tokens) (stop func()) {
-	// A command that was given up on could take effect after the next, so each waits for its reply.
-	operator := &client{Target: s.Target, record: s.record, http: &http.Client{Transport: s.http.Transport}}
+	operator := s.patient()
 	send := func(by *client, deed Deed, r request) bool {
 		e := Event{Doomed: &Doomed{Deed: deed}}
 		if body := by.call(ctx, &e, r).body; deed == ExportAll || deed == CountAll {

@@ -33,14 +33,16 @@ type Event struct {
 	// Load marks the first attempt at a request of the steady load. Shares served count only these.
 	Load bool `json:"load,omitempty"`
 
-	Run    *Run    `json:"run,omitempty"`
-	Write  *Write  `json:"write,omitempty"`
-	Read   *Read   `json:"read,omitempty"`
-	Status *Status `json:"status,omitempty"`
-	Fault  *Fault  `json:"fault,omitempty"`
-	Step   *Step   `json:"step,omitempty"`
-	Doomed *Doomed `json:"doomed,omitempty"`
-	Ruled  *Ruled  `json:"ruled,omitempty"`
+	Run     *Run     `json:"run,omitempty"`
+	Write   *Write   `json:"write,omitempty"`
+	Read    *Read    `json:"read,omitempty"`
+	Status  *Status  `json:"status,omitempty"`
+	Fault   *Fault   `json:"fault,omitempty"`
+	Step    *Step    `json:"step,omitempty"`
+	Doomed  *Doomed  `json:"doomed,omitempty"`
+	Ruled   *Ruled   `json:"ruled,omitempty"`
+	Edit    *Edit    `json:"edit,omitempty"`
+	Limited *Limited `json:"limited,omitempty"`
 }
 
 // Run is a record's first event.

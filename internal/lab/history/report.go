@@ -35,6 +35,14 @@ type Report struct {
 	// RuleChanges counts the changes of rule groups that were confirmed, and Evaluations the recorded ones that were checked.
 	RuleChanges int `json:"rule_changes"`
 	Evaluations int `json:"evaluations"`
+	// Edits counts the deletions of series, their undos and the purges that succeeded. In exports, HiddenChecked
+	// counts the rows that had to be absent, and ResentChecked those that had to be there only because they were sent again.
+	Edits         map[string]int `json:"edits"`
+	HiddenChecked int            `json:"hidden_rows_checked"`
+	ResentChecked int            `json:"resent_rows_checked"`
+	// LimitChanges counts the limits that were set, and LimitProbes the writes that were judged by them.
+	LimitChanges int `json:"limit_changes"`
+	LimitProbes  int `json:"limit_probes"`
 
 	Faults       map[string]int  `json:"faults"`
 	Convergences []time.Duration `json:"convergences"`
@@ -111,6 +119,10 @@ func (r *Report) Print(w io.Writer) {
 		line("faults", "%s", tally(r.Faults))
 		line("deletions", "%d commands succeeded", r.Commands)
 		line("rules", "%d changes confirmed, %d evaluations checked", r.RuleChanges, r.Evaluations)
+	}
+	if len(r.Edits)+r.LimitChanges > 0 {
+		line("deleted series", "%s; %d hidden and %d resent rows checked", tally(r.Edits), r.HiddenChecked, r.ResentChecked)
+		line("limits", "%d set, %d writes checked against them", r.LimitChanges, r.LimitProbes)
 	}
 	line("rows", "%d saved, %d checked in answers; complete read-backs: %d", r.RowsSaved, r.RowsChecked, r.Sweeps)
 	line("shards", "%d, then up to %d; up to %d stand-ins", r.FirstShards, r.MostShards, r.MostStandIns)

@@ -48,6 +48,8 @@ type session struct {
 	*client
 	load     Load
 	workload *workload
+	// editor is set if the run deletes series.
+	editor *editor
 }
 
 // record runs do with a new session, and completes the record's file.
@@ -57,7 +59,7 @@ func record(target Target, load Load, faults bool, do func(*session) error) erro
 	if err != nil {
 		return err
 	}
-	s := &session{newClient(target, run.ID, recorder), load, newWorkload(load, slices.Sorted(maps.Keys(target.Tenants)), run.Began)}
+	s := &session{client: newClient(target, run.ID, recorder), load: load, workload: newWorkload(load, slices.Sorted(maps.Keys(target.Tenants)), run.Began)}
 	defer s.http.CloseIdleConnections()
 	return errors.Join(do(s), recorder.close())
 }
@@ -153,6 +155,11 @@ func (s *session) converge(ctx context.Context) error {
 func (s *session) audit(ctx context.Context, when string) {
 	s.log("reading every row %s", when)
 	_ = s.record.step(sweepStep+" "+when, NeverLost, func() error { return s.sweep(ctx) })
+	if s.editor != nil {
+		_ = s.record.step("export what deletions have left "+when, NeverLost, func() error {
+			return s.persist(ctx, func(ctx context.Context) error { return s.editor.look(ctx, ExportAll) })
+		})
+	}
 	_ = s.record.step("compare the replicas "+when, Converges, func() error { return s.verify(ctx) })
 }
 

@@ -38,11 +38,14 @@ type Local struct {
 	Timeout time.Duration
 	// Volumes adds the faults that need root.
 	Volumes bool
+	// Commands adds the clients that delete series and set limits.
+	Commands bool
 }
 
 // trial is a session with a cluster of its own.
 type trial struct {
 	*session
+	local   Local
 	cluster *harness.Cluster
 	network *proxy.Network
 	dir     string
@@ -70,7 +73,7 @@ func Inflict(ctx context.Context, local Local, load Load) error {
 
 // withTrial calls run with a new cluster that has converged.
 func withTrial(ctx context.Context, local Local, load Load, run func(*trial) error) (err error) {
-	t := &trial{network: &proxy.Network{}, dir: local.Cluster.Dir, random: rand.New(rand.NewPCG(load.Seed, 2))}
+	t := &trial{local: local, network: &proxy.Network{}, dir: local.Cluster.Dir, random: rand.New(rand.NewPCG(load.Seed, 2))}
 	defer t.network.Close()
 	if t.faults = faults; local.Volumes {
 		t.faults = slices.Concat(faults, volumeFaults)
@@ -142,18 +145,39 @@ func (t *trial) target(ctx context.Context, local Local) (Target, error) {
 	return target, target.Trust(filepath.Join(authority.NodeDir(), creds.CAFile), authority.AdminTokenFile())
 }
 
-// grantRules returns the tokens of the tenant that has rules, whose Read may change them.
-func (t *trial) grantRules(ctx context.Context) (Tokens, error) {
+// grant returns a token for each of some grants. They are empty without authentication.
+func (t *trial) grant(ctx context.Context, grants ...creds.Grant) ([]string, error) {
 	authority := t.cluster.Authority()
 	if authority == "" {
-		return Tokens{}, nil
+		return make([]string, len(grants)), nil
 	}
-	tokens, err := authority.AddTokens([]creds.Grant{{Access: creds.Rules, Tenant: ruledTenant}, {Access: creds.Write, Tenant: ruledTenant}})
+	defer sleep(ctx, creds.ReloadEvery)
+	return authority.AddTokens(grants)
+}
+
+// grantRules returns the tokens of the tenant that has rules, whose Read may change them.
+func (t *trial) grantRules(ctx context.Context) (Tokens, error) {
+	tokens, err := t.grant(ctx, creds.Grant{Access: creds.Rules, Tenant: ruledTenant}, creds.Grant{Access: creds.Write, Tenant: ruledTenant})
 	if err != nil {
 		return Tokens{}, err
 	}
-	sleep(ctx, creds.ReloadEvery)
 	return Tokens{Read: tokens[0], Write: tokens[1]}, nil
+}
+
+// command starts the clients that delete series and set limits, if the run has them.
+func (t *trial) command(ctx context.Context) (stop func(), err error) {
+	if !t.local.Commands {
+		return func() {}, nil
+	}
+	tokens, err := t.grant(ctx,
+		creds.Grant{Access: creds.Read, Tenant: editedTenant}, creds.Grant{Access: creds.Write, Tenant: editedTenant},
+		creds.Grant{Access: creds.Delete, Tenant: editedTenant}, creds.Grant{Access: creds.Write, Tenant: limitedTenant})
+	if err != nil {
+		return nil, err
+	}
+	t.editor = &editor{t.session, Tokens{Read: tokens[0], Write: tokens[1]}, tokens[2]}
+	stopEditing, stopLimiting := t.editor.start(ctx), t.limit(ctx, Tokens{Write: tokens[3]})
+	return func() { stopEditing(); stopLimiting() }, nil
 }
 
 func (t *trial) run(ctx context.Context) error {
@@ -161,6 +185,11 @@ func (t *trial) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	stopCommands, err := t.command(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopCommands()
 	end := t.record.now() + t.load.Duration
 	stop, stopMeddling := t.start(ctx), t.meddle(ctx, t.doomed)
 	defer stop()
@@ -174,6 +203,7 @@ func (t *trial) run(ctx context.Context) error {
 	}
 	stopMeddling()
 	stopRuling()
+	stopCommands()
 	t.auditRules(ctx, ruled)
 	return t.prove(ctx, stop)
 }

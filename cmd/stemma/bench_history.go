@@ -80,6 +80,7 @@ type historyLocal struct {
 	ControlFlag  []string `help:"A flag for every control process, such as --control-flag=--replace-after=5s." sep:"none"`
 	Volumes      bool     `help:"Also hang, fill and throttle disks, on file systems made for that. Needs root."`
 	Commands     bool     `help:"Also delete series, undo and purge that, and set limits."`
+	Heals        bool     `help:"Flush rarely, give nodes up within seconds, and count shipped logs, parked writes and early rebuilds."`
 }
 
 func (c *historyLocal) Run(ctx context.Context) error {
@@ -93,7 +94,7 @@ func (c *historyLocal) Run(ctx context.Context) error {
 			Binary: c.Binary, Dir: dir, Nodes: c.Nodes, TLS: c.TLS, NodeFlags: c.NodeFlag, ControlFlags: c.ControlFlag,
 			Keepers: c.Keepers, Bucket: c.Bucket,
 		},
-		Tenants: c.Tenants, Timeout: c.Timeout, Volumes: c.Volumes, Commands: c.Commands,
+		Tenants: c.Tenants, Timeout: c.Timeout, Volumes: c.Volumes, Commands: c.Commands, Heals: c.Heals,
 	}
 	if c.MachineDisks > 0 {
 		local.Cluster.Edit = harness.OnMachines(c.MachineDisks)

@@ -113,6 +113,8 @@ func (c *checker) event(e Event) {
 		c.edited(e)
 	case e.Limited != nil:
 		c.limited(e)
+	case e.Heals != nil:
+		c.report.Heals = e.Heals
 	case e.Step != nil:
 		c.step(e)
 	case e.Fault != nil && !e.Fault.Episode:

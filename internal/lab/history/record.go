@@ -43,6 +43,7 @@ type Event struct {
 	Ruled   *Ruled   `json:"ruled,omitempty"`
 	Edit    *Edit    `json:"edit,omitempty"`
 	Limited *Limited `json:"limited,omitempty"`
+	Heals   *Heals   `json:"heals,omitempty"`
 }
 
 // Run is a record's first event.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -43,6 +44,8 @@ type Report struct {
 	// LimitChanges counts the limits that were set, and LimitProbes the writes that were judged by them.
 	LimitChanges int `json:"limit_changes"`
 	LimitProbes  int `json:"limit_probes"`
+	// Heals is absent unless the run counted them.
+	Heals *Heals `json:"heals,omitempty"`
 
 	Faults       map[string]int  `json:"faults"`
 	Convergences []time.Duration `json:"convergences"`
@@ -124,6 +127,9 @@ func (r *Report) Print(w io.Writer) {
 		line("deleted series", "%s; %d hidden and %d resent rows checked", tally(r.Edits), r.HiddenChecked, r.ResentChecked)
 		line("limits", "%d set, %d writes checked against them", r.LimitChanges, r.LimitProbes)
 	}
+	if h := r.Heals; h != nil {
+		line("heals", "shipped logs %s, parked writes %s, early rebuilds %s, returns to one %s", often(h.Shipped), often(h.Parked), often(h.Rebuilds), often(h.Returns))
+	}
 	line("rows", "%d saved, %d checked in answers; complete read-backs: %d", r.RowsSaved, r.RowsChecked, r.Sweeps)
 	line("shards", "%d, then up to %d; up to %d stand-ins", r.FirstShards, r.MostShards, r.MostStandIns)
 	line("shelves", "up to %d; rows were changing hands in %v of statuses", r.MostShelves, r.Moving)
@@ -136,6 +142,14 @@ func (r *Report) Print(w io.Writer) {
 	if len(r.Violations) == 0 {
 		fmt.Fprintln(w, "every promise held")
 	}
+}
+
+// often prints a count so that a run which has exercised nothing says so.
+func often(count int) string {
+	if count == 0 {
+		return "NONE"
+	}
+	return strconv.Itoa(count)
 }
 
 func tally(counts map[string]int) string {

@@ -40,6 +40,8 @@ type Local struct {
 	Volumes bool
 	// Commands adds the clients that delete series and set limits.
 	Commands bool
+	// Heals keeps rows in the log, shortens control's waits, and adds faults that outlast them.
+	Heals bool
 }
 
 // trial is a session with a cluster of its own.
@@ -53,6 +55,9 @@ type trial struct {
 	faults  []fault
 	// deck has the faults that are yet to lead an episode. Each leads one before any leads a second.
 	deck []fault
+	// featured are those that the run has asked for. They lead every other episode, from a deck of their own.
+	featured, featuredDeck []fault
+	episodes               int
 	// doomed are the tokens of the tenant that is deleted.
 	doomed Tokens
 	// spared, if set, is no episode's victim.
@@ -63,7 +68,14 @@ type trial struct {
 // Each must end in convergence. It then proves that each zone alone has every row.
 // What the cluster got wrong is in the record, not in the error.
 func Inflict(ctx context.Context, local Local, load Load) error {
+	if local.Heals {
+		local.Cluster.NodeFlags = slices.Concat(healNodeFlags, local.Cluster.NodeFlags)
+		local.Cluster.ControlFlags = slices.Concat(healControlFlags, local.Cluster.ControlFlags)
+	}
 	return withTrial(ctx, local, load, func(t *trial) error {
+		if local.Heals {
+			t.featured = healFaults
+		}
 		// A failure here is the cluster's: a process that is gone, or a call that never succeeds.
 		_ = t.record.step("get through the faults", Converges, func() error { return t.run(ctx) })
 		_ = t.record.step("read the logs", StaysUp, t.inspectLogs)
@@ -190,6 +202,8 @@ func (t *trial) run(ctx context.Context) error {
 		return err
 	}
 	defer stopCommands()
+	stopCounting := t.countHeals(ctx)
+	defer stopCounting()
 	end := t.record.now() + t.load.Duration
 	stop, stopMeddling := t.start(ctx), t.meddle(ctx, t.doomed)
 	defer stop()
@@ -204,18 +218,28 @@ func (t *trial) run(ctx context.Context) error {
 	stopMeddling()
 	stopRuling()
 	stopCommands()
+	stopCounting()
 	t.auditRules(ctx, ruled)
 	return t.prove(ctx, stop)
 }
 
 func (t *trial) nextEpisode(ctx context.Context) error {
-	if len(t.deck) == 0 {
-		t.deck = slices.Clone(t.faults)
-		t.random.Shuffle(len(t.deck), func(i, j int) { t.deck[i], t.deck[j] = t.deck[j], t.deck[i] })
+	deck, all := &t.deck, t.faults
+	if t.episodes++; len(t.featured) > 0 && t.episodes%2 == 0 {
+		deck, all = &t.featuredDeck, t.featured
 	}
-	first := t.deck[0]
-	t.deck = t.deck[1:]
-	return t.episode(ctx, t.accompany(first))
+	return t.episode(ctx, t.accompany(t.draw(deck, all)))
+}
+
+// draw takes a deck's first fault, and shuffles all into it if it is empty.
+func (t *trial) draw(deck *[]fault, all []fault) fault {
+	left := *deck
+	if len(left) == 0 {
+		left = slices.Clone(all)
+		t.random.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] })
+	}
+	*deck = left[1:]
+	return left[0]
 }
 
 // accompany returns a fault, with up to maxFaults-1 others that may happen together with it.

@@ -69,18 +69,19 @@ func (f recordFlags) load(record string) history.Load {
 
 type historyLocal struct {
 	recordFlags
-	Nodes        int      `help:"Nodes, in three zones." default:"6"`
-	Keepers      int      `help:"Make the last so many of them keepers, and the others members."`
-	Bucket       string   `one:"place" placeholder:"s3://BUCKET/PREFIX" help:"Keep parts here: the keepers' if there are any, and otherwise every node's."`
-	MachineDisks int      `help:"Put so many nodes of a zone on each machine."`
-	TLS          bool     `help:"Use TLS and tokens on every connection."`
-	Dir          string   `help:"Where to make the run's directory, which is kept if it fails. Default: the system's temporary directory." type:"existingdir"`
-	Binary       string   `help:"The stemma binary to test. Default: this one." type:"existingfile"`
-	NodeFlag     []string `help:"A flag for every node, such as --node-flag=--keep-log=1m." sep:"none"`
-	ControlFlag  []string `help:"A flag for every control process, such as --control-flag=--replace-after=5s." sep:"none"`
-	Volumes      bool     `help:"Also hang, fill and throttle disks, on file systems made for that. Needs root."`
-	Commands     bool     `help:"Also delete series, undo and purge that, and set limits."`
-	Heals        bool     `help:"Flush rarely, give nodes up within seconds, and count shipped logs, parked writes and early rebuilds."`
+	Nodes        int           `help:"Nodes, in three zones." default:"6"`
+	Keepers      int           `help:"Make the last so many of them keepers, and the others members."`
+	Bucket       string        `one:"place" placeholder:"s3://BUCKET/PREFIX" help:"Keep parts here: the keepers' if there are any, and otherwise every node's."`
+	MachineDisks int           `help:"Put so many nodes of a zone on each machine."`
+	TLS          bool          `help:"Use TLS and tokens on every connection."`
+	Dir          string        `help:"Where to make the run's directory, which is kept if it fails. Default: the system's temporary directory." type:"existingdir"`
+	Binary       string        `help:"The stemma binary to test. Default: this one." type:"existingfile"`
+	NodeFlag     []string      `help:"A flag for every node, such as --node-flag=--keep-log=1m." sep:"none"`
+	ControlFlag  []string      `help:"A flag for every control process, such as --control-flag=--replace-after=5s." sep:"none"`
+	Volumes      bool          `help:"Also hang, fill and throttle disks, on file systems made for that. Needs root."`
+	Commands     bool          `help:"Also delete series, undo and purge that, and set limits."`
+	Heals        bool          `help:"Flush rarely, give nodes up within seconds, and count shipped logs, parked writes and early rebuilds."`
+	Rest         time.Duration `help:"After every fifth episode and the last, wait until no fault excuses a rule's missed slot, and then this long. It adds to --duration."`
 }
 
 func (c *historyLocal) Run(ctx context.Context) error {
@@ -99,7 +100,9 @@ func (c *historyLocal) Run(ctx context.Context) error {
 	if c.MachineDisks > 0 {
 		local.Cluster.Edit = harness.OnMachines(c.MachineDisks)
 	}
-	if err = history.Inflict(ctx, local, c.load(record)); err == nil {
+	load := c.load(record)
+	load.Rest = max(c.Rest, 0)
+	if err = history.Inflict(ctx, local, load); err == nil {
 		err = c.check(record)
 	}
 	if err != nil {

@@ -48,7 +48,9 @@ type checker struct {
 	rules  ruling
 	edits  *edits
 	limits limiting
-	report Report
+	// recordings is the last export of what rules have recorded.
+	recordings *Event
+	report     Report
 }
 
 // Check judges a record, which it ranges over twice. At least the share minServed of
@@ -277,6 +279,12 @@ func (c *checker) conclude(minServed float64) {
 	}
 	if r.Tolerated.Ratio() < toleratedShare {
 		c.violate(Event{}, Serves, "%v of those that no fault excuses, where %g%% are required", r.Tolerated, 100*toleratedShare)
+	}
+	if c.recordings != nil {
+		c.slots(*c.recordings)
+	}
+	if c.run.Rests && r.SlotsChecked == 0 {
+		c.violate(Event{}, RulesAreRight, "the run rested, and yet no slot was checked")
 	}
 	if len(c.edits.writes) > 0 && (r.HiddenChecked == 0 || r.LimitChanges == 0) {
 		c.violate(Event{}, Serves, "%d deleted rows were seen to be hidden, and %d limits were set", r.HiddenChecked, r.LimitChanges)

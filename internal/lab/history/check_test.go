@@ -141,8 +141,7 @@ func (s *story) convergeWithout(node string) {
 	s.say(Status{Converged: true, Shards: 2, Nodes: []Seats{{"n0", 2}, {"n1", 2}, {"n2", 2}, {"n3", 0}}})
 }
 
-// broken returns the promises that the story breaks.
-func (s *story) broken(t *testing.T) (promises []Promise) {
+func (s *story) report(t *testing.T) *Report {
 	report, err := Check(func(yield func(Event, error) bool) {
 		for _, e := range s.events {
 			if !yield(e, nil) {
@@ -151,6 +150,12 @@ func (s *story) broken(t *testing.T) (promises []Promise) {
 		}
 	}, 0.5)
 	require.NoError(t, err)
+	return report
+}
+
+// broken returns the promises that the story breaks.
+func (s *story) broken(t *testing.T) (promises []Promise) {
+	report := s.report(t)
 	for _, v := range report.Violations {
 		promises = append(promises, v.Promise)
 	}

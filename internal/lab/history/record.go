@@ -15,8 +15,6 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
-
-	"github.com/corvane-telemetry/stemma/internal/lab/rulegaps"
 )
 
 // Event is one line of a record. Exactly one of its pointers is set.
@@ -54,6 +52,8 @@ type Run struct {
 	Began time.Time `json:"began"`
 	// Faults says that the record lists every fault.
 	Faults bool `json:"faults"`
+	// Rests says that the run leaves time between its faults in which rules may miss no slot.
+	Rests bool `json:"rests,omitempty"`
 }
 
 // Write is one request that writes.
@@ -128,14 +128,12 @@ type Step struct {
 
 // recorder appends events to a file of JSON lines, compressed with zstd. It is safe for concurrent use.
 type recorder struct {
-	began time.Time
+	Run
 
 	mu     sync.Mutex
 	file   *os.File
 	packer *zstd.Encoder
 	err    error
-	// episodes are the times in which rules may miss slots.
-	episodes rulegaps.Faults
 }
 
 func newRecorder(path string, run Run) (*recorder, error) {
@@ -147,12 +145,12 @@ func newRecorder(path string, run Run) (*recorder, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	r := &recorder{began: run.Began, file: file, packer: packer}
+	r := &recorder{Run: run, file: file, packer: packer}
 	r.add(Event{Run: &run})
 	return r, nil
 }
 
-func (r *recorder) now() time.Duration { return time.Since(r.began) }
+func (r *recorder) now() time.Duration { return time.Since(r.Began) }
 
 // add records an event that ends now.
 func (r *recorder) add(e Event) {
@@ -160,9 +158,6 @@ func (r *recorder) add(e Event) {
 	line, err := json.Marshal(e)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if e.Fault != nil && e.Fault.Episode {
-		r.episodes.AddOutage(r.began.Add(e.Start), r.began.Add(e.End))
-	}
 	if err == nil {
 		_, err = r.packer.Write(append(line, '\n'))
 	}

@@ -36,6 +36,9 @@ type Report struct {
 	// RuleChanges counts the changes of rule groups that were confirmed, and Evaluations the recorded ones that were checked.
 	RuleChanges int `json:"rule_changes"`
 	Evaluations int `json:"evaluations"`
+	// SlotsChecked counts the slots of all groups that no fault excuses, and SlotsMissed the others that have no row.
+	SlotsChecked int `json:"slots_checked"`
+	SlotsMissed  int `json:"slots_missed"`
 	// Edits counts the deletions of series, their undos and the purges that succeeded. In exports, HiddenChecked
 	// counts the rows that had to be absent, and ResentChecked those that had to be there only because they were sent again.
 	Edits         map[string]int `json:"edits"`
@@ -122,6 +125,7 @@ func (r *Report) Print(w io.Writer) {
 		line("faults", "%s", tally(r.Faults))
 		line("deletions", "%d commands succeeded", r.Commands)
 		line("rules", "%d changes confirmed, %d evaluations checked", r.RuleChanges, r.Evaluations)
+		line("slots", "%s checked that no fault excuses; %d missed under faults", often(r.SlotsChecked), r.SlotsMissed)
 	}
 	if len(r.Edits)+r.LimitChanges > 0 {
 		line("deleted series", "%s; %d hidden and %d resent rows checked", tally(r.Edits), r.HiddenChecked, r.ResentChecked)

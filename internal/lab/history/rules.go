@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -13,8 +12,6 @@ import (
 	"strconv"
 	"sync"
 	"time"
-
-	"github.com/corvane-telemetry/stemma/internal/lab/rulegaps"
 )
 
 // Beside the load of a local run, one tenant has rules. Steady groups count rows that were all saved before they were loaded,
@@ -113,45 +110,38 @@ func (e Event) failure() error {
 	return fmt.Errorf("HTTP %d: %s", e.Code, e.Error)
 }
 
-// auditRules exports what the steady groups have recorded, once each has a row for now. Only the slots of an episode and its wait may be missing.
+// auditRules exports what the steady groups have recorded, once each has a row for now.
 func (s *session) auditRules(ctx context.Context, tokens Tokens) {
 	until, path := time.Now().UnixMilli(), "/api/v1/export?match[]="+url.QueryEscape(`{__name__=~"seen|ALERTS_FOR_STATE"}`)
-	_ = s.record.step("record each slot outside the faults", RulesAreRight, func() error {
+	_ = s.record.step("evaluate every group after the faults", RulesAreRight, func() error {
 		return s.persist(ctx, func(ctx context.Context) error {
 			e := Event{Ruled: &Ruled{Deed: ExportAll}}
 			body := s.call(ctx, &e, request{method: http.MethodGet, path: path, tenant: ruledTenant, token: tokens.Read}).body
 			if !e.succeeded() {
 				return e.failure()
 			}
-			times := map[string][]int64{}
 			for line := range bytes.Lines(body) {
 				var series Series
 				if err := json.Unmarshal(line, &series); err != nil {
 					return fmt.Errorf("%v has more than numbers, as when it has been marked stale: %w", series.Labels, err)
 				}
-				if e.Ruled.Series = append(e.Ruled.Series, series); series.Labels["__name__"] == "seen" {
-					times[series.Labels["group"]] = append(times[series.Labels["group"]], series.Times...)
-				}
+				e.Ruled.Series = append(e.Ruled.Series, series)
 			}
 			s.record.add(e)
-			var gaps error
-			s.record.mu.Lock()
-			defer s.record.mu.Unlock()
-			for i := range steadyGroups {
-				gaps = errors.Join(gaps, gapIn(times[strconv.Itoa(i)], until, s.record.episodes))
-			}
-			return gaps
+			return evaluatedUntil(e.Ruled.Series, until)
 		})
 	})
 }
 
-// gapIn returns why times are not one for each interval outside some faults, from the first of them until another.
-func gapIn(times []int64, until int64, faults rulegaps.Faults) error {
-	if len(times) == 0 || times[len(times)-1] < until {
-		return errors.New("the group is not being evaluated")
+// evaluatedUntil fails unless every steady group has recorded a slot at or after a time.
+func evaluatedUntil(exported []Series, until int64) error {
+	recorded := recordedTimes(exported)
+	for group := range steadyGroups {
+		if times := recorded[strconv.Itoa(group)]; len(times) == 0 || times[len(times)-1] < until {
+			return fmt.Errorf("group %d is not being evaluated", group)
+		}
 	}
-	_, err := faults.CheckSlots(times, ruleInterval)
-	return err
+	return nil
 }
 
 // ruling is what the record has shown of the changed group so far.
@@ -171,6 +161,7 @@ func (c *checker) ruled(e Event) {
 		c.rules.failed = append(c.rules.failed, r.Revision)
 	case !answered:
 	case r.Deed == ExportAll:
+		c.recordings = &e
 		for _, s := range r.Series {
 			c.recorded(e, s)
 		}

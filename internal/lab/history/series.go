@@ -99,7 +99,7 @@ func (d *editor) keepWriting(ctx, running context.Context) {
 func (d *editor) look(ctx context.Context, deed Deed) error {
 	path, parse := "/api/v1/export?match[]=edited", (*Read).parseExport
 	if deed == CountAll {
-		path = fmt.Sprint("/api/v1/query?query=count_over_time(edited[6d])&time=", d.record.began.AddDate(0, 0, 2).Unix())
+		path = fmt.Sprint("/api/v1/query?query=count_over_time(edited[6d])&time=", d.record.Began.AddDate(0, 0, 2).Unix())
 		parse = func(r *Read, body []byte) error { return r.parseEnvelope(body, true) }
 	}
 	e := Event{Edit: &Edit{Deed: deed}}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/proxy"
+	"github.com/corvane-telemetry/stemma/internal/lab/rulegaps"
 	"github.com/corvane-telemetry/stemma/internal/launch"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
@@ -58,6 +59,8 @@ type trial struct {
 	// featured are those that the run has asked for. They lead every other episode, from a deck of their own.
 	featured, featuredDeck []fault
 	episodes               int
+	// excuses are the times in which rules may miss slots.
+	excuses rulegaps.Faults
 	// doomed are the tokens of the tenant that is deleted.
 	doomed Tokens
 	// spared, if set, is no episode's victim.
@@ -214,7 +217,11 @@ func (t *trial) run(ctx context.Context) error {
 		if err := t.nextEpisode(ctx); err != nil {
 			return err
 		}
+		if t.episodes%episodesPerRest == 0 {
+			end += t.rest(ctx)
+		}
 	}
+	t.rest(ctx)
 	stopMeddling()
 	stopRuling()
 	stopCommands()
@@ -261,7 +268,11 @@ func (t *trial) between(least, most time.Duration) time.Duration {
 // episode inflicts faults that overlap, each on a node of its own, and waits for the cluster to converge.
 func (t *trial) episode(ctx context.Context, chosen []fault) error {
 	span := Event{Start: t.record.now(), Fault: &Fault{Episode: true, Tolerated: len(chosen) == 1 && chosen[0].tolerated}}
-	defer func() { t.record.add(span) }()
+	defer func() {
+		t.record.add(span)
+		span.End = t.record.now()
+		t.record.excuse(&t.excuses, span)
+	}()
 	var blows errgroup.Group
 	exposed := t.cluster.Without(t.spared)
 	victims := t.random.Perm(len(exposed))

@@ -11,7 +11,7 @@ import (
 )
 
 // brokenBy returns the promises that some events break, leaving aside what a whole record must show.
-func brokenBy(run Run, events ...Event) ([]Promise, Report) {
+func brokenBy(run Run, events ...Event) []Promise {
 	c := newChecker()
 	c.run = &run
 	for _, e := range events {
@@ -20,7 +20,7 @@ func brokenBy(run Run, events ...Event) ([]Promise, Report) {
 	for _, e := range events {
 		c.event(e)
 	}
-	return slices.Sorted(maps.Keys(c.report.Broken)), c.report
+	return slices.Sorted(maps.Keys(c.report.Broken))
 }
 
 func TestTheCheckerNamesWhatADeletionOfSeriesGetsWrong(t *testing.T) {
@@ -65,8 +65,7 @@ func TestTheCheckerNamesWhatADeletionOfSeriesGetsWrong(t *testing.T) {
 	} {
 		for _, deed := range []Deed{ExportAll, CountAll} {
 			answer := func(cells ...Cell) []Promise {
-				broken, _ := brokenBy(Run{}, append(slices.Clone(test.events), write(0, ok, other), call(100, ok, Edit{Deed: deed, Cells: cells}))...)
-				return broken
+				return brokenBy(Run{}, append(slices.Clone(test.events), write(0, ok, other), call(100, ok, Edit{Deed: deed, Cells: cells}))...)
 			}
 			require.Equal(t, map[string][]Promise{absent: {SeriesStayDeleted}}[test.at100], answer(row, other), "%s: %s with the row", name, deed)
 			require.Equal(t, map[string][]Promise{present: {NeverShort}}[test.at100], answer(other), "%s: %s without it", name, deed)
@@ -78,7 +77,7 @@ func TestTheCheckerNamesWhatADeletionOfSeriesGetsWrong(t *testing.T) {
 		NothingInvented: call(100, ok, Edit{Deed: ExportAll, Cells: []Cell{row, other}}),
 		ClearReplies:    remove(10, http.StatusInternalServerError),
 	} {
-		broken, _ := brokenBy(Run{}, saved, e)
+		broken := brokenBy(Run{}, saved, e)
 		require.Equal(t, []Promise{promise}, broken)
 	}
 	s := newStory(Export)
@@ -106,7 +105,7 @@ func TestTheCheckerNamesWhatALimitGetsWrong(t *testing.T) {
 		"a failed change turns up":        {[]Event{call(SetLimit, 9, failed), call(ListLimit, 9, ok), call(WriteRow, 9, ok)}, false},
 		"it beats a later one":            {[]Event{call(SetLimit, 9, failed), call(SetLimit, 3, ok), call(ListLimit, 9, ok)}, true},
 	} {
-		broken, _ := brokenBy(Run{Faults: true}, append([]Event{call(SetLimit, 5, ok)}, test.after5...)...)
+		broken := brokenBy(Run{Faults: true}, append([]Event{call(SetLimit, 5, ok)}, test.after5...)...)
 		require.Equal(t, map[bool][]Promise{true: {LimitsHold}}[test.broken], broken, name)
 	}
 }

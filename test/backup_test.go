@@ -35,8 +35,10 @@ func threeDays() loadgen.Config {
 }
 
 // another starts an empty cluster, and returns a fixture of it that has f's ledger.
-func (f *fixture) another(nodes int) *fixture {
-	c, err := harness.Start(f.ctx, harness.Config{Binary: binary, Dir: f.t.TempDir(), Nodes: nodes})
+func (f *fixture) another(nodes int) *fixture { return f.anotherOf(binary, nodes) }
+
+func (f *fixture) anotherOf(build string, nodes int) *fixture {
+	c, err := harness.Start(f.ctx, harness.Config{Binary: build, OtherBuild: build != binary, Dir: f.t.TempDir(), Nodes: nodes})
 	f.must(err)
 	f.t.Cleanup(func() { f.must(c.Close()) })
 	d, err := c.Driver(f.d.Workload)

@@ -92,7 +92,7 @@ func (c *repeatPurgeCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
 	if err != nil {
 		return err
 	}
-	progress("The place knows the tenant's purges up to %s. Repeat any later deletion, of the tenant or of its series, before you restore.",
+	progress("The place knows the tenant's purges up to %s. Before you restore, repeat any deletion of the tenant or its series that was not purged by then.",
 		as.AsOf.Format(time.RFC3339))
 	return tenants.call(func(client *adminapi.Client) (adminapi.Tenants, error) {
 		return client.RepeatPurge(ctx, c.Name, as, c.DryRun)

@@ -296,10 +296,10 @@ func (r *restoration) plan(ctx context.Context) (days []dayPlan) {
 			r.report.Hidden = append(r.report.Hidden, d.day)
 		}
 	}
-	if r.req.Tenant == "" && len(days) > 0 {
+	if len(days) > 0 {
 		oldest := days[len(days)-1].sel.minTime
 		r.report.Hides = r.worthReporting(ctx, slices.DeleteFunc(slices.Clone(r.target.Cuts), func(c place.Cut) bool {
-			return c.Bounds().MaxTime < oldest || (isDeletion(c) && !r.sameCluster())
+			return c.Bounds().MaxTime < oldest || (isDeletion(c) && !r.sameCluster()) || (r.req.Tenant != "" && c.Series == nil)
 		}))
 	}
 	return days

@@ -56,7 +56,7 @@ type Restored struct {
 	Cuts []place.Cut `json:"left_out,omitempty"`
 	// Deleted has the tenants that were left out because this cluster has deleted them.
 	Deleted []string `json:"deleted_here,omitempty"`
-	// Hidden has the days on which the cluster hides rows of the one tenant. In a restore of all, Hides has its deletions that reach the days.
+	// Hidden has the days on which the cluster hides all rows of the one tenant. Hides has its other deletions that reach the days.
 	Hidden []extent.Day `json:"days_hidden,omitempty"`
 	Hides  []place.Cut  `json:"hidden,omitempty"`
 }

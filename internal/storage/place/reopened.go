@@ -112,6 +112,7 @@ func (p Place) Reopening(ctx context.Context, name string) (found Reopening, err
 		return found, err
 	}
 	var unread ID
+	var hidesSeries bool
 	for _, h := range l.histories {
 		one := l.of(h)
 		m, err := p.latest(ctx, one)
@@ -131,19 +132,22 @@ func (p Place) Reopening(ctx context.Context, name string) (found Reopening, err
 				found = Reopening{m.Cluster.String(), floor, max(purges.of(rows.AnnexOf(name)), 0), found.Series, m.ID.time().UTC()}
 			}
 		}
+		hidesSeries = hidesSeries || slices.ContainsFunc(m.Cuts, func(c Cut) bool { return c.Tenant == name && c.Series != nil })
 		for _, c := range m.Purges {
 			if c.Tenant == name && c.Series.Valid() && found.Series.Find(c.Series.ID) == nil {
 				found.Cluster, found.Series, found.AsOf = m.Cluster.String(), append(found.Series, c.Series), m.ID.time().UTC()
 			}
 		}
 	}
-	if len(found.Series) > 0 {
-		return found, nil
-	}
-	if found.Floor == 0 && unread != "" {
+	switch {
+	case found.Floor != 0 || len(found.Series) > 0:
+	case unread != "":
 		err = fmt.Errorf("the manifest of backup %s cannot be read, and nothing else records a purge of %q. "+
 			"`delete --now` would also purge what it saved after a reopening; put back a copy of that manifest if you have one", unread, name)
-	} else if found.Floor == 0 {
+	case hidesSeries:
+		err = fmt.Errorf("the place's last backup records no purge of %q, only deletions of series that could still be undone; "+
+			"to repeat one, call delete_series again, and then send its corrected rows again", name)
+	default:
 		err = fmt.Errorf("the place's last backup records no purge of %q, so it has no later rows to spare; "+
 			"check the name, or repeat `delete --now` and `reopen`", name)
 	}

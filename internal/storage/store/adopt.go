@@ -150,6 +150,9 @@ func (a *Adoption) plan(entries []segment.Entry, length int64) (edit *index.Edit
 			d := s.dayIfAny(w.Day).settle(w.Extent.Hull())
 			recent := slices.DeleteFunc(slices.Clone(d.tombstones), func(t index.Tombstone) bool { return t.Commit < a.job.segment.firstCommit })
 			days[w.Day] = &day{held: d.held, tombstones: recent}
+			if tenants := s.unlisted(w.Day, a.job.segment.tenants); len(tenants) > 0 { // it may spell out series of which it has no row
+				edit.Days = append(edit.Days, index.Day{Day: w.Day, Tenants: tenants})
+			}
 		}
 	})
 	edit.Bulk = true

@@ -110,14 +110,7 @@ func (j *job) list(footer *part.Footer) {
 	s := j.store
 	s.metrics.partBytes.WithLabelValues(footer.Claim.Kind.String()).Add(float64(footer.Size))
 	j.edit.Parts = append(j.edit.Parts, entryOf(footer))
-	s.locked(func() {
-		listed := s.dayIfAny(j.edit.Day).tenants
-		for _, tenant := range footer.Tenants {
-			if _, ok := slices.BinarySearch(listed, tenant); !ok {
-				j.edit.Tenants = append(j.edit.Tenants, tenant)
-			}
-		}
-	})
+	s.locked(func() { j.edit.Tenants = append(j.edit.Tenants, s.unlisted(j.edit.Day, footer.Tenants)...) })
 }
 
 type meteredWriter struct {

@@ -8,6 +8,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -162,16 +163,32 @@ func (s *Store) wakeDue() (next time.Duration) {
 }
 
 // dropParked lets go of the parked cells on keys of which the owners hold every write, as Release is about to forget those.
-func (s *Store) dropParked(keys extent.Range, upTo []Cell) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.unpark(func(p *parkedCell) bool {
+// It lists their tenants first, since the rows stay in the log.
+func (s *Store) dropParked(keys extent.Range, upTo []Cell) error {
+	released := func(p *parkedCell) bool {
 		c := CellOn(upTo, p.day)
 		return c.Held.Intersect(c.Known.Extent).Clip(keys).Contains(p.extent())
-	}, func(d *day, _ *parkedCell) {
+	}
+	edit := new(index.Edit)
+	s.locked(func() {
+		for _, p := range slices.DeleteFunc(s.allParked(), func(p *parkedCell) bool { return !released(p) }) {
+			if tenants := s.unlisted(p.day, p.tenants); len(tenants) > 0 {
+				edit.Days = append(edit.Days, index.Day{Day: p.day, Tenants: tenants})
+			}
+		}
+	})
+	if len(edit.Days) > 0 {
+		if err := s.edit(&pendingEdit{Edit: edit}); err != nil {
+			return err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unpark(func(p *parkedCell) bool { return released(p) && len(s.unlisted(p.day, p.tenants)) == 0 }, func(d *day, _ *parkedCell) {
 		d.shrunk, s.losses = true, s.losses+1
 		s.wakeFlusher.Notify()
 	})
+	return nil
 }
 
 // allParked returns the cells that are parked, or have been woken and are not yet in heads. The caller holds s.mu.

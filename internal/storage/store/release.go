@@ -20,7 +20,9 @@ const mirrorTrimGap = time.Minute
 // so that must be what the owners were seen to hold. Its Known.Extent then leaves known, except for what a file still has.
 // A head that has nothing else goes without being flushed. The others are flushed first.
 func (s *Store) Release(ctx context.Context, keys extent.Range, upTo []Cell) error {
-	s.dropParked(keys, upTo)
+	if err := s.dropParked(keys, upTo); err != nil {
+		return err
+	}
 	released := func(h *dayHead) bool {
 		c := CellOn(upTo, h.day)
 		return !h.pieced.Load() && c.Held.Intersect(c.Known.Extent).Clip(keys).Contains(h.extent())
@@ -36,12 +38,17 @@ func (s *Store) Release(ctx context.Context, keys extent.Range, upTo []Cell) err
 		return err
 	}
 	defer done()
+	tenants := map[extent.Day][]string{} // their rows stay in the log
+	for _, h := range heads {
+		tenants[h.day] = append(tenants[h.day], tenantsOf(h.HandlesIn(h.keys))...)
+	}
 	defer hold(s.shrinking)()
 	edit := new(index.Edit)
 	for _, c := range upTo {
 		d, commit := s.copyOfDay(c.Day, heads...)
 		if e := c.Known.Extent.Clip(keys); d.known.Extent.Overlaps(e) {
 			day, staying := s.dropping(d, c.Held.Clip(keys))
+			s.locked(func() { day.Tenants = s.unlisted(c.Day, tenants[c.Day]) })
 			edit.Days = append(edit.Days, d.forgetting(day, e.Subtract(staying), commit))
 		}
 	}

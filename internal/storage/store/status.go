@@ -74,7 +74,7 @@ func (s *Store) LostWithout(tenant string, from, to extent.Day) (lost extent.ByD
 	return lost
 }
 
-// Tenants returns, sorted, the tenants that have or had rows here and whose range overlaps keys.
+// Tenants returns, sorted, the tenants that have or had rows or labels here and whose range overlaps keys.
 func (s *Store) Tenants(keys extent.Range) []string {
 	tenants := s.UnflushedTenants(keys)
 	s.locked(func() {

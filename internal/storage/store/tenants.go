@@ -57,13 +57,32 @@ func (s *Store) UnflushedTenants(keys extent.Range) (tenants []string) {
 	})
 	tenants = slices.DeleteFunc(tenants, func(t string) bool { return !rows.TenantRange(t).Overlaps(keys) })
 	for _, h := range heads {
-		for _, series := range h.HandlesIn(keys) {
-			if len(tenants) == 0 || tenants[len(tenants)-1] != series.Tenant() {
-				tenants = append(tenants, strings.Clone(series.Tenant()))
-			}
+		tenants = append(tenants, tenantsOf(h.HandlesIn(keys))...)
+	}
+	return tenants
+}
+
+// tenantsOf returns the tenants of some series, with repeats unless each tenant's are together.
+func tenantsOf(all []*rows.Handle) (tenants []string) {
+	for _, series := range all {
+		if len(tenants) == 0 || tenants[len(tenants)-1] != series.Tenant() {
+			tenants = append(tenants, strings.Clone(series.Tenant()))
 		}
 	}
 	return tenants
+}
+
+// unlisted returns, sorted, those of some tenants that the index does not list for a day. The caller holds s.mu.
+// A purge goes by that list. So it has every tenant of the log that is not in UnflushedTenants, whether or not a part ever had it.
+func (s *Store) unlisted(day extent.Day, tenants []string) (missing []string) {
+	listed := s.dayIfAny(day).tenants
+	for _, tenant := range tenants {
+		if _, ok := slices.BinarySearch(listed, tenant); !ok {
+			missing = append(missing, tenant)
+		}
+	}
+	slices.Sort(missing)
+	return slices.Compact(missing)
 }
 
 // DropLog has all that the log has so far flushed in the background, and its files then deleted instead of kept.

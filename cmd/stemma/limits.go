@@ -43,9 +43,6 @@ type tenantLimitsCmd struct {
 	RulesPerGroup   *string `limit:"rules_per_group" placeholder:"N" help:"Rules in one group."`
 	MinRuleInterval *string `limit:"min_rule_interval" placeholder:"DURATION" help:"The shortest interval of a rule group."`
 	RuleOutageWait  *string `limit:"rule_outage_wait" placeholder:"DURATION" help:"How long rules wait for silent senders after an outage."`
-
-	ReplicaLabel     *string `limit:"replica_label" placeholder:"NAME" help:"The label that tells the two agents of a pair apart."`
-	SeparateReplicas *string `limit:"separate_replicas" placeholder:"true|false" help:"Show each agent's own series."`
 }
 
 // values returns the limits that the flags set or unset.

@@ -79,6 +79,12 @@ func (c *rulerFlags) newRuler(f front, reads *engine.Engine, writes api.Config) 
 		RecordState: func(ctx context.Context, tenant string, samples promql.Vector) error {
 			return refusedIf(recorder.RecordState(ctx, tenant, samples), api.MayPass, api.OverLimit)
 		},
+		RefusesSenders: func(ctx context.Context, tenant string) error {
+			if limits := writes.Limits.Of(tenant); limits.Relabels() && !writes.Limits.Confirm(ctx) {
+				return errors.New("the tenant's relabelling cannot be confirmed, so its senders may be refused; see /api/v1/status/limits")
+			}
+			return nil
+		},
 		OutageWait: func(tenant string) time.Duration { return time.Duration(writes.Limits.Of(tenant).RuleOutageWait) },
 		Notify:     notifier.Notify, ExternalURL: &c.ExternalURL.url, Memory: n.Memory, MemoryBytes: c.rulerBytes, Log: f.log, Metrics: f.metrics,
 	})

@@ -110,6 +110,16 @@ func TestOnlyAConfirmedRelabellingDropsARow(t *testing.T) {
 	require.Contains(t, f.saved, row(now, "bad"))
 }
 
+func TestAFilesListDropsNoRowThatACommandMayHaveSpared(t *testing.T) {
+	f, node := laggingFront(t, "default: {drop_series: [debug]}")
+	node.latest = map[quota.Limit]quota.Value{quota.DropSeries: "[]"}
+	for _, node.standing = range []quota.Standing{quota.Unread, quota.Old, quota.Confirmed} {
+		requireReply(t, f.write(v1(t, one(now, "debug"))), http.StatusServiceUnavailable)
+	}
+	requireReply(t, f.write(v1(t, one(now, "debug"))), http.StatusNoContent)
+	require.Equal(t, []rowstest.Row{row(now, "debug")}, f.saved)
+}
+
 func TestOneMetricsLimitLeavesTheOthersTheirRoom(t *testing.T) {
 	f := limitedFront(t, "default: {max_global_series_per_metric: 10, active_series: 25}")
 	requireReply(t, f.write(v1(t, many("flood", 100)...)), http.StatusBadRequest, "saved 10 rows", "max_global_series_per_metric=10")

@@ -59,6 +59,16 @@ func TestOnlyAConfirmedLimitRejectsASeries(t *testing.T) {
 	requireReply(t, f.write(v1(t, many("up", 21)...)), http.StatusBadRequest, "saved 20 rows")
 }
 
+func TestALimitOnLabelsThatIsNotConfirmedCostsNoRow(t *testing.T) {
+	f, node := laggingFront(t, "default: {labels_per_series: 1}")
+	for standing, status := range map[quota.Standing]int{
+		quota.Confirmed: http.StatusBadRequest, quota.Old: http.StatusNoContent, quota.Unread: http.StatusNoContent,
+	} {
+		node.standing = standing
+		requireReply(t, f.write(v1(t, one(now, "up", "job", "a"))), status)
+	}
+}
+
 func TestARateThatIsNotConfirmedCostsNoRow(t *testing.T) {
 	f, node := laggingFront(t, "default: {rows_per_second: 1}")
 	requireReply(t, f.write(v1(t, many("up", 1000)...)), http.StatusNoContent)

@@ -218,7 +218,7 @@ func (r *run) readBack(ctx context.Context, s *span, b *block, want contents, st
 	}
 	short, err := r.lacking(ctx, s, b, want, stored)
 	if err == nil && short > 0 {
-		err = fmt.Errorf("read back, the cluster lacks %d of the rows, as when they have just expired or the tenant was deleted", short)
+		err = fmt.Errorf("read back, the cluster lacks %d of the rows, as when they have just expired or the tenant was deleted, or its limits drop or relabel them", short)
 	}
 	return err
 }

@@ -17,8 +17,8 @@ type merger struct {
 // merged is the limits in force for a tenant.
 type merged struct {
 	quota.Limits
-	// sharedRate and sharedRelabelling say that those are from the cluster's settings.
-	sharedRate, sharedRelabelling bool
+	// sharedRate says that the rate is from the cluster's settings.
+	sharedRate bool
 }
 
 // of returns a tenant's limits. Its own go before a default, and those that are set for the cluster before the file's.
@@ -41,7 +41,7 @@ func (m *merger) of(tenant string) *merged {
 		}
 		set[limit] = value != "" && all.Set(limit, string(value)) == nil // it was checked before it was stored
 	}
-	all.sharedRate, all.sharedRelabelling = set[quota.RowsPerSecond], set[quota.DropSeries] || set[quota.RelabelRules] || set[quota.DropLabels]
+	all.sharedRate = set[quota.RowsPerSecond]
 	m.merged.Store(strings.Clone(tenant), all)
 	return all
 }

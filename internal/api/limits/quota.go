@@ -26,8 +26,6 @@ type Quota struct {
 	counters *quota.Client
 	// own is set if the rate is that of the limits file, which each node counts for itself.
 	own *quota.Bucket
-	// sharedRelabelling says that a command has set some of the relabelling.
-	sharedRelabelling bool
 }
 
 // request returns one for the limits that the tenant's counter enforces, and whether there are any.
@@ -90,11 +88,8 @@ func (q Quota) review(ctx context.Context, req quota.Request, refusal quota.Verd
 	return refusal
 }
 
-// ConfirmRelabelling reports whether no command has changed the relabelling. That of a file alone needs no confirming.
+// ConfirmRelabelling reports whether no command has changed the relabelling. A command overrides the file too.
 func (q Quota) ConfirmRelabelling(ctx context.Context) bool {
-	if !q.sharedRelabelling {
-		return true
-	}
 	defer ingest.Pause(ctx)()
 	return q.registry.Confirm(ctx) && q.Same(&q.registry.of(q.tenant).Relabelling)
 }

@@ -41,6 +41,8 @@ type queried struct {
 	faults rulegaps.Faults
 	// outageWait is the tenant's limit.
 	outageWait time.Duration
+	// sendersRefused is why the tenant's writes are refused, if they are.
+	sendersRefused error
 }
 
 func playQueried(t *testing.T, tell func(*queried), changes ...setting) {
@@ -57,6 +59,7 @@ func tellQueried(s *story, tell func(*queried)) {
 
 func (q *queried) adapt(h *sim.Host, cfg *ruler.Config) {
 	cfg.OutageWait = func(string) time.Duration { return q.outageWait }
+	cfg.RefusesSenders = func(context.Context, string) error { return q.sendersRefused }
 	cfg.Query = func(ctx context.Context, _, text string, at time.Time) (promql.Vector, []string, error) {
 		var refusal error
 		samples, err := drawn.Evaluate(text, at, func(from, to int64, matchers []*labels.Matcher) []promql.Series {

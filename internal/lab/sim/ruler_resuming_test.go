@@ -128,3 +128,23 @@ func TestRecordingsWaitForFourOutagesIfEveryLookFails(t *testing.T) {
 		q.seenIsWhole()
 	})
 }
+
+func TestRulesWaitWhileTheirTenantsRelabellingRefusesItsSenders(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.gauge("up", 1)
+		q.load(seenGroup)
+		q.Sleep(20 * time.Second)
+		q.load(`{name: alerts, interval: 5s, rules: [{alert: Short, expr: seen < 10}, {record: beat, expr: vector(1)}]}`)
+		q.Sleep(20 * time.Second)
+		stopped := q.World.Now()
+		q.delivered, q.sendersRefused = func() time.Time { return stopped }, errors.New("the limits cannot be read")
+		q.mayMiss(time.Minute + 5*time.Second)
+		q.Sleep(time.Minute)
+		q.Contains(q.stateOf("g").Rules[0].Error, "the limits cannot be read")
+		q.Empty(q.stateOf("alerts").Rules[1].Error, "a rule that reads nothing goes on")
+		q.sendersRefused = nil
+		q.Sleep(q.replayAt(1.4) + 90*time.Second)
+		q.Empty(q.notices)
+		q.seenIsWhole()
+	})
+}

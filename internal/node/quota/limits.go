@@ -39,8 +39,9 @@ type Limits struct {
 	RuleOutageWait  model.Duration `yaml:"rule_outage_wait" json:"rule_outage_wait"`
 
 	// ReplicaLabel names the agent of a pair, if __replica__ does not. SeparateReplicas shows each agent's own series.
-	ReplicaLabel     LabelName `yaml:"replica_label" json:"replica_label"`
-	SeparateReplicas bool      `yaml:"separate_replicas" json:"separate_replicas"`
+	// They decide what answers are, and a node answers before it has read what commands have set. So only a file has them.
+	ReplicaLabel     LabelName `yaml:"replica_label" json:"replica_label" only:"file"`
+	SeparateReplicas bool      `yaml:"separate_replicas" json:"separate_replicas" only:"file"`
 }
 
 // CountsSeries reports whether some limit needs the tenant's active series.
@@ -75,16 +76,15 @@ const (
 	RowsPerSecond  Limit = "rows_per_second"
 	BurstRows      Limit = "burst_rows"
 	DropSeries     Limit = "drop_series"
-	DropLabels     Limit = "drop_labels"
 	RelabelRules   Limit = "metric_relabel_configs"
 	BlockedQueries Limit = "blocked_queries"
 )
 
-// Names lists every limit, and fieldOf has the place of each in Limits.
+// Names lists the limits that a command can set, and fieldOf has the place of each in Limits.
 var Names, fieldOf = func() (names []Limit, fields map[Limit][]int) {
 	fields = map[Limit][]int{}
 	for _, f := range reflect.VisibleFields(reflect.TypeFor[Limits]()) {
-		if name := Limit(f.Tag.Get("yaml")); !f.Anonymous {
+		if name := Limit(f.Tag.Get("yaml")); !f.Anonymous && f.Tag.Get("only") != "file" {
 			names, fields[name] = append(names, name), f.Index
 		}
 	}
@@ -161,11 +161,7 @@ func ParseValue(limit Limit, text string) (Value, error) {
 
 // None returns the value that turns a limit off, or leaves it at the node's own default.
 func (l Limit) None() Value {
-	zero := new(Limits).field(l).Interface()
-	if _, isName := zero.(LabelName); isName {
-		return `"__replica__"`
-	}
-	encoded, _ := json.Marshal(zero) // no zero fails
+	encoded, _ := json.Marshal(new(Limits).field(l).Interface()) // no zero fails
 	return Value(encoded)
 }
 

@@ -16,7 +16,6 @@ func TestAValueIsStoredAsItIsMeant(t *testing.T) {
 	for typed, want := range map[[2]string]quota.Value{
 		{"active_series", "5e5"}:      "500000",
 		{"query_timeout", "90s"}:      `"1m30s"`,
-		{"separate_replicas", "true"}: "true",
 		{"drop_labels", "- a\n- 007"}: `["a","007"]`,
 		{"metric_relabel_configs", "- &r {target_label: a, replacement: ''}\n- *r\n- {action: hashmod, modulus: 3, target_label: b}"}: `[{"target_label":"a","replacement":""},` +
 			`{"target_label":"a","replacement":""},{"action":"hashmod","modulus":3,"target_label":"b"}]`,
@@ -37,6 +36,8 @@ func TestABadValueNamesItsFault(t *testing.T) {
 	for typed, phrase := range map[[2]string]string{
 		{"active_series", "0.5"}:                                     "not a plain whole number",
 		{"active_series", ""}:                                        "empty",
+		{"replica_label", "agent"}:                                   "no limit",
+		{"separate_replicas", "true"}:                                "no limit",
 		{"query_timeout", "30"}:                                      "30",
 		{"drop_labels", "[__name__]"}:                                "other than __name__",
 		{"drop_labels", "a"}:                                         "takes a list",

@@ -206,6 +206,11 @@ func (p *pass) ask(ctx context.Context, i int) (promql.Vector, error) {
 	for _, j := range r.reads {
 		err = cmp.Or(err, p.awaits(j))
 	}
+	if err == nil && len(r.selectors) > 0 {
+		if why := p.r.RefusesSenders(ctx, p.Tenant); why != nil {
+			err = cmp.Or[error](p.interrupted(ctx), &RefusedError{Err: why, away: true})
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

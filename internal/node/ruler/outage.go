@@ -89,7 +89,7 @@ func (o *outage) note(now int64, result *result) {
 	case !refusal.Limit && !refusal.waits && (!result.answered || result.unconfirmed):
 		gaps, isGap := errors.AsType[*query.GapError](refusal)
 		o.first, o.last = cmp.Or(o.first, result.began.UnixMilli()), now
-		o.away = o.away || result.unconfirmed || (isGap && lacksNodes(gaps.Gaps))
+		o.away = o.away || refusal.away || result.unconfirmed || (isGap && lacksNodes(gaps.Gaps))
 	}
 }
 

@@ -15,6 +15,8 @@ type RefusedError struct {
 	Err error
 	// Limit says that its cause is one of the tenant's limits, and no trouble of the cluster.
 	Limit bool
+	// away says that senders are refused too, so that it is an outage.
+	away bool
 	// waits says that the rule only waits, for senders or for another rule.
 	waits bool
 	// holds says that the wait is one after an outage, and lasts that no retry for the same slot can end it.

@@ -65,6 +65,8 @@ type Config struct {
 	Notify func(tenant, expr string, alerts []*rules.Alert)
 	// OutageWait returns how long a tenant's groups wait for silent senders after an outage, at most. Zero is the default.
 	OutageWait func(tenant string) time.Duration
+	// RefusesSenders says why the cluster may be refusing a tenant's writes although its shards are well, if it may.
+	RefusesSenders func(ctx context.Context, tenant string) error
 	// ExternalURL is for templates.
 	ExternalURL *url.URL
 	// MemoryBytes bounds the rules, alerts and recorded series that the node remembers between evaluations.
@@ -114,6 +116,9 @@ func New(cfg Config) *Ruler {
 	}
 	if cfg.OutageWait == nil {
 		cfg.OutageWait = func(string) time.Duration { return 0 }
+	}
+	if cfg.RefusesSenders == nil {
+		cfg.RefusesSenders = func(context.Context, string) error { return nil }
 	}
 	r := &Ruler{
 		Library: groups.NewLibrary(cfg.Runtime, cfg.Endpoint, cfg.View, cfg.Reader, cfg.Writer),

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 
@@ -30,9 +29,11 @@ type entry struct {
 
 // parse reads a limits file. A tenant's entry overrides the default key by key.
 func parse(text []byte) (*config, error) {
-	document, err := onlyDocument(text)
+	document, err := quota.OnlyDocument(text)
 	if err != nil {
 		return nil, err
+	} else if document == nil { // a file caught while it is being rewritten must not lift every limit
+		return nil, errors.New(`the file is empty: write "default: {}" for no limits`)
 	}
 	if err := quota.CheckNumbers(document); err != nil {
 		return nil, err
@@ -64,27 +65,3 @@ func parse(text []byte) (*config, error) {
 	}
 	return c, nil
 }
-
-// onlyDocument returns a file's first YAML document, and refuses one after it, which would be ignored.
-func onlyDocument(text []byte) (*yaml.Node, error) {
-	var documents []*yaml.Node
-	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
-		document := new(yaml.Node)
-		if err := decoder.Decode(document); errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return nil, err
-		}
-		if len(documents) > 0 && !isEmpty(document) {
-			return nil, fmt.Errorf(`line %d: a second document begins; remove the "---" and merge the two`, document.Line)
-		}
-		documents = append(documents, document)
-	}
-	if len(documents) == 0 || isEmpty(documents[0]) {
-		// A file caught while it is being rewritten must not lift every limit.
-		return nil, errors.New(`the file is empty: write "default: {}" for no limits`)
-	}
-	return documents[0], nil
-}
-
-func isEmpty(document *yaml.Node) bool { return document.Content[0].Tag == "!!null" }

@@ -127,10 +127,10 @@ func (l *Limits) Set(limit Limit, text string) error {
 	if fieldOf[limit] == nil {
 		return fmt.Errorf("there is no limit %.40q", limit)
 	}
-	var document yaml.Node
-	if err := yaml.Unmarshal([]byte(text), &document); err != nil {
+	document, err := OnlyDocument([]byte(text))
+	if err != nil {
 		return err
-	} else if len(document.Content) == 0 || document.Content[0].Tag == "!!null" {
+	} else if document == nil {
 		return errors.New("the value is empty")
 	}
 	entry := &yaml.Node{Kind: yaml.MappingNode, Content: []*yaml.Node{{Kind: yaml.ScalarNode, Value: string(limit)}, document.Content[0]}}

@@ -36,6 +36,7 @@ func TestABadValueNamesItsFault(t *testing.T) {
 	for typed, phrase := range map[[2]string]string{
 		{"active_series", "0.5"}:                                     "not a plain whole number",
 		{"active_series", ""}:                                        "empty",
+		{"drop_labels", "- a\n---\n- b"}:                             "second document",
 		{"replica_label", "agent"}:                                   "no limit",
 		{"separate_replicas", "true"}:                                "no limit",
 		{"query_timeout", "30"}:                                      "30",

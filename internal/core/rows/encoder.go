@@ -148,7 +148,7 @@ func appendEdit(buf []byte, from, to string) []byte {
 	return fields.AppendSized(buf, to[:len(to)-suffix])
 }
 
-// Texts are compared a word at a time. Most of a series' labels are its target's and come last, so ends are first compared in longer steps.
+// Texts are compared in long steps, and then a word at a time.
 const wordBytes, longStep = 8, 64
 
 func wordAt(s string, at int) uint64 { return binary.LittleEndian.Uint64([]byte(s[at : at+wordBytes])) }
@@ -156,6 +156,9 @@ func wordAt(s string, at int) uint64 { return binary.LittleEndian.Uint64([]byte(
 // sharedPrefix returns the number of bytes with which both texts begin.
 func sharedPrefix(a, b string) (n int) {
 	shorter := min(len(a), len(b))
+	for n+longStep <= shorter && a[n:][:longStep] == b[n:][:longStep] {
+		n += longStep
+	}
 	for ; n+wordBytes <= shorter; n += wordBytes {
 		if differs := wordAt(a, n) ^ wordAt(b, n); differs != 0 {
 			return n + bits.TrailingZeros64(differs)/8

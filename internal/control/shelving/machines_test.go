@@ -57,3 +57,21 @@ func TestDenseMachinesShareRowsInFewTrios(t *testing.T) {
 	require.Greater(t, f.rebuildSpeeds(3, false)[0], 0.75*2/3*(machines*disks/3))
 	f.requireZones(3)
 }
+
+// The large machine has a copy of everything already, so its room is of no use.
+func TestARoomyMachineDoesNotHoldUpTheRebuildOfAnother(t *testing.T) {
+	f := settled(t, 18, terabyte).house(3)
+	for i := range f.Nodes {
+		f.Nodes[i].Zone, f.Nodes[i].TotalBytes = "a", 1.4*terabyte
+		if f.Nodes[i].Machine == "m2" {
+			f.Nodes[i].TotalBytes = 10 * terabyte
+		}
+		f.Nodes[i].Raise = 2 // as placement.CompareDisks finds
+	}
+	f.settle()
+	f.forget("n0")
+	f.settle()
+	for trio := range f.machineTrios() {
+		require.Equal(t, [3]string{"m0", "m1", "m2"}, trio)
+	}
+}

@@ -251,6 +251,13 @@ func (s *shelf) calm() bool { return s.movable() && !s.filling }
 // hasRoom reports whether a node can copy some more bytes, and still leave the room that writes need.
 func (n *node) hasRoom(bytes int64) bool { return n.HasRoom(n.incoming + n.SeatBytes + bytes) }
 
+// hasRoomInNeed ignores the room elsewhere in its zone, which may all be on the machines that have the other copies.
+func (n *node) hasRoomInNeed(bytes int64) bool {
+	plain := n.Node.Node
+	plain.Raise = 0
+	return plain.HasRoom(n.incoming + n.SeatBytes + bytes)
+}
+
 // swamped reports whether a node has enough to copy for now.
 func (p *planner) swamped(n *node) bool {
 	return n.incoming > max(p.NodeBytes/pendingShare, minPending)

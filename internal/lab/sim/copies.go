@@ -120,7 +120,7 @@ func (c *Cluster) zonesAtDrains(r *Row, asked time.Duration) (zones int) {
 func (c *Cluster) zonesOf(set hostSet) int {
 	hosts, zones := c.hostsIn(set), map[int]bool{}
 	for _, h := range hosts {
-		zones[h.number%quorum.Replicas] = true
+		zones[h.zone()] = true
 	}
 	return len(zones) + set.len() - len(hosts)
 }

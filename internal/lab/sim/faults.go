@@ -151,7 +151,7 @@ func (s *storm) cutZones() {
 	for s.ctx.Err() == nil {
 		zone := s.rand.IntN(quorum.Replicas)
 		inside := func(addr string) bool {
-			return slices.ContainsFunc(s.Hosts, func(h *Host) bool { return h.Addr == addr && h.number%quorum.Replicas == zone })
+			return slices.ContainsFunc(s.Hosts, func(h *Host) bool { return h.Addr == addr && h.zone() == zone })
 		}
 		s.note("zone cut", zone)
 		lift := s.Intercept(func(p simnet.Packet) (time.Duration, bool) { return 0, inside(p.From) != inside(p.To) })

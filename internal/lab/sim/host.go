@@ -98,6 +98,8 @@ func (h *Host) install(addr string) {
 	h.Disk.SetFaults(c.Disk)
 }
 
+func (h *Host) zone() int { return h.number % cmp.Or(h.cluster.Zones, quorum.Replicas) }
+
 // Running reports whether the node's process exists.
 func (h *Host) Running() bool { return h.Process != nil && !h.Process.Dead() }
 
@@ -143,7 +145,7 @@ func (h *Host) run(ctx context.Context, current *Host) error {
 		controls = c.Control.given
 	}
 	cfg := node.Config{
-		Cluster: clusterID, Self: quorum.Node{ID: h.ID, Zone: fmt.Sprint("zone", h.number%quorum.Replicas), Machine: h.Machine(), Role: h.Role, Addr: h.Addr},
+		Cluster: clusterID, Self: quorum.Node{ID: h.ID, Zone: fmt.Sprint("zone", h.zone()), Machine: h.Machine(), Role: h.Role, Addr: h.Addr},
 		Controls: controls, Runtime: p, Transport: c.Net.Transport(p, h.Addr), Dir: h.Disk.Dir(p, DataDir),
 		Home: xxh3.HashString(h.Addr), Log: c.logger(h.Addr), Tuning: h.Tuning, Build: h.Build,
 		OnCommit: func(w rows.Write) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 )
 
 // machines makes a cluster of so many machines, each with some disks.
@@ -82,4 +83,32 @@ func TestAStandInThatCannotGiveItsSeatBackCopiesTheOlderRows(t *testing.T) {
 		s.ConvergeWithout(s.c)
 		s.c.Start()
 	}, nodes(4), func(s *sim.Settings) { s.Tuning.Deferral = 15 * time.Second })
+}
+
+// With one zone, rows that were placed before the machines had names may have two copies in one box.
+func TestCopiesOnOneMachineAreNotThree(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		pair := []*sim.Host{s.Hosts[0], s.Hosts[3]}
+		s.shelve(pair[0], pair[1], s.Hosts[1])
+		s.Sleep(30 * time.Second)
+		s.True(s.Status(s.a).ThreeCopies)
+		lift := s.drop(func(p simnet.Packet) bool { return p.Method == "repair.offer" || p.Method == "repair.parcel" })
+		s.DisksPerMachine = 2
+		for _, h := range pair {
+			h.Stop()
+			h.AwaitServing()
+		}
+		s.Sleep(10 * time.Second)
+		status := s.Status(s.a)
+		s.False(status.ThreeCopies || status.Converged)
+		lift()
+		s.Await("the rows are on three machines", func() bool { return s.Status(s.a).ThreeCopies })
+		for _, h := range pair {
+			h.Stop()
+		}
+		s.Len(slices.DeleteFunc(slices.Clone(s.Hosts), func(h *sim.Host) bool { return !h.Running() || len(closedRows(h)) == 0 }), 2)
+		for _, h := range pair {
+			h.Start()
+		}
+	}, func(s *sim.Settings) { s.Zones = 1 })
 }

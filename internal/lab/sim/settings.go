@@ -18,6 +18,8 @@ const day = 24 * time.Hour
 // Settings is the shape of a cluster and of its load. Where the product has a default, zero means it.
 type Settings struct {
 	Nodes, Controls int
+	// Zones is how many the nodes are in, if not three.
+	Zones int
 	// DisksPerMachine, if set, puts so many nodes of a zone on each machine, and has storms kill whole machines.
 	DisksPerMachine int
 	// Roles has those of the first nodes.

@@ -96,11 +96,13 @@ func (c censusView) status() adminapi.Status {
 		blockers.Add(unconverged...)
 		s.BytesOnTwoCopies += counted.BytesOnTwo
 		s.BytesOnOneCopy += counted.BytesOnOne
-		spread := zones.Spread(census.MembersOf(r))
+		spread, crowded := zones.Spread(census.MembersOf(r)), zones.ShareAMachine(census.MembersOf(r))
 		if spread < zones.Wanted {
 			blockers.Add(fmt.Sprintf("the copies are in %d of %d zones", spread, zones.Wanted))
+		} else if crowded {
+			blockers.Add("two copies are on one machine")
 		}
-		blockers.Add(c.shortOfCopies(r, counted, len(unconverged) > 0 || spread < zones.Wanted || hasStandIn(r))...)
+		blockers.Add(c.shortOfCopies(r, counted, len(unconverged) > 0 || spread < zones.Wanted || crowded || hasStandIn(r))...)
 	}
 	c.addProgress(&s)
 	s.Reasons = phrase.Shortened(slices.Concat(s.Reasons, blockers.Lines(), c.misplacedShelves(zones)))
@@ -248,13 +250,18 @@ func (c censusView) shortOfCopies(r *quorum.Record, counted census.Copies, expla
 	return why
 }
 
-// misplacedShelves says how many shelves lack a keeper, or have theirs in too few zones.
+// misplacedShelves says how many shelves lack a keeper, or have theirs in too few zones or on too few machines.
 func (c censusView) misplacedShelves(zones census.Zoning) (why []string) {
-	var short int
+	var short, crowded int
 	for _, shelf := range c.Shelves {
 		if zones.Spread(shelf.Keepers) < zones.Wanted {
 			short++
+		} else if zones.ShareAMachine(shelf.Keepers) {
+			crowded++
 		}
+	}
+	if crowded > 0 {
+		why = append(why, fmt.Sprintf("past days have two keepers on one machine (%s)", phrase.CountShelves(crowded)))
 	}
 	if short > 0 {
 		why = append(why, fmt.Sprintf("past days are kept in fewer than %s (%s)", phrase.Count(zones.Wanted, "zone"), phrase.CountShelves(short)))

@@ -24,7 +24,7 @@ type Status struct {
 	// hand-over and a move for balance do not count against it.
 	Converged bool `json:"converged"`
 	// ThreeCopies says that every row saved before the call is readable on three
-	// healthy nodes, in three zones where there are three.
+	// healthy nodes, in three zones and on three machines where there are three.
 	ThreeCopies bool `json:"three_copies"`
 	// ThreeCopiesAt is when that is expected to hold again if no node returns, waits included. It is absent if there is no estimate.
 	ThreeCopiesAt time.Time `json:"three_copies_at,omitzero"`

@@ -282,7 +282,8 @@ func (t *Taker) countOnce(ctx context.Context, terms repair.Terms) *Census {
 	leavers := t.takeStock(ctx, witnesses, terms.Leaving)
 	terms.LeaversKeys = leavers.Any
 	overview, controlErr := awaitOverview()
-	terms.Unwell, terms.Zones = unwell(overview), ZonesOf(witnesses, overview).Wanted
+	zoning := ZonesOf(witnesses, overview)
+	terms.Unwell, terms.Zones, terms.Machines = unwell(overview), zoning.Wanted, zoning.Machines
 	for _, w := range witnesses {
 		cannotStepIn := w.bucketAway && len(terms.Leaving) > 0 // its copies are safe, but could not take the place of others
 		if (cannotStepIn || w.failed || w.unchecked) && !slices.Contains(terms.Unwell, w.ID) {

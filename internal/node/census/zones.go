@@ -7,33 +7,33 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
-// Zoning says where the nodes are, and in how many zones each shard should be.
+// Zoning says where the nodes are, and in how many zones and on how many machines each shard should be.
 type Zoning struct {
-	of     map[quorum.NodeID]string
-	Wanted int
+	of               map[quorum.NodeID]quorum.Site
+	Wanted, Machines int
 }
 
-// ZonesOf counts the zone of every node, but for those that control says are leaving or long gone. A node that
+// ZonesOf counts the zone and the machine of every node, but for those that control says are leaving or long gone. A node that
 // has just answered is not gone, whatever control last heard of it.
 func ZonesOf(nodes []Witness, overview *wire.Overview) Zoning {
-	z, holds := Zoning{of: map[quorum.NodeID]string{}}, map[quorum.NodeID]bool{}
+	z, holds := Zoning{of: map[quorum.NodeID]quorum.Site{}}, map[quorum.NodeID]bool{}
 	answered := map[quorum.NodeID]bool{}
 	for _, w := range nodes {
-		z.of[w.ID], holds[w.ID], answered[w.ID] = w.Zone, true, w.Err == nil
+		z.of[w.ID], holds[w.ID], answered[w.ID] = w.Site(), true, w.Err == nil
 	}
 	if overview != nil && !overview.Rebuilding {
 		for _, n := range overview.Nodes {
 			back := answered[n.Node.ID] && !n.Draining && !n.Node.Forgotten
-			z.of[n.Node.ID], holds[n.Node.ID] = n.Node.Zone, n.HoldsZone || back
+			z.of[n.Node.ID], holds[n.Node.ID] = n.Node.Site(), n.HoldsZone || back
 		}
 	}
-	counted := map[string]bool{}
-	for id, zone := range z.of { // the order makes no difference
+	zones, machines := map[string]bool{}, map[quorum.Site]bool{}
+	for id, site := range z.of { // the order makes no difference
 		if holds[id] {
-			counted[zone] = true
+			zones[site.Zone], machines[site] = true, true
 		}
 	}
-	z.Wanted = min(len(counted), quorum.Replicas)
+	z.Wanted, z.Machines = min(len(zones), quorum.Replicas), min(len(machines), quorum.Replicas)
 	return z
 }
 
@@ -41,15 +41,26 @@ func ZonesOf(nodes []Witness, overview *wire.Overview) Zoning {
 func (z Zoning) Spread(nodes [quorum.Replicas]quorum.NodeID) (zones int) {
 	seen := make([]string, 0, quorum.Replicas)
 	for _, node := range nodes {
-		zone, known := z.of[node]
-		if node != "" && (!known || !slices.Contains(seen, zone)) {
+		site, known := z.of[node]
+		if node != "" && (!known || !slices.Contains(seen, site.Zone)) {
 			zones++
 		}
 		if known {
-			seen = append(seen, zone)
+			seen = append(seen, site.Zone)
 		}
 	}
 	return zones
+}
+
+// ShareAMachine reports whether two of three nodes are on one machine, although the cluster has enough to keep them apart.
+func (z Zoning) ShareAMachine(nodes [quorum.Replicas]quorum.NodeID) bool {
+	machines := len(nodes)
+	for i, node := range nodes {
+		if site, known := z.of[node]; known && slices.ContainsFunc(nodes[:i], func(o quorum.NodeID) bool { return z.of[o] == site }) {
+			machines--
+		}
+	}
+	return machines < z.Machines
 }
 
 // MembersOf returns the nodes in a shard's seats.

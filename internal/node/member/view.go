@@ -159,6 +159,14 @@ func (v *View) Zone(n quorum.NodeID) string {
 	return v.nodes[n].Zone
 }
 
+// Site returns what a node fails together with. An unknown one is a machine of its own.
+func (v *View) Site(n quorum.NodeID) quorum.Site {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	node := v.nodes[n]
+	return quorum.SiteOf(n, node.Zone, node.Machine)
+}
+
 // Forgotten reports whether an operator has declared a node gone for good.
 func (v *View) Forgotten(n quorum.NodeID) bool {
 	v.mu.RLock()

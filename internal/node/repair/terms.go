@@ -24,8 +24,9 @@ type Terms struct {
 	LeaversKeys extent.Ranges
 	// Agreed is this node's share of what Agree made of the glances that came with the stamps.
 	Agreed []Glance
-	// Zones is in how many zones each row should be.
-	Zones int
+	// Zones is in how many zones each row should be, and Machines on how many machines.
+	Zones    int
+	Machines int `cbor:",omitempty"`
 	// Itemize asks for ShardStatus.Owed, on behalf of Loser if that is set: a node that has lost rows with its disk.
 	Itemize bool
 	Loser   quorum.NodeID
@@ -75,41 +76,68 @@ type share struct {
 	held extent.Extent
 }
 
-// count tallies the copies of some writes that count. safe is those that have three, in enough zones.
+// count tallies the copies of some writes that count. safe is those that have three, in enough zones and on enough machines.
 func (r *Repairer) count(t *Terms, writes extent.Extent, shares []share) (copies extent.Tally, safe extent.Extent) {
 	sched.Yield(r.rt)
-	var zones []string
-	var inZone []extent.Extent
+	var zones domains[string]
+	var machines domains[quorum.Site]
 	for _, s := range shares {
 		if t.excludes(s.node) {
 			continue
 		}
-		held, zone := writes.Intersect(s.held), r.view.Zone(s.node)
+		held, site := writes.Intersect(s.held), r.view.Site(s.node)
 		copies.Add(held)
-		if i := slices.Index(zones, zone); i >= 0 {
-			inZone[i] = inZone[i].Union(held)
-		} else {
-			zones, inZone = append(zones, zone), append(inZone, held)
+		zones.add(site.Zone, held)
+		if t.Machines > t.Zones { // or the zones tell
+			machines.add(site, held)
 		}
 	}
-	var spread extent.Tally
-	for _, held := range inZone {
-		spread.Add(held)
+	safe = copies.Thrice.Intersect(zones.inAtLeast(t.Zones))
+	if t.Machines > t.Zones {
+		safe = safe.Intersect(machines.inAtLeast(t.Machines))
 	}
-	return copies, copies.Thrice.Intersect(spread.AtLeast(min(max(t.Zones, 1), quorum.Replicas)))
+	return copies, safe
 }
 
-// sound reports whether a row that all of the nodes hold is safe: they are three, they count, and they are in enough zones.
+// domains is what each of some zones, or machines, holds.
+type domains[Name comparable] struct {
+	names []Name
+	held  []extent.Extent
+}
+
+func (d *domains[Name]) add(name Name, held extent.Extent) {
+	if i := slices.Index(d.names, name); i >= 0 {
+		d.held[i] = d.held[i].Union(held)
+	} else {
+		d.names, d.held = append(d.names, name), append(d.held, held)
+	}
+}
+
+// inAtLeast returns what so many of them hold.
+func (d *domains[Name]) inAtLeast(count int) extent.Extent {
+	var spread extent.Tally
+	for _, held := range d.held {
+		spread.Add(held)
+	}
+	return spread.AtLeast(min(max(count, 1), quorum.Replicas))
+}
+
+// sound reports whether a row that all of the nodes hold is safe: they are three, they count, and they are in enough zones and on enough machines.
 func (r *Repairer) sound(t *Terms, nodes []quorum.NodeID) bool {
-	var zones []string
+	zones, machines := make([]string, 0, quorum.Replicas), make([]quorum.Site, 0, quorum.Replicas)
 	for _, node := range nodes {
 		if t.away(node) {
 			return false
 		}
-		zones = append(zones, r.view.Zone(node))
+		site := r.view.Site(node)
+		if !slices.Contains(zones, site.Zone) {
+			zones = append(zones, site.Zone)
+		}
+		if !slices.Contains(machines, site) {
+			machines = append(machines, site)
+		}
 	}
-	slices.Sort(zones)
-	return len(nodes) == quorum.Replicas && len(slices.Compact(zones)) >= t.Zones
+	return len(nodes) == quorum.Replicas && len(zones) >= t.Zones && len(machines) >= t.Machines
 }
 
 // weight is a measure of how many rows some writes have, for estimates.

@@ -17,6 +17,8 @@ const (
 	lateWrite, starvedFor, writesFirstFor = 250 * time.Millisecond, 2 * time.Second, 10 * time.Second
 	// starvedShare is the share of the time for which tasks wait for a processor in a process that is short of CPU.
 	starvedShare = 0.75
+	// mostForOneLook is the most weight that one look at the run queue has in that share.
+	mostForOneLook = 0.2
 )
 
 // load is how a node's processors have lately been used. It goes by the process's own CPU time
@@ -40,6 +42,8 @@ func (l *load) update(now time.Duration) {
 	weight := 1 - math.Exp(-passed/float64(loadTime))
 	l.busy += weight * (float64(used-l.used)/passed - l.busy)
 	l.heavy += weight * (float64(l.heavySince)/passed - l.heavy)
+	// The run queue shows only this instant. After a pause it is often full of the writes that one slow sync has just released.
+	weight = min(weight, mostForOneLook)
 	if l.queued -= weight * l.queued; l.crowded() {
 		l.queued += weight
 	}

@@ -237,12 +237,28 @@ func TestAStarvedProcessIsOverloadedWhileItsWritesAreLate(t *testing.T) {
 		n.keepBusy(0.1)
 		for _, crowded := range []bool{false, true} {
 			n.Shares.crowded = func() bool { return crowded }
-			time.Sleep(time.Second)
-			require.False(t, n.Shares.Overloaded())
+			for range 10 {
+				time.Sleep(100 * time.Millisecond)
+				require.False(t, n.Shares.Overloaded())
+			}
 			n.Shares.NoteWrite(time.Second)
 			require.Equal(t, crowded, n.Shares.Overloaded())
 		}
 		time.Sleep(starvedFor)
 		require.False(t, n.Shares.Overloaded())
+	})
+}
+
+func TestTheWritesThatASlowSyncReleasesAreNoOverload(t *testing.T) {
+	withHeavy(t, func(n tenants) {
+		n.keepBusy(0.1)
+		for range 20 {
+			n.Shares.crowded = func() bool { return false }
+			time.Sleep(100 * time.Millisecond)
+			require.False(t, n.Shares.Overloaded())
+			time.Sleep(400 * time.Millisecond)
+			n.Shares.crowded = func() bool { return true }
+			n.Shares.NoteWrite(400 * time.Millisecond)
+		}
 	})
 }

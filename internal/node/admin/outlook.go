@@ -80,7 +80,7 @@ func (c censusView) expectThreeCopies(s *adminapi.Status, now time.Time) (at tim
 		return at, "not until an operator has dealt with `stemma holes`"
 	case len(away) > 0 && (c.Overview == nil || c.Overview.Braked):
 		return at, "not until nodes return or are forgotten"
-	case len(c.stuckNodes()) > 0:
+	case len(c.stuckNodes()) > 0, len(away) > 0 && len(s.Nodes)-len(away) < quorum.Replicas:
 		return at, "not until there is room, or another node"
 	case len(away) > 0:
 		for _, n := range away {

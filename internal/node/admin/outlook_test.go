@@ -48,6 +48,15 @@ func TestStatusBeginsWithClientsThenWhoIsDownThenThreeCopies(t *testing.T) {
 	require.Equal(t, 53*time.Second, s.ThreeCopiesAt.Sub(time.UnixMilli(noon)))
 }
 
+func TestTwoNodesAreNotExpectedToMakeThreeCopies(t *testing.T) {
+	f := newFleet(3, 3)
+	f.kill(0)
+	f.seat(1, 0).Copies = repair.Short
+	s := f.seenBy(map[int]wire.NodeOverview{0: {Quiet: 20 * time.Second}}).fullStatus()
+	require.Equal(t, "not until there is room, or another node", s.Outlook.ThreeCopies)
+	require.Zero(t, s.ThreeCopiesAt)
+}
+
 func TestANodeThatIsOnlyLateIsNotCalledDown(t *testing.T) {
 	f := newFleet(6, 6)
 	f.kill(0)

@@ -86,8 +86,9 @@ It also said that a wiped member already deals its seats out. It did so only if 
 One of 150 seeds that kill whole machines did not converge, for a reason that 0.7.1 has too. A stand-in left the older rows to the member that it awaited, once that answered. But the seat could not go back while the third member was away,
 and the stand-in, which had rebooted, could not be proven. It now copies them unless the seat can go back.
 
-Over those 150 seeds, 59% of queries were served, which is under the simulator's floor of 60%. The usual 20 seeds serve 69%. These storms often kill two or all of three machines.
-The same storms with no machines named served 68%, on a later commit. The likely cause is the stand-ins that three machines now go without, but that was not traced.
+Over those 150 seeds, 59% of queries were served, which is under the simulator's floor of 60%. That share is of all requests, so a few long storms decide it, and any change redraws them: two later commits served 63% and 73%, and the mean seed 69% and 72%.
+In the first of those, half of all refusals came while nodes of two or three zones were down, and three seeds had a quarter of them. The worst seed wipes three disks, and an answer over an accepted loss does not count as served.
+The same storms with no machines named served 71% against that 73%. With nodes down in one zone they served 83% against 76%, which fits the stand-ins that three machines go without.
 
 ## A machine of four nodes among nine
 

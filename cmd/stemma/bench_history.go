@@ -47,6 +47,7 @@ type recordFlags struct {
 	Queries  float64       `help:"Queries a second." default:"50"`
 	Backfill float64       `help:"The share of writes that fill closed days, one day after another, up to 63 days back."`
 	Tenants  int           `help:"Tenants. One has a third of the rows." default:"12"`
+	Overload int           `help:"Clients that flood the cluster with costly queries. With any, requests may be shed as documented."`
 	Timeout  time.Duration `help:"Limit on one request." default:"10s"`
 }
 
@@ -62,7 +63,7 @@ func (f recordFlags) Validate() error {
 
 func (f recordFlags) load(record string) history.Load {
 	return history.Load{
-		Seed: f.Seed, Duration: f.Duration, Rows: f.Rate, Queries: f.Queries, Backfill: f.Backfill,
+		Seed: f.Seed, Duration: f.Duration, Rows: f.Rate, Queries: f.Queries, Backfill: f.Backfill, Overload: f.Overload,
 		Record: record, Progress: os.Stderr,
 	}
 }
@@ -72,15 +73,16 @@ type historyLocal struct {
 	Nodes        int           `help:"Nodes, in three zones." default:"6"`
 	Keepers      int           `help:"Make the last so many of them keepers, and the others members."`
 	Bucket       string        `one:"place" placeholder:"s3://BUCKET/PREFIX" help:"Keep parts here: the keepers' if there are any, and otherwise every node's."`
-	MachineDisks int           `help:"Put so many nodes of a zone on each machine."`
+	MachineDisks int           `help:"Put so many nodes of a zone on each machine, and have whole machines fail."`
 	TLS          bool          `help:"Use TLS and tokens on every connection."`
 	Dir          string        `help:"Where to make the run's directory, which is kept if it fails. Default: the system's temporary directory." type:"existingdir"`
 	Binary       string        `help:"The stemma binary to test. Default: this one." type:"existingfile"`
 	NodeFlag     []string      `help:"A flag for every node, such as --node-flag=--keep-log=1m." sep:"none"`
 	ControlFlag  []string      `help:"A flag for every control process, such as --control-flag=--replace-after=5s." sep:"none"`
-	Volumes      bool          `help:"Also hang, fill and throttle disks, on file systems made for that. Needs root."`
+	Volumes      bool          `help:"Also hang, fill and throttle disks and cut their power, on file systems made for that. Needs root."`
 	Commands     bool          `help:"Also delete series, undo and purge that, and set limits."`
 	Heals        bool          `help:"Flush rarely, give nodes up within seconds, and count shipped logs, parked writes and early rebuilds."`
+	Lossy        bool          `help:"Also have links lose packets."`
 	Rest         time.Duration `help:"After every fifth episode and the last, wait until no fault excuses a rule's missed slot, and then this long. It adds to --duration."`
 }
 
@@ -95,7 +97,7 @@ func (c *historyLocal) Run(ctx context.Context) error {
 			Binary: c.Binary, Dir: dir, Nodes: c.Nodes, TLS: c.TLS, NodeFlags: c.NodeFlag, ControlFlags: c.ControlFlag,
 			Keepers: c.Keepers, Bucket: c.Bucket,
 		},
-		Tenants: c.Tenants, Timeout: c.Timeout, Volumes: c.Volumes, Commands: c.Commands, Heals: c.Heals,
+		Tenants: c.Tenants, Timeout: c.Timeout, Volumes: c.Volumes, Commands: c.Commands, Heals: c.Heals, Lossy: c.Lossy,
 	}
 	if c.MachineDisks > 0 {
 		local.Cluster.Edit = harness.OnMachines(c.MachineDisks)

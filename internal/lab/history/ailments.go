@@ -18,9 +18,14 @@ const (
 
 // volumeFaults need root, since they give the node a file system of its own.
 var volumeFaults = []fault{
-	{name: "hang disk", inflict: (*blow).hangDisk, tolerated: true},
-	{name: "fill disk", inflict: (*blow).fillDisk, tolerated: true},
-	{name: "slow disk", inflict: (*blow).slowDisk, tolerated: true},
+	{name: "hang disk", inflict: (*blow).hangDisk, unseals: true, tolerated: true},
+	{name: "fill disk", inflict: (*blow).fillDisk, unseals: true, tolerated: true},
+	{name: "slow disk", inflict: (*blow).slowDisk, unseals: true, tolerated: true},
+}
+
+var lossFaults = []fault{
+	{name: "lossy link", inflict: (*blow).lossyLink, tolerated: true},
+	{name: "lossy network", inflict: (*blow).lossyNetwork, alone: true},
 }
 
 // ail holds an ailment that has just been given, and mends it.
@@ -42,6 +47,20 @@ func (b *blow) unreachable() error {
 
 func (b *blow) slowLink() error {
 	defer b.network.Delay(b.node.ID, 120*time.Millisecond)()
+	return b.ail(nothing, nil)
+}
+
+func (b *blow) lossyLink() error {
+	share := []float64{0.1, 0.3}[b.random.IntN(2)]
+	b.log("  %s loses %g%%", b.node.ID, 100*share)
+	defer b.network.Lose(b.node.ID, share)()
+	return b.ail(nothing, nil)
+}
+
+func (b *blow) lossyNetwork() error {
+	for _, p := range b.processes() {
+		defer b.network.Lose(p.ID, 0.05)()
+	}
 	return b.ail(nothing, nil)
 }
 

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -79,7 +80,8 @@ func Check(events iter.Seq2[Event, error], minServed float64) (*Report, error) {
 
 func newChecker() *checker {
 	return &checker{ledger: newLedger(), edits: newEdits(), report: Report{
-		Faults: map[string]int{}, Broken: map[Promise]int{}, Failures: map[string]int{}, SavedBy: map[string]int{}, Edits: map[string]int{},
+		Faults: map[string]int{}, Broken: map[Promise]int{}, Failures: map[string]int{}, SavedBy: map[string]int{},
+		Edits: map[string]int{}, Shed: map[string]int{},
 	}}
 }
 
@@ -115,6 +117,8 @@ func (c *checker) event(e Event) {
 		c.edited(e)
 	case e.Limited != nil:
 		c.limited(e)
+	case e.Flood != nil:
+		c.flooded(e)
 	case e.Heals != nil:
 		c.report.Heals = e.Heals
 	case e.Step != nil:
@@ -137,7 +141,9 @@ func (c *checker) violate(e Event, promise Promise, format string, args ...any) 
 
 // statusCode checks that of a request which is valid.
 func (c *checker) statusCode(e Event) {
-	if e.Code != 0 && !e.succeeded() && e.Code != http.StatusServiceUnavailable {
+	if c.shed(e) {
+		c.report.Shed[strconv.Itoa(e.Code)]++
+	} else if e.Code != 0 && !e.succeeded() && e.Code != http.StatusServiceUnavailable {
 		c.violate(e, ClearReplies, "HTTP %d: %s", e.Code, e.Error)
 	}
 }
@@ -151,7 +157,7 @@ func (c *checker) request(e Event, share *Share) {
 	if !e.served() {
 		c.report.Failures[outcome(e)]++
 	}
-	if c.tolerated(e) {
+	if c.tolerated(e) && !c.shed(e) {
 		c.report.Tolerated.count(e.served())
 		if !e.served() && len(c.report.Unexcused) < maxExamples {
 			c.report.Unexcused = append(c.report.Unexcused, fmt.Sprintf("%v to %v, %s: %s: %s", e.Start, e.End, e.Node, outcome(e), e.Error))

@@ -127,6 +127,16 @@ func (s *story) refuse(count int) {
 	s.add(slices.Repeat([]Event{{Start: 50, End: 60, Node: "n1", Code: http.StatusServiceUnavailable, Load: true, Read: &Read{}}}, count)...)
 }
 
+// shed adds a request that was refused with no fault, in a run that may be overloaded on purpose.
+func (s *story) shed(overloaded bool, e Event) {
+	s.events[0].Run.Faults, s.events[0].Run.Overloaded, e.Load = true, overloaded, true
+	s.add(e)
+}
+
+func refusedQuery(code int, retryAfter bool) Event {
+	return Event{Code: code, RetryAfter: retryAfter, Read: &Read{}}
+}
+
 func (s *story) episode(f Fault) {
 	s.events[0].Run.Faults, f.Episode = true, true
 	s.add(Event{End: 100, Fault: &f})
@@ -248,6 +258,18 @@ func TestDoctoredHistories(t *testing.T) {
 		{"refused with another node away", Export, func(s *story) { s.episode(Fault{Tolerated: true, Victims: []string{"n2"}}); s.refuse(1) }, Serves},
 		{"refused by the node that is away", Export, func(s *story) { s.episode(Fault{Tolerated: true, Victims: []string{"n1"}}); s.refuse(1) }, none},
 		{"refused under many faults", Export, func(s *story) { s.episode(Fault{}); s.refuse(1) }, none},
+
+		{"a query is shed", Export, func(s *story) { s.shed(true, refusedQuery(429, true)) }, none},
+		{"a write is shed", Export, func(s *story) { s.shed(true, Event{Code: 503, RetryAfter: true, Write: &Write{}}) }, none},
+		{"too much is shed", Export, func(s *story) { s.shed(true, refusedQuery(429, true)); s.shed(true, refusedQuery(429, true)) }, Serves},
+		{"a 503 with no overload", Export, func(s *story) { s.shed(false, refusedQuery(503, true)) }, Serves},
+		{"a 503 with no Retry-After", Export, func(s *story) { s.shed(true, refusedQuery(503, false)) }, Serves},
+		{"no reply under overload", Export, func(s *story) { s.shed(true, refusedQuery(0, false)) }, Serves},
+		{"a 429 with no overload", Export, func(s *story) { s.shed(false, refusedQuery(429, true)); s.episode(Fault{}) }, ClearReplies},
+		{"a 429 with no Retry-After", Export, func(s *story) { s.shed(true, refusedQuery(429, false)); s.episode(Fault{}) }, ClearReplies},
+		{"a write gets a 429", Export, func(s *story) { s.shed(true, Event{Code: 429, RetryAfter: true, Write: &Write{}}); s.episode(Fault{}) }, ClearReplies},
+		{"a flood's answer is whole", Export, func(s *story) { s.add(Event{Code: 200, Flood: &Flood{[]float64{floodSteps}}}) }, none},
+		{"a flood's answer is short", Export, func(s *story) { s.add(Event{Code: 200, Flood: &Flood{[]float64{floodSteps - 1}}}) }, NeverShort},
 
 		{"converged with a member down", Export, func(s *story) { s.convergeWithout("n1") }, HonestStatus},
 		{"converged with an empty node down", Export, func(s *story) { s.convergeWithout("n3") }, none},

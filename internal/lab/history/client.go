@@ -129,7 +129,8 @@ func (c *client) call(ctx context.Context, e *Event, r request) (answer reply) {
 		e.Error = err.Error()
 		return reply{}
 	}
-	e.Code = answer.code
+	wait, _ := strconv.Atoi(answer.header.Get("Retry-After"))
+	e.Code, e.RetryAfter = answer.code, wait > 0
 	c.silent.Delete(e.Node)
 	if !e.succeeded() {
 		e.Error = string(bytes.TrimSpace(answer.body[:min(len(answer.body), errorBytes)]))

@@ -30,13 +30,17 @@ type fault struct {
 	tolerated bool
 	// control says that it takes the episode's control process, and alone that it takes everything.
 	control, alone bool
+	// machine says that it takes all nodes of one, and has no company.
+	machine bool
+	// unseals says that its node restarts without a seal that it can use.
+	unseals bool
 }
 
 var faults = []fault{
 	{name: "kill", inflict: (*blow).kill, tolerated: true},
 	{name: "stop", inflict: (*blow).stop, tolerated: true},
 	{name: "pause", inflict: (*blow).pause, tolerated: true},
-	{name: "reboot", inflict: (*blow).reboot, tolerated: true},
+	{name: "reboot", inflict: (*blow).reboot, unseals: true, tolerated: true},
 	{name: "drain", inflict: (*blow).drain, tolerated: true},
 	{name: "wipe", inflict: (*blow).wipe, destroys: true, tolerated: true},
 	{name: "roll back", inflict: (*blow).rollBack, destroys: true, tolerated: true},
@@ -68,6 +72,8 @@ type blow struct {
 	random *rand.Rand
 	node   *harness.Node
 	length time.Duration
+	// keepsSeal says that the node may lose its data, but not its seal too.
+	keepsSeal bool
 }
 
 func (b *blow) coin() bool { return b.random.IntN(2) == 0 }
@@ -101,7 +107,7 @@ func (b *blow) endSomehow(ctx context.Context) error {
 		how, end = "stopped", b.node.Stop
 	}
 	err := end(ctx)
-	if b.coin() {
+	if b.coin() && !b.keepsSeal {
 		how, err = how+", and has no seal", errors.Join(err, b.node.DropSeal())
 	}
 	b.log("  %s is %s", b.node.ID, how)
@@ -175,7 +181,11 @@ func (b *blow) damageParts() (err error) {
 // damageAny hurts the log, the index and the seal of a node that is down, and all its label files.
 func (b *blow) damageAny() error {
 	err := b.restart(b.endSomehow, func() (err error) {
-		paths := slices.DeleteFunc(slices.Concat(filesUnder(b.node.Dir), filesUnder(b.node.Seal)), func(path string) bool {
+		paths := filesUnder(b.node.Dir)
+		if !b.keepsSeal {
+			paths = append(paths, filesUnder(b.node.Seal)...)
+		}
+		paths = slices.DeleteFunc(paths, func(path string) bool {
 			return isLabelFile(path) || filepath.Dir(path) == b.node.Bucket || filepath.Base(path) == "pid" || filepath.Base(path) == disk.ReserveName
 		})
 		for _, path := range filesUnder(b.node.Dir) {

@@ -28,6 +28,8 @@ type Event struct {
 	Node  string `json:"node,omitempty"`
 	Code  int    `json:"code,omitempty"`
 	Error string `json:"error,omitempty"`
+	// RetryAfter says that the reply had that header, with a number of seconds.
+	RetryAfter bool `json:"retry_after,omitempty"`
 	// Load marks the first attempt at a request of the steady load. Shares served count only these.
 	Load bool `json:"load,omitempty"`
 
@@ -42,6 +44,7 @@ type Event struct {
 	Edit    *Edit    `json:"edit,omitempty"`
 	Limited *Limited `json:"limited,omitempty"`
 	Heals   *Heals   `json:"heals,omitempty"`
+	Flood   *Flood   `json:"flood,omitempty"`
 }
 
 // Run is a record's first event.
@@ -54,6 +57,8 @@ type Run struct {
 	Faults bool `json:"faults"`
 	// Rests says that the run leaves time between its faults in which rules may miss no slot.
 	Rests bool `json:"rests,omitempty"`
+	// Overloaded says that it asks for more than the cluster can do.
+	Overloaded bool `json:"overloaded,omitempty"`
 }
 
 // Write is one request that writes.

@@ -47,6 +47,9 @@ type Report struct {
 	// LimitChanges counts the limits that were set, and LimitProbes the writes that were judged by them.
 	LimitChanges int `json:"limit_changes"`
 	LimitProbes  int `json:"limit_probes"`
+	// Flood counts the costly queries of a run that is overloaded on purpose, and Shed all that it had refused as documented, by status code.
+	Flood Share          `json:"flood"`
+	Shed  map[string]int `json:"shed"`
 	// Heals is absent unless the run counted them.
 	Heals *Heals `json:"heals,omitempty"`
 
@@ -117,6 +120,9 @@ func (r *Report) Print(w io.Writer) {
 	line("saved by", "%s", tally(r.SavedBy))
 	line("queries whole", "%v; %d partial answers checked", r.Queries, r.PartialChecked)
 	line("not served", "%s", tally(r.Failures))
+	if r.Run.Overloaded {
+		line("overload", "%v of the flood served; refused with 429 %s, with 503 %s", r.Flood, often(r.Shed["429"]), often(r.Shed["503"]))
+	}
 	if r.Run.Faults {
 		line("with no excuse", "%v served", r.Tolerated)
 		for _, example := range r.Unexcused {

@@ -38,6 +38,8 @@ type Load struct {
 	Rows, Queries float64
 	// Backfill is the share of writes that fill closed days, one after another. Retention must be over 64 days.
 	Backfill float64
+	// Overload is how many clients flood the cluster with costly queries. With any, it may shed requests.
+	Overload int
 	// Rest is how long, now and then, a local run goes on with no fault that excuses a rule's slot. It is not part of Duration.
 	Rest time.Duration
 	// Record is the path of the file to write.
@@ -56,7 +58,7 @@ type session struct {
 
 // record runs do with a new session, and completes the record's file.
 func record(target Target, load Load, faults bool, do func(*session) error) error {
-	run := Run{ID: rand.Text()[:8], Seed: load.Seed, Began: time.Now(), Faults: faults, Rests: load.Rest > 0}
+	run := Run{ID: rand.Text()[:8], Seed: load.Seed, Began: time.Now(), Faults: faults, Rests: load.Rest > 0, Overloaded: load.Overload > 0}
 	recorder, err := newRecorder(load.Record, run)
 	if err != nil {
 		return err
@@ -127,6 +129,9 @@ func (s *session) start(ctx context.Context) (stop func()) {
 			_ = s.status(sending) // recorded
 		}
 	})
+	for range s.load.Overload {
+		loops.Go(func() { s.flood(ctx, sending) })
+	}
 	return func() { cancel(); loops.Wait() }
 }
 

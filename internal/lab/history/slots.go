@@ -30,7 +30,10 @@ func (t *trial) rest(ctx context.Context) time.Duration {
 		return 0
 	}
 	last := slices.MaxFunc(t.excuses, func(a, b [2]time.Time) int { return a[1].Compare(b[1]) })
-	length := max(time.Until(last[1].Add(t.load.Rest)), 0)
+	length := time.Until(last[1].Add(t.load.Rest))
+	if length <= 0 {
+		return 0
+	}
 	t.log("resting for %v", length.Round(time.Second))
 	sleep(ctx, length)
 	return length

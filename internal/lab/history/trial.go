@@ -43,6 +43,8 @@ type Local struct {
 	Commands bool
 	// Heals keeps rows in the log, shortens control's waits, and adds faults that outlast them.
 	Heals bool
+	// Lossy adds links that lose packets.
+	Lossy bool
 }
 
 // trial is a session with a cluster of its own.
@@ -76,14 +78,21 @@ func Inflict(ctx context.Context, local Local, load Load) error {
 		local.Cluster.ControlFlags = slices.Concat(healControlFlags, local.Cluster.ControlFlags)
 	}
 	return withTrial(ctx, local, load, func(t *trial) error {
-		if local.Heals {
-			t.featured = healFaults
-		}
+		t.feature(local.Heals, healFaults)
+		t.feature(local.Lossy, lossFaults)
+		t.feature(local.Volumes, powerFaults)
+		t.feature(t.cluster.Nodes[0].Machine() != "", machineFaults)
 		// A failure here is the cluster's: a process that is gone, or a call that never succeeds.
 		_ = t.record.step("get through the faults", Converges, func() error { return t.run(ctx) })
 		_ = t.record.step("read the logs", StaysUp, t.inspectLogs)
 		return ctx.Err()
 	})
+}
+
+func (t *trial) feature(wanted bool, some []fault) {
+	if wanted {
+		t.featured = append(t.featured, some...)
+	}
 }
 
 // withTrial calls run with a new cluster that has converged.
@@ -252,7 +261,7 @@ func (t *trial) draw(deck *[]fault, all []fault) fault {
 // accompany returns a fault, with up to maxFaults-1 others that may happen together with it.
 func (t *trial) accompany(first fault) []fault {
 	chosen := []fault{first}
-	for size := 1 + t.random.IntN(maxFaults); len(chosen) < size && !first.alone; {
+	for size := 1 + t.random.IntN(maxFaults); len(chosen) < size && !first.alone && !first.machine; {
 		next := t.faults[t.random.IntN(len(t.faults))]
 		if !next.alone && !slices.ContainsFunc(chosen, func(f fault) bool { return f.destroys && next.destroys || f.control && next.control }) {
 			chosen = append(chosen, next)
@@ -276,10 +285,15 @@ func (t *trial) episode(ctx context.Context, chosen []fault) error {
 	var blows errgroup.Group
 	exposed := t.cluster.Without(t.spared)
 	victims := t.random.Perm(len(exposed))
+	// A lost disk and seal, beside another node that has no seal, may make a doubt by rule 14, which only an operator can end.
+	// Runs with no featured faults take that risk, so that their seeds keep their meaning.
+	keepsSeal := len(t.featured) > 0 && slices.ContainsFunc(chosen, func(f fault) bool { return f.unseals })
 	for i, f := range chosen {
-		b := &blow{t, ctx, f.name, rand.New(rand.NewPCG(t.random.Uint64(), 0)), exposed[victims[i]], t.between(shortestFault, longestFault)}
+		b := &blow{t, ctx, f.name, rand.New(rand.NewPCG(t.random.Uint64(), 0)), exposed[victims[i]], t.between(shortestFault, longestFault), keepsSeal}
 		title, delay := f.name, t.between(0, stagger)*time.Duration(min(i, 1))
-		if !f.control && !f.alone {
+		if f.machine {
+			title, span.Fault.Victims = title+" "+b.node.Machine(), harness.URLs(b.machine()...)
+		} else if !f.control && !f.alone {
 			title, span.Fault.Victims = title+" "+b.node.ID, append(span.Fault.Victims, b.node.URL)
 		}
 		blows.Go(func() error {

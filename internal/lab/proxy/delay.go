@@ -14,6 +14,7 @@ func (n *Network) delay(l Leg) (total time.Duration) {
 		if d, ok := n.delays.Load(id); ok {
 			total += d.(time.Duration)
 		}
+		total += n.resending(id)
 	}
 	return total
 }

@@ -44,6 +44,7 @@ type Network struct {
 	nodes    int
 
 	delays sync.Map // each way, by process id
+	losses sync.Map // shares, by process id
 
 	mu   sync.Mutex
 	cuts []*cut

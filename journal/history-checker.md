@@ -47,3 +47,42 @@ Both came from a drain that had just been undone.
 
 The checks of rules were tried on a build whose takeovers forget their alerts. With one group, a run of a minute passed it. With eight groups and three nodes, a run of 40 s named the promise.
 That trial was by hand. The package's test doctors a record in each way that the checks cover.
+
+## Deleted series, heals and more faults
+
+Release 0.8 added deletions of series, shipped logs, parked writes, early rebuilds, machines and shedding, and no record reached any of them. All additions are behind flags, so that the gate's seed keeps its faults.
+
+**Deletions break the bounds,** since rows no longer only grow. One client that makes one request at a time would be simple to judge, but never races a write with a deletion, and that race is the hard part of the feature.
+So three clients overlap, and each attempt at a write is compared with each deletion that covers its row. A row is due if some saved attempt can be hidden by none, and forbidden if every attempt must be hidden by one.
+A write with no reply never ends, because a frozen node may take it up later. A failed deletion may hide writes until its repetition succeeds, as the manual says.
+
+**The check of rules' gaps could hardly fail.** Once it counted, no run without rests had a single slot left to check. Shorter excuses for all runs might have failed the gate by chance, so a run now rests on request.
+
+**Heals are counted from two sources.** Parked rows have a gauge. Shipments have no metric, and control's counters end with a process that the run kills, so those are counted in the logs. If a line's words change, the report says `NONE`.
+
+**Power** is cut by ext4's shutdown call, without a flush of its journal. The first version mounted the same image again, and got the dead file system back, because another mount namespace still had it. It now mounts a copy.
+
+**Loss** is imitated in the relays, since dropping packets needs root. A read of up to 64 KiB counts as one packet and no window shrinks, so bulk transfers suffer less than they would.
+
+**Wrong clocks are left to the simulator.** Go reads the clock without libc, and a time namespace shifts only the monotonic clocks, so real processes would need a hook.
+
+Each run had four cores of a busy machine.
+
+| Seed, and flags of `bench history` | What it exercised | Result |
+|---|---|---|
+| 11, `--commands --tls --nodes 5`, 70 s at 1,500 rows/s | 16 deletions, 9 undos, 1 purge, 23 limits; 19,451 hidden and 775 resent rows in exports | Held |
+| 12, `--heals --commands`, 120 s at 10,000 | 4 shipments, 18 parkings, 2 early rebuilds, 19 deletions | Held |
+| 13, `--volumes --lossy --rest 10s --nodes 4`, 100 s at 20,000 | A power cut, a lossy link, 49 slots with no excuse | Held |
+| 14, `--volumes --nodes 3`, 30 s at 3,000 | The power of all nodes cut | Held |
+| The same, on a build whose commits do not sync | | Failed as it should, with missing parts and a doubt |
+| 15, `--nodes 12 --machine-disks 2 --heals`, 100 s at 1,500 | | Did not converge; see below |
+| The same, once a wiped node kept its seal | A machine rebooted and one replaced; 11 parkings, 3 early rebuilds, no shipment | Held |
+| 16, `--overload 64 --commands --nodes 4 --min-served 0.3`, 40 s | No 429 | Held |
+| 17, `--overload 256 --commands --nodes 4 --node-flag=--cores=1`, 25 s | 2,386 replies of 429 | Failed: 98.95% served; see below |
+| The same with `--timeout 30s` | 620 replies of 429 | Held |
+
+Both unplanned failures were the checker's.
+
+- Seed 15 wiped one node and took its seal while another rebooted. That makes a doubt by rule 14, as documented. The pairing was always possible, and passes only if the first node recovers in time.
+  Runs with the new faults now leave that seal. Seed 1 has such a pairing in its twentieth episode on five nodes.
+- In seed 17, queries of the flooded tenant queued for up to the documented 10 s, which was also the client's timeout. In the half minute that was examined, no other tenant's query failed.

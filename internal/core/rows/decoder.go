@@ -100,7 +100,7 @@ func (d *Decoder) Decode(buf []byte) (*Packed, error) {
 	var long longTally
 	for len(series) > 0 {
 		first, n := series[0], 1
-		for n < len(series) && series[n] == series[n-1].after(1) {
+		for n < len(series) && series[n].isAfter(first, n) {
 			n++
 		}
 		refs.add(first.Ref(), n)

@@ -108,5 +108,5 @@ func (c *dictionaryCursor) set(ref uint64, h *Handle) (added bool) {
 
 // leadsTo reports whether a definition comes right after the span, on both nodes.
 func (s span) leadsTo(at uint16, h *Handle) bool {
-	return s.at+s.count == at && s.first.after(int(s.count)) == h
+	return s.at+s.count == at && h.isAfter(s.first, int(s.count))
 }

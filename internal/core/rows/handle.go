@@ -69,6 +69,11 @@ func (h *Handle) spelled() *spelledHandle { return (*spelledHandle)(unsafe.Point
 // after returns the handle that lies n further on in the same page.
 func (h *Handle) after(n int) *Handle { return (*Handle)(unsafe.Add(unsafe.Pointer(h), n*handleBytes)) }
 
+// isAfter reports whether h is first.after(n). It compares numbers, since a pointer past the last handle of a page would be invalid.
+func (h *Handle) isAfter(first *Handle, n int) bool {
+	return uintptr(unsafe.Pointer(h))-uintptr(unsafe.Pointer(first)) == uintptr(n*handleBytes)
+}
+
 // header is for a handle that a table has numbered.
 func (h *Handle) header() *header {
 	return (*header)(unsafe.Add(unsafe.Pointer(h), -int(h.index)*handleBytes-headerBytes))

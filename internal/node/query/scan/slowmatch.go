@@ -18,6 +18,8 @@ import (
 const (
 	// A node remembers mostVerdicts. Each has taken rememberedSteps or more.
 	mostVerdicts, rememberedSteps = 4096, pattern.QuickSteps / 16
+	// givingWaySteps is how much more a scan may match while another tenant waits.
+	givingWaySteps = rememberedSteps
 )
 
 // verdictID is a hash of a tenant, a matcher and a value.
@@ -71,7 +73,7 @@ func (sc *scan) judge(m pattern.Matcher, value string, pay pattern.Pay) (bool, e
 		return matches, nil
 	}
 	matches, err := m.MatchSlowly(value, func(steps int) error {
-		if paid += steps; paid >= rememberedSteps && sc.slowSteps.Add(int64(steps)) >= pattern.QuickSteps && sc.keepsOthersWaiting() {
+		if paid += steps; paid >= rememberedSteps && sc.slowSteps.Add(int64(steps)) >= givingWaySteps && sc.keepsOthersWaiting() {
 			slow := &slowMatchError{m, strings.Clone(value)}
 			sc.abandon(slow)
 			return slow

@@ -114,6 +114,8 @@ var promiseBugs = []bug{
 	}},
 	{"the log is not fsynced", "TestPowerCutEverywhere", []edit{
 		{"storage/wal/writer.go", "w.broken = w.file.Sync();", "w.broken = nil;"},
+		{"storage/wal/writer.go", "outcome := disk.Commit(w.file, buf[:size], buf[size:], w.written)", "var outcome disk.Committed\n_, outcome.WriteErr = w.file.WriteAt(buf, w.written)"},
+		{"storage/wal/writer.go", "w.broken != nil || w.reserved-w.written", "w.file != nil || w.reserved-w.written"},
 	}},
 	{"a part is not fsynced", "TestPowerCutEverywhere", []edit{
 		{"storage/bucket/local.go", "u.file.Sync(), ", ""},

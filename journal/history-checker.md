@@ -80,6 +80,7 @@ Each run had four cores of a busy machine.
 | 16, `--overload 64 --commands --nodes 4 --min-served 0.3`, 40 s | No 429 | Held |
 | 17, `--overload 256 --commands --nodes 4 --node-flag=--cores=1`, 25 s | 2,386 replies of 429 | Failed: 98.95% served; see below |
 | The same with `--timeout 30s` | 620 replies of 429 | Held |
+| 18, `--commands --heals --lossy --rest 10s --tls`, 60 s at 10,000 | 20 shipments, 1 early rebuild, 29 deletions, 54 slots with no excuse; no lossy link was drawn | Held |
 
 Both unplanned failures were the checker's.
 

@@ -20,7 +20,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket/s3test"
 )
 
-func TestKeepersOnS3KeepEveryPromise(t *testing.T) {
+func TestHistoryKeepsEveryPromiseWithKeepersOnS3(t *testing.T) {
 	dir := t.TempDir()
 	t.Cleanup(func() { inspectLogs(t, dir) })
 	cluster := harness.Config{Binary: binary, Dir: dir, Nodes: 7, Keepers: 3, Bucket: s3test.Start(t)}

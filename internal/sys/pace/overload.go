@@ -12,9 +12,11 @@ const (
 	fullShare = 0.9
 	// burstLasts is how long a line may stand and still be a burst, such as the panels of one dashboard.
 	burstLasts = 500 * time.Millisecond
-	// A write is late after lateWrite. If that is for lack of CPU, the node counts as overloaded for starvedFor.
+	// A write is late after lateWrite. If that is for lack of CPU, and has lasted, the node counts as overloaded for starvedFor.
 	// A lone tenant's queries are held back for writesFirstFor, which is long because that makes its writes prompt again.
 	lateWrite, starvedFor, writesFirstFor = 250 * time.Millisecond, 2 * time.Second, 10 * time.Second
+	// lateLasts is how long writes must have been late, with no gap of starvedFor, for that to be more than a busy moment.
+	lateLasts = 5 * time.Second
 	// starvedShare is the share of the time for which tasks wait for a processor in a process that is short of CPU.
 	starvedShare = 0.75
 	// mostForOneLook is the most weight that one look at the run queue has in that share.
@@ -63,7 +65,7 @@ func (s *Shares) overloaded(now time.Duration) bool {
 	return now < s.starvedTill || s.load.busy >= fullShare*float64(s.processors) && s.load.heavy < float64(s.processors)/2
 }
 
-// NoteWrite is told how long a write has taken. If it was late for lack of CPU, heavy tenants' queries are held back, and so are
+// NoteWrite is told how long a write has taken. If writes stay late for lack of CPU, heavy tenants' queries are held back, and so are
 // those of a tenant that is alone. A process that a quota or a crowded host starves fills no processor, but its tasks queue.
 func (s *Shares) NoteWrite(took time.Duration) {
 	if s == nil || took < lateWrite {
@@ -72,7 +74,15 @@ func (s *Shares) NoteWrite(took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.rt.Uptime()
-	if s.load.update(now); s.load.busy >= fullShare*float64(s.processors) || s.load.busy > 0 && s.load.queued >= starvedShare {
+	s.load.update(now)
+	if short := s.load.busy >= fullShare*float64(s.processors) || s.load.busy > 0 && s.load.queued >= starvedShare; !short {
+		return
+	}
+	// Holding queries back makes writes prompt, so the gap that follows does not end the spell.
+	if now >= max(s.lateTill, s.writesFirstTill) {
+		s.lateSince = now
+	}
+	if s.lateTill = now + starvedFor; now-s.lateSince >= lateLasts {
 		s.starvedTill, s.writesFirstTill = now+starvedFor, now+writesFirstFor
 	}
 }

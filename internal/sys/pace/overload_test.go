@@ -30,6 +30,14 @@ func (n tenants) keepBusy(processors float64) {
 	n.Shares.load.cpuTime = func() time.Duration { return used + time.Duration(processors*float64(time.Since(since))) }
 }
 
+// writeLate ends a late write now, and ten a second for some time.
+func (n tenants) writeLate(lasting time.Duration) {
+	n.Shares.NoteWrite(time.Second)
+	for began := time.Now(); time.Since(began) < lasting; n.Shares.NoteWrite(time.Second) {
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
 // queue has a tenant ask for so many places, and returns those that it gets.
 func (n tenants) queue(places *Places, tenant string, count int) chan Place {
 	got := make(chan Place, count)
@@ -212,13 +220,13 @@ func TestALoneTenantsQueriesAreShedOnlyForItsLateWrites(t *testing.T) {
 		n.Shares.crowded = func() bool { return false }
 		n.keepBusy(3) // as when a disk is slow
 		time.Sleep(time.Second)
-		n.Shares.NoteWrite(time.Second)
+		n.writeLate(lateLasts)
 		n.keepBusy(6)
 		time.Sleep(time.Second)
 		n.Shares.NoteWrite(lateWrite / 2)
 		require.Len(t, n.queue(places, "lone", 10), 10)
 
-		n.Shares.NoteWrite(time.Second)
+		n.writeLate(lateLasts)
 		require.Empty(t, n.queue(places, "lone", 10))
 		time.Sleep(burstLasts)
 		require.True(t, places.Sheds("lone"))
@@ -241,11 +249,25 @@ func TestAStarvedProcessIsOverloadedWhileItsWritesAreLate(t *testing.T) {
 				time.Sleep(100 * time.Millisecond)
 				require.False(t, n.Shares.Overloaded())
 			}
-			n.Shares.NoteWrite(time.Second)
+			n.writeLate(lateLasts)
 			require.Equal(t, crowded, n.Shares.Overloaded())
 		}
 		time.Sleep(starvedFor)
 		require.False(t, n.Shares.Overloaded())
+	})
+}
+
+func TestAFewSecondsOfLateWritesAreNoOverload(t *testing.T) {
+	withHeavy(t, func(n tenants) {
+		n.keepBusy(0.1)
+		n.Shares.crowded = func() bool { return true }
+		for range 5 {
+			n.writeLate(4 * time.Second)
+			require.False(t, n.Shares.Overloaded())
+			time.Sleep(starvedFor)
+		}
+		n.Shares.NoteWrite(time.Minute)
+		require.False(t, n.Shares.Overloaded(), "nor is one stall")
 	})
 }
 

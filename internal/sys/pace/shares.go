@@ -68,6 +68,8 @@ type Shares struct {
 	load    load
 	// Until these uptimes late writes make the node overloaded, and the queries of a tenant that is alone stand as a heavy one's.
 	starvedTill, writesFirstTill time.Duration
+	// A spell of late writes began at the uptime lateSince, and one more before lateTill prolongs it.
+	lateSince, lateTill time.Duration
 }
 
 // account is one tenant's use of the node.

@@ -54,6 +54,11 @@ Go also puts off a change of width until a collection has ended.
 A flood of new series, under the race detector on a crowded host, ran out of time with one node waiting like that. Its CPU time had been low only because other programs had the cores.
 So a node now stays wide while it collects more often than every 3 s, or has other tasks at work when it is judged. That came after the runs above.
 
+That left a trap: a node that was already narrow, and got under half a core, stayed narrow however late it was. One thread gets less of a crowded host than several.
+An import of 26,000 new series ran under the race detector beside 24 busy loops on two cores. Both replicas showed one processor at every look until it failed.
+So a write that takes over 250 ms now widens a node for 10 s. Widening after two looks in a row that found tasks waiting was tried first, and changed nothing that could be seen.
+The build before narrowing failed that import too, so narrowing is only part of the cause: a batch has 8 s, however little CPU its nodes get.
+
 ## Twins
 
 A link already sends what is queued in one call, and a log commits it together. What was lacking was two pieces on the same three nodes, and a sender that let the second piece queue before it ran.

@@ -3,6 +3,8 @@ package pace
 import (
 	"math"
 	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
@@ -16,7 +18,8 @@ const (
 	// A lone tenant's queries are held back for writesFirstFor, which is long because that makes its writes prompt again.
 	lateWrite, starvedFor, writesFirstFor = 250 * time.Millisecond, 2 * time.Second, 10 * time.Second
 	// lateLasts is how long writes must have been late, with no gap of starvedFor, for that to be more than a busy moment.
-	lateLasts = 5 * time.Second
+	// It is longer than one write can wait and run, so that no single burst reaches it.
+	lateLasts = 15 * time.Second
 	// starvedShare is the share of the time for which tasks wait for a processor in a process that is short of CPU.
 	starvedShare = 0.75
 	// mostForOneLook is the most weight that one look at the run queue has in that share.
@@ -71,6 +74,7 @@ func (s *Shares) NoteWrite(took time.Duration) {
 	if s == nil || took < lateWrite {
 		return
 	}
+	sched.NoteBehind()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.rt.Uptime()

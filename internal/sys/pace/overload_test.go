@@ -262,7 +262,7 @@ func TestAFewSecondsOfLateWritesAreNoOverload(t *testing.T) {
 		n.keepBusy(0.1)
 		n.Shares.crowded = func() bool { return true }
 		for range 5 {
-			n.writeLate(4 * time.Second)
+			n.writeLate(12 * time.Second)
 			require.False(t, n.Shares.Overloaded())
 			time.Sleep(starvedFor)
 		}

@@ -25,6 +25,8 @@ const (
 	wideTick, narrowTick = 100 * time.Millisecond, 250 * time.Millisecond
 	// Collections count as frequent if two end within collectionGap.
 	collectionGap = 3 * time.Second
+	// behindFor is how long a process stays wide after its work was late.
+	behindFor = 10 * time.Second
 )
 
 var width struct {
@@ -33,6 +35,8 @@ var width struct {
 	narrow atomic.Bool
 	// pulsedAt and used are the two clocks at the last Pulse, and pile the work that had piled up by then.
 	pulsedAt, used, pile atomic.Int64
+	// behindTill is the time until which late work keeps it wide.
+	behindTill atomic.Int64
 }
 
 var piledUp = NewSignal()
@@ -62,6 +66,14 @@ func Pulse() {
 	if width.pile.Store(pile); pile >= int64(pileUp) {
 		piledUp.Notify()
 		runtime.Gosched() // the task that widens needs the processor
+	}
+}
+
+// NoteBehind widens the process for a while, because its work is late. On a crowded host it gets too little
+// CPU time for work to seem to pile up, and one thread gets a smaller share of the cores than several would.
+func NoteBehind() {
+	if width.behindTill.Store(nanotime() + int64(behindFor)); IsNarrowed() {
+		piledUp.Notify()
 	}
 }
 
@@ -132,5 +144,5 @@ func (p *pressure) isOn() bool {
 		p.collections, p.lastAt = collections, now
 	}
 	othersAtWork := p.samples[1].Value.Uint64()+p.samples[2].Value.Uint64() > 1
-	return now < p.frequentTill || othersAtWork && !IsNarrowed()
+	return now < max(p.frequentTill, width.behindTill.Load()) || othersAtWork && !IsNarrowed()
 }

@@ -59,3 +59,17 @@ func TestANarrowedProcessCanBeCrowded(t *testing.T) {
 		return sched.IsNarrowed() && sched.Crowded(sched.Real)
 	}, time.Minute, 50*time.Millisecond)
 }
+
+// It comes last, since the process then stays wide for a while.
+func TestLateWorkKeepsAnIdleProcessWide(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	ctx, cancel := context.WithCancel(t.Context())
+	tasks := sched.NewGroup(sched.Real)
+	tasks.Go(func() { sched.FitWidth(ctx) })
+	defer tasks.Wait()
+	defer cancel()
+	require.Eventually(t, sched.IsNarrowed, time.Minute, 50*time.Millisecond)
+	sched.NoteBehind()
+	require.Eventually(t, func() bool { return !sched.IsNarrowed() }, time.Minute, time.Millisecond)
+	require.Never(t, sched.IsNarrowed, time.Second, 50*time.Millisecond)
+}

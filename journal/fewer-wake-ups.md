@@ -57,7 +57,8 @@ So a node now stays wide while it collects more often than every 3 s, or has oth
 That left a trap: a node that was already narrow, and got under half a core, stayed narrow however late it was. One thread gets less of a crowded host than several.
 An import of 26,000 new series ran under the race detector beside 24 busy loops on two cores. Both replicas showed one processor at every look until it failed.
 So a write that takes over 250 ms now widens a node for 10 s. Widening after two looks in a row that found tasks waiting was tried first, and changed nothing that could be seen.
-The build before narrowing failed that import too, so narrowing is only part of the cause: a batch has 8 s, however little CPU its nodes get.
+**That does not save the import.** Beside 22 loops on three cores it failed with this change, without it, and on the build before narrowing, and the replicas stayed narrow even with it.
+So they probably had no late write. A heavy tenant's batch is sent in slices, at a pace that goes by how long it took to parse, and all of them must be saved within 8 s. That rule is 0.7.1's, and is not changed.
 
 ## Twins
 

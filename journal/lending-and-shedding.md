@@ -80,15 +80,16 @@ All of the others' requests were served. **What lent turns gain and cost on core
 
 | Change | Why this way |
 |---|---|
-| Once writes have taken over 250 ms for 15 s, each such write makes the node overloaded for 2 s. Only those count that end while its cores are full, or tasks have queued for them for three quarters of the time. | That covers a quota or a crowded host, and still not a slow disk. |
+| Once writes have taken over 250 ms for 15 s, each such write makes the node overloaded for 2 s. Only those count that end while its cores are full. | A heavy tenant's queries can fill the cores and delay writes. |
 | It also makes a lone tenant's queries stand as a heavy one's, for 10 s. | Making the tenant heavy would halve its writes too. |
 | A write is refused after 0.9 s if its line moves too slowly, or if another of its tenant's has just been refused. | A fixed second would refuse writes that a move or a failover holds up briefly. |
 
 Only unit tests show the last two. The first was part of [another change's runs](starting-at-full-load.md#runs).
 
-At first one late write was enough. Under the race detector on a crowded host, a load of three seconds then had 21 of its 318 queries refused, in `TestHistorySendsEveryProtocolAndHasReplicasEvaluate`.
-With 5 s, two of three runs on still busier cores failed, since the load's writes went on for 12 s. A write may wait 3 s and run for 8, so it is now 15 s, which `TestAFewSecondsOfLateWritesAreNoOverload` holds.
-**The runs below and that change's were made without that wait,** and have not been repeated.
+At first one late write was enough, and it also counted if tasks had been queuing for a core, as under a quota. Under the race detector on a crowded host, a load of three seconds then had 21 of its 318 queries refused, in `TestHistorySendsEveryProtocolAndHasReplicasEvaluate`.
+With 5 s, two of three runs on still busier cores failed, since the load's writes went on for 12 s. A write may wait 3 s and run for 8, so it is now 15 s, which `TestAFewSecondsOfLateWritesHoldNoQueryBack` holds.
+A long load on a crowded host was refused queries too, in `TestKeepersOnS3KeepEveryPromise`, which no wait would cure. So queuing tasks no longer count, and **a node that gets only part of its cores sheds no query for overload.**
+**The runs below and that change's were made with the first rule,** and have not been repeated.
 
 The zone's cut above ran twice more, with `--live 300000 --queries 900 --busy 0.7`. The calms were 64% and 73% busy. Every write and every query of the other tenants was served.
 The largest tenant had 674 and 446 queries refused. In the first run another 1,897 of them failed, and their cause was not kept.

@@ -24,7 +24,7 @@ It showed what the large run had: the tenant never recovered, healthy nodes were
 | Each second of taking new series leaves a node several seconds of work: it indexes them, flushes them, spells them out for new members, and checks them for queries. | Profiles of the first three, long after their seats had gone. | A tenant that is new to a node is named after 250 ms of trouble, in a heartbeat that is sent at once. Its pieces may be cut again with no wait. |
 | Every router lets 24 requests in before it learns anything. | In the known test, that is 430,000 new series, or 20 s of the fleet's one core. Other tenants' writes queued behind them to the end. | A heavy tenant that is new to a router begins with two, and earns one with each that is saved. |
 | Small tenants' writes shared calls with the large one's, and were refused with them. | Their errors said so. | While the cluster is slow, heavy tenants' writes have a link of their own. |
-| A node that gets only part of its cores never counted as overloaded, and so shed no query. | Noted in [lending and shedding](lending-and-shedding.md). | A late write counts too, if tasks have been queuing for a core. |
+| A node that gets only part of its cores never counted as overloaded, and so shed no query. | Noted in [lending and shedding](lending-and-shedding.md). | A late write counted too, if tasks had been queuing for a core. The runs below had that rule, which was [taken out again](lending-and-shedding.md#writes-go-first-and-hear-sooner). |
 
 ## Options
 

@@ -20,23 +20,16 @@ const (
 	// lateLasts is how long writes must have been late, with no gap of starvedFor, for that to be more than a busy moment.
 	// It is longer than one write can wait and run, so that no single burst reaches it.
 	lateLasts = 15 * time.Second
-	// starvedShare is the share of the time for which tasks wait for a processor in a process that is short of CPU.
-	starvedShare = 0.75
-	// mostForOneLook is the most weight that one look at the run queue has in that share.
-	mostForOneLook = 0.2
 )
 
-// load is how a node's processors have lately been used. It goes by the process's own CPU time
-// and run queue, which a slow disk does not raise. Shares.mu guards it.
+// load is how a node's processors have lately been used. It goes by the process's own CPU time,
+// which neither a slow disk nor a crowded host raises. Shares.mu guards it.
 type load struct {
 	cpuTime func() time.Duration
-	crowded func() bool
 	// used is what that returned at the uptime readAt. heavySince is the time of heavy tenants' turns since, apart from writes'.
 	used, readAt, heavySince time.Duration
 	// busy and heavy are the processors that the process, and those turns, have kept busy.
 	busy, heavy float64
-	// queued is the share of the time for which tasks have waited for a processor.
-	queued float64
 }
 
 func (l *load) update(now time.Duration) {
@@ -47,11 +40,6 @@ func (l *load) update(now time.Duration) {
 	weight := 1 - math.Exp(-passed/float64(loadTime))
 	l.busy += weight * (float64(used-l.used)/passed - l.busy)
 	l.heavy += weight * (float64(l.heavySince)/passed - l.heavy)
-	// The run queue shows only this instant. After a pause it is often full of the writes that one slow sync has just released.
-	weight = min(weight, mostForOneLook)
-	if l.queued -= weight * l.queued; l.crowded() {
-		l.queued += weight
-	}
 	l.used, l.readAt, l.heavySince = used, now, 0
 }
 
@@ -68,8 +56,8 @@ func (s *Shares) overloaded(now time.Duration) bool {
 	return now < s.starvedTill || s.load.busy >= fullShare*float64(s.processors) && s.load.heavy < float64(s.processors)/2
 }
 
-// NoteWrite is told how long a write has taken. If writes stay late for lack of CPU, heavy tenants' queries are held back, and so are
-// those of a tenant that is alone. A process that a quota or a crowded host starves fills no processor, but its tasks queue.
+// NoteWrite is told how long a write has taken. If writes stay late while the processors are full, heavy tenants' queries are held back, and so are
+// those of a tenant that is alone.
 func (s *Shares) NoteWrite(took time.Duration) {
 	if s == nil || took < lateWrite {
 		return
@@ -78,8 +66,7 @@ func (s *Shares) NoteWrite(took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.rt.Uptime()
-	s.load.update(now)
-	if short := s.load.busy >= fullShare*float64(s.processors) || s.load.busy > 0 && s.load.queued >= starvedShare; !short {
+	if s.load.update(now); s.load.busy < fullShare*float64(s.processors) {
 		return
 	}
 	// Holding queries back makes writes prompt, so the gap that follows does not end the spell.

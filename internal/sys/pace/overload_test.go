@@ -240,47 +240,23 @@ func TestALoneTenantsQueriesAreShedOnlyForItsLateWrites(t *testing.T) {
 	})
 }
 
-func TestAStarvedProcessIsOverloadedWhileItsWritesAreLate(t *testing.T) {
+func TestLateWritesOnACrowdedHostAreNoOverload(t *testing.T) {
 	withHeavy(t, func(n tenants) {
 		n.keepBusy(0.1)
-		for _, crowded := range []bool{false, true} {
-			n.Shares.crowded = func() bool { return crowded }
-			for range 10 {
-				time.Sleep(100 * time.Millisecond)
-				require.False(t, n.Shares.Overloaded())
-			}
-			n.writeLate(lateLasts)
-			require.Equal(t, crowded, n.Shares.Overloaded())
-		}
-		time.Sleep(starvedFor)
+		n.Shares.crowded = func() bool { return true }
+		n.writeLate(2 * lateLasts)
 		require.False(t, n.Shares.Overloaded())
 	})
 }
 
-func TestAFewSecondsOfLateWritesAreNoOverload(t *testing.T) {
-	withHeavy(t, func(n tenants) {
-		n.keepBusy(0.1)
-		n.Shares.crowded = func() bool { return true }
+func TestAFewSecondsOfLateWritesHoldNoQueryBack(t *testing.T) {
+	onSixProcessors(t, func(n tenants) {
+		places := n.Shares.NewAssured(100, 4, Most{Alone: 100, Light: 32, Heavy: 2})
+		n.keepBusy(6)
 		for range 5 {
 			n.writeLate(12 * time.Second)
-			require.False(t, n.Shares.Overloaded())
+			require.Len(t, n.queue(places, "lone", 10), 10)
 			time.Sleep(starvedFor)
-		}
-		n.Shares.NoteWrite(time.Minute)
-		require.False(t, n.Shares.Overloaded(), "nor is one stall")
-	})
-}
-
-func TestTheWritesThatASlowSyncReleasesAreNoOverload(t *testing.T) {
-	withHeavy(t, func(n tenants) {
-		n.keepBusy(0.1)
-		for range 20 {
-			n.Shares.crowded = func() bool { return false }
-			time.Sleep(100 * time.Millisecond)
-			require.False(t, n.Shares.Overloaded())
-			time.Sleep(400 * time.Millisecond)
-			n.Shares.crowded = func() bool { return true }
-			n.Shares.NoteWrite(400 * time.Millisecond)
 		}
 	})
 }

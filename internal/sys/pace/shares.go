@@ -103,7 +103,6 @@ func NewShares(rt sched.Runtime, processors int) *Shares {
 	s := &Shares{rt: rt, processors: processors, accounts: map[string]*account{}}
 	s.crowded = func() bool { return sched.Crowded(rt) }
 	s.load = load{cpuTime: func() time.Duration { return sched.CPUTime(rt) }, used: sched.CPUTime(rt), readAt: rt.Uptime()}
-	s.load.crowded = func() bool { return s.crowded() }
 	s.turns, s.paces = s.newPlaces(s.turnRule), s.newPlaces(s.turnRule)
 	// Paces are not lent: they stand for work on other nodes, which could not be taken back.
 	s.turns.lends, s.turns.forQueries = s.hasIdleProcessor, true

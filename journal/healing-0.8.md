@@ -5,13 +5,93 @@
 | Gap | The measurement | What to try |
 |---|---|---|
 | A dense heal takes 2.7 to 3.5 s, and a plain copy of its 2.5 GB 1.2 s | [The receiver's cores are 80% busy](shipping-the-log.md#at-full-size), about half of that with live rows whose series are all new to it | Fewer bytes, or cheaper first rows. Direct writes and halving the largest cell did not help. |
-| The node was warm after 33 to 38 s, and after 50 to 65 s in a second heal. 0.7.1 took 24 to 39 s for a first | [The replay has since got all cores, and a second heal no longer flushes in the middle of it](warming-up.md#the-replay-of-shipped-logs). That was measured only at a fifth of the size, on busy cores. The roofline is about 16 s in all | Measure it at full size. |
+| The node is warm after 28 to 35 s, and after 64 s in a second heal. 0.7.1 took 24 to 39 s for a first | [Giving the replay all cores](warming-up.md#the-replay-of-shipped-logs) has [gained little at full size](#a-dense-kill), and the second heal is as slow as before. The roofline is about 16 s in all | Profile a second heal at full size. |
 | The write p99 in a heal is 1.5 to 2.8 times the calm's, and once was 63 times | All nodes of the benchmark share a disk, and in that run another benchmark did too | Measure with a disk for each node. Four missed hours and the messy case are not measured at full size. |
 | A zone's return no longer spreads over 7 s | [Only in the simulator](shipping-the-log.md#a-zones-return) | Measure its time, and the p99 of its first seconds, on 400 nodes. |
-| Survivors of a zone's cut use 2.0 times their calm CPU, and 1.7 to 2.2 times in its return | [Stand-ins only log](parked-writes.md), but still intern every series and spell it out again. These were small nodes on busy cores | Measure it at full size. Log the sender's bytes, and make the surveys of a move cheaper. |
+| Dense survivors of a zone's cut use 1.5 to 1.6 times their calm CPU, but p99s rise 3 to 160 times | [The busiest survivor](#a-lost-zone-of-dense-nodes) reaches 3.3 to 3.6 of its four cores, while the mean is 2.2 to 2.8 | Trace the stall with `--timeline` and a disk for each node. Even out the largest tenant's load. |
 | A large new tenant swamps the three nodes of its first shard | [A harder start](where-the-time-goes.md#a-harder-start) | [Fixed on 24 nodes](starting-at-full-load.md). Repeat it on 400. |
 
 Two failures of the simulator showed on a schedule that no commit has, and neither is fixed. A new node whose registration was delivered twice counted as having lost its data, which raised a needless doubt.
 In one of 24 seeds of a story of rule 16, nodes stayed split between two controls. Any change that redraws the schedules may meet them again.
 
 One gap in the tests remains. `stemma bench history` flushes so often by default that it seldom ships a log, so one of the gate's runs should have `--flush-interval=10m`.
+
+## Runs at full size
+
+All ran on an idle virtual machine with 32 cores, 128 GiB and one disk, with new seeds. No answer was wrong, and every run is here. None ended with the proof by wiping.
+**0.7.1 did not run beside them,** for lack of time, so its figures are from other runs.
+
+### A lost zone of dense nodes
+
+Build 26de47d4 ran [the manual's command](../docs/benchmarks.md#a-lost-zone) with `--calm 65s`, alone. A run takes nine minutes, and there was time for two. Three attempts before them did not start, because `nft` was missing.
+The p99s are in ms: the calm's, and then those of the worst ten seconds of the calm, the cut and the return.
+
+| | Target | Seed 26854 | Seed 2329 |
+|---|---|---|---|
+| Busy in the calm; `load_factor` | 40% | 43%; 1.85 | 35%; 1.96 |
+| Survivors' worst CPU ÷ calm: cut, return | 1.65 | 1.64, 1.26 | 1.47, 1.53 |
+| The same over each whole phase | | 1.11, 0.93 | 1.27, 1.18 |
+| The busiest survivor's cores: calm, cut, return | | 2.5, 3.6, 3.2 | 1.9, 3.3, 3.3 |
+| The largest tenant's writes | | 13; 130, 2,007, 443 | 8.8; 35, 31, 43 |
+| Its queries | | 257; 304, 9,413, 433 | 124; 212, 26, 412 |
+| Others' writes | | 8.3; 123, 1,228, 387 | 5.8; 15, 17, 44 |
+| Their queries | | 7.3; 58, 1,176, 374 | 5.2; 8.6, 10, 25 |
+| Worst p99 ÷ calm, in that order | 2.5 | **159, 37, 148, 162** | **4.9, 3.3, 7.5, 4.8** |
+| Refused, all of them the largest tenant's queries | None | **2,921** of 476,842 queries | **99** of 504,315 |
+| Failed otherwise | None | None | None |
+| Seconds to three copies; to converge | 15, at 50% busy | 2.0; 48 | 1.8; 47 |
+| The slowest status, s | | 2.7 | 0.8 |
+
+The ratios of CPU flatter. Each series came every 11 s, not every 20, which hides work that is done for each series. And the first run's return was cheaper than its calm, so that calm had other work in it.
+The first run's stall hit every kind of request, and is not traced. The host withheld only 9 CPU-seconds in that run. All six nodes shared the disk, which is a suspect.
+The largest tenant's queries had a p99 of 124 and 257 ms with no fault at all, which is not traced either.
+
+### A dense kill
+
+Build d3982c0d ran twice, alone. [The manual](../docs/performance.md#dense-nodes) has the command and the times.
+
+| | Target | Seed 29876, one heal | Seed 4833, two heals |
+|---|---|---|---|
+| Seconds to three copies | 2.8 | **3.1** | 2.1 and **7.3**; their order was not kept |
+| Seconds until warm | 0.7.1's | 34.5 | 27.9, then **64.4** |
+| Write and query p99 ÷ calm, until warm | 2 | 1.6, 1.2 | **9.0, 6.9** |
+| The same in the heal alone | | 2.0, 1.3 | 2.0, 1.4 |
+| Rows for a CPU-second in the calm | | 85,000 | 75,000 |
+
+The host withheld 114 CPU-seconds over the second run and the two benchmarks after it, against 25 for the first. That may explain its p99s, but nothing shows that it does.
+Earlier, 04ed3f2f and 0.7.1 had run in turn, three times each:
+
+| Build | Seconds to three copies | Write p99, ms | Query p99, ms | Seconds until warm |
+|---|---|---|---|---|
+| 0.7.1 | 7.6; 11.9; 12.7 | 13; 33; 319 | 23; 43; 726 | 24; 33; 39 |
+| 04ed3f2f | Not reported; 2.1 and 2.3; 2.4 and 2.8 | 12 and 9; 9 and 15; 140 and 11 | 8 and 7; 6 and 8; 17 and 9 | 38 and 65; 33 and 50; 33 and 55 |
+
+The calm's p99s were 5 to 7 ms, and 10 to 11 ms in the newer build's last run. A plain copy of the missed bytes took 0.3 to 0.8 s. The newer build [ships log records](../docs/repair.md#how-rows-travel), and so fetched 1.8 and 2.5 GB where 0.7.1 fetched 0.6.
+The host withheld CPU in the last two runs of 0.7.1, so its first is the fairest. A time limit stopped the newer build's first two runs before their ends. No request failed in the five runs that reported that.
+
+### Queries that queued, and a flood of writes
+
+Build d3982c0d ran both three times, side by side on 16 cores each. The flood ended in the first 40 s of the other's 180. The manual has the p99s of [the zone](../docs/performance.md#on-one-machine) and of [the flood](../docs/performance.md#beside-a-bad-customer).
+
+| | Target | 0.7.1 | Seeds 29876, 4833, 5826 |
+|---|---|---|---|
+| The calm's query p99 | 250 ms | 24 to 65 s, at 61 to 66% busy | 17, 17, 23 ms, at 52 to 58% |
+| The event's worst | 2 s | 94 to 102 s | 88, 86, 167 ms, and none refused |
+| Seconds to three copies | | 23 to 26 | 13.7, 4.7, 2.9 |
+| Survivors' worst CPU ÷ calm: cut; return | | | 1.49, 1.29, 1.25; 1.46, 1.29, 1.27 |
+| Beside the flood, write p99 ÷ calm | 5 | Up to 25, before 0.7.0 | **6.3, 7.2, 6.8** |
+| Query p99 ÷ calm | 5 | | 4.5, 3.3, 3.8 |
+
+Before, the flood had raised ac124eff's write p99 from 2.5 to 63 ms, and its query p99 from 3.7 to 56. These were the manual's runs of a cut of 32 s, at other loads:
+
+```sh
+stemma bench fleet zone-cut --node-cores 1 --live ROWS --queries QUERIES --sticky --calm 10s --hold 32s --days 3 --verify 0.002
+```
+
+| Build 6b09068b | Cores busy | Failed | Largest tenant's writes | Others' writes | Queries | Three copies after |
+|---|---|---|---|---|---|---|
+| 360,000 rows/s | 32% | None | 13, 74 | 8.3, 35 | 8.3, 44 | 9.0 s |
+| 720,000 rows/s | 52% | None | 26, 109 | 15, 56 | 16, 129 | 8.2 s |
+| 1,100,000 rows/s | 71% | 7% of queries, and 12 writes | 67, 3,900 | 23, 77 | 61, 17,000 | 10.7 s |
+
+[Later runs](zone-cut-at-load.md#with-followers), on a host that was short of CPU, were far worse even in their calm.

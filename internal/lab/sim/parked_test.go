@@ -117,3 +117,20 @@ func TestADeletedTenantLeavesAStandInsLog(t *testing.T) {
 		s.soon(time.Minute, "its rows are gone", func() bool { return !named() && !slices.Contains(s.doomedHolders(), standIn.Addr) })
 	}, nodes(4), lateFlushes)
 }
+
+// A start replays what was parked, so the stand-in then has heads.
+func TestARestartedStandInDoesNotIndexItsHeads(t *testing.T) {
+	play(t, func(s *story) {
+		standIn := s.seatStandIn()
+		s.NoError(s.Write(s.a, s.NewRows(s.World.Now(), s.Series...)))
+		s.Sleep(time.Second)
+		standIn.Kill()
+		standIn.AwaitServing()
+		s.Sleep(3 * time.Second)
+		s.Positive(s.Status(s.a).StandIns)
+		s.NotEmpty(standIn.Node.Store.Heads())
+		s.EqualValues(len(s.Series), s.a.Node.IndexedSeries(), "a member indexes the same series")
+		s.Zero(standIn.Node.IndexedSeries())
+		s.lookUpEach(standIn)
+	}, nodes(4), lateFlushes, func(s *sim.Settings) { s.Tenants, s.SeriesPerTenant = 1, 100 })
+}

@@ -142,7 +142,9 @@ func (s *story) refused(hosts ...*sim.Host) {
 // unaided requires the cluster to converge with no operator and no loss.
 func (s *story) unaided() {
 	s.heal()
+	salvages := s.Stats.Events["salvage"]
 	s.Converge()
+	s.Equal(salvages, s.Stats.Events["salvage"], "a lost disk had to turn up")
 	s.Empty(s.Holes(s.Hosts[0]).Accepted)
 	s.whole(s.Hosts...)
 }

@@ -2,7 +2,7 @@ package main
 
 // labelBugs each remove one thing that keeps label files harmless.
 var labelBugs = []bug{
-	{"labels: a stand-in indexes heads that nobody reads", "TestAStandInAnswersWithoutIndexingItsHeads", []edit{
+	{"labels: a stand-in indexes heads that nobody reads", "TestARestartedStandInDoesNotIndexItsHeads", []edit{
 		{"node/labels.go", "return seat.For == \"\"", "return true"},
 	}},
 	{"labels: a file is used for writes that it does not cover", "TestLabelFilesOutliveARestartAndCoverNoLaterWrite", []edit{

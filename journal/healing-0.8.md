@@ -8,7 +8,7 @@
 | The node is warm after 28 to 35 s, and after 64 s in a second heal. 0.7.1 took 24 to 39 s for a first | [Giving the replay all cores](warming-up.md#the-replay-of-shipped-logs) has [gained little at full size](#a-dense-kill), and the second heal is as slow as before. The roofline is about 16 s in all | Profile a second heal at full size. |
 | The write p99 in a heal is 1.5 to 2.8 times the calm's, and once was 63 times | All nodes of the benchmark share a disk, and in that run another benchmark did too | Measure with a disk for each node. Four missed hours and the messy case are not measured at full size. |
 | A zone's return no longer spreads over 7 s | [Only in the simulator](shipping-the-log.md#a-zones-return) | Measure its time, and the p99 of its first seconds, on 400 nodes. |
-| Dense survivors of a zone's cut use 1.5 to 1.6 times their calm CPU, but p99s rise 3 to 160 times | [The busiest survivor](#a-lost-zone-of-dense-nodes) reaches 3.3 to 3.6 of its four cores, while the mean is 2.2 to 2.8 | Trace the stall with `--timeline` and a disk for each node. Even out the largest tenant's load. |
+| Dense survivors of a zone's cut use 1.5 to 1.6 times their calm CPU, but p99s rise 3 to 160 times | [The busiest survivor](#a-lost-zone-of-dense-nodes) reaches 3.3 to 3.6 of its four cores, while the mean is 2.1 to 2.8 | Trace the stall with `--timeline` and a disk for each node. Even out the largest tenant's load. |
 | A large new tenant swamps the three nodes of its first shard | [A harder start](where-the-time-goes.md#a-harder-start) | [Fixed on 24 nodes](starting-at-full-load.md). Repeat it on 400. |
 
 Two failures of the simulator showed on a schedule that no commit has, and neither is fixed. A new node whose registration was delivered twice counted as having lost its data, which raised a needless doubt.
@@ -42,7 +42,7 @@ The p99s are in ms: the calm's, and then those of the worst ten seconds of the c
 | Seconds to three copies; to converge | 15, at 50% busy | 2.0; 48 | 1.8; 47 |
 | The slowest status, s | | 2.7 | 0.8 |
 
-The ratios of CPU flatter. Each series came every 11 s, not every 20, which hides work that is done for each series. And the first run's return was cheaper than its calm, so that calm had other work in it.
+The ratios of CPU flatter. Each series came every 10 or 11 s, not every 20, which hides work that is done for each series. And the first run's return was cheaper than its calm, so that calm probably had other work in it.
 The first run's stall hit every kind of request, and is not traced. The host withheld only 9 CPU-seconds in that run. All six nodes shared the disk, which is a suspect.
 The largest tenant's queries had a p99 of 124 and 257 ms with no fault at all, which is not traced either.
 

@@ -125,3 +125,5 @@ Four missed hours were run only at a sixteenth of the size, on a machine with a 
 - **Each adopted segment kept a dictionary of its series** for as long as the log is kept. A flapping link would have filled the memory with them. They are now freed after the replay, and a later read by id finds its labels in the file.
 - **Shipped records raised the node's count of commits** past its own last writes, so a start that had lost only those would not have been found behind. They now count only as edits of the index.
 - The study expected flushing in pieces to go. A slow receiver still needs a flush, and nothing showed that it does as well without the pieces.
+- **With no 7 s of spreading, a returned zone had three copies before every member had heard that it follows.** Its question to one member was still hanging from the time of the cut, so that member's new writes needed repairs for some seconds.
+  `TestAZoneHasItsCopiesLongBeforeItsSeats` failed on 8 of 40 seeds. A node that begins to follow now gives such questions up, and 60 seeds pass.

@@ -76,16 +76,23 @@ func (r *Repairer) presentMembers(rec *quorum.Record) []copyOf {
 	return slices.DeleteFunc(r.copies(rec), func(c copyOf) bool { return c.reliance != present || rec.Member(c.node) == nil })
 }
 
+// beginToFollow has the members asked at once. A question from the time of the cut may hang for seconds yet, and so is given up.
 func (r *Repairer) beginToFollow(records ...*quorum.Record) {
+	var hanging []context.CancelFunc
 	r.mu.Lock()
-	defer r.mu.Unlock()
 	for _, rec := range records {
 		r.following[rec.Keys] = catchingUp
 		for _, n := range rec.Voters() {
 			if p := r.partners[n]; p != nil {
-				p.wake.Notify()
+				if p.wake.Notify(); p.abandon != nil && r.view.ClusterVersion() >= compat.V8 {
+					hanging = append(hanging, p.abandon)
+				}
 			}
 		}
+	}
+	r.mu.Unlock()
+	for _, abandon := range hanging {
+		abandon()
 	}
 }
 

@@ -26,6 +26,8 @@ const (
 
 // partner is another holder of this node's shards. Repairer.mu guards the fields that change.
 type partner struct {
+	// abandon ends the survey that is under way, if the partner was out of touch when that began. Repairer.mu guards it.
+	abandon context.CancelFunc
 	id   quorum.NodeID
 	life context.Context //nolint:containedctx // ends when the two share no shard
 	part context.CancelFunc
@@ -168,13 +170,18 @@ func (r *Repairer) sync(p *partner) bool {
 // surveyPartner asks a partner once, tells it the news, and files the outcome.
 func (r *Repairer) surveyPartner(p *partner, shared []*quorum.Record) ([]*holding, error) {
 	commits := r.store.Commits()
+	ctx, cancel := context.WithCancel(p.life)
+	defer cancel()
 	r.mu.Lock()
+	if p.abandon = nil; p.contact.state != answering {
+		p.abandon = cancel
+	}
 	tell := p.untold
 	tell.Busy = tell.Busy || commits != p.commits
 	p.untold, p.commits = news{}, commits
 	r.mu.Unlock()
 
-	holdings, err := r.ask(p.life, p.id, shared, func(rec *quorum.Record) purpose { return r.purposeOf(rec, p.id) }, tell)
+	holdings, err := r.ask(ctx, p.id, shared, func(rec *quorum.Record) purpose { return r.purposeOf(rec, p.id) }, tell)
 	if err != nil && r.cfg.Endpoint.Unreachable(p.id) {
 		r.setFollowed(p.id, nil) // it asks again, shard by shard, when it is back
 	}

@@ -28,9 +28,9 @@ const (
 type partner struct {
 	// abandon ends the survey that is under way, if the partner was out of touch when that began. Repairer.mu guards it.
 	abandon context.CancelFunc
-	id   quorum.NodeID
-	life context.Context //nolint:containedctx // ends when the two share no shard
-	part context.CancelFunc
+	id      quorum.NodeID
+	life    context.Context //nolint:containedctx // ends when the two share no shard
+	part    context.CancelFunc
 	// wake asks for a survey now, and silence for a cut.
 	wake, silence sched.Signal
 

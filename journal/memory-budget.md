@@ -73,3 +73,8 @@ until its page ended. It now holds one block of each source, and none once it en
 | With the bound, two runs | 69,994, 69,936 | All | 152, 336 | 259, 239 | Under 70% |
 
 A reservation is an estimate. It leaves out a reply on its way to the asker, and the few blocks that fills of label indexes have open.
+
+## More room above the collector's limit
+
+With the parallel replay and more shipments at once, a flood of new series once took a node to 259 MiB of a budget of 256. Four more floods had peaked at 216 to 238 MiB after 45 s, and two of the build before those changes at 219 and 222.
+Which change causes the higher peaks is not traced. A small budget now leaves 76 MiB above the collector's limit, where it left 66. Two floods then peaked at 207 and 217 MiB after 25 s.

@@ -55,13 +55,13 @@ func startNginx(f *fixture, site string) (url, log string) {
 	port, release, err := harness.ReservePorts(1)
 	f.must(err)
 	f.t.Cleanup(release)
-	urls := harness.URLs(f.Nodes...)
+	address, dir, urls := fmt.Sprint("127.0.0.1:", port), f.t.TempDir(), harness.URLs(f.Nodes...)
+	site = strings.Replace(site, "8480", address, 1) // first, since a node's port may have those digits
 	site = regexp.MustCompile(`127\.0\.0\.1:94\d\d`).ReplaceAllStringFunc(site, func(string) (address string) {
 		address, urls = urls[0][strings.LastIndex(urls[0], "/")+1:], urls[1:]
 		return address
 	})
-	address, dir := fmt.Sprint("127.0.0.1:", port), f.t.TempDir()
-	f.must(os.WriteFile(filepath.Join(dir, "nginx.conf"), fmt.Appendf(nil, nginxMain, strings.Replace(site, "8480", address, 1)), 0o600))
+	f.must(os.WriteFile(filepath.Join(dir, "nginx.conf"), fmt.Appendf(nil, nginxMain, site), 0o600))
 	log = filepath.Join(dir, "error.log")
 	nginx := exec.CommandContext(f.t.Context(), "/usr/sbin/nginx", "-p", dir, "-c", "nginx.conf", "-e", log)
 	nginx.Stderr = os.Stderr

@@ -26,8 +26,8 @@ func (a *Admin) outline(ctx context.Context, req *backup.Inquiry) (*backup.Outli
 		return nil, adminapi.Refuse(http.StatusBadRequest, "%v", adminapi.ErrEarlier)
 	}
 	outline, err := a.Backups.Outline(ctx, req)
-	if err == nil && outline.DeletesSeries && strings.HasPrefix(req.Release, "0.7.") {
-		return nil, adminapi.Refuse(http.StatusBadRequest, "this cluster has deleted series, which release %.20s does not know of; use the command of %s", req.Release, compat.Release)
+	if err == nil && outline.Exemptions && strings.HasPrefix(req.Release, "0.7.") {
+		return nil, adminapi.Refuse(http.StatusBadRequest, "this cluster has finished its upgrade, and may have rows that release %.20s cannot read; use the command of %s", req.Release, compat.Release)
 	}
 	return outline, err
 }

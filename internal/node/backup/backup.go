@@ -78,8 +78,8 @@ type Outline struct {
 	// Closed has the tenants that are deleted for good, each with the time from which a reopening would take rows.
 	Closed    []place.Cut
 	Deletions place.Deletions
-	// DeletesSeries says that some tenant has done so, or undone that.
-	DeletesSeries bool `cbor:",omitempty"`
+	// Exemptions says that rows may name a deletion of series that they came after. A restore can bring such rows with no rule.
+	Exemptions bool `cbor:",omitempty"`
 	// Tenure is that of control which the node follows. A site that is put back begins another.
 	Tenure uint64
 	// Ended has the gaps for which the site's records answer, if control was asked and has said.

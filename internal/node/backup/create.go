@@ -129,7 +129,7 @@ func create(ctx context.Context, from Cluster, to place.Place, learnt *lessons, 
 		draft.NotePurgeLine(last.PurgeLine)
 		draft.NotePurges(last.decidedPurges())
 		draft.NoteLosses(last.Lost)
-		draft.NoteSeries(last.DeletesSeries, c.cleared())
+		draft.NoteSeries(last.Exemptions, c.cleared())
 		draft.NoteConfirmed(last.Unconfirmed == "")
 		if len(gaps) > 0 {
 			ended = append(ended, quorum.Ending{Gaps: draft.ID().Gaps(), From: extent.MinDay})

@@ -118,8 +118,8 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 			return Restored{}, err
 		}
 	}
-	if slices.ContainsFunc(r.sources, func(m *place.Manifest) bool { return m.DeletesSeries }) {
-		if err := r.target.Version.Require(compat.V8, "a backup of a cluster that has deleted series"); err != nil {
+	if slices.ContainsFunc(r.sources, func(m *place.Manifest) bool { return m.Exemptions }) {
+		if err := r.target.Version.Require(compat.V8, "a backup of a cluster at version 8"); err != nil {
 			return Restored{}, err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
@@ -95,6 +96,7 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 		}
 	}
 	outline.AllPurges = visible.AllPurges
+	outline.Exemptions = outline.Version >= compat.V8 // the rules below may be newer than the view
 	outline.Horizon, outline.PurgeLine, outline.Rules = visible.Horizon, visible.PurgeLine, visible.Rules.Version
 	for rule := range visible.Rules.WithAnnexes() {
 		if rule.From() > math.MinInt64 {
@@ -112,7 +114,7 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 				outline.Coming = append(outline.Coming, tenant.PurgeOf(rule.Name, d.Scope))
 			}
 		}
-		outline.DeletesSeries = outline.DeletesSeries || len(rule.AllSeries())+len(rule.UndoneSeries) > 0
+		outline.Exemptions = outline.Exemptions || len(rule.AllSeries())+len(rule.UndoneSeries) > 0
 	}
 	outline.Deletions, outline.Tenure = deletionsIn(visible.Rules), view.Tenure().ID
 	outline.Purges = visible.Rules.Purges()

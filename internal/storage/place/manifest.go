@@ -23,7 +23,7 @@ const (
 	Magic = "STBK"
 	// Version is that of the manifest, and of the names in a place.
 	Version = 1
-	// seriesVersion takes its place if the cluster has deleted series. Release 0.7.1 would restore those, and cannot read exempt rows.
+	// seriesVersion takes its place at cluster version 8. Release 0.7.1 would restore deleted series, and cannot read exempt rows.
 	seriesVersion = 2
 
 	headerBytes   = len(Magic) + 4
@@ -73,8 +73,8 @@ type Manifest struct {
 	Ended quorum.Endings `json:"ended,omitempty" cbor:"20,keyasint,omitempty"`
 	// Confirmed says that the shards' members vouched for its cuts after it had copied. Release 0.7.1 and earlier did not say.
 	Confirmed bool `json:"confirmed,omitempty" cbor:"21,keyasint,omitempty"`
-	// DeletesSeries says that the cluster has done so, or undone that. Its rows may then have exemptions.
-	DeletesSeries bool `json:"deletes_series,omitempty" cbor:"22,keyasint,omitempty"`
+	// Exemptions says that rows may have them, as those of any cluster at version 8 may.
+	Exemptions bool `json:"exemptions,omitempty" cbor:"22,keyasint,omitempty"`
 	// Cleared has the deletions of series of which its files are known to have no row (series.go).
 	Cleared []tenant.DeletionID `json:"cleared,omitempty" cbor:"23,keyasint,omitempty"`
 }
@@ -127,7 +127,7 @@ func (m *Manifest) isPurged(f File) bool { return f.Day < min(*m.PurgeLine, m.Ho
 func (m *Manifest) encode() ([]byte, error) {
 	body, err := cbor.Marshal(m)
 	version := uint32(Version)
-	if m.DeletesSeries {
+	if m.Exemptions {
 		version = seriesVersion
 	}
 	encoded := append(binary.LittleEndian.AppendUint32([]byte(Magic), version), body...)

@@ -38,7 +38,7 @@ func (d *Draft) MayHave(f File, c Cut) bool {
 	return c.MayLieIn(extent.All, f.MinTime, f.MaxTime) && (f.listedIn == "" || !slices.Contains(d.cleared, c.Series.ID))
 }
 
-// NoteSeries records whether the cluster has deleted series, and the deletions of which no file of the draft has a row.
-func (d *Draft) NoteSeries(deletes bool, cleared []tenant.DeletionID) {
-	d.manifest.DeletesSeries, d.manifest.Cleared = deletes || d.last.DeletesSeries, cleared
+// NoteSeries records whether rows may have exemptions, and the deletions of which no file of the draft has a row.
+func (d *Draft) NoteSeries(exemptions bool, cleared []tenant.DeletionID) {
+	d.manifest.Exemptions, d.manifest.Cleared = exemptions || d.last.Exemptions, cleared
 }

@@ -163,21 +163,49 @@ func TestAReleaseEndsWithItsEpoch(t *testing.T) {
 	}, nodes(4))
 }
 
+// awaitingFlush has a leave its seat while it is in a long flush, and returns once its release waits for that.
+func (s *story) awaitingFlush(length time.Duration) (over func() bool) {
+	begun, over := s.stall(s.a, ".part", length)
+	s.a.Node.Store.Cut(extent.All)
+	s.Await("a is flushing", begun)
+	s.moveOut(s.a)
+	s.Sleep(2 * time.Second) // for the release to begin
+	return over
+}
+
 func TestAJoinerWaitsOutItsRelease(t *testing.T) {
+	play(t, func(s *story) {
+		joiner := s.outsiders()[0]
+		s.saveParts(1, s.a)
+		s.drop(fetches(s.a))
+
+		// The release has begun its last step when a is moved back.
+		lift := s.drop(calls(s.a, "repair.survey"))
+		s.moveOut(s.a)
+		s.Sleep(2 * time.Second)
+		begun, over := s.stall(s.a, "index", 2*time.Second)
+		lift()
+		s.Await("a is releasing", begun)
+		s.moveBack(s.a, joiner)
+		s.Await("the release is over", func() bool { return over() && held(s.a) == 0 })
+		s.awaitProven(s.a)
+		s.Equal(known(s.b), known(s.a), "a is proven, and does not know what was saved before it came")
+		s.unaided()
+	}, nodes(4))
+}
+
+func TestAReleaseThatWaitsForAFlushHoldsUpNoMoveAndEndsWithItsEpoch(t *testing.T) {
 	play(t, func(s *story) {
 		joiner := s.outsiders()[0]
 		s.save(s.a)
 		s.drop(fetches(s.a))
-
-		// A release waits for a flush that is under way. It is still at that when a is moved back.
-		begun, over := s.stall(s.a, ".part", 6*time.Second)
-		s.a.Node.Store.Cut(extent.All)
-		s.Await("a is flushing", begun)
-		s.moveOut(s.a)
-		s.Sleep(2 * time.Second) // for the release to begin
+		over := s.awaitingFlush(8 * time.Second)
 		s.moveBack(s.a, joiner)
-		s.Await("the release is over", func() bool { return over() && held(s.a) == 0 })
 		s.awaitProven(s.a)
+		s.False(over(), "the move has waited for the flush")
+		s.Await("the flush is over", over)
+		s.Sleep(2 * time.Second)
+		s.Positive(held(s.a))
 		s.Equal(known(s.b), known(s.a), "a is proven, and does not know what was saved before it came")
 		s.unaided()
 	}, nodes(4))

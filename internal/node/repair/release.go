@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
@@ -104,9 +105,28 @@ func (r *Repairer) staysForZone(f *finding) bool {
 	return r.view.StaysForZone(f.record.Voters()...) && len(r.store.Held(f.record.Keys, f.history.Open, extent.MaxDay)) > 0
 }
 
-// releaseAt deletes what the members have confirmed, and forgets the shard's writes, unless the epoch has
-// passed or a day has closed. A move that begins later sees r.releasing, and inherits only after the deletion.
+// errOutdated ends a release whose finding no longer holds.
+var errOutdated = errors.New("the records have changed")
+
+// releaseAt deletes what the members have confirmed, and forgets the shard's writes, unless the records change first.
 func (r *Repairer) releaseAt(ctx context.Context, f *finding) (released bool, err error) {
+	shelves := r.view.MyShelves().Overlapping(f.record.Keys)
+	permit := func(step func() error) error { return r.deleteAt(ctx, f, shelves, step) }
+	if cells := r.releasable(f); len(cells) == 0 {
+		err = permit(func() error { return nil })
+	} else {
+		r.cfg.Log.Info("releasing a former copy", "keys", f.record.Keys)
+		err = r.store.Release(ctx, f.record.Keys, cells, permit)
+	}
+	if errors.Is(err, errOutdated) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// deleteAt runs a step of a release, unless the epoch has passed, a day has closed or the node's shelves have changed. A move that begins
+// later sees r.releasing, and inherits only after the step. Every move to this node waits so, as do all who ask about its shelves.
+func (r *Repairer) deleteAt(ctx context.Context, f *finding, shelves quorum.Shelves, step func() error) error {
 	r.mu.Lock()
 	r.releasing = true
 	r.mu.Unlock()
@@ -116,19 +136,12 @@ func (r *Repairer) releaseAt(ctx context.Context, f *finding) (released bool, er
 		r.releasing = false
 	}()
 	rec := f.record
-	err = r.cfg.Keeper.Delete(ctx, func(history quorum.History) error {
-		if r.view.Table().At(rec.Keys.First) != rec || history.Open != f.history.Open {
-			return nil
+	return r.cfg.Keeper.Delete(ctx, func(history quorum.History) error {
+		if r.view.Table().At(rec.Keys.First) != rec || history.Open != f.history.Open || !slices.Equal(shelves, r.view.MyShelves().Overlapping(rec.Keys)) {
+			return errOutdated
 		}
-		released = true
-		cells := r.releasable(f)
-		if len(cells) == 0 {
-			return nil
-		}
-		r.cfg.Log.Info("releasing a former copy", "keys", rec.Keys)
-		return r.store.Release(ctx, rec.Keys, cells)
+		return step()
 	})
-	return released, err
 }
 
 // releasable returns the writes to forget, and as Held those whose rows may go: what the members have confirmed of the open days.

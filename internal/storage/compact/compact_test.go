@@ -142,7 +142,7 @@ func TestPartIsTrimmedOnceMuchOfItIsReleased(t *testing.T) {
 		whole := n.Stats().Bytes
 		release := func(count int) int64 {
 			keys := extent.Range{Last: series[count].Key}
-			require.NoError(t, n.Release(n.ctx, keys, n.Cells(keys, extent.MinDay, extent.MaxDay)))
+			require.NoError(t, n.Release(n.ctx, keys, n.Cells(keys, extent.MinDay, extent.MaxDay), permitted))
 			held := n.held()
 			require.NoError(t, n.compactor(compact.Config{}).All(n.ctx))
 			require.True(t, held.Equal(n.held()))
@@ -158,7 +158,7 @@ func TestASliceOfOneBlockIsTrimmed(t *testing.T) {
 		series := parttest.Workload(100, 0, 10)
 		n.flush(extent.All, series)
 		whole, keys := n.Stats().Bytes, extent.Range{Last: series[80].Key}
-		require.NoError(t, n.Release(n.ctx, keys, n.Cells(keys, extent.MinDay, extent.MaxDay)))
+		require.NoError(t, n.Release(n.ctx, keys, n.Cells(keys, extent.MinDay, extent.MaxDay), permitted))
 		require.NoError(t, n.compactor(compact.Config{}).All(n.ctx))
 		require.Less(t, n.Stats().Bytes, whole/2)
 	})
@@ -309,3 +309,5 @@ func TestOverlappingCallsEndUnderSteadyFlushes(t *testing.T) {
 		n.requireAllRows()
 	})
 }
+
+func permitted(step func() error) error { return step() }

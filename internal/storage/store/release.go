@@ -19,8 +19,10 @@ const mirrorTrimGap = time.Minute
 // Release gives up a former holder's copy. Within keys, the parts lose the keys at which a cell's Held covers them,
 // so that must be what the owners were seen to hold. Its Known.Extent then leaves known, except for what a file still has.
 // A head that has nothing else goes without being flushed. The others are flushed first.
-func (s *Store) Release(ctx context.Context, keys extent.Range, upTo []Cell) error {
-	if err := s.dropParked(keys, upTo); err != nil {
+//
+// That may take minutes, so each step that gives anything up goes through permit, which runs it or fails.
+func (s *Store) Release(ctx context.Context, keys extent.Range, upTo []Cell, permit func(step func() error) error) error {
+	if err := permit(func() error { return s.dropParked(keys, upTo) }); err != nil {
 		return err
 	}
 	released := func(h *dayHead) bool {
@@ -38,6 +40,11 @@ func (s *Store) Release(ctx context.Context, keys extent.Range, upTo []Cell) err
 		return err
 	}
 	defer done()
+	return permit(func() error { return s.forget(keys, upTo, heads) })
+}
+
+// forget ends a Release, whose heads are withheld.
+func (s *Store) forget(keys extent.Range, upTo []Cell, heads []*dayHead) error {
 	tenants := map[extent.Day][]string{} // their rows stay in the log
 	for _, h := range heads {
 		tenants[h.day] = append(tenants[h.day], tenantsOf(h.HandlesIn(h.keys))...)

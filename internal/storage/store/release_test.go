@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"syscall"
 	"testing"
 
@@ -91,4 +92,9 @@ func TestAReleaseThatFailsKeepsItsHeads(t *testing.T) {
 		n.flush()
 		require.Empty(t, n.Heads())
 	})
+}
+
+// Release permits every step.
+func (n *node) Release(ctx context.Context, keys extent.Range, upTo []store.Cell) error {
+	return n.Store.Release(ctx, keys, upTo, func(step func() error) error { return step() })
 }

@@ -66,7 +66,7 @@ func (p *planner) balance(f Fleet) {
 // relieve takes seats from the nodes whose recent rate is at least some level, in moves that may use 1/share of the window.
 func (p *planner) relieve(groups [][]*node, level float64, share int) {
 	for _, nodes := range groups {
-		p.level(nodes, weight{byRecent: 1}).even(whySwamped, share, func(n *node) bool { return n.load[byRecent] >= level })
+		p.level(nodes, weight{byRecent: 1}).even(whySwamped, share, func(n *node) bool { return n.needsRelief(level) })
 	}
 }
 

@@ -14,13 +14,14 @@ import (
 const (
 	// mostChokePieces bounds one such cut, since a tenant that needs only two nodes keeps all its pieces. Those that choke are cut again.
 	mostChokePieces = 8
-	// chokedShare is the least that a shard of a tenant which swamps any node weighs, by its recent rate.
+	// chokedShare is the least that a shard of a tenant which swamps any node weighs, by its recent rate. Once the tenant has more
+	// seats than there are nodes, that is what they weigh on the mean node together. Otherwise every node would seem swamped.
 	chokedShare = 0.75
 )
 
 // swampers returns the keys of the tenants that swamp nodes. There are none if that is true of half
 // the fleet: it is then short as a whole, and moving a tenant would only give it more to do.
-func (f Fleet) swampers() (tenants extent.Ranges) {
+func (f Fleet) swampers() (tenants []extent.Range) {
 	var swamped []extent.Range
 	for _, n := range f.Nodes {
 		if n.SwampedBy != nil {
@@ -30,7 +31,30 @@ func (f Fleet) swampers() (tenants extent.Ranges) {
 	if len(swamped) > quorum.Replicas && 2*len(swamped) >= f.countBut(quorum.KeeperOnly) {
 		return nil
 	}
-	return extent.RangesOf(swamped...)
+	slices.SortFunc(swamped, func(a, b extent.Range) int { return a.First.Compare(b.First) })
+	return slices.Compact(swamped)
+}
+
+// weighSwampers raises the weights of the shards of the tenants that swamp nodes.
+func (p *planner) weighSwampers(tenants []extent.Range) {
+	for _, tenant := range tenants {
+		shards := p.shardsOf(tenant)
+		least := chokedShare * min(float64(p.serving)/quorum.Replicas/float64(len(shards)), 1)
+		for _, s := range shards {
+			if s.Recent > 0 {
+				s.swamps, s.weight[byRecent] = true, max(s.weight[byRecent], least)
+			}
+		}
+	}
+}
+
+func (p *planner) shardsOf(tenant extent.Range) []*shard {
+	return slices.DeleteFunc(slices.Clone(p.shards), func(s *shard) bool { return !s.Keys.Overlaps(tenant) })
+}
+
+// needsRelief reports whether n's recent rate is at least some level. What a tenant may be offering counts only if n says that it is swamped.
+func (n *node) needsRelief(level float64) bool {
+	return n.load[byRecent] >= level && (n.SwampedBy != nil || n.measured >= level)
 }
 
 // chokedBy returns the keys of the tenant that swamps two members of s, or nil. It is nil too while those two share
@@ -63,12 +87,8 @@ func (p *planner) unchoke() {
 	// A tenant that has as many shards as one with a third of all rows is measured well enough, even while it sends a backlog.
 	enough := p.piecesFor(float64(p.serving) / quorum.Replicas / 3)
 	for _, s := range choked {
-		tenant, has := *s.chokedBy(), 0
-		for _, o := range p.shards {
-			if o.Keys.Overlaps(tenant) {
-				has++
-			}
-		}
+		tenant := *s.chokedBy()
+		has := len(p.shardsOf(tenant))
 		pieces := min(1+helpers/quorum.Replicas/len(choked), (enough+has-1)/has, mostChokePieces)
 		if size, _ := p.size(s.Load); pieces > 1 && (pieces >= p.piecesFor(size) || !p.maySplit(s)) && p.mayCut(s) {
 			p.cut(s, chokeCuts(s.Quantiles, tenant, pieces), "the shard is choked")

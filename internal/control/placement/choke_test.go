@@ -121,3 +121,22 @@ func TestACongestedFleetSpreadsOnlyATenantThatSwampsAFewNodes(t *testing.T) {
 		require.Equal(t, spreads, len(f.settle(t)) > 0, "with room for %v", room)
 	}
 }
+
+func TestANodeThatALargeTenantSwampsMovesNoSeatOfAnotherNode(t *testing.T) {
+	for _, nodes := range []int{24, 102} {
+		f := withNewcomer(nodes, float64(nodes)/6, 100)
+		f.settle(t)
+		measure, moves := f.measure, 0
+		for _, weak := range slices.Clone(f.Nodes[:12]) {
+			f.measure = func(keys extent.Range) placement.Load {
+				defer func() { f.node(weak.ID).SwampedBy = &f.tenant }()
+				return measure(keys)
+			}
+			for _, step := range f.settle(t) {
+				require.Equal(t, weak.ID, step.Move.Leaving, "%d nodes", nodes)
+				moves++
+			}
+		}
+		t.Logf("%d nodes, %d shards: %d moves", nodes, len(f.Shards), moves)
+	}
+}

@@ -84,6 +84,8 @@ type node struct {
 	// load and seats count a move as finished. Load also counts seats kept for the node.
 	load  weight
 	seats []*shard
+	// measured is the sum of that of its seats, as they are now.
+	measured float64
 	// pieces counts the seats that the planned splits will add.
 	pieces int
 	// fills counts seats whose rows it has yet to copy, and incoming is their size.
@@ -106,8 +108,9 @@ type shard struct {
 	twin *shard
 	// leaving and joining are those of the move that is under way or planned.
 	leaving, joining *node
-	// swamps says that one of its tenants swamps some node.
-	swamps bool
+	// swamps says that one of its tenants swamps some node, and measured what its recent rate would weigh otherwise.
+	swamps   bool
+	measured float64
 }
 
 func newPlanner(f Fleet, policy Policy) *planner {
@@ -123,15 +126,16 @@ func newPlanner(f Fleet, policy Policy) *planner {
 	}
 	p.zones, p.braked, p.stuck = ZonesOf(members, policy), Braked(f.Nodes, policy), map[quorum.NodeID]string{}
 	p.congested = f.Congested
-	shards, scale, swampers := make([]shard, len(f.Shards)), f.scale(), f.swampers()
+	shards, scale := make([]shard, len(f.Shards)), f.scale()
 	for i := range shards {
 		s := &shards[i]
 		s.Shard = f.Shards[i]
 		s.weight = s.weigh(scale)
-		if s.swamps = s.Recent > 0 && swampers.Overlaps(s.Keys); s.swamps {
-			s.weight[byRecent] = max(s.weight[byRecent], chokedShare)
-		}
+		s.measured = s.weight[byRecent]
 		p.shards = append(p.shards, s)
+	}
+	p.weighSwampers(f.swampers())
+	for _, s := range p.shards {
 		p.count(s)
 	}
 	return p
@@ -142,7 +146,7 @@ func (p *planner) count(s *shard) {
 	for i, m := range s.Members {
 		n := p.byID[m.Node]
 		s.members[i] = n
-		n.load, n.seats = n.load.plus(s.weight), append(n.seats, s)
+		n.load, n.measured, n.seats = n.load.plus(s.weight), n.measured+s.measured, append(n.seats, s)
 		switch {
 		case m.For != "":
 			p.byID[m.For].load = p.byID[m.For].load.plus(s.weight)

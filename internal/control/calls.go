@@ -104,6 +104,7 @@ func (t *term) register(ctx context.Context, reg *wire.Registration) (*wire.Regi
 		return nil, err
 	}
 	var entry *nodeEntry
+	borneOut := t.isBorneOut(sought)
 	s, err := t.amend(ctx, func(d *draft) error {
 		if err := cmp.Or(d.checkCluster(reg), t.checkQuiet(d, sought, reg)); err != nil {
 			return err
@@ -122,6 +123,7 @@ func (t *term) register(ctx context.Context, reg *wire.Registration) (*wire.Regi
 			return err
 		}
 		if entry = d.nodes[id]; before == nil || before.Start != entry.Start {
+			entry.New = entry.Start == 1 && (borneOut || len(sought.table) == 0 && sought.Generation == d.Generation)
 			p.comebacks.note(now, p.heard, t.Policy.StandInAfter, before == nil || before.Stop != nil)
 			p.hear(now)
 			p.beat, p.waiting = nil, false
@@ -147,14 +149,13 @@ func (t *term) register(ctx context.Context, reg *wire.Registration) (*wire.Regi
 	update.Time.Held = held
 	update.Tenants = s.tenants.After(0)
 	update.Tenure, update.Orders = s.tenureFor(), s.ordersAfter(0)
-	formedMeanwhile := len(sought.table) == 0 && len(s.table) > 0 && sought.Generation == s.Generation
 	return &wire.Registered{
 		Seal:      quorum.Seal{Generation: s.Generation, Start: entry.Start, Proofs: entry.Proofs},
 		UseMirror: entry.UseMirror,
 		Commits:   entry.Commits,
 		Lapsed:    entry.Lapsed,
 		Unchecked: entry.Unchecked,
-		New:       entry.Start == 1 && (formedMeanwhile || t.isBorneOut(s)),
+		New:       entry.Start == 1 && (entry.New && len(s.table) > 0 || t.isBorneOut(s)),
 		Update:    *update,
 	}, nil
 }

@@ -158,6 +158,28 @@ func TestOnlyTheFirstStartOfAnIDInAFormedClusterIsNew(t *testing.T) {
 	})
 }
 
+func TestARepeatedRegistrationIsAsNewAsItsFirstDelivery(t *testing.T) {
+	t.Run("the cluster has formed since", func(t *testing.T) {
+		beforeForming(t, 2, func(w *world) {
+			n := &node{w: w, id: "n2"}
+			first := n.registration()
+			require.False(t, n.startAs(first).New)
+			call(w, wire.Form, w.formRequest(3))
+			require.True(t, call(w, wire.Register, first).New)
+		})
+	})
+	t.Run("another controller has taken over", func(t *testing.T) {
+		inWorld(t, 3, func(w *world) {
+			n := &node{w: w, id: "n3"}
+			first := n.registration()
+			require.True(t, n.startAs(first).New)
+			w.startControl("c0", w.kv)
+			require.True(t, call(w, wire.Register, first).New)
+			require.False(t, (&node{w: w, id: "n4"}).start().New, "no node has borne out the records")
+		})
+	})
+}
+
 // deluded is a KV as seen by a process that always takes itself for the leader.
 type deluded struct{ *control.MemoryKV }
 

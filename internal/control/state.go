@@ -120,6 +120,8 @@ type nodeEntry struct {
 	Away storedWait `cbor:"71,keyasint,omitzero"`
 	// Unseated has the keys of the seats that its stand-ins have kept. It is awaited in those again if it returns with its disk.
 	Unseated extent.Ranges `cbor:"72,keyasint,omitempty"`
+	// New says that the node's first start was the first of its id in the cluster. Its registration may be repeated.
+	New bool `cbor:"80,keyasint,omitempty"`
 }
 
 // cleanStop is evidence against a disk that comes back with another digest. Key 2 is retired.

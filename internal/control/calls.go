@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
 // beatsPerSilence is how many beats a node must miss before it is quiet.
@@ -65,7 +66,7 @@ func (t *term) update(s *state, records []*quorum.Record, since quorum.Epoch) *w
 	defer t.mu.Unlock()
 	u.Time, u.Braked, u.BulkBytesPerSecond, u.Heavy = t.timeNews(s), t.braked, t.bulkShare, t.heavy
 	u.Heavy.ShelfBytes, u.Heavy.MovingShelfBytes, u.Reshaping = t.shelfBytes, t.halveAbove, t.reshaping
-	u.Verdicts, u.Copying = t.verdicts, t.copying
+	u.Copying = t.copying
 	return u
 }
 
@@ -216,6 +217,9 @@ func (t *term) beat(ctx context.Context, hb *wire.Heartbeat) (*wire.Update, erro
 			u.Time.Held = held
 			u.ShelvesHeard, u.Spared, u.Controls = t.shelvesHeard(hb.Identity), spared, t.Peers
 			u.GivenUp = s.nodes[hb.Node].GivenUp
+			if u.Verdicts, u.VerdictsDigest = t.verdictsFor(hb); rpc.Caller(ctx) == wire.Name {
+				u.Active = t.Addr
+			}
 			return u, nil
 		}
 		t.Runtime.Wait(ctx, next, left)

@@ -34,7 +34,7 @@ func (u *upkeep) review(nodes []placement.Node, passed time.Duration) {
 		}
 		evidence = append(evidence, e)
 	}
-	u.verdicts = u.judge.Review(evidence, passed, u.Policy.StandInAfter)
+	u.unwell = unwellOf(u.judge.Review(evidence, passed, u.Policy.StandInAfter))
 
 	for i := range nodes {
 		n, p := &nodes[i], u.presence(nodes[i].ID)

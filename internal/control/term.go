@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
-	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/control/shelving"
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
@@ -46,8 +45,8 @@ type term struct {
 	braked    bool
 	bulkShare int64
 	heavy     placement.Heavy
-	// verdicts are the latest of upkeep's judge. Every Update has them too.
-	verdicts []health.Verdict
+	// unwell is from the latest verdicts of upkeep's judge.
+	unwell unwell
 	// reshaping says that the shelves are about to be cut and placed anew.
 	reshaping bool
 	// shelfBytes is the size above which a shelf is split, and shelfReports counts the nodes' reports on them.

@@ -41,13 +41,13 @@ type Verdict struct {
 	Node  quorum.NodeID
 	State State
 	// Reason is for an operator. It is empty if the node is OK.
-	Reason string
+	Reason string `cbor:",omitempty"`
 	// Hung is that of the Disk, for a node that has Failed.
 	Hung bool `cbor:",omitempty"`
 	// Evicted says that others are to stand in for the node. Its State stays until it is let back.
-	Evicted bool
+	Evicted bool `cbor:",omitempty"`
 	// Strikes counts its recent evictions. Each doubles the time for which it must be well.
-	Strikes int
+	Strikes int `cbor:",omitempty"`
 }
 
 // Report is the evidence in one node's heartbeat.

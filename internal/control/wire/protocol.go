@@ -202,6 +202,8 @@ type Heartbeat struct {
 	// EraStored is the Era of the tenure that it would follow after a restart. Shards is no older than that.
 	EraStored uint64 `cbor:",omitempty"`
 	Health    health.Report
+	// VerdictsHeard is the last Update.VerdictsDigest.
+	VerdictsHeard uint64 `cbor:",omitempty"`
 	// Shards has an entry for each record that involves the node.
 	Shards []ShardReport
 	// Shelves is nil if control has said that it has the node's latest.
@@ -268,8 +270,12 @@ type Update struct {
 	Controls []string
 	// Tenure is set in the answer to a call that named the node's own.
 	Tenure Tenure `cbor:",omitzero"`
-	// Verdicts has the nodes that are unwell, or have lately been evicted.
-	Verdicts []health.Verdict
+	// Verdicts, in the answer to a heartbeat, has the one on the node itself, and the state of each other that is unwell.
+	// It is left out if VerdictsDigest is set, and is the heartbeat's.
+	Verdicts       []health.Verdict
+	VerdictsDigest uint64 `cbor:",omitempty"`
+	// Active, in the answer to a heartbeat that was forwarded, is the address of the active controller.
+	Active string `cbor:",omitempty"`
 	// Orders is nil if the node has the latest, and in the answer to a Lookup.
 	Orders *Orders `cbor:",omitempty"`
 	// Tenants is nil if the node has the latest rules.

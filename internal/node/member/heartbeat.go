@@ -82,7 +82,7 @@ func (s *Session) beatOnce(ctx context.Context, calls *beatCalls) error {
 		Shards: shards, Shelves: shelves, Copying: copying, NewestShelf: s.View.newestShelf(), Time: s.timeReport(),
 		Machine: s.Self.Machine, Role: s.Self.Role,
 		VersionStored: compat.Version(s.versionStored.Load()),
-		EraStored:     era, Health: report, OrdersStored: quorum.Epoch(s.ordersStored.Load()),
+		EraStored:     era, Health: report, VerdictsHeard: s.verdictsHeard, OrdersStored: quorum.Epoch(s.ordersStored.Load()),
 		TenantsStored: rules.Version, TenantsStoredBy: rules.Tenure, OverhearsTenants: s.View.overhearsTenants(),
 	}
 	var (
@@ -108,7 +108,11 @@ func (s *Session) beatOnce(ctx context.Context, calls *beatCalls) error {
 			s.View.shelving.letGo.Store(uint64(update.Epoch))
 		}
 		s.learnControls(update.Controls)
-		s.Vitals.Hear(update.Verdicts)
+		if update.VerdictsDigest == 0 || update.VerdictsDigest != s.verdictsHeard {
+			s.verdicts, s.verdictsHeard = update.Verdicts, update.VerdictsDigest
+		}
+		s.Vitals.Hear(s.verdicts)
+		s.noteForwarded(update.Active)
 		sched.Sleep(ctx, s.rt, beatGap)
 	case ctx.Err() != nil:
 		return nil

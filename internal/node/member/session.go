@@ -11,6 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
+	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -71,6 +72,9 @@ type Session struct {
 	recalled bool
 	// preferred is the index of the control process that last answered when another did not.
 	preferred atomic.Int64
+	// active is the address of the controller to which a heartbeat was last forwarded, and forwarded is set then.
+	active    atomic.Pointer[string]
+	forwarded sched.Signal
 	// seen is the epoch up to which control has sent every record that involves this node.
 	seen atomic.Uint64
 	// toldBy is the ID of the tenure that last said so.
@@ -83,9 +87,10 @@ type Session struct {
 	countedAt atomic.Int64
 	// lodged has the counts of other nodes.
 	lodged *lodgedCounts
-	// heavy and shelvesHeard are what the last heartbeat was told. Only heartbeats use them.
-	heavy        placement.Heavy
-	shelvesHeard uint64
+	// These are what the last heartbeat was told. Only heartbeats use them.
+	heavy                       placement.Heavy
+	verdicts                    []health.Verdict
+	shelvesHeard, verdictsHeard uint64
 	// capacity is the last that was to be stored, at the uptime capacityAt. Only heartbeats use them.
 	capacity   pace.Capacity
 	capacityAt time.Duration
@@ -112,7 +117,7 @@ type Session struct {
 
 // NewSession returns a session that has not registered.
 func NewSession(cfg SessionConfig) *Session {
-	s := &Session{SessionConfig: cfg, rt: cfg.View.rt, nonce: cfg.View.rt.Uint64(), disk: cfg.Store.Boot().Disk}
+	s := &Session{SessionConfig: cfg, rt: cfg.View.rt, nonce: cfg.View.rt.Uint64(), disk: cfg.Store.Boot().Disk, forwarded: sched.NewSignal()}
 	if s.disk == 0 {
 		s.disk = s.rt.Uint64() | 1
 	}
@@ -235,7 +240,7 @@ func (s *Session) Run(ctx context.Context) error {
 	tasks := sched.NewGroup(s.rt)
 	for _, task := range []func(context.Context){
 		s.beat, s.count, s.route, s.propose, s.remember, s.rememberShelves, s.mirror, s.meet, s.overhear, s.watchBucket,
-		s.rememberTenants, s.announce, s.lookAround, s.lodge, s.rememberLodged,
+		s.rememberTenants, s.announce, s.lookAround, s.lodge, s.rememberLodged, s.goDirect,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

@@ -296,6 +296,9 @@ func (t *term) lookup(ctx context.Context, req *wire.LookupRequest) (*wire.Updat
 		}
 	}
 	u := t.update(s, records, req.Since)
+	if req.TakesRoutes {
+		u.Records, u.Routes = nil, records
+	}
 	u.Tenants, u.Tenure = s.rulesFor(req.Identity), s.tenureFor()
 	if err := s.admit(req.Identity); err == nil {
 		u.Seal = s.newSeal(req.Node) // or the records might fence the very start that they seat

@@ -233,6 +233,8 @@ type LookupRequest struct {
 	Identity
 	Keys  extent.Range
 	Since quorum.Epoch
+	// TakesRoutes asks for the records in Update.Routes.
+	TakesRoutes bool `cbor:",omitempty"`
 }
 
 // Update is news from control.
@@ -242,7 +244,9 @@ type Update struct {
 	Cluster quorum.ClusterID
 	Version compat.Version `cbor:",omitempty"`
 	Records Records
-	Nodes   []quorum.Node
+	// Routes takes the place of Records if a LookupRequest has asked for that.
+	Routes Routes `cbor:",omitzero"`
+	Nodes  []quorum.Node
 	// Shelves has all that have changed, whomever they involve. Open is the first day that is not closed.
 	Shelves Shelves
 	Open    extent.Day

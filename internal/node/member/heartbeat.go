@@ -149,12 +149,13 @@ func (s *Session) route(ctx context.Context) {
 	defer reads.Wait()
 	for sched.Sleep(ctx, s.rt, sched.Jitter(s.rt, s.stretchedRouteGap())) {
 		s.rt.Wait(ctx, s.View.outdated, sched.Jitter(s.rt, routeEvery))
-		req := &wire.LookupRequest{Identity: s.identity(), Keys: extent.All}
+		req := &wire.LookupRequest{Identity: s.identity(), Keys: extent.All, TakesRoutes: true}
 		if req.Formed {
 			req.Since = quorum.Epoch(s.routed.Load())
 		}
 		reads.Go(func() {
 			if update, err := ask(ctx, s, wire.Lookup, req, s.View.endpoint.Stretch(callTimeout)); err == nil {
+				update.Records = append(update.Records, update.Routes...)
 				s.View.apply(update)
 				s.routed.Store(uint64(update.Epoch))
 			} else {

@@ -19,7 +19,7 @@ func (d *draft) join(lowRef, highRef quorum.Ref) bool {
 	joined.Epoch = d.nextEpoch()
 	isHigh := func(r *quorum.Record) bool { return r == high }
 	d.table = slices.DeleteFunc(d.table, isHigh)
-	for _, id := range involved(high) {
+	for _, id := range high.Involved() {
 		d.involving[id] = slices.DeleteFunc(slices.Clone(d.involving[id]), isHigh)
 	}
 	d.writes[shardKey(high)] = nil

@@ -151,22 +151,10 @@ type state struct {
 func (s *state) index(table quorum.Table) {
 	s.table, s.involving = table, map[quorum.NodeID][]*quorum.Record{}
 	for _, r := range table {
-		for _, id := range involved(r) {
+		for _, id := range r.Involved() {
 			s.involving[id] = append(s.involving[id], r)
 		}
 	}
-}
-
-// involved lists each node that r involves, once.
-func involved(r *quorum.Record) []quorum.NodeID {
-	ids := slices.Clone(r.Former)
-	for _, m := range r.Members {
-		ids = append(ids, m.Node)
-	}
-	if r.Move != nil && !slices.Contains(ids, r.Move.Joining) {
-		ids = append(ids, r.Move.Joining)
-	}
-	return ids
 }
 
 // current returns the record that ref names, or nil if it has been replaced.
@@ -243,12 +231,12 @@ func (d *draft) replace(old *quorum.Record, with ...*quorum.Record) {
 	}
 	at := position(d.table)
 	d.table = slices.Replace(d.table, at, at+1, with...)
-	for _, id := range involved(old) {
+	for _, id := range old.Involved() {
 		list := d.involving[id]
 		at := position(list)
 		d.involving[id], d.told[id] = slices.Concat(list[:at], list[at+1:]), true
 	}
-	for _, id := range involved(with[0]) {
+	for _, id := range with[0].Involved() {
 		list := d.involving[id]
 		at := position(list)
 		d.involving[id], d.told[id] = slices.Concat(list[:at], with, list[at:]), true

@@ -98,7 +98,7 @@ func (ts testimonies) recallEveryCommand(v verdict) bool {
 	var recalled int
 	for _, r := range v.table {
 		forgets := func(id quorum.NodeID) bool { return !ts.remembers(v, id, r) }
-		if running.attests(v, r) || !slices.ContainsFunc(involved(r), forgets) {
+		if running.attests(v, r) || !slices.ContainsFunc(r.Involved(), forgets) {
 			recalled++
 		}
 	}

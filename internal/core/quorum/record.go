@@ -222,6 +222,18 @@ func (r *Record) Involves(n NodeID) bool {
 	return r.Member(n) != nil || r.Joining(n) || slices.Contains(r.Former, n)
 }
 
+// Involved lists each node that r involves, once.
+func (r *Record) Involved() []NodeID {
+	ids := slices.Clone(r.Former)
+	for _, m := range r.Members {
+		ids = append(ids, m.Node)
+	}
+	if r.Move != nil && !slices.Contains(ids, r.Move.Joining) {
+		ids = append(ids, r.Move.Joining)
+	}
+	return ids
+}
+
 // Awaits reports whether a stand-in is keeping a seat for n.
 func (r *Record) Awaits(n NodeID) bool {
 	return slices.ContainsFunc(r.Members[:], func(m Member) bool { return m.For == n })

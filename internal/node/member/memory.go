@@ -107,9 +107,17 @@ func (s *Session) testimony() *wire.Testimony {
 	for _, r := range t.Records {
 		t.Seen = max(t.Seen, r.Epoch)
 	}
-	t.Nodes = slices.DeleteFunc(s.View.Nodes(), func(n quorum.Node) bool {
-		return n.ID != s.Self.ID && !n.Forgotten && !slices.ContainsFunc(t.Records, func(r *quorum.Record) bool { return r.Involves(n.ID) })
-	})
+	named := map[quorum.NodeID]bool{s.Self.ID: true}
+	for _, r := range t.Records {
+		for _, id := range r.Involved() {
+			named[id] = true
+		}
+	}
+	for _, n := range s.View.Roster() {
+		if n.Forgotten || named[n.ID] {
+			t.Nodes = append(t.Nodes, n)
+		}
+	}
 	return t
 }
 

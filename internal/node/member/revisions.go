@@ -14,18 +14,26 @@ type recordChange struct {
 	keys     extent.Ranges
 }
 
-// mineAfterLocked returns the records of the table that involve this node, when mine is still those of an older table.
-// It reads only the stretch that has changed: every node of a large fleet adopts thousands of records when a zone moves.
-func (v *View) mineAfterLocked(old quorum.Table) quorum.Table {
-	changed := v.table
-	for len(old) > 0 && len(changed) > 0 && old[0] == changed[0] {
-		old, changed = old[1:], changed[1:]
+// difference returns the records that only one of two complete tables has, or all of the newer if the older is empty.
+// It looks into no others: every node of a large fleet adopts thousands of records when a zone moves, most of them alone.
+func difference(older, newer quorum.Table) (gone, come quorum.Table) {
+	for len(older) > 0 && len(newer) > 0 {
+		o, n := older[0], newer[0]
+		if o == n {
+			older, newer = older[1:], newer[1:]
+		} else if n.Keys.Last.Less(o.Keys.Last) {
+			come, newer = append(come, n), newer[1:]
+		} else if gone, older = append(gone, o), older[1:]; n.Keys.Last == o.Keys.Last {
+			come, newer = append(come, n), newer[1:]
+		}
 	}
-	for len(old) > 0 && len(changed) > 0 && old[len(old)-1] == changed[len(changed)-1] {
-		old, changed = old[:len(old)-1], changed[:len(changed)-1]
-	}
-	mine := slices.DeleteFunc(slices.Clone(v.mine), func(r *quorum.Record) bool { return old.At(r.Keys.First) == r })
-	for _, r := range changed {
+	return gone, append(come, newer...)
+}
+
+// mineAfterLocked returns the records of the table that involve this node, when mine is still from before a difference.
+func (v *View) mineAfterLocked(gone, come quorum.Table) quorum.Table {
+	mine := slices.DeleteFunc(slices.Clone(v.mine), func(r *quorum.Record) bool { return gone.At(r.Keys.First) == r })
+	for _, r := range come {
 		if r.Involves(v.Self()) {
 			mine = append(mine, r)
 		}

@@ -44,18 +44,20 @@ type View struct {
 	// adopting is held, before mu, by the one caller of Adopt that may wait for mu.
 	adopting sync.Mutex
 	// mu orders changes of epoch against commits and vouches, which hold it for reading.
-	mu       sync.RWMutex
-	table    quorum.Table
-	mine     quorum.Table // the records and hints that involve this node
-	nodes    map[quorum.NodeID]quorum.Node
-	roster   []quorum.Node // the same, sorted by id
-	standing *quorum.Standing
-	seal     quorum.Seal // this start's generation and count
-	active   atomic.Bool // registered, and neither stopping nor superseded; every call reads it, without mu
-	bulk     Bulk
-	orders   wire.Orders
-	tenure   wire.Tenure // of the last reply from control
-	admitted uint64      // the ID of the first
+	mu    sync.RWMutex
+	table quorum.Table // empty, or complete
+	// hinted says that the table has a hint, and lossy that it has ever had a loss. To read it all would cost each node the size of the fleet.
+	hinted, lossy bool
+	mine          quorum.Table // the records and hints that involve this node
+	nodes         map[quorum.NodeID]quorum.Node
+	roster        []quorum.Node // the same, sorted by id
+	standing      *quorum.Standing
+	seal          quorum.Seal // this start's generation and count
+	active        atomic.Bool // registered, and neither stopping nor superseded; every call reads it, without mu
+	bulk          Bulk
+	orders        wire.Orders
+	tenure        wire.Tenure // of the last reply from control
+	admitted      uint64      // the ID of the first
 	// unstored has the changes to mine that may not be on the disk yet, in order.
 	unstored []recordChange
 	// disk is here because a record can begin a refill.
@@ -124,6 +126,13 @@ func (v *View) Table() quorum.Table {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	return v.table
+}
+
+// MayHaveLosses reports whether any record may have an accepted loss.
+func (v *View) MayHaveLosses() bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.lossy
 }
 
 // Shards returns the records that overlap keys, in order. They tile keys once
@@ -211,7 +220,7 @@ func (v *View) Unready() error {
 	switch {
 	case !v.Active():
 		return errors.New("the node is not registered with control")
-	case !v.Table().Complete():
+	case len(v.Table()) == 0:
 		return errors.New(wire.Unformed)
 	}
 	return nil
@@ -271,10 +280,16 @@ func (v *View) admissibleLocked(records []*quorum.Record, told bool) []*quorum.R
 
 func (v *View) adoptLocked(records []*quorum.Record) {
 	old := v.table
-	if v.table = old.Adopt(records...); slices.ContainsFunc(v.table, (*quorum.Record).IsHint) {
+	v.table = old.Adopt(records...)
+	gone, come := difference(old, v.table)
+	if v.hinted || slices.ContainsFunc(come, (*quorum.Record).IsHint) {
+		v.hinted = slices.ContainsFunc(v.table, (*quorum.Record).IsHint)
+	}
+	if v.hinted {
 		v.outdated.Notify()
 	}
-	mine := v.mineAfterLocked(old)
+	v.lossy = v.lossy || slices.ContainsFunc(come, func(r *quorum.Record) bool { return len(r.Losses) > 0 })
+	mine := v.mineAfterLocked(gone, come)
 	if !slices.Equal(mine, v.mine) {
 		if slices.ContainsFunc(mine, v.rebuiltUnprovenLocked) {
 			v.disk.refill()

@@ -11,6 +11,9 @@ import (
 // reportRecovered tells control of the writes that have three copies again after their loss was accepted.
 // That ends the acceptance, so that a second loss is a hole like any other.
 func (r *Repairer) reportRecovered(ctx context.Context) error {
+	if !r.view.MayHaveLosses() {
+		return nil
+	}
 	var records []*quorum.Record
 	for _, rec := range r.view.Table() {
 		if len(r.turnedUp(rec)) > 0 {

@@ -56,14 +56,21 @@ func (r *Repairer) left() []*quorum.Record {
 	for _, c := range r.store.Days(extent.All, max(r.view.PurgeLine(), open), extent.MaxDay) {
 		stored = stored.Union(c.Known.Extent.Keys())
 	}
+	var own []extent.Range
+	for _, rec := range r.view.Mine() {
+		own = append(own, rec.Keys)
+	}
 	var left []*quorum.Record
-	for _, rec := range r.view.Table() {
-		if (slices.Contains(rec.Former, self) || stored.Overlaps(rec.Keys)) &&
-			rec.Member(self) == nil && rec.Move == nil && !rec.Awaits(self) && !rec.IsHint() {
-			left = append(left, rec)
+	table := r.view.Table()
+	for _, keys := range stored.Union(extent.RangesOf(own...)) {
+		for _, rec := range table.Overlapping(keys) {
+			if (slices.Contains(rec.Former, self) || stored.Overlaps(rec.Keys)) &&
+				rec.Member(self) == nil && rec.Move == nil && !rec.Awaits(self) && !rec.IsHint() {
+				left = append(left, rec)
+			}
 		}
 	}
-	return left
+	return slices.Compact(left)
 }
 
 // owed returns the writes of the open days that this node may not give up unless the members have them: those that it

@@ -212,10 +212,11 @@ func (a *admission) serveLines(now time.Duration) {
 }
 
 // timeAhead returns how much longer t will wait if its line goes on as it has since t joined, or zero if that cannot be told.
+// Where even the quickest request is slow, the line moves in leaps, and so short a wait may have seen only a small one.
 func (a *admission) timeAhead(t *ticket, waited time.Duration) time.Duration {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if t.state != waiting || a.lines[t.tenant].moves < t.moves+leastMoves {
+	if t.state != waiting || a.lines[t.tenant].moves < t.moves+leastMoves || waited < quickestFactor*a.window.quickest {
 		return 0
 	}
 	var ahead time.Duration

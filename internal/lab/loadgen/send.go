@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -117,15 +118,22 @@ type encoded struct{ raw, body []byte }
 
 var buffers = sync.Pool{New: func() any { return new(encoded) }}
 
-func (d *Driver) write(ctx context.Context, j job[Batch]) error {
+// encode returns a request's body. The buffers are twenty times as large, and an outage leaves thousands of requests waiting.
+func (d *Driver) encode(b Batch) []byte {
 	buf := buffers.Get().(*encoded)
-	buf.raw = d.Workload.AppendRequest(buf.raw[:0], j.item)
+	defer buffers.Put(buf)
+	buf.raw = d.Workload.AppendRequest(buf.raw[:0], b)
 	buf.body = s2.EncodeSnappy(buf.body[:cap(buf.body)], buf.raw)
+	return slices.Clone(buf.body)
+}
+
+func (d *Driver) write(ctx context.Context, j job[Batch]) error {
+	body := d.encode(j.item)
 	tenant := d.Workload.groups[j.item.Group].Tenant
 	attempt := func(base string) error {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), d.Timeout)
 		defer cancel()
-		return d.Client.Write(ctx, base, tenant, buf.body)
+		return d.Client.Write(ctx, base, tenant, body)
 	}
 
 	d.Ledger.Sent(j.item)
@@ -137,9 +145,6 @@ func (d *Driver) write(ctx context.Context, j job[Batch]) error {
 	}
 	req.URL, req.Err = d.Client.Writes.tryFrom(first, attempt)
 	req.First = time.Since(req.Due) - req.Late
-	if req.Err == nil {
-		defer buffers.Put(buf) // after a failure, net/http may still be reading it
-	}
 	const minBackoff, maxBackoff = 10 * time.Millisecond, time.Second
 	err := req.Err
 	for backoff := minBackoff; err != nil && Retryable(err) && Sleep(ctx, backoff); backoff = min(2*backoff, maxBackoff) {

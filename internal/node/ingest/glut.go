@@ -29,35 +29,44 @@ const (
 type gluts struct {
 	// shortTill is the uptime until which memory counts as short. In a flood, that changes with each collection.
 	shortTill atomic.Int64
+	tallies
+}
 
+// tallies has a sum for each tenant, which fades with glutTime. The zero value is ready.
+type tallies struct {
 	mu       sync.Mutex
-	byTenant map[string]*glut
+	byTenant map[string]*tally
 	sweepAt  time.Duration
 }
 
-type glut struct {
-	bytes float64
+type tally struct {
+	sum float64
 	// came and at are the uptimes of its first write and its last.
 	came, at time.Duration
 }
 
-func (g *glut) left(now time.Duration) float64 {
-	return g.bytes * math.Exp(-float64(now-g.at)/float64(glutTime))
+func (g *tally) left(now time.Duration) float64 {
+	return g.sum * math.Exp(-float64(now-g.at)/float64(glutTime))
 }
 
-func (g *gluts) add(tenant string, bytes int64, now time.Duration) {
+// add returns how much the tenant has lately added in a second.
+func (g *tallies) add(tenant string, amount int64, now time.Duration) (rate float64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.byTenant == nil {
+		g.byTenant = map[string]*tally{}
+	}
 	if now >= g.sweepAt {
 		g.sweepAt = now + glutTime
-		maps.DeleteFunc(g.byTenant, func(_ string, old *glut) bool { return now-old.at > writerFor })
+		maps.DeleteFunc(g.byTenant, func(_ string, old *tally) bool { return now-old.at > writerFor })
 	}
 	own := g.byTenant[tenant]
 	if own == nil {
-		own = &glut{came: now, at: now}
+		own = &tally{came: now, at: now}
 		g.byTenant[strings.Clone(tenant)] = own // or it would keep a page of series
 	}
-	own.bytes, own.at = own.left(now)+float64(bytes), now
+	own.sum, own.at = own.left(now)+float64(amount), now
+	return own.sum / glutTime.Seconds()
 }
 
 // exceeds reports whether a tenant has added more than so many bytes, and is not alone.

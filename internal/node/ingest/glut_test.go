@@ -8,7 +8,7 @@ import (
 
 func TestOnlyATenantThatAddsMuchBesideOthersIsGlutted(t *testing.T) {
 	const much = 1 << 20
-	g := gluts{byTenant: map[string]*glut{}}
+	g := gluts{}
 	g.add("large", 2*much, 0)
 	require.False(t, g.exceeds("large", much, 0), "it is alone")
 	g.add("small", 100, 0)

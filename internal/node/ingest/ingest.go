@@ -109,6 +109,9 @@ type Router struct {
 	refusals             refusals
 	gluts                gluts
 	swamp                swamp
+	// sentToRelays counts each tenant's rows, and relayTurn the requests.
+	sentToRelays tallies
+	relayTurn    atomic.Uint64
 	// forwarded and relayed bound what other routers have this node do.
 	forwarded, relayed *intake
 	// Shipments of each kind take turns of their own to be decoded, so that new writes do not crowd out those that are half saved.
@@ -148,7 +151,6 @@ func New(life context.Context, cfg Config) *Router {
 		forwardTurns:   sched.NewSemaphore(cfg.Runtime, cores),
 		replicateTurns: sched.NewSemaphore(cfg.Runtime, cores),
 		peers:          map[quorum.NodeID]*peer{},
-		gluts:          gluts{byTenant: map[string]*glut{}},
 		relaying:       hedging{linger: relayTick},
 		pools:          pools{byTenant: map[string]*pool{}},
 		relayRoom:      relayRoom{cfg.Memory.Class("relays", cmp.Or(cfg.RelayBytes, DefaultRelayBytes))},

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -68,7 +69,51 @@ func TestSpansTileATenantsShards(t *testing.T) {
 	})
 }
 
-func TestARelayStaysWhenAnotherMemberComesBack(t *testing.T) {
+func TestAZonesNodesRelayAboutAsManySpansAsEachOther(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var zones [][]quorum.NodeID
+		zoneOf := map[quorum.NodeID]int{}
+		for z, size := range rapid.SliceOfN(rapid.IntRange(1, 40), 1, 5).Draw(t, "zones") {
+			zones = append(zones, nil)
+			for i := range size {
+				n := quorum.NodeID(fmt.Sprint(z, "-", i))
+				zones[z], zoneOf[n] = append(zones[z], n), z
+			}
+		}
+		if len(zoneOf) < quorum.Replicas {
+			t.Skip("a shard has three members")
+		}
+		hints := spans(shards(rapid.IntRange(2, 200).Draw(t, "shards")), 2)
+		dealRelays(hints, zones, uint64(rapid.Uint32().Draw(t, "seed")))
+
+		relayed := map[quorum.NodeID]int{} // for the routers of its own zone
+		for _, hint := range hints {
+			relays, served := bySeniority(hint), map[int]bool{}
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(relays))), quorum.Replicas)
+			for _, n := range relays {
+				if !served[zoneOf[n]] {
+					served[zoneOf[n]] = true
+					relayed[n]++
+				}
+			}
+			require.Len(t, served, min(len(zones), quorum.Replicas))
+		}
+		for n, spans := range relayed {
+			size := len(zones[zoneOf[n]])
+			require.LessOrEqual(t, spans, (len(hints)+size-1)/size, n)
+		}
+	})
+}
+
+func TestOnlyABusySpanHasSeveralRelaysInAZone(t *testing.T) {
+	zones := slices.Repeat([][]quorum.NodeID{make([]quorum.NodeID, 130)}, 3)
+	require.Equal(t, 1, crewsFor(2500, 17, zones))
+	require.Equal(t, 3, crewsFor(15_000, 17, zones))
+	require.Equal(t, 7, crewsFor(100_000, 17, zones), "no node relays two spans")
+	require.Equal(t, 1, crewsFor(100_000, 200, zones))
+}
+
+func TestACoordinatorStaysWhenAnotherMemberComesBack(t *testing.T) {
 	for _, hint := range shards(20) {
 		for i, n := range []quorum.NodeID{"a", "b", "c"} {
 			hint.Members[i] = quorum.Member{Node: n, Since: 1}

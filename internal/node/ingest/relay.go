@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -20,7 +18,7 @@ import (
 
 // A write costs three calls and three commits, however few rows it has, and a large tenant's
 // request has a few rows for each of its shards. One router sees too few such requests to merge
-// them. So all routers of a zone send the rows for a span of neighbouring shards to the same relay, which
+// them. So all routers of a zone send the rows for a span of neighbouring shards to the same few relays, each of which
 // saves what it has gathered once every relayTick. A relay only routes: it stores and promises
 // nothing, and remembers no labels, which for its span would take more memory than all its own.
 const (
@@ -51,33 +49,6 @@ type relayRequest struct {
 	// Lines and Tenants are as in a shipment.
 	Lines   calendar.Lines `cbor:"20,keyasint"`
 	Tenants *tenant.Rules  `cbor:"21,keyasint,omitempty"`
-}
-
-// spans groups the shards of one tenant into even runs of at most size, and returns a hint for each,
-// with the members of its first shard. There are none if the tenant has fewer shards than that.
-func spans(shards quorum.Table, size int) quorum.Table {
-	if len(shards) < size {
-		return nil
-	}
-	hints := make(quorum.Table, (len(shards)+size-1)/size)
-	for i := range hints {
-		first, last := shards[i*len(shards)/len(hints)], shards[(i+1)*len(shards)/len(hints)-1]
-		hints[i] = &quorum.Record{Keys: extent.Range{First: first.Keys.First, Last: last.Keys.Last}, Members: first.Members}
-	}
-	return hints
-}
-
-// spansFor returns the spans through which to relay a batch, or none if it should go direct.
-func (r *Router) spansFor(table quorum.Table, batch *rows.Batch) quorum.Table {
-	tenant := rows.TenantRange(batch.Series[0].Tenant())
-	shards := table.Overlapping(tenant)
-	if len(shards) < 2 || r.cfg.SpanShards == DefaultSpanShards && len(shards) < leastRelayedShards {
-		return nil
-	}
-	if keys := hull(batch); !tenant.Covers(keys) || batch.Len() >= fullPieceRows*len(shards.Overlapping(keys)) {
-		return nil
-	}
-	return spans(shards, r.cfg.SpanShards)
 }
 
 // relay saves the rows of one span through a relay, or by itself if none of the three takes them on.

@@ -10,3 +10,55 @@ The target is a billion series at 50 million rows a second on 400 nodes. One mac
 4. Does control keep up with the seats that then move?
 
 A quarter of the fleet, 102 nodes, is the least that gives the largest tenant's requests the shape that they have at the target. The whole is worth running only once that holds.
+
+## The method
+
+Each of 102 nodes had a virtual machine with four cores and 16 GiB, TLS, `--memory-bytes 14GiB` and default timers. Each zone had a control process on a machine of its own.
+Twelve more machines ran 24 senders, which began four seconds apart:
+
+```sh
+stemma bench load --url URLS --ca ca.pem --tokens tokens.json --series 255000000 --tenants 3000 --interval 20s --lifetime 360 \
+  --start START --shares 24 --share N --rate 531250 --queries 31 --tenant-senders 10 --sticky --fail-over --duration 23m --verify 0.0005
+```
+
+That is a quarter of the target's series, rows, tenants and queries. The largest tenant has a third of everything, and the first eight senders are its own. A p99 below is the median, over the senders, of their p99s for ten seconds.
+
+**These machines are worse than real ones.** The network is a tunnel, which took 0.4 of each machine's cores. The hosts withheld 0.7 of a core on average, and from about ten machines 2 to 2.7 of their four.
+So every run had the fault of a few starved nodes, in its calm too. A process's CPU time there includes some of what was withheld.
+
+## The first run
+
+Build 975d1fd5 ran for 23 minutes, which took 209 core-hours. **It missed every target.** No answer was wrong, and neither were the 24 million rows that eleven senders read back after the power cut.
+One sender ran out of memory in the start, so the load was 12.2 million rows a second. Twelve more did in the power cut, so their rows, which include all of the largest tenant's, were not read back.
+
+| Phase | The largest tenant's writes: failed; p99 | Its queries | Others' writes | Their queries | Cores for a node |
+|---|---|---|---|---|---|
+| The start, at its worst | 46%; 11 s | 78%; 30 s | 1.6%; 3.4 s | 8%; 1.0 s | 2.1 |
+| Calm | Up to 0.3%; 750 to 910 ms | None; 250 to 340 ms | None; 150 to 200 ms | None; 150 to 210 ms | 1.03 |
+| A node is killed for a minute | 1.8%; 1.9 s | None; 2.0 s | 0.06%; 270 ms | 0.04%; 260 ms | 1.25 |
+| A zone is cut off for two minutes | **85%; 54 s** | **70%; 30 s** | 2.0%; 30 s | 1.0%; 830 ms | 2.1 for a survivor |
+| Its return | 72%; 20 s | 70%; 30 s | 0.9%; 2.3 s | None; 670 ms | 2.0 |
+
+- The calm saved 120,000 rows for a CPU-second.
+- The killed node had three copies in a status that was asked 4.6 s after its start, and took 5.5 s.
+- After the zone's return, a status that ran from 20 to 33 s had 18 MB of 8,500 on two copies. None said `three_copies` before the power cut, nearly five minutes later, because of the second fault below.
+- The rolling restart was not run. `ok-to-stop` said no for 80 s, rightly, for the same reason.
+- Every process was then killed, and the seals and page caches were emptied. The disks kept what was not synced, so this times a power cut and does not test one. Small tenants were served as before 85 s after the start, but at 40% of the load.
+
+### What it showed
+
+1. **A few relays set the pace of the largest tenant.** A span's relay was a member of its first shard, so by chance some nodes relayed four spans and half of them none. Such a node allocated 340 MB a second, against 35, and used twice the CPU.
+   A relay admits 8 MB of calls, and holds each until its rows are saved. With half as many rows again, and shards that now needed both other members, that was full at a latency of 200 ms.
+   Three relays refused 135,000 calls. Every request of the tenant needs every span, and each that failed was sent again whole. The first guess, that starved survivors could not commit the rows, explains only the slow shards.
+2. **A starved node was offered its seats back for ever.** Control abandoned 576 moves to it in two and a half minutes, and each began again.
+3. **The largest tenant was cut into 130 shards** in its first seconds, while the other nodes were still idle. The planner means it to have 26.
+4. **Stand-ins were uneven.** One node took 108 and the median nine, and a node that had just been evicted took 46.
+5. **A status took 8 to 19 s** whenever any node was starved.
+6. **Control kept changing shelves,** with nothing stored but the open day: up to 782 in one step.
+7. **The load generator kept a megabyte for each request that waited.** It now keeps only the body.
+
+### Relays
+
+Relays are now dealt to a zone's nodes in turn, in an order that routers work out from the tenant's shards. A span with over 40,000 rows a second has several in each zone, among which each router takes turns.
+That second part is needed because fewer shards make fewer spans: with 26 shards, one relay would carry 280,000 rows a second.
+A fixed number of relays for each node of the zone was not built. At the brief's load of 3 million rows a second, it would give each node four times the writes for nothing.

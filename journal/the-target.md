@@ -36,7 +36,7 @@ One sender ran out of memory in the start, so the load was 12.2 million rows a s
 | The start, at its worst | 46%; 11 s | 78%; 30 s | 1.6%; 3.4 s | 8%; 1.0 s | 2.1 |
 | Calm | Up to 0.3%; 750 to 910 ms | None; 250 to 340 ms | None; 150 to 200 ms | None; 150 to 210 ms | 1.03 |
 | A node is killed for a minute | 1.8%; 1.9 s | None; 2.0 s | 0.06%; 270 ms | 0.04%; 260 ms | 1.25 |
-| A zone is cut off for two minutes | **85%; 54 s** | **70%; 30 s** | 2.0%; 30 s | 1.0%; 830 ms | 2.1 for a survivor |
+| A zone is cut off for two minutes | **85%; 54 s** | **70%; 30 s** | 2.0%; 30 s | 1.0%; 830 ms | 1.9 for a survivor |
 | Its return | 72%; 20 s | 70%; 30 s | 0.9%; 2.3 s | None; 670 ms | 2.0 |
 
 - The calm saved 120,000 rows for a CPU-second.

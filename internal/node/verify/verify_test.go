@@ -13,7 +13,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node"
@@ -194,27 +193,25 @@ func TestVerifyComparesALongSeriesInStretches(t *testing.T) {
 	})
 }
 
-func TestKnownVerifyOpensAllOfADaysPartsAtOnce(t *testing.T) {
-	known.Fails(t, "verify-runs-out-of-descriptors", "files open at once", func(t *testing.T) {
-		const parts = 24
-		settings := sim.PlainSettings()
-		settings.Tuning.OpenParts, settings.Tuning.CompactInterval = 2, time.Hour
-		var before, most int64
-		play(t, 1, settings, func(c *sim.Cluster) {
-			a, _, _ := c.Members()
-			for range parts {
-				require.NoError(t, c.Write(a, c.Scrape()))
-				require.NoError(t, a.Flush())
-				c.Sleep(time.Second)
-			}
-			before = a.Disk.OpenFiles()
-			a.Disk.SetHook(func(simdisk.Op) error {
-				most = max(most, a.Disk.OpenFiles())
-				return nil
-			})
-			require.Empty(t, check(t, a).Problems)
-			a.Disk.SetHook(nil)
+func TestVerifyKeepsFewOfADaysPartsOpen(t *testing.T) {
+	const parts = 24
+	settings := sim.PlainSettings()
+	settings.Tuning.OpenParts, settings.Tuning.CompactInterval = 2, time.Hour
+	var before, most int64
+	play(t, 1, settings, func(c *sim.Cluster) {
+		a, _, _ := c.Members()
+		for range parts {
+			require.NoError(t, c.Write(a, c.Scrape()))
+			require.NoError(t, a.Flush())
+			c.Sleep(time.Second)
+		}
+		before = a.Disk.OpenFiles()
+		a.Disk.SetHook(func(simdisk.Op) error {
+			most = max(most, a.Disk.OpenFiles())
+			return nil
 		})
-		require.Less(t, most-before, int64(parts/2), "files open at once")
+		require.Empty(t, check(t, a).Problems)
+		a.Disk.SetHook(nil)
 	})
+	require.Less(t, most-before, int64(parts/2), "files open at once")
 }

@@ -113,7 +113,7 @@ func (s *Store) SpotCheck(ctx context.Context) Spots {
 }
 
 func (s *Store) readSpot(ctx context.Context, p *Part) error {
-	r, object, err := p.Afresh(ctx)
+	r, object, err := s.openUncached(ctx, p.file, p.Size)
 	if err != nil {
 		return err
 	}

@@ -237,12 +237,9 @@ func (s *Store) inspect(ctx context.Context, f *file, size int64, verify extent.
 
 // openUncached opens a file afresh, for reads that go to the disk itself.
 func (s *Store) openUncached(ctx context.Context, f *file, size int64) (*part.Reader, io.Closer, error) {
-	object, err := s.cfg.Bucket.Open(ctx, f.name())
+	object, err := s.openBeneathCache(ctx, f)
 	if err != nil {
 		return nil, nil, err
-	}
-	if local, ok := object.(disk.File); ok {
-		object = disk.Uncached(local)
 	}
 	r, err := s.openObject(f, pace.ReaderAt(ctx, object), size)
 	if err != nil {

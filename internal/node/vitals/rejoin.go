@@ -62,7 +62,9 @@ func (m *Monitor) Rejoin(ctx context.Context, caughtUp func() bool, refresh func
 			}
 		}
 		m.mu.Lock()
-		m.rejoining = m.stranded()
+		if m.rejoining = m.stranded(); m.rejoining { // for so short a time, perhaps, that noteStranded misses it
+			m.wasStranded.Notify()
+		}
 		m.mu.Unlock()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -37,4 +38,33 @@ func TestANodeThatReturnsToAVeryLargeFleetConnectsOnlyAsNeeded(t *testing.T) {
 			require.Equal(t, want, calls.Load())
 		})
 	}
+}
+
+func TestABriefCutAtTheEndOfAReturnDoesNotLeaveANodeUnready(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		endpoint := rpc.NewEndpoint(sched.Real, new(countedCalls), "c", "self")
+		m := New(Config{Runtime: sched.Real, Endpoint: endpoint, Nodes: func() []quorum.Node { return nil }})
+		m.toldAt = sched.Real.Uptime() - 2*aloneAfter
+		cut := func(peers ...*peer) {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			m.peers = peers
+		}
+		silent := &peer{watched: true, missed: silentAfter}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		// The second cut comes and goes between two rounds of Run.
+		cutAgain := sync.OnceFunc(func() {
+			cut(silent)
+			time.AfterFunc(steadyLooks*rejoinLook, func() { cut() })
+		})
+		go m.Rejoin(ctx, func() bool { return true }, cutAgain)
+
+		cut(silent)
+		m.noteStranded()
+		cut()
+		require.ErrorIs(t, m.Unready(), errRejoining)
+		time.Sleep(maxRejoin)
+		require.NoError(t, m.Unready())
+	})
 }

@@ -104,7 +104,8 @@ func (c *call) streamFrames() error {
 	}
 	out := recordStream{w: c.w, r: c.r, contentType: framesType}
 	for i, q := range c.read.Queries {
-		if err := c.StreamRaw(ctx, q.StartTimestampMs, q.EndTimestampMs, selectors[i], func(series storage.Series) error {
+		start, end := timesOf(q)
+		if err := c.StreamRaw(ctx, start, end, selectors[i], func(series storage.Series) error {
 			err := c.computing(ctx, func() (err error) { out.pending, err = appendFrame(out.pending, i, series); return err })
 			if err != nil || len(out.pending) < framesBytes {
 				return err
@@ -123,6 +124,15 @@ func (c *call) streamFrames() error {
 	return err
 }
 
+// timesOf returns the times to read. Prometheus puts those of a whole expression in each query, and the selector's own in its hints.
+func timesOf(q *prompb.Query) (start, end int64) {
+	start, end = q.StartTimestampMs, q.EndTimestampMs
+	if h := q.Hints; h != nil && h.EndMs != 0 && max(start, h.StartMs) <= min(end, h.EndMs) {
+		return max(start, h.StartMs), min(end, h.EndMs)
+	}
+	return start, end
+}
+
 // sendSamples sends one message with all the rows, which are read as a query's are.
 func (c *call) sendSamples() error {
 	ctx, err := c.Begin()
@@ -135,7 +145,8 @@ func (c *call) sendSamples() error {
 	}
 	results := make([][]storage.Series, len(selectors))
 	for i, q := range c.read.Queries {
-		if results[i], err = c.RawSeries(ctx, q.StartTimestampMs, q.EndTimestampMs, selectors[i]); err != nil {
+		start, end := timesOf(q)
+		if results[i], err = c.RawSeries(ctx, start, end, selectors[i]); err != nil {
 			return c.Failure(ctx, err)
 		}
 	}

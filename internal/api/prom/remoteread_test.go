@@ -167,3 +167,27 @@ func TestARemoteReadOfSamplesKeepsTheSignOfZero(t *testing.T) {
 	require.NoError(t, h.Unmarshal(raw))
 	require.Equal(t, "-0 -0", fmt.Sprint(h.Sum, h.ZeroThreshold))
 }
+
+func TestARemoteReadKeepsToTheTimesOfItsHints(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, engine.Config{})
+	set := labels.FromStrings("__name__", "m", "job", "api")
+	f.Write(minutely(set, 1, 2, 4, 8, 16))
+	const minute = 60_000
+	for hints, want := range map[*prompb.ReadHints]string{
+		{StartMs: 2 * minute, EndMs: 2 * minute}: fmt.Sprint(set, 1, 4),
+		{StartMs: -minute, EndMs: 9 * minute}:    fmt.Sprint(set, 3, 14),
+		{Func: "rate"}:                           fmt.Sprint(set, 3, 14),
+	} {
+		raw, err := (&prompb.ReadRequest{
+			Queries: []*prompb.Query{{
+				StartTimestampMs: minute, EndTimestampMs: 3 * minute, Hints: hints, Matchers: []*prompb.LabelMatcher{{Name: "job", Value: "api"}},
+			}},
+			AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{prompb.ReadRequest_STREAMED_XOR_CHUNKS},
+		}).Marshal()
+		require.NoError(t, err)
+		_, body := f.read(http.Post(f.url+"read", "", bytes.NewReader(snappy.Encode(nil, raw))))
+		got, err := readFrames(t, bytes.NewReader([]byte(body)))
+		require.NoError(t, err)
+		require.Equal(t, []string{want}, got, hints)
+	}
+}

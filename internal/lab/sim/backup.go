@@ -38,6 +38,15 @@ func (c *Cluster) Backup(via *Host, to place.Place) (place.Summary, error) {
 	return made, err
 }
 
+// isChecked reports whether a backup has no unchecked file. A restore gives the rows of those as new writes, which the ledger has not seen made.
+func (c *Cluster) isChecked(in place.Place, made place.Summary) bool {
+	_, manifest, err := in.Choose(context.Background(), string(made.ID))
+	if err != nil {
+		c.Failf("backup %s: %w", made.ID, err)
+	}
+	return !slices.ContainsFunc(manifest.Files, place.File.Unchecked)
+}
+
 func (c *Cluster) checkBackup(in place.Place, made place.Summary, began time.Duration) error {
 	ctx := context.Background()
 	_, manifest, err := in.Choose(ctx, string(made.ID))

@@ -294,7 +294,7 @@ func (s *storm) backUpOnce() {
 		return
 	}
 	if via, to := s.anyServing(), s.NewPlace(); via != nil {
-		if made, err := s.Backup(via, to); err == nil && made.State == place.Whole && len(made.Gaps) == 0 {
+		if made, err := s.Backup(via, to); err == nil && made.State == place.Whole && len(made.Gaps) == 0 && s.isChecked(to, made) {
 			s.stormBackups = &to
 		}
 	}

@@ -89,9 +89,11 @@ func TestBehindNginx(t *testing.T) {
 	f.must(greedy.Advance(f.ctx, len(f.Nodes), loadgen.Plan{Senders: 1})) // which each node has it wait off
 
 	var url string
-	for _, site := range []string{plainNginx, string(manual), inTurns(manual)} {
+	var urls []string
+	for _, site := range []string{plainNginx, inTurns(manual), string(manual)} {
 		var log string
 		url, log = startNginx(f, site)
+		urls = append(urls, url)
 		f.d.Client.Use(url)
 		for range 30 {
 			refusal := new(loadgen.StatusError)
@@ -138,7 +140,10 @@ func TestBehindNginx(t *testing.T) {
 	}
 
 	f.must(f.victim.Kill(f.ctx))
-	f.write(10)
+	for _, url := range urls[1:] { // an agent that stays with one node may never meet it
+		f.d.Client.Use(url)
+		f.write(10)
+	}
 	require.Zero(t, f.d.Writes.Summarize(nil).Failed, "a dead node is passed over")
 	whole, err := export(func() {})
 	f.must(err)
@@ -155,20 +160,31 @@ func TestBehindNginxAFrozenNodeIsPassedOver(t *testing.T) {
 	manual, err := os.ReadFile("../deploy/nginx.conf")
 	f.must(err)
 	// The wait for a write is shortened, so that the test is quick.
-	url, _ := startNginx(f, strings.ReplaceAll(inTurns(manual), " 25s;", " 3s;"))
+	site := strings.ReplaceAll(string(manual), " 25s;", " 3s;")
+	paths := []string{"/api/v1/write", "/prometheus/api/v1/write", "/api/v1/push", "/otlp/v1/metrics"}
+	urls, logs := make([]string, len(paths)), make([]string, len(paths))
+	for i := range paths { // so that failures on one path do not spare the next
+		urls[i], logs[i] = startNginx(f, site)
+	}
 	f.must(f.victim.Pause())
 	defer func() { f.must(f.victim.Resume()) }()
-	for _, path := range []string{"/api/v1/write", "/prometheus/api/v1/write", "/api/v1/push", "/otlp/v1/metrics"} {
+	for i, path := range paths {
 		t.Run(path, func(t *testing.T) {
-			for range len(f.Nodes) {
+			// An agent stays with one node, so they take turns until one has met the frozen node.
+			for agent, met := 0, false; !met; agent++ {
+				require.Less(t, agent, 100)
 				ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
-				r, err := http.NewRequestWithContext(ctx, http.MethodPost, url+path, strings.NewReader("not rows"))
+				r, err := http.NewRequestWithContext(ctx, http.MethodPost, urls[i]+path, strings.NewReader("not rows"))
 				require.NoError(t, err)
+				r.Header.Set("X-Scope-OrgID", fmt.Sprint("agent-", agent))
 				reply, err := http.DefaultClient.Do(r)
 				require.NoError(t, err)
 				require.NoError(t, reply.Body.Close())
 				require.Less(t, reply.StatusCode, http.StatusInternalServerError, "a node has answered")
 				cancel()
+				complaints, err := os.ReadFile(logs[i])
+				require.NoError(t, err)
+				met = bytes.Contains(complaints, []byte("timed out"))
 			}
 		})
 	}

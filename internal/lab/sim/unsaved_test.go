@@ -12,13 +12,25 @@ import (
 // These stories are of rule 12. In each, one bad disk takes the only copy of a
 // write that was never saved, and that must need no operator.
 
-// commitAlone has a commit a write that it cannot save, and that no peer can fetch.
-func (s *story) commitAlone() {
+// Some time after a write has failed, its last attempt is still under way, since that may wait as long as a request. Then it fails too.
+const whileUndecided, onceAbandoned = 5 * time.Second, 9 * time.Second
+
+// playAlone plays a story that goes on at each of those times.
+func playAlone(t *testing.T, tell func(s *story, after time.Duration), changes ...setting) {
+	t.Helper()
+	t.Parallel()
+	for _, after := range []time.Duration{whileUndecided, onceAbandoned} {
+		t.Run(after.String(), func(t *testing.T) { play(t, func(s *story) { tell(s, after) }, changes...) })
+	}
+}
+
+// commitAlone has a commit a write that it cannot save, and that no peer can fetch. It returns some time after that has failed.
+func (s *story) commitAlone(after time.Duration) {
 	before := held(s.a)
 	s.hoard()
 	s.Error(s.Write(s.a, s.Scrape()))
 	s.Greater(held(s.a), before)
-	s.Sleep(9 * time.Second) // for the last attempt to fail, which may wait as long as a request
+	s.Sleep(after)
 }
 
 // hoard keeps a's rows from every other node, but lets them survey it.
@@ -67,8 +79,8 @@ func (s *story) noHole() {
 }
 
 func TestRule12ARestartedPeerInheritsNoAbandonedWrite(t *testing.T) {
-	play(t, func(s *story) {
-		s.commitAlone()
+	playAlone(t, func(s *story, after time.Duration) {
+		s.commitAlone(after)
 		s.catchUp(s.b)
 		for _, cell := range s.b.Node.Store.Cells(extent.All, extent.MinDay, extent.MaxDay) {
 			s.True(cell.Held.Contains(cell.Known.Extent), "b has inherited the write")
@@ -79,9 +91,9 @@ func TestRule12ARestartedPeerInheritsNoAbandonedWrite(t *testing.T) {
 }
 
 func TestRule12AJoinerInheritsNoAbandonedWrite(t *testing.T) {
-	play(t, func(s *story) {
+	playAlone(t, func(s *story, after time.Duration) {
 		joiner := s.outsiders()[0]
-		s.commitAlone()
+		s.commitAlone(after)
 		s.NoError(s.Drain(s.c.ID, false))
 		s.awaitProven(joiner)
 		s.loseParts(s.a)
@@ -91,7 +103,7 @@ func TestRule12AJoinerInheritsNoAbandonedWrite(t *testing.T) {
 
 func TestRule12TestimonyOutlivesAReboot(t *testing.T) {
 	play(t, func(s *story) {
-		s.commitAlone()
+		s.commitAlone(onceAbandoned) // until then, a reboot leaves nobody who can tell that the write was not saved
 		s.catchUp(s.a)
 		s.catchUp(s.b)
 		s.loseParts(s.a)
@@ -100,8 +112,8 @@ func TestRule12TestimonyOutlivesAReboot(t *testing.T) {
 }
 
 func TestRule12TestimonyOutlivesTheDisk(t *testing.T) {
-	play(t, func(s *story) {
-		s.commitAlone()
+	playAlone(t, func(s *story, after time.Duration) {
+		s.commitAlone(after)
 		s.heal()
 		s.drop(fetches(s.b))
 		s.drop(fetches(s.c))

@@ -258,5 +258,25 @@ func TestAFewSecondsOfLateWritesHoldNoQueryBack(t *testing.T) {
 			require.Len(t, n.queue(places, "lone", 10), 10)
 			time.Sleep(starvedFor)
 		}
+		n.Shares.NoteWrite(time.Minute)
+		require.Len(t, n.queue(places, "lone", 10), 10, "nor does one stall")
+	})
+}
+
+func TestLateWritesAreAnOverloadEvenIfHeavyQueriesHaveMostProcessors(t *testing.T) {
+	onSixProcessors(t, func(n tenants) {
+		n.keepBusy(6)
+		cpuTime := n.Shares.load.cpuTime
+		n.Shares.load.cpuTime = func() time.Duration {
+			n.Shares.load.heavySince = 5 * (n.Shares.rt.Uptime() - n.Shares.load.readAt)
+			return cpuTime()
+		}
+		time.Sleep(time.Second)
+		n.writeLate(lateLasts - time.Second)
+		require.False(t, n.Shares.Overloaded())
+		n.writeLate(time.Second)
+		require.True(t, n.Shares.Overloaded())
+		time.Sleep(starvedFor)
+		require.False(t, n.Shares.Overloaded())
 	})
 }

@@ -96,8 +96,8 @@ func (ss Scopes) Sum() (sum uint64) {
 const (
 	// fewScopes are quicker to try than to remember.
 	fewScopes = 3
-	// A Sieve remembers verdicts until they take verdictsBytes, at verdictBytes each beside their labels and deletions.
-	verdictsBytes, verdictBytes = 2 << 20, 128
+	// SieveBytes is the most that a Sieve's verdicts take, at verdictBytes each beside their labels and deletions.
+	SieveBytes, verdictBytes = 2 << 20, 128
 )
 
 // Sieve finds the deletions that select a series. It passes over those that name another value, and judges the labels
@@ -153,12 +153,15 @@ func (sv *Sieve) Selecting(encoded string) Scopes {
 		return found.(Scopes)
 	}
 	found := sv.judge(key)
-	if sv.remembered.Load() < verdictsBytes {
+	if !sv.IsFull() {
 		sv.remembered.Add(int64(verdictBytes + len(key) + 8*cap(found)))
 		sv.verdicts.Store(key, found)
 	}
 	return found
 }
+
+// IsFull reports whether it remembers no more verdicts.
+func (sv *Sieve) IsFull() bool { return sv.remembered.Load() >= SieveBytes }
 
 func (sv *Sieve) judge(encoded string) (found Scopes) {
 	for _, group := range sv.bySalt {

@@ -16,9 +16,25 @@ func (s *Selection) Meets(d *tenant.Scope, keys extent.Ranges) bool {
 	return d.During(s.earliest(), s.MaxTime) && d.MayLieIn(s.Tenant, keys)
 }
 
+// sieveShare of Limits.ScanBytes is for the sieves that scans share.
+const sieveShare = 16
+
+// sieveOf returns the sieve of some deletions, or nil if there are none. It has the verdicts of earlier scans, unless it was full.
+func (r *Scanner) sieveOf(deleted tenant.Scopes) *tenant.Sieve {
+	if len(deleted) == 0 {
+		return nil
+	}
+	sieve, ok := r.sieves.Get(deleted.Sum())
+	if !ok || sieve.IsFull() || !slices.Equal(sieve.Scopes, deleted) {
+		sieve = &tenant.Sieve{Scopes: deleted}
+		r.sieves.Put(deleted.Sum(), sieve, tenant.SieveBytes)
+	}
+	return sieve
+}
+
 // findDeletions finds those that select the series which is about to be taken.
 func (g *gather) findDeletions(series *rows.Series) {
-	if len(g.deleted.Scopes) > 0 {
+	if g.deleted != nil {
 		g.deleting = g.deleted.Selecting(series.Labels)
 	}
 }
@@ -37,7 +53,7 @@ func (g *gather) dropDeleted(from *source, run *rows.Samples) {
 
 // mayListDeleted reports whether a section of a label file may list a series only for rows that are deleted.
 func (sc *scan) mayListDeleted(s *search, from *searcher, section labelfile.Section) bool {
-	return slices.ContainsFunc(sc.deleted.Scopes, func(d *tenant.Scope) bool {
+	return slices.ContainsFunc(sc.sel.Deleted, func(d *tenant.Scope) bool {
 		p := tenant.PurgeOf(sc.sel.Tenant, d)
 		return p.MayLieIn(section.Keys, section.MinTime, section.MaxTime) && s.File().MaySelect(from, section, p)
 	})

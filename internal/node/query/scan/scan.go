@@ -47,7 +47,7 @@ type scan struct {
 	// guarded has the selection's matchers.
 	guarded pattern.Selector
 	// deleted has its deletions.
-	deleted tenant.Sieve
+	deleted *tenant.Sieve
 	// slowSteps adds up the work of its slow matches.
 	slowSteps atomic.Int64
 	// quick is what quickMatchers returns.
@@ -110,7 +110,7 @@ func (r *Scanner) tryPage(ctx context.Context, req *Request) (*Page, error) {
 	snapshot := r.store.Snapshot(keys, from, to)
 	defer snapshot.Close()
 	sc := &scan{Scanner: r, place: place, sel: &req.Selection, optional: req.Optional, long: req.Long, small: req.Small}
-	sc.guarded, sc.deleted.Scopes = pattern.GuardAll(sc.sel.Matchers), sc.sel.Deleted
+	sc.guarded, sc.deleted = pattern.GuardAll(sc.sel.Matchers), r.sieveOf(sc.sel.Deleted)
 	judge := sc.judge
 	for i, m := range sc.guarded {
 		sc.guarded[i] = m.JudgedBy(judge)

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/lru"
@@ -56,6 +57,7 @@ type Scanner struct {
 	pool      *pool
 	bookmarks *lru.Cache[bookmarkID, bookmark]
 	verdicts  *lru.Cache[verdictID, bool]
+	sieves    *lru.Cache[uint64, *tenant.Sieve]
 	// checking is the one place for a scan that checks many unindexed series of a head.
 	checking *pace.Places
 	// patterns and borrowersPatterns are the memory for long regular expressions.
@@ -74,6 +76,8 @@ func New(rt sched.Runtime, st *store.Store, index *labelindex.Index, reg prometh
 	r := &Scanner{cfg: cfg, rt: rt, store: st, index: index, pool: newPool(rt, cfg.Shares, cfg.Workers, cfg.Memory.Class("scans", cfg.ScanBytes))}
 	r.bookmarks = lru.New[bookmarkID, bookmark](cfg.ScanBytes / bookmarkShare)
 	cfg.Memory.Cache("scan_bookmarks", cfg.ScanBytes/bookmarkShare, r.bookmarks.Bytes, r.bookmarks.Resize)
+	r.sieves = lru.New[uint64, *tenant.Sieve](cfg.ScanBytes / sieveShare)
+	cfg.Memory.Cache("scan_sieves", cfg.ScanBytes/sieveShare, r.sieves.Bytes, r.sieves.Resize)
 	r.patterns = newClaims(rt, cfg.Shares, cfg.Memory.Class("patterns", cfg.ScanBytes/patternShare))
 	r.borrowersPatterns = newClaims(rt, cfg.Shares, cfg.Memory.Class("patterns", cfg.ScanBytes/patternShare))
 	r.allowances = cfg.Memory.Class("scan_keys", cmp.Or(cfg.KeyBytes, defaultKeyBytes))

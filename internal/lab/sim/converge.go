@@ -330,10 +330,15 @@ func (c *Cluster) settleSince(began time.Duration) {
 	c.decideRules()
 	c.CloseHarm()
 	for _, h := range slices.Clone(c.Hosts) {
-		if err := c.Write(h, c.randomRows()); err != nil {
+		sent := c.randomRows()
+		err := c.Write(h, sent)
+		if errors.Is(err, errDeletedMeanwhile) { // this write has told the node of the deletion, so its repetition is saved
+			err = c.Write(h, sent)
+		}
+		if err != nil {
 			c.Failf("%s refused a write after the cluster had converged: %w", h, err)
 		}
-		err := c.QueryAll(h, false)
+		err = c.QueryAll(h, false)
 		if err != nil && (!errors.Is(err, errPartial) || !c.lossAccepted()) {
 			c.Failf("%s gave no whole answer after the cluster had converged: %w", h, err)
 		}

@@ -58,7 +58,7 @@ func checkRestoredAny(req backup.Request, r backup.Restored) error {
 	switch {
 	case len(r.Days) > 0:
 		return nil
-	case !r.RuleGroups && !r.Limits:
+	case !r.RuleGroups && !r.Limits && !r.Records:
 		what = "nothing"
 	case req.MinTime >= extent.LastingDay.Start(), r.RuleGroups && req.MinTime == math.MinInt64 && len(r.Expired)+len(r.Hidden) == 0:
 		return nil

@@ -413,7 +413,7 @@ func tenantsAffected(names []string) string {
 	names = slices.Clone(names)
 	for i, name := range names {
 		if name == rows.AnnexOf(rows.ClusterTenant) {
-			names[i] = "the tenants' limits"
+			names[i] = "the cluster's limits, usage and audit"
 		} else if rows.IsAnnex(name) {
 			names[i] = "the rule groups of " + rows.OwnerOf(name)
 		}

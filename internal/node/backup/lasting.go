@@ -19,25 +19,32 @@ type Lasting struct {
 	// These say that the backup has some, which the selection leaves out. Other tenants' groups do not count.
 	RuleGroupsLeftOut bool `json:"rule_groups_left_out,omitempty"`
 	LimitsLeftOut     bool `json:"limits_left_out,omitempty"`
+	// Records and RecordsLeftOut say the same of usage and audit.
+	Records        bool `json:"records,omitempty"`
+	RecordsLeftOut bool `json:"records_left_out,omitempty"`
 }
 
 // planLasting returns the plan of the lasting day, if any of its files is selected, and enters in the report what they have.
 func (r *restoration) planLasting(ctx context.Context, d dayPlan, files []place.File) []dayPlan {
-	has := func(keys extent.Range, wanted func(annex string) bool) bool {
+	has := func(keys extent.Range, wanted func(annex string) bool, from, to int64) bool {
 		onKeys := slices.DeleteFunc(slices.Clone(files), func(f place.File) bool { return !f.Extent.Keys().Overlaps(keys) })
-		undeleted := func(annex string) int64 { return max(d.day.Start(), cutOf(r.cuts, annex), cutOf(r.target.Cuts, annex)) }
-		return r.anyHasRows(ctx, onKeys, wanted, undeleted, d.day.End())
+		undeleted := func(annex string) int64 { return max(from, cutOf(r.cuts, annex), cutOf(r.target.Cuts, annex)) }
+		return r.anyHasRows(ctx, onKeys, wanted, undeleted, to)
 	}
 	ofLimits := func(annex string) bool { return rows.OwnerOf(annex) == rows.ClusterTenant }
 	ofGroups := func(annex string) bool {
 		return !ofLimits(annex) && (r.req.Tenant == "" || r.req.Tenant == rows.OwnerOf(annex))
 	}
 	report, selected := &r.report.Lasting, d.sel.minTime <= d.sel.maxTime
-	if has(d.sel.keys(), ofGroups) {
+	if has(d.sel.keys(), ofGroups, d.day.Start(), d.day.End()) {
 		report.RuleGroups, report.RuleGroupsLeftOut = selected, !selected
 	}
-	if selected = selected && r.req.Tenant == ""; has(rows.TenantRange(rows.ClusterTenant), ofLimits) {
+	own := rows.TenantRange(rows.ClusterTenant)
+	if selected = selected && r.req.Tenant == ""; has(own, ofLimits, d.day.Start(), extent.LastingRecords-1) {
 		report.Limits, report.LimitsLeftOut = selected, !selected
+	}
+	if has(own, ofLimits, extent.LastingRecords, d.day.End()) {
+		report.Records, report.RecordsLeftOut = selected, !selected
 	}
 	if d.files = d.sel.among(files); len(d.files) == 0 {
 		return nil
@@ -55,5 +62,10 @@ func (l Lasting) print(w io.Writer) {
 		} else if item.leftOut {
 			fmt.Fprintf(w, "Left out the %s. To have them, restore with --from %v, and %s.\n", item.name, extent.LastingDay, item.how)
 		}
+	}
+	if l.Records {
+		fmt.Fprintln(w, "The cluster has the backup's records of usage and audit, beside its own.")
+	} else if l.RecordsLeftOut {
+		fmt.Fprintf(w, "Left out the records of usage and audit. To have them, restore with --from %v, and neither --to nor --tenant.\n", extent.LastingDay)
 	}
 }

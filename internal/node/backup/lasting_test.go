@@ -23,6 +23,7 @@ import (
 type annexed struct {
 	*cluster
 	owner string
+	dated int64
 }
 
 func (c annexed) Read(ctx context.Context, need *query.Need) (*backup.Slices, error) {
@@ -30,7 +31,7 @@ func (c annexed) Read(ctx context.Context, need *query.Need) (*backup.Slices, er
 		return c.cluster.Read(ctx, need)
 	}
 	one := parttest.Series{Series: *rows.NewSeries(rows.AnnexOf(c.owner), rows.EncodeLabels(labels.FromStrings("__name__", "setting")))}
-	one.Append(need.Day.Start(), 1, "")
+	one.Append(c.dated, 1, "")
 	file := parttest.Write(c.t, []parttest.Series{one}, 0)
 	footer := parttest.Open(c.t, file).Footer()
 	slice := place.Slice{Day: need.Day, Extent: writeOf(need.Day), Tenants: footer.Tenants, Blocks: footer.Blocks}
@@ -50,16 +51,21 @@ func TestARestoreReportsGroupsAndLimitsApart(t *testing.T) {
 		{rows.ClusterTenant, "", math.MaxInt64, backup.Lasting{Limits: true}},
 		{rows.ClusterTenant, "acme", math.MaxInt64, backup.Lasting{LimitsLeftOut: true}},
 		{rows.ClusterTenant, "", firstDay.End(), backup.Lasting{LimitsLeftOut: true}},
+		{rows.ClusterTenant, "", math.MaxInt64, backup.Lasting{Records: true}},
+		{rows.ClusterTenant, "acme", math.MaxInt64, backup.Lasting{RecordsLeftOut: true}},
 	} {
 		play(t, func(s *scene) {
-			ctx, target := context.Background(), s.newCluster()
-			_, err := backup.Create(ctx, annexed{s.newCluster(firstDay, extent.LastingDay), c.owner}, s.place, func(int64) {})
+			ctx, target, dated := context.Background(), s.newCluster(), extent.LastingDay.Start()
+			if c.want.Records || c.want.RecordsLeftOut {
+				dated = extent.LastingRecords
+			}
+			_, err := backup.Create(ctx, annexed{s.newCluster(firstDay, extent.LastingDay), c.owner, dated}, s.place, func(int64) {})
 			s.NoError(err)
 			restored, err := backup.Restore(ctx, s.place, target, backup.Request{Tenant: c.tenant, MinTime: math.MinInt64, MaxTime: c.to}, func(int64) {})
 			s.NoError(err)
 			s.Equal(c.want, restored.Lasting, "%+v", c)
 			s.Equal([]extent.Day{firstDay}, restored.Days)
-			s.Equal(c.want.RuleGroups || c.want.Limits, len(target.rows[rows.AnnexOf(c.owner)]) > 0)
+			s.Equal(c.want.RuleGroups || c.want.Limits || c.want.Records, len(target.rows[rows.AnnexOf(c.owner)]) > 0)
 		})
 	}
 }
@@ -92,7 +98,7 @@ func TestARestoreMarksGroupsAndLimitsForEveryGapThatMayHideAChange(t *testing.T)
 
 func TestTheLastCopyOfGroupsOutlivesAnExpiryInADoubt(t *testing.T) {
 	play(t, func(s *scene) {
-		source, target := annexed{s.newCluster(firstDay, extent.LastingDay), "acme"}, s.newCluster()
+		source, target := annexed{s.newCluster(firstDay, extent.LastingDay), "acme", extent.LastingDay.Start()}, s.newCluster()
 		_, err := backup.Create(context.Background(), source, s.place, func(int64) {})
 		s.NoError(err)
 		away := map[string]bool{}

@@ -114,7 +114,7 @@ func TestADeletionThatAnEarlierControlMayHaveRepeatedCostsNoLastCopy(t *testing.
 
 func TestASecondDeletionErasesTheGroupsThatWereLoadedSinceTheFirst(t *testing.T) {
 	play(t, func(s *scene) {
-		source := annexed{s.newCluster(firstDay, extent.LastingDay), "acme"}
+		source := annexed{s.newCluster(firstDay, extent.LastingDay), "acme", extent.LastingDay.Start()}
 		var histories []place.History
 		for i, floors := range [][]int64{{firstFloor}, {firstFloor, laterFloor}} {
 			source.reopenAt(floors...)

@@ -46,13 +46,6 @@ func (s *Service) Settings() *Settings { return s.settings.Load() }
 // LimitsChanged tells this node's counter that some limit has changed.
 func (s *Service) LimitsChanged() { s.counter.LimitsChanged() }
 
-func settingsRequest() query.Request {
-	return query.Request{
-		Tenant: rows.AnnexOf(rows.ClusterTenant), MinTime: extent.LastingDay.Start(), MaxTime: extent.LastingDay.End(),
-		Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, rows.MetricName, settingMetric)},
-	}
-}
-
 // Load reads the settings whole, and puts them in force on this node.
 func (s *Service) Load(ctx context.Context) (*Settings, error) {
 	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, loadTimeout)
@@ -70,7 +63,7 @@ func (s *Service) Load(ctx context.Context) (*Settings, error) {
 		limit  Limit
 	}
 	latest := map[setting]change{}
-	gaps, err := s.cfg.Reader.Stream(ctx, settingsRequest(), func(found query.Series) error {
+	gaps, err := s.cfg.Reader.Stream(ctx, query.ClusterRequest(settingMetric), func(found query.Series) error {
 		label := func(name string) string { return strings.Clone(rows.LabelValue(found.Labels, name)) }
 		of, c := setting{label("tenant"), Limit(label("limit"))}, change{slices.Max(found.Values), label("value")}
 		if old := latest[of]; c.version > old.version || c.version == old.version && c.value > old.value {
@@ -140,7 +133,7 @@ func (s *Service) save(ctx context.Context, version uint64, tenants []string, va
 		set := labels.NewBuilder(labels.FromStrings(rows.MetricName, settingMetric, "limit", string(limit)))
 		set.Set("value", string(values[limit]))
 		for _, tenant := range tenants {
-			series := rows.NewSeries(rows.AnnexOf(rows.ClusterTenant), rows.EncodeLabels(set.Set("tenant", tenant).Labels()))
+			series := rows.ClusterSeries(set.Set("tenant", tenant).Labels())
 			batch.Add(series, extent.LastingTime(now.UnixMilli()), version, "")
 		}
 	}

@@ -16,7 +16,7 @@ func (s *Service) Warnings(ctx context.Context, tenant string) (warnings []strin
 	if err := s.look.Load().err; err != nil {
 		warnings = []string{fmt.Sprintf("these limits are in force on this node, but may not be the cluster's latest: %v", err)}
 	} else {
-		warnings = s.probe(ctx, lostChanges, settingsRequest())
+		warnings = s.probe(ctx, lostChanges, query.ClusterRequest(settingMetric))
 	}
 	return append(warnings, s.probe(ctx, lostSeries, s.seriesRequest(tenant))...)
 }

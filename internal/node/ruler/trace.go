@@ -132,10 +132,10 @@ func (g *group) readTrace(ctx context.Context, t *trace, of []*rule) error {
 	}
 	return g.whileVisible(func() (err error) {
 		if len(alerted) > 0 {
-			err = g.stream(ctx, &tracing{trace: t, byName: byName, nameLabel: labels.AlertName}, groups.OneOf(rows.MetricName, alertMetrics), groups.OneOf(labels.AlertName, alerted))
+			err = g.stream(ctx, &tracing{trace: t, byName: byName, nameLabel: labels.AlertName}, query.OneOf(rows.MetricName, alertMetrics), query.OneOf(labels.AlertName, alerted))
 		}
 		if len(recorded) > 0 && err == nil {
-			err = g.stream(ctx, &tracing{trace: t, byName: byName, nameLabel: rows.MetricName}, groups.OneOf(rows.MetricName, recorded))
+			err = g.stream(ctx, &tracing{trace: t, byName: byName, nameLabel: rows.MetricName}, query.OneOf(rows.MetricName, recorded))
 		}
 		return err
 	})

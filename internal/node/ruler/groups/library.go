@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -205,7 +204,7 @@ func (d *Doubts) Add(what string, gaps query.Gaps) {
 
 var anyHead = labels.MustNewMatcher(labels.MatchNotEqual, "namespace", "")
 
-func named(metrics ...string) *labels.Matcher { return OneOf(rows.MetricName, metrics) }
+func named(metrics ...string) *labels.Matcher { return query.OneOf(rows.MetricName, metrics) }
 
 func annexRequest(annex string, m *labels.Matcher) query.Request {
 	day := extent.LastingDay
@@ -232,7 +231,11 @@ func (l *Library) readHeads(ctx context.Context, req query.Request, doubts *Doub
 
 // HeadsOn returns the heads of all tenants on some keys, as readHeads does.
 func (l *Library) HeadsOn(ctx context.Context, keys extent.Range, doubts *Doubts) ([]Head, error) {
-	return l.readHeads(ctx, annexRequest(rows.EveryAnnex, anyHead).Within(keys), doubts)
+	req := annexRequest(rows.EveryAnnex, anyHead).Within(keys)
+	if keys.Overlaps(rows.TenantRange(rows.ClusterTenant)) {
+		req.MaxTime = extent.LastingRecords - 1
+	}
+	return l.readHeads(ctx, req, doubts)
 }
 
 // underNamespaces applies the deletions of namespaces to the heads of their groups, which follow them in order.
@@ -343,14 +346,4 @@ func LatestOf(a, b []Head) []Head {
 	heads := slices.Concat(a, b)
 	slices.SortFunc(heads, func(a, b Head) int { return cmp.Or(a.Compare(b.ID), cmp.Compare(b.last, a.last)) })
 	return slices.CompactFunc(heads, func(a, b Head) bool { return a.ID == b.ID })
-}
-
-// OneOf matches the series that have one of some values for a label.
-func OneOf(name string, values []string) *labels.Matcher {
-	quoted := make([]string, len(values))
-	for i, v := range values {
-		quoted[i] = regexp.QuoteMeta(v)
-	}
-	slices.Sort(quoted)
-	return labels.MustNewMatcher(labels.MatchRegexp, name, strings.Join(slices.Compact(quoted), "|"))
 }

@@ -83,6 +83,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Fewer wake-ups, shared shipments and cheaper first meetings](fewer-wake-ups.md) |
 | | [Keeping one tenant from hurting the rest](limits.md) |
 | | [Limits for the whole cluster](cluster-limits.md) |
+| | [Usage is a book that any node may keep](usage-as-rows.md) |
 | | [Relabelling at the door](relabelling.md) |
 | | [Seeing and stopping queries](seeing-queries.md) |
 | | [Cardinality, metadata, remote read and queries across tenants](mimirs-calls.md) |

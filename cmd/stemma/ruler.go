@@ -70,7 +70,9 @@ func (c *rulerFlags) newRuler(f front, reads *engine.Engine, writes api.Config) 
 	r := ruler.New(ruler.Config{
 		Runtime: sched.Reusing, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Reader: n.Reader, Writer: n.Router, Shares: n.Budget.Shares, Dir: n.Dir,
 		Query: func(ctx context.Context, tenant, text string, at time.Time) (promql.Vector, []string, error) {
+			began := time.Now()
 			samples, warnings, err := reads.Instant(ctx, tenant, text, at)
+			n.Admin.Billing.NoteQuery(tenant, time.Since(began))
 			return samples, warnings, refusedIf(err, engine.MayPass, engine.OverLimit)
 		},
 		Record: func(ctx context.Context, tenant string, samples promql.Vector) error {

@@ -15,6 +15,7 @@ type tenantsCmd struct {
 	operator
 	List      listTenantsCmd     `cmd:"" default:"withargs" help:"List tenants' rows a second, active series and stored bytes (the default)."`
 	Show      showTenantsCmd     `cmd:"" help:"List only some tenants."`
+	Usage     tenantUsageCmd     `cmd:"" help:"List what tenants have used on each day: rows, series, bytes and query time."`
 	Limits    tenantLimitsCmd    `cmd:"" help:"Set or list the limits on tenants' series and rows, for the whole cluster."`
 	Delete    deleteTenantCmd    `cmd:"" help:"Hide a tenant's rows and refuse its writes. The rows are purged a day later."`
 	Reopen    reopenTenantCmd    `cmd:"" help:"Let the name of a purged tenant take new rows."`

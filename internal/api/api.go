@@ -76,6 +76,8 @@ type Config struct {
 	Queries *inflight.Service
 	// NoteWrite, if set, is told how each write ended: the status of its failure or 0, and how many rows it had rejected.
 	NoteWrite func(tenant string, status, rejectedRows int)
+	// NoteSaved, if set, is told of rows as they are saved, before their client is.
+	NoteSaved func(tenant string, rows int)
 	// Healthy returns why the node must be restarted, or nil.
 	Healthy func() error
 

@@ -256,6 +256,9 @@ func (s *server) save(q *request) error {
 	}
 	q.samples += batch.Len() - histograms
 	q.histograms += histograms
+	if s.NoteSaved != nil {
+		s.NoteSaved(q.lease.tenant, batch.Len())
+	}
 	if s.Memos != nil {
 		q.exemplars += s.Memos.Add(q.lease.tenant, q.collector.Memos())
 	}

@@ -26,9 +26,9 @@ const MaxRequestBytes = 256 << 10
 // API is an http.Handler for the paths under /api/v1/ that read. It takes the
 // tenant from the request's context.
 type API struct {
-	// FindMemos gives metadata and exemplars, and NoteQuery is told the status of each request. Either may be set before the first.
+	// FindMemos gives metadata and exemplars, and NoteQuery is told the status and the time of each request. Either may be set before the first.
 	FindMemos func(context.Context, memo.Query) (_ memo.Batch, warnings []string, _ error)
-	NoteQuery func(tenant string, status int)
+	NoteQuery func(tenant string, status int, took time.Duration)
 	// Queries, if set, lists the running ones with what TokenID says of each. Blocked, if set, refuses some. They too are set before the first.
 	Queries *inflight.Service
 	TokenID func(*http.Request) string
@@ -87,7 +87,7 @@ func (a *API) handle(path string, serve func(*call) error, methods ...string) {
 		var err error
 		defer func() {
 			if a.observer.observe(path, r, began, err); a.NoteQuery != nil {
-				a.NoteQuery(tenant.From(r.Context()), engine.StatusOf(err))
+				a.NoteQuery(tenant.From(r.Context()), engine.StatusOf(err), time.Since(began))
 			}
 		}()
 		if err = a.answer(path, w, r, serve); err != nil {

@@ -27,6 +27,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
 	"github.com/corvane-telemetry/stemma/internal/node/salvage"
 	"github.com/corvane-telemetry/stemma/internal/node/usage"
+	"github.com/corvane-telemetry/stemma/internal/node/usage/billing"
 	"github.com/corvane-telemetry/stemma/internal/node/verify"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/compact"
@@ -60,6 +61,8 @@ type Admin struct {
 	Salvager *salvage.Receiver
 	Backups  *backup.Server
 	Usage    *usage.Counter
+	// Billing is set by whoever serves Handler.
+	Billing *billing.Service
 
 	cfg      Config
 	peers    ask.Peers

@@ -23,6 +23,7 @@ func (a *Admin) routeTenants(mux *http.ServeMux) {
 	mux.Handle("GET "+adminapi.Prefix+"tenants/limits", serveJSON(func(ctx context.Context, f *form) (any, error) {
 		return a.Limits(ctx, f.tenants()...)
 	}))
+	mux.Handle("GET "+adminapi.Prefix+"tenants/usage", serveJSON(a.getUsage))
 	routeCommand(mux, "tenants/limits", a.prepareLimits, a.postLimits)
 	routeCommand(mux, "tenants/delete", a.prepareControl, a.postDeleteTenant)
 	routeCommand(mux, "tenants/reopen", a.prepareControl, a.postReopenTenant)

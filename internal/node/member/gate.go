@@ -109,6 +109,13 @@ func (v *View) end() {
 	v.changed.Notify()
 }
 
+// Start returns control's count of this node's starts, or 0 until this one has registered.
+func (v *View) Start() uint64 {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.seal.Start
+}
+
 // sealed returns what a seal of this start says now.
 func (v *View) sealed() quorum.Seal {
 	v.mu.RLock()

@@ -1,5 +1,5 @@
 // Package usage adds up what each tenant writes and stores, across the cluster. It reads
-// the rows when an operator asks, so it costs heartbeats and idle nodes nothing, and a request only its count.
+// the rows when an operator asks, and hourly for package billing, so it costs heartbeats nothing, and a request only its count.
 package usage
 
 import (
@@ -16,6 +16,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/ask"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/usage/billing"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
@@ -126,7 +127,31 @@ func (c *Counter) Count(ctx context.Context, rules tenant.Rules, names ...string
 		}
 		keys = extent.RangesOf(ranges...)
 	}
-	running, missing := c.rollCall(ctx, "the bytes on")
+	totals, running, missing := c.countRows(ctx, keys)
+	// A name that has only been asked about is no tenant, or a misspelt one could pass for it.
+	traffic := Totals{}
+	missing = append(missing, c.addTraffic(ctx, traffic, running)...)
+	for name, u := range traffic {
+		if _, hasRows := totals[name]; hasRows || name != "" && u.LastMinute.Writes > 0 {
+			totals.add(name, u)
+		}
+	}
+	return totals, append(missing, c.remnants(ctx, running, rules, names)...)
+}
+
+// Levels returns every tenant's active series and stored bytes, and whether that is all of them.
+func (c *Counter) Levels(ctx context.Context) (_ map[string]billing.Level, whole bool) {
+	totals, _, missing := c.countRows(ctx, extent.Ranges{extent.All})
+	levels := make(map[string]billing.Level, len(totals))
+	for name, u := range totals {
+		levels[name] = billing.Level{Series: u.ActiveSeries, Bytes: u.StoredBytes}
+	}
+	return levels, len(missing) == 0
+}
+
+// countRows returns the rates, series and bytes on some keys, the nodes that run, and what it could not count.
+func (c *Counter) countRows(ctx context.Context, keys extent.Ranges) (totals Totals, running []quorum.NodeID, missing []string) {
+	running, missing = c.rollCall(ctx, "the bytes on")
 	totals, uncounted := c.activity(ctx, request{Keys: keys}, running)
 	missing = append(missing, uncounted...)
 	stored, errs := ask.All(ctx, c.peers, storedMethod, running, &request{Keys: keys}, countTimeout)
@@ -137,15 +162,7 @@ func (c *Counter) Count(ctx context.Context, rules tenant.Rules, names ...string
 			totals.addAll(*stored[i])
 		}
 	}
-	// A name that has only been asked about is no tenant, or a misspelt one could pass for it.
-	traffic := Totals{}
-	missing = append(missing, c.addTraffic(ctx, traffic, running)...)
-	for name, u := range traffic {
-		if _, hasRows := totals[name]; hasRows || name != "" && u.LastMinute.Writes > 0 {
-			totals.add(name, u)
-		}
-	}
-	return totals, append(missing, c.remnants(ctx, running, rules, names)...)
+	return totals, running, missing
 }
 
 // rollCall returns the nodes that answer, and a line that begins with lacking for each that does not.

@@ -1,0 +1,271 @@
+// Package billing keeps what each tenant has used on each day, for ever.
+//
+// Each node counts the requests that it answers on a sheet (meter.go). About once a minute some node, the collector, takes all
+// the sheets, adds them to its own book of the day (book.go), and saves that as rows (rows.go). A sheet goes into at most one book,
+// so any number of collectors may run at once, and none is elected. A report adds up a day's books, and names the sheets that are in none (gaps.go).
+package billing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/ask"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// A collector begins a round every roundEvery. A node that no collector has asked for takeOverAfter, and up to takeOverSpread more, becomes one.
+	roundEvery, takeOverAfter, takeOverSpread = 50 * time.Second, 54 * time.Second, 4 * time.Second
+	// A round asks nodesAtOnce nodes at a time, each for at most takeTimeout.
+	nodesAtOnce, takeTimeout = 64, 2 * time.Second
+	saveTimeout              = 10 * time.Second
+	// stopTimeout is how long a node that is stopping tries to save its last counts.
+	stopTimeout = 2 * time.Second
+)
+
+var (
+	takeMethod   = rpc.NewMethod[takeRequest, batch]("admin.usage.take").On(rpc.Rows)
+	roundMethod  = rpc.NewMethod[struct{}, round]("admin.usage.round")
+	settleMethod = rpc.NewMethod[struct{}, struct{}]("admin.usage.settle")
+)
+
+// Config is what a Service needs of its node.
+type Config struct {
+	ask.Peers
+	Rows Rows
+	// Sample counts every tenant's active series and stored bytes, and reports whether it has left nothing out.
+	Sample func(context.Context) (_ map[string]Level, whole bool)
+	Log    *slog.Logger
+}
+
+// Service is one node's part. It is safe for concurrent use.
+type Service struct {
+	cfg     Config
+	meter   meter
+	turn    atomic.Pointer[turn]
+	sampler sampler
+
+	// collecting lets one round run at a time, and guards the rest.
+	collecting *sched.Semaphore
+	accounts   accounts
+	// owing has the nodes that may have handed over a batch which has not arrived.
+	owing map[quorum.NodeID]bool
+}
+
+// turn is the last collector that has asked this node, and the uptime at which this node is next to collect.
+type turn struct {
+	collector quorum.NodeID
+	due       time.Duration
+}
+
+// round is the outcome of asking every node. Those that did not answer are absent.
+type round struct {
+	Got map[quorum.NodeID]mark `cbor:"1,keyasint"`
+}
+
+// New returns a Service, and registers the calls that it serves for other nodes.
+func New(cfg Config) *Service {
+	rt := cfg.Runtime
+	s := &Service{
+		cfg: cfg, meter: meter{node: cfg.View.Self(), life: uint32(rt.Uint64())}, collecting: sched.NewSemaphore(rt, 1),
+		accounts: newAccounts(rt.Uint64), owing: map[quorum.NodeID]bool{},
+	}
+	s.sampler.wanted = sched.NewSignal()
+	s.follow(cfg.View.Self())
+	takeMethod.Handle(cfg.Endpoint, s.serveTake)
+	roundMethod.Handle(cfg.Endpoint, s.serveRound)
+	settleMethod.Handle(cfg.Endpoint, func(ctx context.Context, _ *struct{}) (*struct{}, error) {
+		_, err := s.collect(ctx, wantOwed)
+		return &struct{}{}, err
+	})
+	return s
+}
+
+// now returns the cluster's time, or says why nothing is counted yet.
+func (s *Service) now() (int64, error) {
+	if s.cfg.View.ClusterVersion() < compat.V8 {
+		return 0, errUnfinished
+	}
+	now, doubt := s.cfg.View.Clock.Now()
+	if now.UnixMilli() > 0 { // one that is in doubt will do
+		return now.UnixMilli(), nil
+	}
+	return 0, doubt
+}
+
+var errUnfinished = compat.V7.Require(compat.V8, "recording usage")
+
+// NoteRows counts rows that have been saved.
+func (s *Service) NoteRows(name string, rows int) {
+	if now, err := s.now(); err == nil && rows > 0 {
+		s.meter.note(now, name, counts{Rows: int64(rows)})
+	}
+}
+
+// NoteQuery counts a query. One across several tenants counts for each, and they share its time.
+func (s *Service) NoteQuery(names string, took time.Duration) {
+	if now, err := s.now(); err == nil {
+		share := took.Microseconds() / int64(strings.Count(names, tenant.Separator)+1)
+		for name := range strings.SplitSeq(names, tenant.Separator) {
+			s.meter.note(now, name, counts{Queries: 1, QueryMicros: share})
+		}
+	}
+}
+
+func (s *Service) follow(collector quorum.NodeID) {
+	rt := s.cfg.Runtime
+	s.turn.Store(&turn{collector, rt.Uptime() + takeOverAfter + time.Duration(rt.Uint64()%uint64(takeOverSpread))})
+}
+
+func (s *Service) serveTake(ctx context.Context, req *takeRequest) (*batch, error) {
+	now, err := s.now()
+	if err != nil {
+		return nil, err
+	}
+	b := s.meter.take(now, s.cfg.View.Start(), req)
+	// A collector that asks again may never hear this node, which must then collect for itself.
+	if req.Collector != s.meter.life && req.Want != wantOwed && !b.Repeated {
+		s.follow(rpc.Caller(ctx))
+	}
+	return &b, nil
+}
+
+// Run collects whenever no other node does, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	rt, tasks := s.cfg.Runtime, sched.NewGroup(s.cfg.Runtime)
+	tasks.Go(func() { s.runSampler(ctx) })
+	defer tasks.Wait()
+	for failing := false; sched.Sleep(ctx, rt, min(max(s.turn.Load().due-rt.Uptime(), 0), roundEvery)); {
+		want := wantOwed
+		if rt.Uptime() >= s.turn.Load().due {
+			want = wantNews
+		}
+		_, err := s.collect(ctx, want)
+		if err != nil && !failing && ctx.Err() == nil && !errors.Is(err, compat.ErrUnfinished) {
+			s.cfg.Log.Warn("could not save the tenants' usage, and keeps it in memory", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+// Stop saves the node's last counts. It must come after the last request, and while the node can still write.
+func (s *Service) Stop(ctx context.Context) {
+	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, stopTimeout)
+	defer cancel()
+	now, err := s.now()
+	if err != nil || s.collecting.Acquire(ctx) != nil {
+		return
+	}
+	defer s.collecting.Release()
+	s.meter.stop(now)
+	self := s.cfg.View.Self()
+	for again := true; again; {
+		b := s.meter.take(now, s.cfg.View.Start(), &takeRequest{Collector: s.meter.life, Got: s.accounts.got[self], Want: wantNews})
+		s.accounts.enter(self, &b)
+		again = b.Repeated
+	}
+	if err := s.save(ctx, now); err != nil {
+		s.cfg.Log.Warn("could not save the last of the tenants' usage", "error", err)
+	}
+}
+
+// collect takes nodes' sheets, and saves them. While it cannot save those that it has, it leaves the nodes theirs, so that no crash costs more.
+func (s *Service) collect(ctx context.Context, w want) (*round, error) {
+	if err := s.collecting.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	defer s.collecting.Release()
+	if w != wantOwed {
+		s.turn.Store(&turn{s.cfg.View.Self(), s.cfg.Runtime.Uptime() + roundEvery})
+	}
+	now, err := s.now()
+	if err == nil {
+		err = s.save(ctx, now)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r := s.takeAll(ctx, w)
+	s.sampler.enter(&s.accounts)
+	return r, s.save(ctx, now)
+}
+
+func (s *Service) takeAll(ctx context.Context, w want) *round {
+	nodes := slices.DeleteFunc(s.cfg.Nodes(), func(n quorum.Node) bool { return w == wantOwed && !s.owing[n.ID] })
+	r, got := &round{Got: map[quorum.NodeID]mark{}}, maps.Clone(s.accounts.got)
+	var mu sync.Mutex
+	s.cfg.Each(len(nodes), nodesAtOnce, func(i int) {
+		node := nodes[i].ID
+		req := &takeRequest{Collector: s.meter.life, Got: got[node], Want: w}
+		for range 2 { // the first may bring only what it owes
+			b, err := ask.One(ctx, s.cfg.Peers, takeMethod, node, req, takeTimeout)
+			mu.Lock()
+			if s.owing[node] = err != nil; err == nil {
+				s.accounts.enter(node, b)
+				if req = (&takeRequest{Collector: s.meter.life, Got: s.accounts.got[node], Want: w}); !b.Repeated {
+					r.Got[node] = req.Got
+				}
+			}
+			mu.Unlock()
+			if err != nil || !b.Repeated {
+				return
+			}
+		}
+	})
+	return r
+}
+
+// save stores the books that have changed, and closes those of other days.
+func (s *Service) save(ctx context.Context, now int64) error {
+	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, saveTimeout)
+	defer cancel()
+	for _, day := range slices.Sorted(maps.Keys(s.accounts.books)) {
+		if b := s.accounts.books[day]; b.unsaved {
+			if err := s.cfg.Rows.save(ctx, b); err != nil {
+				return fmt.Errorf("the latest usage cannot be saved: %w", err)
+			}
+		}
+		if day < extent.DayOf(now)-1 { // yesterday's last sheets come today
+			delete(s.accounts.books, day)
+		}
+	}
+	return nil
+}
+
+// serveRound brings the saved usage up to the present.
+func (s *Service) serveRound(ctx context.Context, _ *struct{}) (*round, error) {
+	s.awaitSample(ctx)
+	r, err := s.collect(ctx, wantAll)
+	if err != nil {
+		return nil, err
+	}
+	// Earlier collectors may hold sheets too. Those that they fail to save show as gaps.
+	others := slices.DeleteFunc(slices.Sorted(maps.Keys(r.Got)), func(n quorum.NodeID) bool { return n == s.cfg.View.Self() })
+	ask.All(ctx, s.cfg.Peers, settleMethod, others, &struct{}{}, ask.Timeout)
+	return r, nil
+}
+
+// catchUp has the collector run a round, so that reports add no books. If it cannot, this node does.
+func (s *Service) catchUp(ctx context.Context) (*round, error) {
+	if collector := s.turn.Load().collector; collector != s.cfg.View.Self() {
+		if _, err := ask.One(ctx, s.cfg.Peers, ask.Ping, collector, &struct{}{}, takeTimeout); err == nil {
+			if r, err := ask.One(ctx, s.cfg.Peers, roundMethod, collector, &struct{}{}, 2*saveTimeout); err == nil {
+				return r, nil
+			}
+		}
+	}
+	return s.serveRound(ctx, nil)
+}

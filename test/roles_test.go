@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/history"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
@@ -71,7 +72,11 @@ func TestARunningClusterMovesItsHistoryToS3(t *testing.T) {
 
 		f.settle(members...)
 		f.awaitStatus("the members to have no past day", func(s adminapi.Status) bool {
-			return s.Converged && !slices.ContainsFunc(members, func(n *harness.Node) bool { return n.In(s).Shelves+n.In(s).FormerShelves+n.In(s).Parts > 0 })
+			return s.Converged && !slices.ContainsFunc(members, func(n *harness.Node) bool {
+				held, err := n.Admin.Parts(f.ctx) // of which those with the cluster's records stay
+				dated := slices.ContainsFunc(held.Parts, func(p adminapi.Part) bool { return p.State == adminapi.Live && p.Day != extent.LastingDay })
+				return err != nil || dated || n.In(s).Shelves+n.In(s).FormerShelves > 0
+			})
 		})
 		status := f.converge()
 		for _, n := range keepers {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 func (b bill) rows() map[string]int64 {
@@ -118,7 +119,7 @@ func TestUsageIsWhatClientsCountThroughFaultsAndARestore(t *testing.T) {
 		require.Contains(t, succeed(t, other.operator("restore", backup)), "records of usage")
 		require.Equal(t, c.saved, (&customers{fixture: other, since: c.since}).bill().rows())
 	}
-	succeed(t, f.operator("verify"))
+	require.Equal(t, ask[adminapi.Verification](f, "verify").Rows, ask[adminapi.Verification](other, "verify").Rows, "usage is no rows of a tenant")
 }
 
 func TestUsageOlderThanAMinuteSurvivesACrashOfEveryNode(t *testing.T) {

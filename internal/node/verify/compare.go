@@ -85,8 +85,10 @@ func (v *Verifier) serveCompare(ctx context.Context, req *compareRequest) (*comp
 // compareSums settles the keys up to last on which the replicas disagree, and returns how many rows they have.
 func (c *comparer) compareSums(ctx context.Context, sums []*sumsReply, last extent.Key) (total int64) {
 	tallies := tallySums(sums, last)
-	maps.DeleteFunc(tallies, func(_ keyHour, v votes) bool {
-		total += v.rows
+	maps.DeleteFunc(tallies, func(at keyHour, v votes) bool {
+		if c.req.Day.Start()+(at.hour+1)*hourMillis <= extent.LastingRecords { // the cluster's own records are compared, but nobody has sent them
+			total += v.rows
+		}
 		return v.agreeing == len(sums)
 	})
 	for _, batch := range batchesOf(tallies) {

@@ -36,7 +36,22 @@ Each book lists the numbers of its sheets, so a report can name what is in no bo
 
 ## Figures
 
-FIGURES
+All are from two cores of a crowded machine, so they are leads. Nothing has run on 400 nodes.
+
+For the month, a patched node saved 31 days of 12,000 tenants and 400 nodes' spans, in four books a day and 2,170 versions in all, which took 213 MB. A real month has 25 times the versions, which a report does not read.
+The command then ran three times in each form, on the same two cores as the three nodes.
+
+| Form | Output | Seconds |
+|---|---|---|
+| `--sum` | 1.2 MB | 1.8, 1.4, 1.6 |
+| `--csv` | 25 MB | 3.2, 3.6, 2.9 |
+| The table | 34 MB | 4.1, 4.4, 4.4 |
+| `--json` | 87 MB | 4.8, 4.8, 4.6 |
+
+`BenchmarkNote` counts a request in 94 to 109 ns. `BenchmarkMonth` gives 49 kB for a version that is a difference, which makes 90 MB a day with the full ones.
+`BenchmarkRound` is the worst round, in which every tenant has called each of 400 nodes. It takes 0.36 to 0.40 s, and each node sends 263 kB.
+The first version sent a CBOR map and took 32 to 45 s, but on cores that many tests were using, so the gain is smaller than that.
+The hourly count of series reads a third of an hour's rows once, on one replica. Its share of a loaded node's CPU was not measured.
 
 The simulator runs no HTTP front, so it does not run this, just as it does not run the list of queries. A property test loses, repeats and delays the calls and writes, and crashes the nodes.
 On real processes, the clients' own count is the oracle through restarts, a pause, a partition, three lost disks and a restore.

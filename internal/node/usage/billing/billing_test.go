@@ -166,7 +166,7 @@ func TestALostTextIsMarkedAndItsFullVersionCounts(t *testing.T) {
 	stored, all := newAnnex()
 	b := newBook(1, firstDay)
 	for range 2 {
-		b.enter(&sheet{Tenants: map[string]*counts{"a": {Rows: 5}}, Span: span{Opens: true, Closes: true}})
+		b.enter(&sheet{Counts: pack(map[string]*counts{"a": {Rows: 5}}), Span: span{Opens: true, Closes: true}})
 		require.NoError(t, all.save(t.Context(), b))
 	}
 	delete(stored.series, textMetric("0000000000000001", 1))
@@ -180,7 +180,7 @@ func TestTenTimesTooManyNamesAreCountedAsOthers(t *testing.T) {
 	m, a := &meter{}, newAccounts(rand.Uint64)
 	for i := range 10 * maxTenants {
 		if m.note(firstDay.Start(), fmt.Sprint(i), counts{Queries: 1}); i%(5*maxTenants) == 5*maxTenants-1 {
-			require.LessOrEqual(t, len(m.open.Tenants), maxTenants+1)
+			require.LessOrEqual(t, len(m.tenants), maxTenants+1)
 			a.enter("", new(m.take(firstDay.Start(), 1, &takeRequest{Got: a.got[""], Want: wantNews})))
 		}
 	}
@@ -214,14 +214,14 @@ var fleetNames = func() (names []string) {
 }()
 
 // busySheet has every tenant write, and every fourth query.
-func busySheet(day extent.Day, node int, number uint64, scale int64) *sheet {
-	s := &sheet{Day: day, Tenants: map[string]*counts{}, Span: span{Node: quorum.NodeID(fmt.Sprint("n", node)), First: number, Last: number}}
+func busySheet(day extent.Day, number uint64, scale int64) *sheet {
+	tenants := map[string]*counts{}
 	for i, name := range fleetNames {
-		if s.Tenants[name] = (&counts{Rows: scale * (1 + rand.Int64N(int64(1+2e6/(i+1))))}); i%4 == 0 {
-			s.Tenants[name].add(counts{Queries: rand.Int64N(scale), QueryMicros: rand.Int64N(scale * 20_000)})
+		if tenants[name] = (&counts{Rows: scale * (1 + rand.Int64N(int64(1+2e6/(i+1))))}); i%4 == 0 {
+			tenants[name].add(counts{Queries: rand.Int64N(scale), QueryMicros: rand.Int64N(scale * 20_000)})
 		}
 	}
-	return s
+	return &sheet{Day: day, Counts: pack(tenants), Span: span{Node: "n0", First: number, Last: number}}
 }
 
 func BenchmarkNote(b *testing.B) {
@@ -233,7 +233,7 @@ func BenchmarkNote(b *testing.B) {
 
 // BenchmarkRound is a collector's work when every tenant has called every node.
 func BenchmarkRound(b *testing.B) {
-	sent, err := rpc.Encode(&batch{Sheets: []*sheet{busySheet(firstDay, 0, 1, 1)}})
+	sent, err := rpc.Encode(&batch{Sheets: []*sheet{busySheet(firstDay, 1, 1)}})
 	require.NoError(b, err)
 	for b.Loop() {
 		a := newAccounts(rand.Uint64)
@@ -254,7 +254,7 @@ func BenchmarkMonth(b *testing.B) {
 		for range 4 {
 			book := newBook(rand.Uint64(), day)
 			for number := range uint64(2) {
-				book.enter(busySheet(day, 0, number, 32))
+				book.enter(busySheet(day, number, 32))
 				stored.bytes = 0
 				require.NoError(b, all.save(b.Context(), book))
 			}

@@ -87,12 +87,15 @@ func (b *book) line(tenant string) int {
 }
 
 func (b *book) enter(s *sheet) {
-	for tenant, c := range s.Tenants {
-		i := b.line(tenant)
+	s.each(func(tenant []byte, c counts) {
+		i, listed := b.index[string(tenant)] // which copies no name
+		if !listed {
+			i = b.line(string(tenant))
+		}
 		b.all.Columns[colRows][i] += c.Rows
 		b.all.Columns[colQueries][i] += c.Queries
 		b.all.Columns[colQueryMillis][i] += c.QueryMicros
-	}
+	})
 	b.unsaved = true
 	for i := range b.all.Spans {
 		if own := &b.all.Spans[i]; own.Node == s.Span.Node && own.Life == s.Span.Life && own.Last+1 == s.Span.First {

@@ -1,12 +1,14 @@
 package billing
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
 
 const (
@@ -21,7 +23,6 @@ const Others = "[others]"
 
 // counts is what requests have used.
 type counts struct {
-	_                          struct{} `cbor:",toarray"`
 	Rows, Queries, QueryMicros int64
 }
 
@@ -45,9 +46,30 @@ type span struct {
 
 // sheet is what one process has counted between two handovers. It never changes once it is cut.
 type sheet struct {
-	Day     extent.Day         `cbor:"1,keyasint"`
-	Span    span               `cbor:"2,keyasint"`
-	Tenants map[string]*counts `cbor:"3,keyasint"`
+	Day  extent.Day `cbor:"1,keyasint"`
+	Span span       `cbor:"2,keyasint"`
+	// Counts has each tenant's name and then its counts. A collector reads millions, and a CBOR map would cost it seconds.
+	Counts []byte `cbor:"3,keyasint"`
+}
+
+func pack(tenants map[string]*counts) (packed []byte) {
+	for name, c := range tenants {
+		packed = fields.AppendSized(packed, name)
+		for _, v := range [...]int64{c.Rows, c.Queries, c.QueryMicros} {
+			packed = binary.AppendUvarint(packed, uint64(v))
+		}
+	}
+	return packed
+}
+
+// each hands over the sheet's tenants.
+func (s *sheet) each(f func(name []byte, c counts)) {
+	for r := (fields.Cursor{Rest: s.Counts}); len(r.Rest) > 0 && !r.Failed; {
+		name := r.Sized()
+		if c := (counts{int64(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())}); !r.Failed {
+			f(name, c)
+		}
+	}
 }
 
 // mark names a sheet, or the batch that ends with it.
@@ -101,6 +123,7 @@ type meter struct {
 	mu sync.Mutex
 	// open is nil until the first count or handover. cut has the sheets that wait for a collector.
 	open    *sheet
+	tenants map[string]*counts // those of open
 	cut     []*sheet
 	handed  []handover
 	stopped bool
@@ -111,13 +134,13 @@ func (m *meter) note(now int64, tenant string, c counts) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.turnTo(now)
-	sum := m.open.Tenants[tenant]
-	if sum == nil && len(m.open.Tenants) >= maxTenants {
-		tenant, sum = Others, m.open.Tenants[Others]
+	sum := m.tenants[tenant]
+	if sum == nil && len(m.tenants) >= maxTenants {
+		tenant, sum = Others, m.tenants[Others]
 	}
 	if sum == nil {
 		sum = new(counts)
-		m.open.Tenants[strings.Clone(tenant)] = sum
+		m.tenants[strings.Clone(tenant)] = sum
 	}
 	sum.add(c)
 }
@@ -132,8 +155,9 @@ func (m *meter) turnTo(now int64) {
 }
 
 func (m *meter) begin(now int64, number uint64, opens bool) {
+	m.tenants = map[string]*counts{}
 	m.open = &sheet{
-		Day: extent.DayOf(now), Tenants: map[string]*counts{},
+		Day:  extent.DayOf(now),
 		Span: span{Node: m.node, Life: m.life, First: number, Last: number, From: now, Opens: opens},
 	}
 }
@@ -141,7 +165,7 @@ func (m *meter) begin(now int64, number uint64, opens bool) {
 func (m *meter) cutAt(now int64, closes bool) {
 	s := m.open
 	s.Span.To, s.Span.Closes = min(now, s.Day.End()), closes
-	m.cut = append(m.cut, s)
+	s.Counts, m.cut = pack(m.tenants), append(m.cut, s)
 	m.begin(now, s.Span.Last+1, closes)
 }
 
@@ -160,7 +184,7 @@ func (m *meter) take(now int64, start uint64, req *takeRequest) batch {
 	}
 	if !m.stopped {
 		// An idle process still tells of its start and of each new day, so that its silence is no gap.
-		if m.turnTo(now); req.Want == wantAll || len(m.open.Tenants) > 0 || m.open.Span.Opens {
+		if m.turnTo(now); req.Want == wantAll || len(m.tenants) > 0 || m.open.Span.Opens {
 			m.cutAt(now, false)
 		}
 	}

@@ -99,8 +99,10 @@ type Tuning struct {
 	OpenParts int
 	// LinkRows is the most rows that wait to be sent to one peer.
 	LinkRows int
-	// SpanShards is the most of a large tenant's shards that share a relay.
+	// SpanShards is how many of a large tenant's shards share a relay.
 	SpanShards int
+	// Crowd says when such a tenant's pieces are bundled.
+	Crowd ingest.Crowd
 	// PoolBytes is the memory that all the bounds below share. Zero leaves each to its own.
 	PoolBytes int64
 	// RelayBytes bounds the rows that the node relays.
@@ -226,7 +228,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 			}
 		},
 		Shares: n.Budget.Shares, SpanShards: cfg.SpanShards, RelayBytes: cfg.RelayBytes, LinkRows: cfg.LinkRows, Overloaded: cfg.Overloaded,
-		Processors: cmp.Or(cfg.Workers, store.DefaultWorkers), IntakeBytes: cfg.IntakeBytes,
+		Processors: cmp.Or(cfg.Workers, store.DefaultWorkers), IntakeBytes: cfg.IntakeBytes, Crowd: cfg.Crowd,
 		Memory:  n.Memory,
 		Missed:  func(peer quorum.NodeID) { n.Repairer.Missed(peer) },
 		Stopped: func(peer quorum.NodeID) { n.Repairer.Stopped(peer) },

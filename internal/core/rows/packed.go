@@ -82,6 +82,20 @@ func (b *Batch) Pack() *Packed {
 	return p
 }
 
+// Join returns a batch with the rows of some others, in their order.
+func Join(batches []*Packed) *Packed {
+	if len(batches) == 1 {
+		return batches[0]
+	}
+	all := NewLoose()
+	for _, p := range batches {
+		p.Visit(all.AddAll)
+	}
+	var joined *Packed
+	all.Visit(func(b *Batch) { joined = b.Pack() })
+	return joined
+}
+
 // Len returns the number of rows.
 func (p *Packed) Len() int { return len(p.Series) }
 

@@ -112,6 +112,25 @@ func (t *SeriesTable) AdmitAll(tenant string, labels [][]byte, found []*Handle) 
 	t.resolve(tenant, labels, found, intern, t.Stores)
 }
 
+// Adopt replaces each series that has no ref with the table's own, which it adds if need be.
+func (t *SeriesTable) Adopt(series []*Handle) {
+	for len(series) > 0 {
+		var labels [ChunkSeries][]byte
+		tenant, n := series[0].Tenant(), 0
+		for ; n < min(len(series), ChunkSeries) && series[n].Tenant() == tenant; n++ {
+			if series[n].index == unnumbered {
+				text := series[n].spelled().labels
+				labels[n], series[n] = unsafe.Slice(unsafe.StringData(text), len(text)), nil
+				if text == "" {
+					labels[n] = []byte{} // InternAll passes over nil
+				}
+			}
+		}
+		t.InternAll(tenant, labels[:n], series[:n])
+		series = series[n:]
+	}
+}
+
 // search is one call for the series of one tenant.
 type search struct {
 	tenant     string

@@ -139,8 +139,8 @@ func wide(s *sim.Settings) {
 	s.Policy.Settle, s.Policy.SplitRowsPerSecond, s.Tuning.SpanShards = time.Second, 10, 4
 }
 
-// spread writes until the tenant has several shards, and returns the relay of some of them.
-func (s *story) spread() (relay *sim.Host) {
+// split writes until the tenant has several shards.
+func (s *story) split() {
 	tenant := rows.TenantRange(s.Series[0].Tenant)
 	s.Await("the tenant has split", func() bool {
 		s.save(s.a)
@@ -148,6 +148,11 @@ func (s *story) spread() (relay *sim.Host) {
 		return len(s.Table().Overlapping(tenant)) >= 4
 	})
 	s.Sleep(2 * time.Minute) // for the shards to come to rest, and for every router to hear of them
+}
+
+// spread is split, and returns the relay of some of the shards.
+func (s *story) spread() (relay *sim.Host) {
+	s.split()
 	for i := 0; relay == nil; i++ {
 		relay = s.callee("ingest.relay", func() { s.save(s.Hosts[i]) })
 	}

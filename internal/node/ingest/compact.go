@@ -78,7 +78,12 @@ func readMark(c *fields.Cursor) *tenant.Rules {
 func (r *receipt) IsUsual() bool { return len(r.Failures) == 0 && r.Tenants == nil }
 
 // AppendCompact implements rpc.Compact.
-func (r *receipt) AppendCompact(b []byte) []byte { return b }
+func (r *receipt) AppendCompact(b []byte) []byte {
+	if r.Crowded {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
 
 // ReadCompact implements rpc.Compact.
-func (r *receipt) ReadCompact(*fields.Cursor) {}
+func (r *receipt) ReadCompact(c *fields.Cursor) { r.Crowded = c.Byte() != 0 }

@@ -218,16 +218,22 @@ func (r *Router) serveForward(ctx context.Context, msg *shipment) (*receipt, err
 		return slices.ContainsFunc(parcels, func(p parcel) bool { return r.isShort(p.record, "") })
 	})
 	defer cancel()
-	started := make([]*coordination, len(parcels))
+	started, joined := make([]*coordination, len(parcels)), make([]*bundle, len(parcels))
 	errs := make([]error, len(parcels))
 	for i, p := range parcels {
+		if joined[i] = r.join(p.record, p.write.Day, p.write.Batch); joined[i] != nil {
+			continue
+		}
 		if started[i], errs[i] = r.coordinate(p.record, p.write.Day, p.write.Batch); errs[i] == nil {
 			started[i].nameStream()
 		}
 	}
 	answer := &receipt{}
 	for i, err := range errs {
-		if err == nil {
+		if joined[i] != nil {
+			err = r.bundleSaved(ctx, joined[i])
+			answer.Crowded = answer.Crowded || parcels[i].write.Batch.Series[0].Tenant() == msg.Line
+		} else if err == nil {
 			err = r.saved(ctx, started[i])
 		}
 		answer.fail(i, err)

@@ -42,14 +42,22 @@ func cut(shards quorum.Table, batch *rows.Batch) []piece {
 		sizes   []int
 		pieceOf = make([]int32, batch.Len())
 		index   = map[place]int32{}
+		// latest has the piece of each shard's last row, plus one. Nearly always it is the next row's too.
+		latest = make([]int32, len(shards))
+		shard  int
 	)
 	for i, s := range batch.Series {
-		shard := sort.Search(len(shards)-1, func(n int) bool { return !shards[n].Keys.Last.Less(s.Key) })
-		in := place{int32(shard), extent.DayOf(batch.Times[i])}
-		at, seen := index[in]
-		if !seen {
-			at, index[in] = int32(len(pieces)), int32(len(pieces))
-			pieces, sizes = append(pieces, piece{record: shards[shard], day: in.day}), append(sizes, 0)
+		if !shards[shard].Keys.Contains(s.Key) {
+			shard = sort.Search(len(shards)-1, func(n int) bool { return !shards[n].Keys.Last.Less(s.Key) })
+		}
+		at, day := latest[shard]-1, extent.DayOf(batch.Times[i])
+		if at < 0 || pieces[at].day != day {
+			in, seen := place{int32(shard), day}, false
+			if at, seen = index[in]; !seen {
+				at, index[in] = int32(len(pieces)), int32(len(pieces))
+				pieces, sizes = append(pieces, piece{record: shards[shard], day: day}), append(sizes, 0)
+			}
+			latest[shard] = at + 1
 		}
 		pieceOf[i] = at
 		sizes[at]++

@@ -1,7 +1,8 @@
 // Package ingest is the write path. A Router cuts a request by cell and hands
 // each batch to a member of its shard, which coordinates: it assigns the write
 // id, commits the write itself, and sends it to both other members. A large
-// tenant's requests first go through relays, which merge them (relay.go).
+// tenant's requests first go through relays, which merge them (relay.go),
+// or else coordinators merge their pieces (bundle.go).
 package ingest
 
 import (
@@ -53,8 +54,10 @@ type Config struct {
 	Processors int
 	// IntakeBytes bounds the shipments that the node coordinates at once. Zero means the default for its Processors.
 	IntakeBytes int
-	// SpanShards is the most of a large tenant's shards that share a relay. Zero means the default.
+	// SpanShards is how many of a large tenant's shards share a relay. Zero means the default.
 	SpanShards int
+	// Crowd says when a large tenant's pieces are bundled. Zero means the default.
+	Crowd Crowd
 	// RelayBytes is the most that relayed rows take from Memory. Zero means the default.
 	RelayBytes int64
 	Memory     *memory.Pool
@@ -80,6 +83,8 @@ type transit struct {
 	records  recordCache
 	// maxQueuedRows is Config.LinkRows.
 	maxQueuedRows int
+	// crowding has the tenants with which a coordinator has just been crowded.
+	crowding sched.Pauses[string]
 }
 
 // maxMessageRows is the size at which coalescing stops. A larger write travels alone.
@@ -103,7 +108,8 @@ type Router struct {
 	door                 *pace.Places
 	streams              streams
 	forwarding, relaying hedging
-	pools                pools
+	relayPools, ticking  pools
+	bundles              bundles
 	relayRoom            relayRoom
 	senders              senders
 	refusals             refusals
@@ -121,7 +127,7 @@ type Router struct {
 	// These are the uptimes until which the node counts as turning rows away, and as late with them.
 	swampedTill, lateTill atomic.Int64
 
-	rowsCommitted, coordinated, hedges, dropped, shed, givenUp, relayRefusals, busy prometheus.Counter
+	rowsCommitted, coordinated, hedges, dropped, shed, givenUp, relayRefusals, busy, bundledPieces, pooledRequests prometheus.Counter
 
 	mu    sync.Mutex
 	peers map[quorum.NodeID]*peer
@@ -132,7 +138,7 @@ func New(life context.Context, cfg Config) *Router {
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: "stemma_ingest_" + name, Help: help})
 	}
-	cfg.SpanShards = cmp.Or(cfg.SpanShards, DefaultSpanShards)
+	cfg.SpanShards, cfg.Crowd = cmp.Or(cfg.SpanShards, DefaultSpanShards), cmp.Or(cfg.Crowd, DefaultCrowd)
 	if cfg.Overloaded == nil {
 		cfg.Overloaded = func() error { return nil }
 	}
@@ -152,18 +158,22 @@ func New(life context.Context, cfg Config) *Router {
 		replicateTurns: sched.NewSemaphore(cfg.Runtime, cores),
 		peers:          map[quorum.NodeID]*peer{},
 		relaying:       hedging{linger: relayTick},
-		pools:          pools{byTenant: map[string]*pool{}},
+		bundles:        bundles{counts: map[bundleID]*pieceCount{}, open: map[bundleID]*bundle{}},
 		relayRoom:      relayRoom{cfg.Memory.Class("relays", cmp.Or(cfg.RelayBytes, DefaultRelayBytes))},
 
-		rowsCommitted: counter("replica_rows_total", "Rows that this node took as one of their replicas."),
-		coordinated:   counter("coordinated_writes_total", "Writes that this node coordinated. Each costs two calls and three commits."),
-		shed:          counter("shed_requests_total", "Requests refused because the cluster was overloaded."),
-		givenUp:       counter("given_up_requests_total", "Requests dropped before any work because their senders had hung up."),
-		hedges:        counter("hedges_total", "Writes also handed to a second coordinator or relay because the first was slow."),
-		dropped:       counter("dropped_writes_total", "Writes not sent to a slow or absent replica, which repair will fill."),
-		busy:          counter("busy_refusals_total", "Calls of other nodes' routers that were refused undecoded, because this node was overloaded."),
-		relayRefusals: counter("relay_refusals_total", "Calls that this node did not relay, for lack of memory."),
+		rowsCommitted:  counter("replica_rows_total", "Rows that this node took as one of their replicas."),
+		coordinated:    counter("coordinated_writes_total", "Writes that this node coordinated. Each costs two calls and three commits."),
+		shed:           counter("shed_requests_total", "Requests refused because the cluster was overloaded."),
+		givenUp:        counter("given_up_requests_total", "Requests dropped before any work because their senders had hung up."),
+		hedges:         counter("hedges_total", "Writes also handed to a second coordinator or relay because the first was slow."),
+		dropped:        counter("dropped_writes_total", "Writes not sent to a slow or absent replica, which repair will fill."),
+		busy:           counter("busy_refusals_total", "Calls of other nodes' routers that were refused undecoded, because this node was overloaded."),
+		relayRefusals:  counter("relay_refusals_total", "Calls that this node did not relay, for lack of memory."),
+		bundledPieces:  counter("bundled_pieces_total", "Pieces of large tenants' requests that this node, as their coordinator, held to share a write."),
+		pooledRequests: counter("pooled_requests_total", "Large tenants' requests that waited to be sent together, because a coordinator was crowded."),
 	}
+	r.relayPools = pools{untilDue: r.untilRelayTick, patience: replicateTimeout, byTenant: map[string]*pool{}}
+	r.ticking = pools{untilDue: r.untilPoolTick, patience: writeTimeout, byTenant: map[string]*pool{}}
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "stemma_ingest_relay_memory_bytes", Help: "Memory of the rows that this node is relaying.",
 	}, func() float64 { return float64(r.RelayedBytes()) })

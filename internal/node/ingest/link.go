@@ -271,6 +271,9 @@ func (l *link) callWith(ctx context.Context, labels *rows.Encoder, parcels []*pa
 		return nil, err
 	}
 	l.view.OverhearTenants(answer.Tenants)
+	if answer.Crowded {
+		l.noteCrowd(msg.Line)
+	}
 	// After a failure the transport may still be reading the bytes.
 	rpc.FreeBuffer(msg.Bytes)
 	for _, d := range defined {

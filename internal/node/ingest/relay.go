@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
@@ -96,95 +94,8 @@ func (r *Router) relay(ctx context.Context, p piece) error {
 	return r.write(ctx, p.batch, 0)
 }
 
-// pools is what a relay is gathering, by tenant.
-type pools struct {
-	mu       sync.Mutex
-	byTenant map[string]*pool
-}
-
-// pool is rows from any number of routers that are saved together.
-type pool struct {
-	batch rows.Batch
-	// charged is its share of the relay's room. It holds that until it is done, even if its routers have given up.
-	charged int64
-	// begun is closed once pieces is set, and done once each of them has ended.
-	begun, done chan struct{}
-	pieces      []pooledPiece
-}
-
-// pooledPiece is the rows of a pool that fall in one cell.
-type pooledPiece struct {
-	piece
-	// done is closed once err is set.
-	done chan struct{}
-	err  error
-}
-
-// outcome waits for the shards that have some of a batch's rows, and returns the
-// failure of any. A shard that is down thus neither fails nor delays the others.
-func (r *Router) outcome(ctx context.Context, p *pool, batch *rows.Batch) error {
-	// Usually the whole pool is saved at once, and nobody need look for their own rows in it.
-	done := r.rt.Wait(ctx, p.done, 2*relayTick)
-	if !r.rt.Wait(ctx, p.begun, sched.Forever) {
-		return ctx.Err()
-	}
-	for i := range p.pieces {
-		in := &p.pieces[i]
-		isIn := func(s *rows.Handle) bool { return in.record.Keys.Contains(s.Key) }
-		if (done && in.err == nil) || !slices.ContainsFunc(batch.Series, isIn) {
-			continue
-		}
-		if !r.rt.Wait(ctx, in.done, sched.Forever) {
-			return ctx.Err()
-		}
-		if in.err != nil {
-			return fmt.Errorf("%w: %s", errUnsaved, in.err.Error()) // the relay has acted on any newer records in it
-		}
-	}
-	return nil
-}
-
-// gather adds a batch, which must not be empty, to the pool that is saved at the next tick. A full pool gets a successor.
-func (r *Router) gather(tenant string, batch *rows.Batch, charged int64) *pool {
-	r.pools.mu.Lock()
-	defer r.pools.mu.Unlock()
-	p := r.pools.byTenant[tenant]
-	if p == nil || p.batch.Len() >= r.maxMessageRows() {
-		p = &pool{begun: make(chan struct{}), done: make(chan struct{})}
-		r.pools.byTenant[tenant] = p
-		r.rt.Go(func() { r.empty(tenant, p) })
-	}
-	p.batch.AddAll(batch)
-	p.charged += charged
-	return p
-}
-
-func (r *Router) empty(tenant string, p *pool) {
-	sched.Sleep(r.life, r.rt, relayTick-r.rt.Uptime()%relayTick)
-	r.pools.mu.Lock()
-	if r.pools.byTenant[tenant] == p {
-		delete(r.pools.byTenant, tenant)
-	}
-	r.pools.mu.Unlock()
-
-	pieces := cut(r.view.Shards(hull(&p.batch)), &p.batch)
-	for _, in := range pieces {
-		p.pieces = append(p.pieces, pooledPiece{piece: in, done: make(chan struct{})})
-	}
-	ctx, cancel := r.step(r.life, replicateTimeout, func() bool {
-		return slices.ContainsFunc(pieces, func(in piece) bool { return r.isShort(in.record, "") })
-	})
-	defer cancel()
-	close(p.begun)
-	_ = sched.Each(r.rt, len(p.pieces), cellsAtOnce, func(i int) error { // each piece keeps its own outcome
-		in := &p.pieces[i]
-		in.err = r.persist(ctx, in.piece, 0)
-		close(in.done)
-		return nil
-	})
-	r.relayRoom.Give(tenant, p.charged)
-	close(p.done)
-}
+// untilRelayTick returns the time that is left until this relay next saves what it has gathered.
+func (r *Router) untilRelayTick() time.Duration { return relayTick - r.rt.Uptime()%relayTick }
 
 func (r *Router) serveRelay(ctx context.Context, req *relayRequest) (*receipt, error) {
 	if err := cmp.Or(ctx.Err(), r.cfg.Overloaded()); err != nil {
@@ -210,6 +121,9 @@ func (r *Router) serveRelay(ctx context.Context, req *relayRequest) (*receipt, e
 		r.relayRoom.Give(req.Tenant, memory)
 		return &receipt{}, err
 	}
-	err = r.outcome(ctx, r.gather(req.Tenant, batch, memory), batch)
+	err = r.outcome(ctx, r.gather(&r.relayPools, req.Tenant, batch, r.maxMessageRows(), memory), batch)
+	if err != nil && ctx.Err() == nil {
+		err = fmt.Errorf("%w: %s", errUnsaved, err.Error()) // the relay has acted on any newer records in it
+	}
 	return &receipt{Tenants: r.tenantNews(req.Tenants)}, err
 }

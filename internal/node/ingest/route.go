@@ -60,13 +60,17 @@ func (r *Router) AwaitStart(ctx context.Context) {
 	}
 }
 
-// route saves a request through relays if it is spread thinly over a large tenant's shards, and otherwise by itself.
+// route saves a request through relays if it is spread thinly over a large tenant's shards, at the next tick
+// if their coordinators are crowded, and otherwise at once.
 func (r *Router) route(ctx context.Context, t *ticket, batch *rows.Batch) error {
 	if spans := r.spansFor(r.view.Table(), batch); len(spans) > 0 {
 		return cmp.Or(r.dispatch(ctx, t, cut(spans, batch), func(p piece) error { return r.relay(ctx, p) })...)
 	}
-	pieces := cut(r.view.Shards(hull(batch)), batch)
-	return cmp.Or(r.dispatch(ctx, t, pieces, func(p piece) error { return r.persist(ctx, p, 0) })...)
+	shards := r.view.Shards(hull(batch))
+	if n := len(shards); n >= r.cfg.Crowd.Shards && batch.Len() < n*thinPieceRows && r.crowding.On(r.rt, t.tenant) {
+		return cmp.Or(r.dispatch(ctx, t, []piece{{batch: batch}}, func(p piece) error { return r.pooled(ctx, t.tenant, n, p.batch) })...)
+	}
+	return cmp.Or(r.dispatch(ctx, t, cut(shards, batch), func(p piece) error { return r.persist(ctx, p, 0) })...)
 }
 
 func (r *Router) write(ctx context.Context, batch *rows.Batch, round int) error {
@@ -148,7 +152,14 @@ func (r *Router) save(ctx context.Context, p piece) error {
 			tenant := p.batch.Series[0].Tenant()
 			return r.linkFor(tenant, a.node).send(&parcel{record: p.record, write: write, tenant: tenant, done: report, unwanted: ctx.Err})
 		}
-		c, err := r.coordinate(p.record, p.day, r.interned(write.Batch))
+		batch := r.interned(write.Batch)
+		if b := r.join(p.record, p.day, batch); b != nil {
+			a.bundle = b
+			r.noteCrowd(batch.Series[0].Tenant())
+			r.rt.Go(func() { report(r.bundleSaved(ctx, b)) })
+			return nil
+		}
+		c, err := r.coordinate(p.record, p.day, batch)
 		if err == nil {
 			a.own = c.own
 			r.rt.Go(func() {
@@ -177,8 +188,6 @@ func (r *Router) interned(batch *rows.Packed) *rows.Packed {
 		return batch
 	}
 	own := batch.Unpack()
-	for i, s := range own.Series {
-		own.Series[i] = r.cfg.Table.Intern(s.Tenant(), s.Labels())
-	}
+	r.cfg.Table.Adopt(own.Series)
 	return own.Pack()
 }

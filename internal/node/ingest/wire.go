@@ -62,6 +62,8 @@ type receipt struct {
 	// Tenants has the rules that the sender lacks, if any. Two members have stored any command that succeeded, so one of
 	// the two that saved a write has it. Each hop takes this before it reports the write saved, and so passes it on.
 	Tenants *tenant.News `cbor:"2,keyasint,omitempty"`
+	// Crowded says that the coordinator is bundling the pieces of the shipment's Line.
+	Crowded bool `cbor:"3,keyasint,omitempty"`
 }
 
 // tenantNews returns the rules that a sender lacks.

@@ -8,6 +8,9 @@ var floodBugs = []bug{
 	{"floods: a member begins all that its routers send", "TestMembersThatEveryRouterFloodsBeginLittleAndRecoverAtOnce", []edit{
 		{"node/ingest/intake.go", "in.held < in.room || in.calls < fewCalls", "true"},
 	}},
+	{"floods: a bundle counts as saved before two members have it", "TestABundleThatOnlyOneMemberHasIsNotReportedAsSaved", []edit{
+		{"node/ingest/bundle.go", "return b.err", "return nil"},
+	}},
 	{"floods: routers keep sending to a member that has no room", "TestMembersThatEveryRouterFloodsBeginLittleAndRecoverAtOnce", []edit{
 		{"node/ingest/link.go", "l.busy.On(l.rt, p.tenant)", "false"},
 	}},

@@ -210,6 +210,9 @@ func narrows(w, excess weight, gives bool) bool {
 }
 
 func (p *planner) mayShift(s *shard, from, to *node, why string) bool {
+	if s.reuniting && why == whyUneven {
+		return false
+	}
 	seat := slices.Index(s.members[:], from)
 	// Writes need two members, so a swamped shard gains nothing until a second seat has moved, and its
 	// members are too busy to fill the first. Those that leave keep their rows until all three have them.

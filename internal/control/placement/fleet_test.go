@@ -95,23 +95,29 @@ func (f *fleet) plan() []placement.Step {
 	return steps
 }
 
+// step takes the steps of one plan, and returns them.
+func (f *fleet) step(t *testing.T) []placement.Step {
+	for i, s := range f.Shards {
+		if f.measure != nil {
+			f.Shards[i].Load = f.measure(s.Keys)
+		} else if s.Quantiles == nil {
+			f.Shards[i].Quantiles = spreadOver(s.Keys)
+		}
+	}
+	steps := f.plan()
+	for _, step := range steps {
+		f.take(t, step)
+	}
+	return steps
+}
+
 // settle takes steps until there are none, and returns them.
 func (f *fleet) settle(t *testing.T) (all []placement.Step) {
 	for range 200 {
-		for i, s := range f.Shards {
-			if f.measure != nil {
-				f.Shards[i].Load = f.measure(s.Keys)
-			} else if s.Quantiles == nil {
-				f.Shards[i].Quantiles = spreadOver(s.Keys)
-			}
-		}
-		steps := f.plan()
+		steps := f.step(t)
 		if len(steps) == 0 {
 			f.Arrivals = 0 // they fade before the next event
 			return all
-		}
-		for _, step := range steps {
-			f.take(t, step)
 		}
 		all = append(all, steps...)
 	}

@@ -26,13 +26,16 @@ type pair struct {
 // It first gives both the same members, one move at a time. Pairs that need the fewest moves
 // come first, so one that has been begun stays among the chosen until it is joined.
 func (p *planner) join() {
-	surplus := len(p.shards) - p.JoinAbove*p.serving
+	for _, c := range p.reunions {
+		p.unite(c)
+	}
+	surplus := len(p.shards) - p.JoinAbove*p.serving - len(p.reunions)
 	if surplus <= 0 {
 		return
 	}
 	chosen := map[*shard]bool{}
 	for _, c := range p.lightPairs() {
-		if chosen[c.low] || chosen[c.high] {
+		if chosen[c.low] || chosen[c.high] || c.low.reuniting || c.high.reuniting {
 			continue
 		}
 		chosen[c.low], chosen[c.high] = true, true
@@ -43,18 +46,25 @@ func (p *planner) join() {
 	}
 }
 
-func (p *planner) lightPairs() (pairs []pair) {
-	for i := 1; i < len(p.shards); i++ {
-		c := pair{low: p.shards[i-1], high: p.shards[i]}
+func (p *planner) lightPairs() []pair {
+	return p.pairsOf(p.shards, func(c pair) bool {
+		// A rate may fall, but a shard with too many bytes would be cut and joined for ever, whatever JoinedShare allows.
+		bytes, _ := p.heavy.Times(c.low.Plus(c.high.Load))
+		return c.size <= p.JoinedShare && bytes < 1
+	})
+}
+
+// pairsOf returns the neighbours among some shards that are light enough, the best to join first.
+func (p *planner) pairsOf(shards []*shard, isLight func(pair) bool) (pairs []pair) {
+	for i := 1; i < len(shards); i++ {
+		c := pair{low: shards[i-1], high: shards[i]}
 		c.size = p.peak(c.low.Plus(c.high.Load))
 		for _, n := range c.low.members {
 			if !slices.Contains(c.high.members[:], n) {
 				c.moves++
 			}
 		}
-		// A rate may fall, but a shard with too many bytes would be cut and joined for ever, whatever JoinedShare allows.
-		bytes, _ := p.heavy.Times(c.low.Plus(c.high.Load))
-		if c.size <= p.JoinedShare && bytes < 1 && !c.low.MarksAnswers() && !c.high.MarksAnswers() {
+		if isLight(c) && !c.low.MarksAnswers() && !c.high.MarksAnswers() {
 			pairs = append(pairs, c)
 		}
 	}

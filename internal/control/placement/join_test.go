@@ -54,3 +54,30 @@ func TestShardsDoNotMultiplyAsLargeTenantsComeAndGo(t *testing.T) {
 	require.Greater(t, joins, 10*nodes)
 	require.Less(t, movesToJoin, 3*joins)
 }
+
+func TestATenantThatBeganAloneIsJoinedAgainOnceTheOthersHaveCome(t *testing.T) {
+	for _, nodes := range []int{102, 201, 399} {
+		f, tenants := newFleet(nodes), unevenTenants(30*nodes, 125_000*int64(nodes))
+		pieces := func() (n int) {
+			for _, s := range f.Shards {
+				if s.Keys.Overlaps(tenants.giant) {
+					n++
+				}
+			}
+			return n
+		}
+		alone := &population{rowsPerSecond: tenants.rowsPerSecond / 3}
+		alone.keys = slices.DeleteFunc(slices.Clone(tenants.keys), func(k extent.Key) bool { return !tenants.giant.Contains(k) })
+		f.measure = alone.measure
+		for range 10 { // the others come before it has settled
+			f.step(t)
+		}
+		before := pieces()
+
+		f.measure = tenants.measure
+		steps := f.settle(t)
+		t.Logf("%d nodes: from %d pieces to %d in %d steps", nodes, before, pieces(), len(steps))
+		require.Less(t, pieces(), before*3/4)
+		require.Less(t, f.unevenness(rateOf), 0.2)
+	}
+}

@@ -47,6 +47,9 @@ func Plan(f Fleet, policy Policy) (steps []Step, stuck map[quorum.NodeID]string)
 		for _, s := range p.shards {
 			p.evict(s)
 		}
+		if f.Steady(policy) && !f.Rebuilding && !p.congested {
+			p.pairReunions()
+		}
 		if p.balance(f); !p.congested {
 			p.join()
 		}
@@ -62,6 +65,8 @@ type planner struct {
 	shards []*shard
 	// twins has the lower of each pair.
 	twins []*shard
+	// reunions has the pieces of tenants that are to be joined.
+	reunions []pair
 	// serving counts the nodes that may have seats, and are neither draining nor forgotten. members includes those.
 	serving, members  int
 	zones             Zones
@@ -111,6 +116,8 @@ type shard struct {
 	// swamps says that one of its tenants swamps some node, and measured what its recent rate would weigh otherwise.
 	swamps   bool
 	measured float64
+	// reuniting says that it is in one of the planner's reunions.
+	reuniting bool
 }
 
 func newPlanner(f Fleet, policy Policy) *planner {

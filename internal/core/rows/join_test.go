@@ -10,7 +10,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
-func numbered(tenant string, n int) *rows.Series {
+func nth(tenant string, n int) *rows.Series {
 	return rows.NewSeries(tenant, rows.EncodeLabels(labels.FromStrings(rows.MetricName, "m", "n", fmt.Sprint(n))))
 }
 
@@ -20,7 +20,7 @@ func TestJoinedBatchesKeepEveryRow(t *testing.T) {
 	for part, extra := range []string{"", rows.EncodeExtra(rows.Extra{Start: 7}), ""} {
 		b := rows.NewBatch(0)
 		for i := range 3 {
-			b.Add(numbered("a", i), int64(1000-100*part+i), uint64(part<<60+i), extra)
+			b.Add(nth("a", i), int64(1000-100*part+i), uint64(part<<60+i), extra)
 		}
 		all.AddAll(b)
 		parts = append(parts, b.Pack())
@@ -33,7 +33,7 @@ func TestAdoptedSeriesAreTheTablesOwn(t *testing.T) {
 	var want []*rows.Series
 	var series []*rows.Handle
 	for i := range 3 * rows.ChunkSeries {
-		s := numbered([]string{"a", "b"}[i/200], i%150)
+		s := nth([]string{"a", "b"}[i/200], i%150)
 		if want = append(want, s); i%5 == 0 {
 			series = append(series, table.Intern(s.Tenant, s.Labels))
 		} else {

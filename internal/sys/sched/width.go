@@ -90,12 +90,12 @@ func FitWidth(ctx context.Context) {
 	full := runtime.GOMAXPROCS(0)
 	width.full.Store(int64(full))
 	defer width.full.Store(0)
-	fit := func(busyCores float64) {
-		narrow, processors := busyCores < calmLoad, full
+	fit := func(narrow, calm bool) {
+		processors := full
 		if narrow {
 			processors = 1
 		}
-		quiet.Set(busyCores < calmLoad*float64(full))
+		quiet.Set(calm)
 		if narrow != IsNarrowed() {
 			width.pulsedAt.Store(nanotime())
 			width.used.Store(int64(CPUTime(Real)))
@@ -104,18 +104,20 @@ func FitWidth(ctx context.Context) {
 			runtime.GOMAXPROCS(processors)
 		}
 	}
-	defer fit(float64(full))
+	defer fit(false, false)
 	pressure := newPressure()
 	for ctx.Err() == nil {
 		began, used, tick := nanotime(), CPUTime(Real), wideTick
 		if IsNarrowed() {
 			tick = narrowTick
 		}
-		if Real.Wait(ctx, piledUp, tick) || pressure.isOn() {
-			fit(float64(full))
-		} else {
-			fit(float64(CPUTime(Real)-used) / float64(nanotime()-began))
+		if Real.Wait(ctx, piledUp, tick) {
+			fit(false, false)
+			continue
 		}
+		// Pressure is a reason to keep every processor. While some of those are idle, quiet calls still pay.
+		pressed, busyCores := pressure.isOn(), float64(CPUTime(Real)-used)/float64(nanotime()-began)
+		fit(!pressed && busyCores < calmLoad, busyCores < calmLoad*float64(full) && (!pressed || pressure.tasks() <= full))
 	}
 }
 
@@ -143,6 +145,8 @@ func (p *pressure) isOn() bool {
 		}
 		p.collections, p.lastAt = collections, now
 	}
-	othersAtWork := p.samples[1].Value.Uint64()+p.samples[2].Value.Uint64() > 1
-	return now < max(p.frequentTill, width.behindTill.Load()) || othersAtWork && !IsNarrowed()
+	return now < max(p.frequentTill, width.behindTill.Load()) || p.tasks() > 1 && !IsNarrowed()
 }
+
+// tasks returns how many had or wanted a processor at the last look, its own included.
+func (p *pressure) tasks() int { return int(p.samples[1].Value.Uint64() + p.samples[2].Value.Uint64()) }

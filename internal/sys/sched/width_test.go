@@ -72,4 +72,5 @@ func TestLateWorkKeepsAnIdleProcessWide(t *testing.T) {
 	sched.NoteBehind()
 	require.Eventually(t, func() bool { return !sched.IsNarrowed() }, time.Minute, time.Millisecond)
 	require.Never(t, sched.IsNarrowed, time.Second, 50*time.Millisecond)
+	require.Eventually(t, func() bool { return quiet.On() && !sched.IsNarrowed() }, time.Minute, 50*time.Millisecond, "its calls are quiet all the same")
 }

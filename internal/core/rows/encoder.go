@@ -3,6 +3,7 @@ package rows
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
@@ -104,10 +105,14 @@ func appendDefinitions(buf []byte, series []*Handle) []byte {
 	if len(series) == 0 {
 		return buf
 	}
+	const sampled = 32
 	var previous uint64
-	editor := newEditor()
+	editor, start := newEditor(), len(buf)
 	defer editor.close()
-	for _, s := range series {
+	for i, s := range series {
+		if i == sampled { // growing by a quarter at a time would copy a large batch five times over
+			buf = slices.Grow(buf, min((len(buf)-start)/sampled, maxPagedBytes)*len(series))
+		}
 		buf = editor.append(binary.AppendVarint(buf, int64(s.Ref()-previous)), s)
 		previous = s.Ref()
 	}

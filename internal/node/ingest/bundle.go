@@ -14,11 +14,12 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/latency"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // Every request of a large tenant has a thin piece for each of its shards, so a coordinator may get hundreds a second.
-// It then makes one write of those that come within bundleTime, and tells their routers that it is crowded. They pool
+// It then makes one write of those that come within a few milliseconds, and tells their routers that it is crowded. They pool
 // the tenant's requests, and send them when their wall clocks reach a multiple of poolTick. So a zone's pieces come together,
 // and the three zones' writes share commits. A clock that is wrong only makes smaller bundles. journal/bundles.md has the figures.
 const (
@@ -26,10 +27,14 @@ const (
 	thinPieceRows = 512
 	// crowdTime is about how long a coordinator counts pieces for.
 	crowdTime = 250 * time.Millisecond
-	// bundleTime is well below minHedgeDelay. A bundle takes no more pieces once it has bundleRows.
-	bundleTime, bundleRows = 4 * time.Millisecond, 8192
-	// poolTick divides a second. Routers pool for about poolFor after they last heard of a crowd.
-	poolTick, poolFor = 40 * time.Millisecond, 500 * time.Millisecond
+	// A bundle stays open for as long as one takes to save, within these bounds. When nodes are slow, a tick's pieces straggle too.
+	leastBundleTime, mostBundleTime = 4 * time.Millisecond, 20 * time.Millisecond
+	// bundleRows is the size at which one takes no more pieces.
+	bundleRows = 8192
+	// poolTick is doubled from slowTickShards on. Routers pool for about poolFor after they last heard of a crowd.
+	poolTick, slowTickShards, poolFor = 40 * time.Millisecond, 32, 500 * time.Millisecond
+	// pooledPieceRows is the number of rows that cost as much to relay as one call does.
+	pooledPieceRows = 24
 )
 
 // Crowd says when a coordinator is crowded: a tenant has at least so many Shards, and sends it so many thin Pieces a second for one.
@@ -40,6 +45,8 @@ var DefaultCrowd = Crowd{Shards: 6, Pieces: 80}
 
 // bundles is what a coordinator is gathering.
 type bundles struct {
+	toSave latency.Estimate
+
 	mu     sync.Mutex
 	counts map[bundleID]*pieceCount
 	open   map[bundleID]*bundle
@@ -70,9 +77,26 @@ type bundle struct {
 	err  error
 }
 
-// untilPoolTick returns the time that is left until the wall clock's next tick.
-func (r *Router) untilPoolTick() time.Duration {
-	return poolTick - time.Duration(r.rt.Now().Nanosecond())%poolTick
+// tickFor returns the time between two pools of a tenant with so many shards.
+func tickFor(shards int) time.Duration {
+	if shards >= slowTickShards {
+		return 2 * poolTick
+	}
+	return poolTick
+}
+
+// fillsPools reports whether this router gets so many of a tenant's rows a second that a call to each shard at each tick is cheaper than relays.
+// It then has them pooled. One that pools already goes on down to half that rate, since coordinators have learnt its series.
+func (r *Router) fillsPools(tenant string, shards int, rate float64) bool {
+	enough := float64(shards * pooledPieceRows)
+	if r.crowding.On(r.rt, tenant) {
+		enough /= 2
+	}
+	if rate*tickFor(shards).Seconds() < enough {
+		return false
+	}
+	r.noteCrowd(tenant)
+	return true
 }
 
 // noteCrowd has a tenant's requests pooled for a while.
@@ -89,7 +113,8 @@ func (r *Router) pooled(ctx context.Context, tenant string, shards int, batch *r
 		return err
 	}
 	r.pooledRequests.Inc()
-	return r.outcome(ctx, r.gather(&r.ticking, tenant, batch, shards*thinPieceRows, 0), batch)
+	now, tick := r.rt.Now(), tickFor(shards)
+	return r.outcome(ctx, r.gather(&r.ticking, tenant, batch, now.Truncate(tick).Add(tick).Sub(now), shards*thinPieceRows, 0), batch)
 }
 
 // join adds a piece to a bundle, or returns nil if it should be a write by itself. It does not block.
@@ -140,13 +165,14 @@ func (all *bundles) isCrowded(id bundleID, now time.Duration, rate float64) bool
 }
 
 func (r *Router) saveBundle(rec *quorum.Record, id bundleID, b *bundle) error {
-	sched.Sleep(r.life, r.rt, bundleTime)
+	sched.Sleep(r.life, r.rt, r.bundles.toSave.Overdue(1, leastBundleTime, mostBundleTime))
 	r.bundles.mu.Lock()
 	if r.bundles.open[id] == b {
 		delete(r.bundles.open, id)
 	}
 	r.bundles.mu.Unlock()
 
+	began := r.rt.Uptime()
 	c, err := r.coordinate(rec, id.day, rows.Join(b.batches))
 	if b.batches = nil; err != nil {
 		return err
@@ -155,7 +181,9 @@ func (r *Router) saveBundle(rec *quorum.Record, id bundleID, b *bundle) error {
 	c.nameStream()
 	ctx, cancel := r.step(r.life, replicateTimeout, func() bool { return r.isShort(rec, "") })
 	defer cancel()
-	return r.saved(ctx, c)
+	err = r.saved(ctx, c)
+	r.bundles.toSave.Observe(min(r.rt.Uptime()-began, 2*mostBundleTime), latency.Long)
+	return err
 }
 
 // bundleSaved waits for a bundle's outcome.

@@ -158,6 +158,8 @@ func New(life context.Context, cfg Config) *Router {
 		replicateTurns: sched.NewSemaphore(cfg.Runtime, cores),
 		peers:          map[quorum.NodeID]*peer{},
 		relaying:       hedging{linger: relayTick},
+		relayPools:     pools{patience: replicateTimeout, byTenant: map[string]*pool{}},
+		ticking:        pools{patience: writeTimeout, byTenant: map[string]*pool{}},
 		bundles:        bundles{counts: map[bundleID]*pieceCount{}, open: map[bundleID]*bundle{}},
 		relayRoom:      relayRoom{cfg.Memory.Class("relays", cmp.Or(cfg.RelayBytes, DefaultRelayBytes))},
 
@@ -172,8 +174,6 @@ func New(life context.Context, cfg Config) *Router {
 		bundledPieces:  counter("bundled_pieces_total", "Pieces of large tenants' requests that this node, as their coordinator, held to share a write."),
 		pooledRequests: counter("pooled_requests_total", "Large tenants' requests that waited to be sent together, because a coordinator was crowded."),
 	}
-	r.relayPools = pools{untilDue: r.untilRelayTick, patience: replicateTimeout, byTenant: map[string]*pool{}}
-	r.ticking = pools{untilDue: r.untilPoolTick, patience: writeTimeout, byTenant: map[string]*pool{}}
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "stemma_ingest_relay_memory_bytes", Help: "Memory of the rows that this node is relaying.",
 	}, func() float64 { return float64(r.RelayedBytes()) })

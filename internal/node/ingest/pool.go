@@ -13,9 +13,7 @@ import (
 
 // pools is the rows that a node is gathering, for one purpose, by tenant.
 type pools struct {
-	// untilDue returns how long a pool that begins now stays open.
-	untilDue func() time.Duration
-	// patience is how long its pieces may then take while others could be tried.
+	// patience is how long a pool's pieces may take while others could be tried.
 	patience time.Duration
 
 	mu       sync.Mutex
@@ -64,15 +62,19 @@ func (r *Router) outcome(ctx context.Context, p *pool, batch *rows.Batch) error 
 	return nil
 }
 
-// gather adds a batch, which must not be empty, to its tenant's open pool. One that has so many rows gets a successor.
-func (r *Router) gather(into *pools, tenant string, batch *rows.Batch, fullRows int, charged int64) *pool {
+// gather adds a batch, which must not be empty, to its tenant's open pool. One that has fullRows gets a successor.
+// A new pool stays open for the given time.
+func (r *Router) gather(into *pools, tenant string, batch *rows.Batch, open time.Duration, fullRows int, charged int64) *pool {
 	into.mu.Lock()
 	defer into.mu.Unlock()
 	p := into.byTenant[tenant]
 	if p == nil || p.batch.Len() >= fullRows {
 		p = &pool{begun: make(chan struct{}), done: make(chan struct{})}
 		into.byTenant[tenant] = p
-		r.rt.Go(func() { r.empty(into, tenant, p) })
+		r.rt.Go(func() {
+			sched.Sleep(r.life, r.rt, open)
+			r.empty(into, tenant, p)
+		})
 	}
 	p.batch.AddAll(batch)
 	p.charged += charged
@@ -80,7 +82,6 @@ func (r *Router) gather(into *pools, tenant string, batch *rows.Batch, fullRows 
 }
 
 func (r *Router) empty(from *pools, tenant string, p *pool) {
-	sched.Sleep(r.life, r.rt, from.untilDue())
 	from.mu.Lock()
 	if from.byTenant[tenant] == p {
 		delete(from.byTenant, tenant)

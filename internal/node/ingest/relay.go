@@ -94,9 +94,6 @@ func (r *Router) relay(ctx context.Context, p piece) error {
 	return r.write(ctx, p.batch, 0)
 }
 
-// untilRelayTick returns the time that is left until this relay next saves what it has gathered.
-func (r *Router) untilRelayTick() time.Duration { return relayTick - r.rt.Uptime()%relayTick }
-
 func (r *Router) serveRelay(ctx context.Context, req *relayRequest) (*receipt, error) {
 	if err := cmp.Or(ctx.Err(), r.cfg.Overloaded()); err != nil {
 		return nil, err
@@ -121,7 +118,7 @@ func (r *Router) serveRelay(ctx context.Context, req *relayRequest) (*receipt, e
 		r.relayRoom.Give(req.Tenant, memory)
 		return &receipt{}, err
 	}
-	err = r.outcome(ctx, r.gather(&r.relayPools, req.Tenant, batch, r.maxMessageRows(), memory), batch)
+	err = r.outcome(ctx, r.gather(&r.relayPools, req.Tenant, batch, relayTick-r.rt.Uptime()%relayTick, r.maxMessageRows(), memory), batch)
 	if err != nil && ctx.Err() == nil {
 		err = fmt.Errorf("%w: %s", errUnsaved, err.Error()) // the relay has acted on any newer records in it
 	}

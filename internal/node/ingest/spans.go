@@ -27,8 +27,11 @@ func (r *Router) spansFor(table quorum.Table, batch *rows.Batch) quorum.Table {
 	if len(hints) == 0 {
 		return nil
 	}
-	zones := membersByZone(shards, r.view.Zone)
 	rate := r.sentToRelays.add(batch.Series[0].Tenant(), int64(batch.Len()), r.rt.Uptime())
+	if r.cfg.SpanShards == DefaultSpanShards && r.fillsPools(batch.Series[0].Tenant(), len(shards), rate) {
+		return nil
+	}
+	zones := membersByZone(shards, r.view.Zone)
 	crew := r.relayTurn.Add(1) % uint64(crewsFor(rate, len(hints), zones))
 	dealRelays(hints, zones, tenant.First.Hi>>32+crew*uint64(len(hints)))
 	return hints

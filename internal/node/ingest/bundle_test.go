@@ -1,0 +1,28 @@
+package ingest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// frozen is a runtime whose uptime stands still.
+type frozen struct{ sched.Runtime }
+
+func (frozen) Uptime() time.Duration { return time.Hour }
+
+func TestOnlyABusyRouterDoesWithoutRelays(t *testing.T) {
+	r := &Router{transit: transit{rt: frozen{sched.Real}}}
+	require.False(t, r.fillsPools("a", 53, 2500), "a small node")
+	require.False(t, r.fillsPools("a", 53, 12_000))
+	require.False(t, r.fillsPools("a", 300, 42_000), "a tenant with very many shards")
+	require.False(t, r.crowding.On(r.rt, "a"))
+
+	require.True(t, r.fillsPools("a", 53, 42_000), "a dense node")
+	require.True(t, r.crowding.On(r.rt, "a"), "its requests are pooled")
+	require.True(t, r.fillsPools("a", 53, 12_000), "a dip does not send it back")
+	require.False(t, r.fillsPools("b", 53, 12_000))
+}

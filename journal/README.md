@@ -75,6 +75,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Making a commit cost one short fsync](log-commit.md) |
 | | [When to flush, and how long a segment lives](segments-and-flushes.md) |
 | | [Relays for a large tenant's writes](relays.md) |
+| | [Bundles, and a tenant that was cut too finely](bundles.md) |
 | | [Holding requests back at the router](overload.md) |
 | | [Fair shares, with no limits configured](fair-shares.md) |
 | | [Lending idle cores, and shedding in order](lending-and-shedding.md) |

@@ -52,11 +52,12 @@ func cut(shards quorum.Table, batch *rows.Batch) []piece {
 		}
 		at, day := latest[shard]-1, extent.DayOf(batch.Times[i])
 		if at < 0 || pieces[at].day != day {
-			in, seen := place{int32(shard), day}, false
-			if at, seen = index[in]; !seen {
-				at, index[in] = int32(len(pieces)), int32(len(pieces))
+			in := place{int32(shard), day}
+			if _, seen := index[in]; !seen {
+				index[in] = int32(len(pieces))
 				pieces, sizes = append(pieces, piece{record: shards[shard], day: day}), append(sizes, 0)
 			}
+			at = index[in]
 			latest[shard] = at + 1
 		}
 		pieceOf[i] = at

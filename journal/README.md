@@ -85,6 +85,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Keeping one tenant from hurting the rest](limits.md) |
 | | [Limits for the whole cluster](cluster-limits.md) |
 | | [Usage is a book that any node may keep](usage-as-rows.md) |
+| | [An audit that never stops an operator](audit.md) |
 | | [Relabelling at the door](relabelling.md) |
 | | [Seeing and stopping queries](seeing-queries.md) |
 | | [Cardinality, metadata, remote read and queries across tenants](mimirs-calls.md) |

@@ -9,12 +9,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
@@ -38,13 +40,21 @@ func filesWith(n *harness.Node, text string) (found []string, err error) {
 	return found, err
 }
 
+// filesOf lists those that have a tenant's label or its name. Only the cluster's own records, such as who deleted it, may have the name.
+func filesOf(n *harness.Node, name string) ([]string, error) {
+	labelled, errLabel := filesWith(n, "rows of "+name)
+	named, errName := filesWith(n, name)
+	records, errRecords := filesWith(n, rows.AnnexOf(rows.ClusterTenant))
+	return append(labelled, slices.DeleteFunc(named, func(path string) bool { return slices.Contains(records, path) })...), errors.Join(errLabel, errName, errRecords)
+}
+
 // This follows the runbook, under load and with a node asleep. The two tenants have the same keys.
 func TestATenantIsHiddenBroughtBackAndPurged(t *testing.T) {
 	const doomed, namesake = "svc-5121", "svc-20830"
 	f := start(t, harness.Config{}, loadgen.Config{Series: 300, Tenants: 3})
 	stopLoad := f.d.Start(f.ctx, loadgen.Plan{Rate: 3000, Senders: 2}, 0)
 	save := func(name string, age time.Duration) int {
-		row := fmt.Sprintf(`{"metric":{"__name__":"m"},"values":[1],"timestamps":[%d]}`, time.Now().Add(-age).UnixMilli())
+		row := fmt.Sprintf(`{"metric":{"__name__":"m","of":"rows of %s"},"values":[1],"timestamps":[%d]}`, name, time.Now().Add(-age).UnixMilli())
 		status, _ := f.as(name, f.peers[0], "/api/v1/import", row)
 		return status
 	}
@@ -87,7 +97,7 @@ func TestATenantIsHiddenBroughtBackAndPurged(t *testing.T) {
 	succeed(t, f.operator("tenants", "delete", doomed, "--undo"))
 	requireRows(doomed, 3, f.Nodes...)
 
-	before, err := filesWith(f.victim, doomed)
+	before, err := filesOf(f.victim, doomed)
 	f.must(err)
 	require.NotEmpty(t, before)
 	f.must(f.victim.Pause())
@@ -98,7 +108,7 @@ func TestATenantIsHiddenBroughtBackAndPurged(t *testing.T) {
 	began := time.Now()
 	for _, n := range f.Nodes {
 		f.must(harness.Await(f.ctx, "files without the tenant", 250*time.Millisecond, func(context.Context) error {
-			if found, err := filesWith(n, doomed); err != nil || len(found) > 0 {
+			if found, err := filesOf(n, doomed); err != nil || len(found) > 0 {
 				return errors.Join(err, fmt.Errorf("it is in %v", found))
 			}
 			return nil

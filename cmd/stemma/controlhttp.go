@@ -82,7 +82,7 @@ func withToken(credentials *creds.Credentials, adminOnly bool, next http.Handler
 		switch grant, valid := credentials.Check(creds.TokenOf(r)); {
 		case !valid:
 			w.Header().Set("WWW-Authenticate", `Basic realm="Stemma"`)
-			http.Error(w, "a valid token is needed, as a bearer token or a basic-auth password", http.StatusUnauthorized)
+			http.Error(w, credentials.Refusal(creds.TokenOf(r)), http.StatusUnauthorized)
 		case adminOnly && grant.Access != creds.Admin:
 			http.Error(w, "this call needs admin access", http.StatusForbidden)
 		default:

@@ -9,7 +9,11 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/prometheus/common/model"
+
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
 
@@ -49,6 +53,27 @@ type credentialsTokenCmd struct {
 	Access     creds.Access `help:"What it allows: read, write, read-write, rules, delete, admin, backup, restore or salvage. With --all-tenants the default is read-write."`
 	Tenant     string       `one:"name" help:"The one tenant whose rows it reads, writes or deletes, or whose rules it changes."`
 	AllTenants bool         `help:"For a gateway: it is for whichever tenant the X-Scope-OrgID header names."`
+	Name       string       `help:"Whose it is, such as alice or ci. The audit shows it."`
+	Expires    expiryFlag   `placeholder:"WHEN" help:"When it stops working: after a time such as 90d, at the end of a UTC day, or at a time. The default is never."`
+}
+
+// expiryFlag is a time in the future.
+type expiryFlag struct{ endFlag }
+
+func (f *expiryFlag) UnmarshalText(text []byte) error {
+	if after, err := model.ParseDuration(string(text)); err == nil {
+		f.at = time.Now().Add(time.Duration(after))
+	} else if err := f.endFlag.UnmarshalText(text); err != nil {
+		return fmt.Errorf("%w, or a time from now such as 90d", err)
+	}
+	if !f.at.After(time.Now()) {
+		return fmt.Errorf("%q has passed", text)
+	}
+	f.at = f.at.Add(time.Second - 1).UTC().Truncate(time.Second)
+	if f.at.Year() > 9999 {
+		return fmt.Errorf("%q is too far away; for a token that never expires, leave the flag out", text)
+	}
+	return nil
 }
 
 func (c *credentialsTokenCmd) Run() error {
@@ -61,12 +86,15 @@ func (c *credentialsTokenCmd) Run() error {
 		return errors.New("--access is needed: " + creds.AccessNames)
 	}
 	access := creds.Access(strings.ToLower(string(c.Access)))
-	grants := []creds.Grant{{Access: cmp.Or(access, creds.ReadWrite), Tenant: c.Tenant, AllTenants: c.AllTenants}}
+	grants := []creds.Grant{{Access: cmp.Or(access, creds.ReadWrite), Tenant: c.Tenant, AllTenants: c.AllTenants, Name: c.Name, Expires: c.Expires.at}}
 	tokens, err := c.Dir.AddTokens(grants)
 	if err != nil {
 		return err
 	}
 	fmt.Println(tokens[0])
+	if at := c.Expires.at; !at.IsZero() {
+		fmt.Fprintf(os.Stderr, "It expires at %s. Processes of a release before 0.8.0 refuse it.\n", at.Format(time.RFC3339))
+	}
 	c.done(fmt.Sprintf("Its id is %s.", grants[0].ID))
 	return nil
 }
@@ -79,12 +107,16 @@ func (c *credentialsListCmd) Run() error {
 		return err
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "ID\tACCESS\tTENANT\tCREATED")
+	fmt.Fprintln(table, "ID\tACCESS\tTENANT\tCREATED\tEXPIRES\tNAME")
 	for _, g := range grants {
 		if g.AllTenants {
 			g.Tenant = "<all>"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", g.ID, g.Access, g.Tenant, g.Created.Format(time.RFC3339))
+		expires := "never"
+		if !g.Expires.IsZero() {
+			expires = g.Expires.Format(time.RFC3339) + phrase.Choose(g.Expired(), " (expired)", "")
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", g.ID, g.Access, g.Tenant, g.Created.Format(time.RFC3339), expires, adminapi.Printable(g.Name))
 	}
 	return table.Flush()
 }

@@ -30,6 +30,7 @@ type commands struct {
 	Holes    holesCmd    `cmd:"" group:"Look" help:"List rows that may be lost, or accept their loss."`
 	Tenants  tenantsCmd  `cmd:"" group:"Look" help:"List tenants and their usage, delete one, or set its retention."`
 	Queries  queriesCmd  `cmd:"" group:"Look" help:"List running or costly queries, or kill one."`
+	Audit    auditCmd    `cmd:"" group:"Look" help:"List who changed what, when, and with what result."`
 	Verify   verifyCmd   `cmd:"" group:"Look" help:"Compare the actual rows of all replicas."`
 	OkToStop okToStopCmd `cmd:"" group:"Look" help:"Say whether nodes, or a zone, can stop safely."`
 	Dump     dumpCmd     `cmd:"" group:"Look" help:"Print a stored file, or control's records."`

@@ -22,6 +22,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/audit"
 	"github.com/corvane-telemetry/stemma/internal/node/inflight"
 	"github.com/corvane-telemetry/stemma/internal/node/memo"
 	"github.com/corvane-telemetry/stemma/internal/node/quota"
@@ -74,6 +76,9 @@ type Config struct {
 	Memos *memo.Service
 	// Queries lists and kills those that are running.
 	Queries *inflight.Service
+	// Audit, if set, takes an entry for each change, and ListAudit lists the cluster's.
+	Audit     *audit.Log
+	ListAudit func(context.Context, audit.Filter) (audit.Listing, error)
 	// NoteWrite, if set, is told how each write ended: the status of its failure or 0, and how many rows it had rejected.
 	NoteWrite func(tenant string, status, rejectedRows int)
 	// NoteSaved, if set, is told of rows as they are saved, before their client is.
@@ -108,13 +113,14 @@ type server struct {
 	lanes   lanes
 	parsers *pace.Places
 	metrics *metrics
+	steps   recentSteps
 }
 
 // New returns the handler of a node's HTTP port.
 func New(cfg Config) http.Handler {
 	cfg = cfg.withDefaults()
 	s := &server{Config: cfg, memory: newMemoryBudget("writes", cfg), lanes: newLanes(), parsers: newParsers(cfg.Shares)}
-	s.metrics = newMetrics(cfg.Metrics, s.memory)
+	s.metrics, s.steps.last = newMetrics(cfg.Metrics, s.memory), map[stepKind]time.Time{}
 
 	// A web page must not be able to make an operator's browser change anything.
 	origins := http.NewCrossOriginProtection()
@@ -133,6 +139,7 @@ func New(cfg Config) http.Handler {
 	route(s.allow(creds.Read, http.HandlerFunc(s.limitsStatus)), "GET /api/v1/status/limits")
 	route(s.allow(creds.Read, confining{http.HandlerFunc(s.retentionStatus)}), "GET /api/v1/status/retention")
 	s.routeQueries(mux, sameOrigin)
+	route(s.allow(creds.Admin, http.HandlerFunc(s.listAudit)), "GET "+adminapi.Prefix+adminapi.AuditPath)
 	route(s.allow(creds.Read, confining{cfg.Reads}), "/api/v1/")
 	route(s.allow(creds.Read, confining{http.StripPrefix("/prometheus", cfg.Reads)}), "/prometheus/api/v1/")
 	for _, path := range []string{"/api/v1/rules", "/api/v1/alerts", "/prometheus/api/v1/rules", "/prometheus/api/v1/alerts"} {

@@ -25,7 +25,11 @@ var tenantHeader = http.CanonicalHeaderKey(tenant.Header)
 // writes it sets the tenant in the context; handlers take it from nowhere else.
 func (s *server) allow(need creds.Access, next http.Handler, others ...creds.Access) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		name, denied := s.authorize(r, need, others)
+		grant, denied := s.authenticate(r)
+		var name string
+		if denied == nil {
+			name, denied = s.authorize(r, grant, need, others)
+		}
 		if denied != nil {
 			s.metrics.denied.WithLabelValues(statusLabel(denied.status), string(need)).Inc()
 		} else if denied = acceptHead(r); denied == nil {
@@ -43,19 +47,25 @@ func (s *server) allow(need creds.Access, next http.Handler, others ...creds.Acc
 			r, done = s.untilRevoked(r)
 			defer done()
 		}
-		next.ServeHTTP(w, r)
+		s.serveAudited(w, r, need, grant, next)
 	})
 }
 
-// authorize returns the request's tenant, or "" if the access needs none. No
-// failure quotes the token.
-func (s *server) authorize(r *http.Request, need creds.Access, others []creds.Access) (string, *statusError) {
-	var grant creds.Grant
+// authenticate returns what the request's token allows, which is nothing in a cluster without tokens. No failure quotes the token.
+func (s *server) authenticate(r *http.Request) (creds.Grant, *statusError) {
+	if s.Auth == nil {
+		return creds.Grant{}, nil
+	}
+	grant, valid := s.Auth.Check(creds.TokenOf(r))
+	if !valid {
+		return creds.Grant{}, fail(http.StatusUnauthorized, "%s", s.Auth.Refusal(creds.TokenOf(r)))
+	}
+	return grant, nil
+}
+
+// authorize returns the request's tenant, or "" if the access needs none.
+func (s *server) authorize(r *http.Request, grant creds.Grant, need creds.Access, others []creds.Access) (string, *statusError) {
 	if s.Auth != nil {
-		var valid bool
-		if grant, valid = s.Auth.Check(creds.TokenOf(r)); !valid {
-			return "", fail(http.StatusUnauthorized, "a valid token is needed, as a bearer token or a basic-auth password")
-		}
 		if need == seesTenants {
 			if grant.Access != creds.Admin && (!grant.AllTenants || !grant.Access.Includes(creds.Read)) {
 				return "", fail(http.StatusForbidden, "this call needs admin access, or read access to all tenants")

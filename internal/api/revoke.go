@@ -15,7 +15,9 @@ func (s *server) checkRevoked(r *http.Request) error {
 	if s.Auth == nil {
 		return nil
 	}
-	if _, valid := s.Auth.Check(creds.TokenOf(r)); !valid {
+	if grant, valid := s.Auth.Check(creds.TokenOf(r)); grant.Expired() {
+		return fail(http.StatusUnauthorized, "the token has expired")
+	} else if !valid {
 		return fail(http.StatusUnauthorized, "the token has been revoked")
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/api/limits"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/audit"
 	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
@@ -214,6 +215,9 @@ func (s *server) post(w http.ResponseWriter, r *http.Request) error {
 		return badRequest(fmt.Errorf("the file is for the namespace %.256q, and the URL names %q", file.Namespace, id.Namespace))
 	}
 	ctx, most := r.Context(), int(cmp.Or(l.RuleGroups, DefaultGroups))
+	for _, g := range file.Groups {
+		audit.Note(ctx, "group", string(g.Name))
+	}
 	return steps{
 		whole: func() error { return s.ruler.Put(ctx, id.Tenant, id.Namespace, file.Groups, most) },
 		prepare: func() (groups.Ticket, error) {

@@ -53,6 +53,21 @@ func Walk(t *testing.T, router http.Handler) (found Found) {
 	return found
 }
 
+// Requests returns a request, as a method and a path, for each pattern of a router and each method that it takes.
+func Requests(router http.Handler) (all [][2]string) {
+	for _, pattern := range patternsOf(router) {
+		method, path, hasMethod := strings.Cut(pattern, " ")
+		taken := []string{method}
+		if !hasMethod {
+			taken, path = methods, pattern
+		}
+		for _, method := range taken {
+			all = append(all, [2]string{method, wildcard.ReplaceAllString(strings.TrimSuffix(path, "{$}"), "x")})
+		}
+	}
+	return all
+}
+
 // patternsOf reads the mux's own index, which it does not export, so that no route can be left out of a list.
 func patternsOf(router http.Handler) (all []string) {
 	mux := reflect.ValueOf(router).Elem()

@@ -3,11 +3,15 @@ package admin
 import (
 	"context"
 	"net/http"
+	"strconv"
 	"strings"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/audit"
 	"github.com/corvane-telemetry/stemma/internal/node/backup"
+	"github.com/corvane-telemetry/stemma/internal/node/salvage"
 )
 
 func (a *Admin) routeBackup(mux *http.ServeMux) {
@@ -15,8 +19,18 @@ func (a *Admin) routeBackup(mux *http.ServeMux) {
 	mux.Handle("POST "+adminapi.SurveyPath, adminapi.ServeStep(a.Backups.Survey))
 	mux.Handle("POST "+adminapi.ReadPath, adminapi.InTurn(a.cfg.Budget.NewTurns(), a.Backups.Answer))
 	mux.Handle("POST "+adminapi.AnnouncePath, adminapi.ServeStep(a.Backups.Announce, "By"))
-	mux.Handle("POST "+adminapi.MarkPath, adminapi.ServeStep(a.Backups.Mark))
+	mux.Handle("POST "+adminapi.MarkPath, adminapi.ServeStep(a.mark))
 	routePrepare(mux, adminapi.MarkCommand, a.prepareControl)
+}
+
+// mark tells the audit of a step that is a command of its own.
+func (a *Admin) mark(ctx context.Context, req *wire.MarkRequest) (*salvage.Marked, error) {
+	if req.Abandon {
+		audit.Note(ctx, "abandon", "true")
+		audit.Note(ctx, "tenant", req.Tenant)
+		audit.Note(ctx, "gaps", strconv.FormatBool(req.Gaps))
+	}
+	return a.Backups.Mark(ctx, req)
 }
 
 // outline refuses the commands of release 0.6.0 and earlier. They do not see the place's later histories,

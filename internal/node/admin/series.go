@@ -18,6 +18,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
+	"github.com/corvane-telemetry/stemma/internal/node/audit"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/sys/hangup"
@@ -148,6 +149,7 @@ func (a *Admin) CleanSeries(ctx context.Context, name string) error {
 	}
 	switch {
 	case len(change.IDs) == 0:
+		audit.Unchanged(ctx)
 		return nil
 	case rule.Unconfirmed != nil:
 		return adminapi.Refuse(http.StatusConflict, "no rows of tenant %q are purged while its rule is unconfirmed; see `stemma tenants confirm --dry-run`", name)

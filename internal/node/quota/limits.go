@@ -99,6 +99,9 @@ func (l Limit) Since() compat.Version {
 	return compat.V8
 }
 
+// IsList reports whether l names a limit whose value is a list.
+func (l Limit) IsList() bool { return fieldOf[l] != nil && l.None() == "[]" }
+
 func (l *Limits) field(limit Limit) reflect.Value {
 	return reflect.ValueOf(l).Elem().FieldByIndex(fieldOf[limit])
 }

@@ -68,12 +68,16 @@ func (a Access) Includes(need Access) bool {
 // Grant describes a token. It holds no secret.
 type Grant struct {
 	// ID names the token in listings and logs: the start of its hash.
-	ID     string `json:"id"`
+	ID string `json:"id"`
+	// Name says whose it is, in listings and the audit. Tokens may share one.
+	Name   string `json:"name,omitempty"`
 	Access Access `json:"access"`
 	// A token that reads or writes is for one Tenant, or for AllTenants. An operator's token has neither.
 	Tenant     string    `json:"tenant,omitempty"`
 	AllTenants bool      `json:"all_tenants,omitempty"`
 	Created    time.Time `json:"created"`
+	// Expires is when it stops working, by each process's own clock, or zero for never.
+	Expires time.Time `json:"-"`
 	// Hash is the token's SHA-256 in hex. Tokens are random, so no salt is needed.
 	Hash string `json:"sha256"`
 }
@@ -169,10 +173,10 @@ func (c *Credentials) Err() error {
 	return c.fresh().err
 }
 
-// Check returns what a token allows, or false if it is not one of the cluster's.
+// Check returns what a token allows, or false if it is not one of the cluster's, or has expired.
 func (c *Credentials) Check(token string) (Grant, bool) {
 	grant, ok := c.fresh().grants[hashToken(token)]
-	return grant, ok
+	return grant, ok && !grant.Expired()
 }
 
 // fresh returns the credentials, after reading them again if they have changed. Files

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/textfile"
 )
@@ -19,7 +21,14 @@ const (
 	// tokenPrefix lets secret scanners recognise a token.
 	tokenPrefix = "stemma_"
 	idDigits    = 12
+	// maxNameBytes bounds a token's name.
+	maxNameBytes = 100
 )
+
+var anyToken = regexp.MustCompile(tokenPrefix + "[A-Z2-7]{26}")
+
+// HideTokens returns a text without the tokens that were pasted into it.
+func HideTokens(text string) string { return anyToken.ReplaceAllLiteralString(text, "(hidden)") }
 
 type tokensFile struct {
 	Version int     `json:"version"`
@@ -54,6 +63,9 @@ func (a Authority) AddTokens(grants []Grant) ([]string, error) {
 		g := &grants[i]
 		if err := g.validate(); err != nil {
 			return nil, err
+		}
+		if len(g.Name) > maxNameBytes || strings.ContainsFunc(g.Name, func(r rune) bool { return !unicode.IsPrint(r) }) || HideTokens(g.Name) != g.Name {
+			return nil, fmt.Errorf("a token's name is at most %d bytes of printable text, and is no token", maxNameBytes)
 		}
 		tokens[i] = tokenPrefix + rand.Text()
 		g.Hash = hashToken(tokens[i])
@@ -93,7 +105,11 @@ func (a Authority) editGrants(edit func([]Grant) ([]Grant, error)) error {
 }
 
 func (a Authority) writeGrants(grants []Grant) error {
-	text, err := json.MarshalIndent(tokensFile{tokensVersion, grants}, "", "  ")
+	file := tokensFile{tokensVersion, make([]Grant, len(grants))}
+	for i, g := range grants {
+		file.Tokens[i] = g.stored()
+	}
+	text, err := json.MarshalIndent(file, "", "  ")
 	if err != nil {
 		return err
 	}
@@ -115,13 +131,14 @@ func readGrants(path string) ([]Grant, error) {
 	if file.Version != tokensVersion {
 		return nil, fmt.Errorf("%s has version %d; this release reads %d", path, file.Version, tokensVersion)
 	}
-	valid := slices.DeleteFunc(file.Tokens, func(g Grant) bool {
-		invalid := g.validate()
-		if invalid != nil {
+	valid := file.Tokens[:0]
+	for _, g := range file.Tokens {
+		if invalid := errors.Join(g.readExpiry(), g.validate()); invalid != nil {
 			err = grantError{fmt.Errorf("%s: token %s: %w", path, g.ID, invalid)}
+		} else {
+			valid = append(valid, g)
 		}
-		return invalid != nil
-	})
+	}
 	return valid, err
 }
 

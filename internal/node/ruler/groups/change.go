@@ -15,6 +15,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/audit"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
 	"github.com/corvane-telemetry/stemma/internal/sys/hangup"
 )
@@ -166,6 +167,9 @@ func (l *Library) Put(ctx context.Context, tenant, namespace string, groups []ru
 	c, err := l.planPut(ctx, tenant, namespace, groups, maxGroups)
 	if err != nil {
 		return err
+	}
+	if c.updates.Len() == c.free {
+		audit.Unchanged(ctx)
 	}
 	return l.save(ctx, c, c.first, c.updates)
 }

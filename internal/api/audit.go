@@ -1,0 +1,190 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"maps"
+	"net"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/api/prom"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/audit"
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+)
+
+// Every call that is let in passes through serveAudited. It gets an entry unless this file says why not, so a new route cannot be forgotten.
+
+// stepsEvery is how long one entry stands for the like steps of a restore or a salvage.
+const stepsEvery = 10 * time.Minute
+
+// These list paths under adminapi.Prefix.
+var (
+	// unchanging calls are POSTs that only read, or do at once the upkeep that a node does by itself.
+	unchanging = []string{
+		"backup/outline", "backup/survey", "backup/read", "salvage/compare", "verify", adminapi.JobPath,
+		string(adminapi.Flush), string(adminapi.Compact), string(adminapi.Scrub),
+	}
+	// steps come by the thousand.
+	steps = []string{"salvage/give", "backup/announce", adminapi.MarkCommand}
+	// rehearsed calls obey dry_run. Others ignore it.
+	rehearsed = []string{"holes/accept", "tenants/delete", "tenants/repeat-purge", "tenants/confirm", "tenants/retention"}
+)
+
+var secretName = regexp.MustCompile(`(?i)token|password|secret|key`)
+
+func adminPath(r *http.Request) string {
+	if path, ok := strings.CutPrefix(r.URL.Path, adminapi.Prefix); ok {
+		return path
+	}
+	return ""
+}
+
+// mayChange reports whether a call may change more than the rows of a write.
+func mayChange(r *http.Request, need creds.Access) bool {
+	switch path := adminPath(r); {
+	case r.Method == http.MethodGet || r.Method == http.MethodHead || need == creds.Read || need == creds.Write:
+		return false
+	case need == creds.Rules:
+		return r.URL.Query().Get("ticket") != "new" // the first of two calls
+	default:
+		return !slices.Contains(unchanging, path) && !strings.HasSuffix(path, adminapi.PrepareSuffix)
+	}
+}
+
+// serveAudited serves a call. If that may change something, the reply waits for its entry.
+func (s *server) serveAudited(w http.ResponseWriter, r *http.Request, need creds.Access, grant creds.Grant, next http.Handler) {
+	if s.Audit == nil || !mayChange(r, need) {
+		next.ServeHTTP(w, r)
+		return
+	}
+	ctx, isStep := r.Context(), slices.Contains(steps, adminPath(r))
+	call := s.Audit.Open(audit.Entry{
+		Token: grant.ID, TokenName: grant.Name, Access: grant.Access, Tenant: tenant.From(ctx), Call: r.Method + " " + r.URL.EscapedPath(),
+		Address: r.RemoteAddr, ForwardedFor: strings.Join(r.Header.Values("X-Forwarded-For"), ", "),
+	})
+	if call.Arguments, _ = arguments(r.URL.Query(), false); !isStep {
+		if err := call.Announce(ctx); err != nil {
+			deny(w, r, unavailable("%v", err))
+			return
+		}
+	}
+
+	remarks, reply := &audit.Remarks{Arguments: url.Values{}}, &heldReply{ResponseWriter: w}
+	r = r.WithContext(audit.WithRemarks(ctx, remarks))
+	next.ServeHTTP(reply, r)
+	call.Status = cmp.Or(reply.status, http.StatusOK)
+	if r.Form == nil {
+		r.Form = r.URL.Query()
+	}
+	// Only the form that the handler has parsed says for sure what it did.
+	dryRun, _ := strconv.ParseBool(r.Form.Get("dry_run"))
+	refused := call.Status/100 == 4
+	switch {
+	case remarks.Unchanged, call.Tenant != "" && refused, dryRun && (need == creds.Delete || slices.Contains(rehearsed, adminPath(r))),
+		isStep && len(remarks.Arguments) == 0 && !s.steps.isFirst(call.Entry):
+		call.Drop(ctx)
+	default:
+		var hid bool
+		if call.Arguments, hid = arguments(r.Form, need == creds.Delete); !hid || !refused { // a refusal may quote what is hidden
+			call.Result = reply.result()
+		}
+		maps.Copy(call.Arguments, remarks.Arguments)
+		if err := call.End(ctx); err != nil && call.Status/100 == 2 {
+			deny(w, r, unavailable("%v", err))
+			return
+		}
+	}
+	w.WriteHeader(call.Status)
+	_, _ = reply.body.WriteTo(w) // fails only if the client has gone
+}
+
+// arguments returns the parameters as the audit keeps them, and whether it hid any. Selectors stay only if the caller
+// knows that params is all that a deletion was given, since redact may be in the body.
+func arguments(params url.Values, isDeletion bool) (kept url.Values, hid bool) {
+	redact, _ := strconv.ParseBool(params.Get("redact"))
+	kept = url.Values{}
+	for name, values := range params {
+		switch selects := name == "match" || name == "match[]"; {
+		case name == "basis" || name == "ticket":
+		case selects && (redact || !isDeletion), secretName.MatchString(name), name == "series",
+			quota.Limit(name).IsList() && !slices.Contains([]string{"[]", adminapi.UnsetLimit}, strings.Join(values, "")): // which may name what a tenant has leaked
+			kept[name], hid = []string{"(hidden)"}, true
+		default:
+			kept[name] = values
+		}
+	}
+	return kept, hid
+}
+
+// heldReply keeps a reply from its client. Headers and deadlines reach the connection, and send nothing.
+type heldReply struct {
+	http.ResponseWriter
+	status int
+	body   bytes.Buffer
+}
+
+func (h *heldReply) WriteHeader(status int)      { h.status = cmp.Or(h.status, status) }
+func (h *heldReply) Write(b []byte) (int, error) { return h.body.Write(b) }
+func (h *heldReply) Flush()                      {}
+func (h *heldReply) Unwrap() http.ResponseWriter { return h.ResponseWriter }
+
+// result returns what the reply says to a person.
+func (h *heldReply) result() string {
+	var said struct{ Message, Error string }
+	_ = json.Unmarshal(h.body.Bytes(), &said) // other replies say nothing
+	if id := h.Header().Get(prom.DeletionHeader); id != "" {
+		said.Message = "deletion " + id
+	}
+	return cmp.Or(said.Error, said.Message)
+}
+
+// recentSteps has the time of the last entry for each kind of step.
+type recentSteps struct {
+	mu   sync.Mutex
+	last map[stepKind]time.Time
+}
+
+type stepKind struct {
+	call, token, host string
+	status            int
+}
+
+// isFirst reports whether no recent entry stands for a step.
+func (s *recentSteps) isFirst(e audit.Entry) bool {
+	host, _, _ := net.SplitHostPort(e.Address)
+	kind, now := stepKind{e.Call, e.Token, host, e.Status}, time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.last, func(_ stepKind, at time.Time) bool { return now.Sub(at) >= stepsEvery })
+	_, seen := s.last[kind]
+	if !seen {
+		s.last[kind] = now
+	}
+	return !seen
+}
+
+func (s *server) listAudit(w http.ResponseWriter, r *http.Request) {
+	filter, err := adminapi.ParseAuditFilter(r.URL.Query())
+	if err != nil {
+		adminapi.WriteJSON(w, nil, err)
+		return
+	}
+	listing, err := s.ListAudit(r.Context(), filter)
+	if errors.Is(err, compat.ErrUnfinished) {
+		err = adminapi.Refuse(http.StatusConflict, "%v", err)
+	}
+	adminapi.WriteJSON(w, listing, err)
+}

@@ -174,6 +174,9 @@ func (s *server) rules(q *request) parse.Rules {
 		Quota:     q.quota,
 		Reserve:   q.reserve,
 	}
+	if rule := s.Tenant(q.lease.tenant); rule.HeldBackByDeletion() {
+		rules.Reopened = rule.From() == rules.MinTime
+	}
 	if blocking := s.Tenant(q.lease.tenant).Blocking(); len(blocking) > 0 {
 		rules.Blocking = &tenant.Sieve{Scopes: blocking}
 	}

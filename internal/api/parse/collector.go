@@ -48,6 +48,8 @@ type Rules struct {
 	Tenant string
 	// MinTime and MaxTime are the first and last accepted millisecond.
 	MinTime, MaxTime int64
+	// Reopened says that MinTime is the end of the tenant's deletion.
+	Reopened bool
 	// TimeDoubt, if set, says that MaxTime may be too early. A later row stops the parser, which returns it.
 	TimeDoubt error
 	Quota     limits.Quota
@@ -234,6 +236,8 @@ func (c *Collector) rejectTime(t int64) {
 	reason, bound, text := TooOld, c.rules.MinTime, "before the retention horizon"
 	if t > c.rules.MaxTime {
 		reason, bound, text = TooNew, c.rules.MaxTime, "past the limit of 10 minutes ahead"
+	} else if c.rules.Reopened {
+		text = "before the first time that this tenant takes since it was deleted and reopened"
 	}
 	c.rejectRow(reason, func() string {
 		return fmt.Sprintf("time %d ms (%s) is %s, %s", t, formatTime(t), text, formatTime(bound))

@@ -20,6 +20,11 @@ func (r *Rule) annex() *Rule {
 // by its floor if that is later, so the floor rises even if the last deletion was within the minute.
 func (r *Rule) GiveUpAnnex() { r.AnnexFloor = max(r.AnnexFloor, extent.LastingTime(r.Floor)) + 1 }
 
+// HeldBackByDeletion reports whether the tenant was purged and reopened, and that is what keeps its earlier rows out.
+func (r *Rule) HeldBackByDeletion() bool {
+	return r.Deletion == nil && r.From() == r.Floor && r.AnnexFloor > extent.LastingTime(r.Floor)
+}
+
 // WithAnnexes yields each rule, and after it that of its tenant's annex if that hides anything.
 func (rs Rules) WithAnnexes() iter.Seq[*Rule] {
 	return func(yield func(*Rule) bool) {

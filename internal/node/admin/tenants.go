@@ -39,7 +39,7 @@ func describeTenant(r *tenant.Rule) adminapi.Tenant {
 	if d := r.Deletion; d != nil {
 		t.State, t.Reason, t.DeletedAt = phrase.Choose(r.DeletedForGood(), "deleted", "hidden"), d.Reason, adminapi.TimeAt(d.At)
 	} else if r.From() > 0 {
-		t.RowsFrom = adminapi.TimeAt(r.From())
+		t.RowsFrom, t.Reopened = adminapi.TimeAt(r.From()), r.HeldBackByDeletion()
 	}
 	if r.Unconfirmed != nil {
 		t.State = "unconfirmed"
@@ -306,10 +306,11 @@ func outcomeOf(change wire.TenantChange, changed *wire.TenantsChanged) string {
 		}
 		return outcomeOf(change, changed) + " " + series
 	case r.DeletedForGood():
-		return who + " is deleted for good. Its writes are refused, and nodes are erasing its rows. Backups still have them."
+		return fmt.Sprintf("%s is deleted for good. Its writes are refused, and nodes are erasing its rows. Backups still have them. "+
+			"Even if it is reopened, this name never takes rows from before %s, so it can be given no history.", who, adminapi.TimeAt(r.Floor).Format(time.RFC3339))
 	case r.Deletion != nil:
 		return fmt.Sprintf("%s is hidden, and its writes are refused. Its rows are purged %s after it was deleted; "+
-			"until then --undo brings them back.", who, grace)
+			"until then --undo brings them back. After that, this name never takes rows from before the purge, even if it is reopened.", who, grace)
 	case change.Action == wire.RepeatPurge:
 		return fmt.Sprintf("The rows of %s before %s are purged, and it takes rows from then on.", who, adminapi.TimeAt(r.Floor).Format(time.RFC3339))
 	case change.Action == wire.ReopenTenant && r.Floor != 0:

@@ -53,6 +53,8 @@ type Tenant struct {
 	PurgedBefore time.Time `json:"purged_before,omitzero"`
 	DeletedAt    time.Time `json:"deleted_at,omitzero"`
 	Reason       string    `json:"reason,omitempty"`
+	// Reopened says that RowsFrom is the end of a deletion, and not of a retention.
+	Reopened bool `json:"reopened,omitempty"`
 	// Unconfirmed says what more the rule may hide. Queries and writes of those rows get a 503 until an operator decides.
 	Unconfirmed string `json:"unconfirmed,omitempty"`
 }
@@ -150,6 +152,9 @@ func (ts Tenants) Print(w io.Writer) {
 func (t Tenant) stateLine() string {
 	if t.Unconfirmed != "" {
 		return t.State + ": " + t.Unconfirmed
+	}
+	if t.Reopened {
+		return fmt.Sprintf("%s, reopened: takes no rows from before %s; `stemma audit --tenant` shows its deletion", t.State, t.RowsFrom.Format(time.RFC3339))
 	}
 	if t.Reason == "" {
 		return t.State

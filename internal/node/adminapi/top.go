@@ -2,6 +2,7 @@ package adminapi
 
 import (
 	"cmp"
+	"encoding/json"
 	"maps"
 	"net/http"
 	"slices"
@@ -71,4 +72,27 @@ type Traffic struct {
 	// Top has the tenants that lead by any measure, those with the most series first.
 	Top       []Tenant `json:"top"`
 	Uncounted []string `json:"uncounted"`
+}
+
+// MarshalJSON leaves out the stored bytes, which would read as 0.
+func (t Traffic) MarshalJSON() ([]byte, error) {
+	// An outer field hides the inner one of the same key.
+	type total struct {
+		usage.Usage
+		StoredBytes struct{} `json:"stored_bytes,omitzero"`
+	}
+	type leader struct {
+		Tenant
+		StoredBytes struct{} `json:"stored_bytes,omitzero"`
+	}
+	type fields Traffic
+	top := make([]leader, len(t.Top))
+	for i := range top {
+		top[i].Tenant = t.Top[i]
+	}
+	return json.Marshal(struct {
+		fields
+		Total total    `json:"total"`
+		Top   []leader `json:"top"`
+	}{fields(t), total{Usage: t.Total}, top})
 }

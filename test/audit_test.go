@@ -27,7 +27,9 @@ func TestTheAuditSaysWhoDeletedATenant(t *testing.T) {
 	f.write(2)
 	time.Sleep(creds.ReloadEvery + time.Second)
 	ca := filepath.Join(f.Authority().NodeDir(), creds.CAFile)
-	as := func(token string, args ...string) *exec.Cmd { return f.operator(append(args, "--token", token, "--ca", ca)...) }
+	as := func(token string, args ...string) *exec.Cmd {
+		return f.operator(append(args, "--token", token, "--ca", ca)...)
+	}
 	refuse(t, as(brief, "audit"), "expired at")
 	require.Regexp(t, `(?s)Z +alice\n.*Z \(expired\)`, succeed(t, stemma(f.ctx, "credentials", "list", secrets)))
 

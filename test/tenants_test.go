@@ -19,6 +19,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // as makes a request for a tenant, and returns the status and text of the reply.
@@ -104,7 +105,13 @@ func TestARunningNodeFollowsItsLimitsFile(t *testing.T) {
 	f.must(expect("other", "import", lines, http.StatusNoContent, ""))
 	f.must(expect("other", "query?query=count(up)", "", http.StatusOK, `"3"`))
 
+	f.must(os.WriteFile(path, []byte("default: {actve_series: 5}"), 0o600))
+	f.awaitStatus("a warning", func(s adminapi.Status) bool {
+		return strings.Contains(fmt.Sprint(s.Warnings), "field actve_series not found")
+	})
+
 	f.must(os.WriteFile(path, []byte("default: {}"), 0o600))
+	f.awaitStatus("its end", func(s adminapi.Status) bool { return !strings.Contains(fmt.Sprint(s.Warnings), "--limits") })
 	f.must(harness.Await(f.ctx, "the new limits", 100*time.Millisecond, func(context.Context) error {
 		return expect("small", "import", lines, http.StatusNoContent, "")
 	}))

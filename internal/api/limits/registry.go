@@ -32,7 +32,8 @@ type Registry struct {
 	log    *slog.Logger
 	config atomic.Pointer[config]
 	merger atomic.Pointer[merger]
-	broken prometheus.Gauge
+	// broken is why the file could not be loaded at the last try.
+	broken atomic.Pointer[error]
 
 	reloadMu sync.Mutex
 	loaded   []byte // the text of config
@@ -60,9 +61,14 @@ type usage struct {
 // Load reads a limits file, unless path is empty.
 func Load(path string, log *slog.Logger, metrics prometheus.Registerer) (*Registry, error) {
 	r := &Registry{path: path, log: log, usage: map[string]*usage{}}
-	r.broken = promauto.With(metrics).NewGauge(prometheus.GaugeOpts{
+	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "stemma_limits_file_broken",
 		Help: "1 while the limits file cannot be loaded, and the last good one stays in force.",
+	}, func() float64 {
+		if r.Err() != nil {
+			return 1
+		}
+		return 0
 	})
 	if path == "" {
 		r.config.Store(new(config))
@@ -88,10 +94,17 @@ func (r *Registry) Reload() error {
 		}
 	}
 	if err != nil {
-		r.broken.Set(1)
-		return fmt.Errorf("limits file %s: %w", r.path, err)
+		err = fmt.Errorf("limits file %s: %w", r.path, err)
 	}
-	r.broken.Set(0)
+	r.broken.Store(&err)
+	return err
+}
+
+// Err returns why the file is not in force, or nil.
+func (r *Registry) Err() error {
+	if err := r.broken.Load(); err != nil {
+		return *err
+	}
 	return nil
 }
 

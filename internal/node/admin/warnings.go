@@ -15,7 +15,7 @@ import (
 
 // warnings says what the cluster cannot put right by itself, or has not yet.
 func (c censusView) warnings() []string {
-	return phrase.Shortened(slices.Concat(c.crampedNodes(), c.unreadFiles(), c.stuckNodes(), c.ignoredRoles(), c.sharedMachines(), c.sharedZones(), c.shedRequests()))
+	return phrase.Shortened(slices.Concat(c.crampedNodes(), c.unreadFiles(), c.brokenLimits(), c.stuckNodes(), c.ignoredRoles(), c.sharedMachines(), c.sharedZones(), c.shedRequests()))
 }
 
 func (c censusView) crampedNodes() []string {
@@ -40,6 +40,22 @@ func (c censusView) unreadFiles() (lines []string) {
 		}
 	}
 	return lines
+}
+
+// brokenLimits gives one node's error, since all have the same file as a rule.
+func (c censusView) brokenLimits() []string {
+	var broken []quorum.NodeID
+	var first string
+	for _, w := range c.Nodes {
+		if w.Err == nil && w.Report.LimitsError != "" {
+			broken, first = append(broken, w.ID), cmp.Or(first, w.Report.LimitsError)
+		}
+	}
+	if len(broken) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("the --limits file is broken on %s, where the last good limits hold and a restart would fail; %s says: %s",
+		phrase.Inline(broken, phrase.MaxInline), broken[0], first)}
 }
 
 // stuckNodes says why control cannot move what it should.

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/health"
@@ -153,6 +155,8 @@ type Report struct {
 	DiskError, BucketError        string
 	Quarantined                   []lineage.PartID
 	Unread                        []string
+	// LimitsError is why its limits file is not in force.
+	LimitsError string `cbor:",omitempty"`
 	// Shed has the tenants whose requests it is refusing the most.
 	Shed []pace.Shed `cbor:",omitempty"`
 }
@@ -175,6 +179,11 @@ func (t *Taker) serveReport(ctx context.Context, req *reportRequest) (*Report, e
 	}
 	if stats.TwoDisks {
 		r.DirFreeBytes, r.BucketFreeBytes = &stats.DirFreeBytes, &stats.PartsFreeBytes
+	}
+	if t.LimitsErr != nil {
+		if err := t.LimitsErr(); err != nil {
+			r.LimitsError = fmt.Sprintf("%.300s", strings.Join(strings.Fields(strings.ToValidUTF8(err.Error(), "?")), " "))
+		}
 	}
 	r.CertificateExpiry, r.Authorities = max(t.cfg.Credentials.Expiry().Unix(), 0), t.cfg.Credentials.Authorities()
 	r.Backfilling = t.cfg.Store.Backfilling(t.cfg.View.History().Open) || t.cfg.View.Bulk().Reshaping

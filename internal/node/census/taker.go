@@ -38,6 +38,8 @@ type Config struct {
 // Taker takes one node's censuses, and answers those of the others. It is safe for concurrent use.
 type Taker struct {
 	Spares *Spares
+	// LimitsErr may be set before the node serves. It returns why its limits file is not in force.
+	LimitsErr func() error
 
 	cfg   Config
 	peers ask.Peers

@@ -49,3 +49,20 @@ That release reads the same `tokens.json` during a rolling upgrade, and after a 
 | A new version of the file, or a new kind of access | Refuse to start. |
 | A second list of tokens | Refuse the token, but its command would delete the list. |
 | **The field of the hash** | Refuse the token, and keep the date when it rewrites the file. Chosen. |
+
+## Costs
+
+Six nodes and the client shared two cores of a busy machine, so these are leads. Writes and queries pay for one comparison.
+
+| 300 loads of one rule group, one at a time | p50, ms | p99, ms |
+|---|---|---|
+| Release 0.7.1 | 3.6, 3.9, 4.2 | 13, 37, 21 |
+| With the audit | 7.4, 6.4, 6.5 | 36, 21, 44 |
+
+Sixteen clients made 32,000 entries in 45 s. Listing the latest 100 of those took 0.3 s, and 10,000 took 0.3 to 0.5 s. A listing with no `--from` reads every entry, so a million would take about 10 s. That was not run.
+
+## What went wrong
+
+- With two of three nodes dead, the test on real processes found an entry listed as saved. The listing accepts a partial answer, and so had read the row from the log of the one node left. A node's own word that an entry is unsaved now wins.
+- `verify` counted the entries among its rows, so its total no longer matched what clients had sent. It now compares them and does not count them.
+- The test of a purge searched the disks for the tenant's name, which the audit keeps by design. It now searches every file for a label that only the tenant has, and for the name in all but the cluster's own records.

@@ -175,7 +175,7 @@ func (sc *scan) narrow(ctx context.Context, find func(*search, *searcher) ([]lab
 	for _, src := range sc.sources {
 		src.indexed = src.indexed && !slices.ContainsFunc(src.finders, func(f finder) bool { return f.failed })
 		if src.narrowed, src.candidates = src.indexed, nil; src.indexed {
-			src.candidates, src.sure = candidatesOf(src.finders, src.keys.Hull())
+			src.candidates, src.sure = candidatesOf(src.confirmedFinders(ctx), src.keys.Hull())
 			src.candidates = mergeEntries(src.candidates, src.newest, src.sure, false)
 		}
 	}

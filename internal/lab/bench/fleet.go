@@ -44,7 +44,7 @@ type scenario struct {
 	event         func(*fleetRun, context.Context) error
 	// minServed is the share of requests that must be served whole.
 	minServed float64
-	// rested waits, under the load, until shards stay where they are. Only then is the calm watched.
+	// rested waits, under the load, until control has balanced the shards. Only then is the calm watched.
 	rested bool
 	// senders, if set, are shared by all tenants, and send no request late or twice. Few of them keep the first
 	// scrape, in which every series is new, from swamping the nodes.
@@ -208,7 +208,7 @@ func (f *fleetRun) watchCalm(ctx context.Context) (window, error) {
 	prepare := level
 	if f.scenario.rested { // a tenant that has been split costs more
 		prepare = inSteps(level, func(ctx context.Context) error {
-			_, _, err := f.awaitStillFor(ctx, f.Calm, false)
+			_, _, err := f.awaitStillFor(ctx, f.Calm)
 			return err
 		}, level)
 	}

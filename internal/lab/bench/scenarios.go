@@ -184,18 +184,18 @@ func leaveRoom(cfg *harness.Config, f Fleet) { cfg.Room = f.Nodes / 4 }
 // awaitStill waits until no shard has moved or split for the hold, although control was free to. It returns
 // the status then, and when the last one did.
 func (f *fleetRun) awaitStill(ctx context.Context) (adminapi.Status, time.Time, error) {
-	return f.awaitStillFor(ctx, f.Hold, true)
+	return f.awaitStillFor(ctx, f.Hold)
 }
 
-// awaitStillFor is awaitStill for another time. Unless it is patient, it does not wait for control to be free to balance.
-func (f *fleetRun) awaitStillFor(ctx context.Context, still time.Duration, patient bool) (last adminapi.Status, lastMove time.Time, err error) {
+// awaitStillFor is awaitStill for another time.
+func (f *fleetRun) awaitStillFor(ctx context.Context, still time.Duration) (last adminapi.Status, lastMove time.Time, err error) {
 	f.env.say("waiting until no shard has moved for %v", still)
 	err = harness.Await(ctx, "shards to stop moving", time.Second, func(ctx context.Context) error {
 		status, err := f.status(ctx)
 		if err != nil {
 			return err
 		}
-		if settled(status) != nil || patient && status.Control.Unsteady || !slices.EqualFunc(status.Nodes, last.Nodes, sameSeats) {
+		if settled(status) != nil || status.Control.Unsteady || !slices.EqualFunc(status.Nodes, last.Nodes, sameSeats) {
 			lastMove = time.Now()
 		}
 		if last = status; time.Since(lastMove) < still {

@@ -104,7 +104,7 @@ func (r *Reader) readFrom(ctx context.Context, node quorum.NodeID, req *readRequ
 	if node == r.cfg.View.Self() {
 		return r.scan(ctx, req)
 	}
-	reply, err := callUnlessSpared(ctx, r, readMethod, tenantAt{req.Selection.Tenant, node}, req)
+	reply, err := callUnlessSpared(ctx, r, readMethod, tenantAt{tenant: req.Selection.Tenant, node: node}, req)
 	if err != nil {
 		return nil, err
 	}

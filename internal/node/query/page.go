@@ -56,6 +56,9 @@ func (s *shardRead) nextPage(ctx context.Context) (*scan.Page, error) {
 				got.Merge(p)
 			}
 		}
+		if heard, rest := s.poll.answers(), s.missing(got); s.poll.isFutile(heard.lacking(rest)...) {
+			return got, s.giveUp(heard, rest, failure)
+		}
 		tried = nil
 		sched.Sleep(ctx, s.rt, time.Duration(recounts)*recountPause)
 		heard, err := s.recount(ctx, s.missing(got))

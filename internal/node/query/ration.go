@@ -4,17 +4,20 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
-	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // Every node reads a tenant that has yet to spread from the same three members, and asks again when they fail. Together that can
 // bury them, so that they neither save rows nor hand any seat over. So a node that is swamped with writes gives each tenant's
 // queries a ration of its time, and a node that it refuses leaves it alone for a while. journal/bugs/large-new-tenant.md has the figures.
+//
+// Questions have a ration of their own. Another member can take over a read, but while a zone is away every query needs this one's answer.
 
 const (
 	// rationShare is the part of a swamped node's processors that one tenant's queries may take, by its denominator.
@@ -36,8 +39,6 @@ type rations struct {
 	mu      sync.Mutex
 	paidAt  map[string]time.Duration
 	sweepAt time.Duration
-	// piledUp has the tenants whose scans have piled up while writes were late.
-	piledUp sched.Pauses[string]
 }
 
 // take charges a tenant, unless it has used up its ration.
@@ -68,9 +69,9 @@ func (r *Reader) rationed(ctx context.Context, tenant string) bool {
 		return false
 	}
 	refusing, late := r.cfg.Strain()
-	piledUp := r.rations.piledUp.On(r.rt, tenant)
+	piledUp := r.piledUp.On(r.rt, tenant)
 	if late && !piledUp && r.Scanner.Scans(tenant) >= pileOfScans {
-		r.rations.piledUp.Begin(r.rt, tenant, piledUpFor)
+		r.piledUp.Begin(r.rt, tenant, piledUpFor)
 	}
 	return (refusing || piledUp) && rpc.Caller(ctx) != r.cfg.View.Self()
 }
@@ -82,7 +83,7 @@ func (r *Reader) price(took time.Duration) time.Duration {
 
 // admitAsk serves a question within its tenant's ration.
 func (r *Reader) admitAsk(ctx context.Context, req *askRequest) (*askReply, error) {
-	if r.rationed(ctx, req.Tenant) && !r.rations.take(req.Tenant, r.price(askTime), r.rt.Uptime()) {
+	if r.rationed(ctx, req.Tenant) && !r.askRations.take(req.Tenant, r.price(askTime), r.rt.Uptime()) {
 		r.metrics.shed.Inc()
 		return nil, errSwamped
 	}
@@ -105,10 +106,35 @@ func (r *Reader) admitRead(ctx context.Context, req *readRequest) (*readReply, e
 	return r.compileAndRead(ctx, req)
 }
 
-// tenantAt names one tenant's calls to one node.
+// tenantAt names one tenant's reads from one node, or its questions.
 type tenantAt struct {
 	tenant string
 	node   quorum.NodeID
+	asks   bool
+}
+
+// refusesReads reports whether a node has just refused a read of a tenant's.
+func (r *Reader) refusesReads(tenant string, node quorum.NodeID) bool {
+	return r.spared.On(r.rt, tenantAt{tenant: tenant, node: node})
+}
+
+// isFutile reports whether refusals have left no member to be read, other than some.
+func (p *poll) isFutile(useless ...quorum.NodeID) bool {
+	voters, refuses := p.rec.Voters(), func(n quorum.NodeID) bool { return p.refusesReads(p.req.Tenant, n) }
+	mayServe := func(n quorum.NodeID) bool {
+		return !refuses(n) && !slices.Contains(useless, n) && !p.cfg.Endpoint.Suspect(n)
+	}
+	return slices.ContainsFunc(voters, refuses) && !slices.ContainsFunc(voters, mayServe)
+}
+
+// lacking returns the nodes that have said that they hold none of want.
+func (as answers) lacking(want extent.ByDay) (nodes []quorum.NodeID) {
+	for _, a := range as {
+		if a.reply != nil && !want.Overlaps(a.held) {
+			nodes = append(nodes, a.node)
+		}
+	}
+	return nodes
 }
 
 // callUnlessSpared makes a call, or fails at once if the node has just refused the tenant's. Even to refuse them all would overload it.

@@ -78,7 +78,7 @@ type Reader struct {
 	Scanner *scan.Scanner
 	// toAnswer is how long another node takes to answer a poll.
 	toAnswer latency.Estimate
-	// short has the keepers that have lately lacked rows or been overtaken, and lagging the same of members that were read in turn.
+	// short has the nodes that have lately lacked rows or been overtaken, and lagging the same of members that were read in turn.
 	short, lagging rpc.Laggards
 	// borrowers is held while a page of borrowed rows is.
 	borrowers *pace.Places
@@ -87,9 +87,11 @@ type Reader struct {
 	results     *results.Store
 	// unsummarized has the uptime until which each plan is evaluated from its rows.
 	unsummarized *lru.Cache[results.Key, time.Duration]
-	// rations bounds the calls that this node serves while it is swamped, and spared those that it sends to one that is.
-	rations rations
-	spared  sched.Pauses[tenantAt]
+	// rations and askRations bound the calls that this node serves while it is swamped, and spared those that it sends to one that is.
+	rations, askRations rations
+	spared              sched.Pauses[tenantAt]
+	// piledUp has the tenants whose scans have piled up while writes were late.
+	piledUp sched.Pauses[string]
 	metrics metrics
 }
 
@@ -117,7 +119,7 @@ func New(cfg Config) *Reader {
 		partial:    counter("partial", "Selections answered in part."),
 		shed:       counter("shed_calls", "Other nodes' polls and reads that were refused, because this node was swamped with writes."),
 	}}
-	r.rations.paidAt = map[string]time.Duration{}
+	r.rations.paidAt, r.askRations.paidAt = map[string]time.Duration{}, map[string]time.Duration{}
 	r.borrowers = cfg.Shares.NewHalves(maxBorrowers)
 	r.large, r.long = cfg.Shares.NewHalvesOfTheRest(r.allRoom()), cfg.Shares.NewSingle()
 	r.results = results.New(r.rt, cfg.Endpoint, cfg.Memory, cmp.Or(cfg.ScanBytes/resultsShare, defaultResultBytes))

@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"cmp"
 	"context"
 	"syscall"
 	"testing"
@@ -85,6 +86,47 @@ func TestAReadThatFailsAfterItWasHedgedHasItsPartChecked(t *testing.T) {
 				s.a.Disk.SetHook(nil)
 				require.Equal(t, c.fault == nil, held())
 			})
+		})
+	}
+}
+
+func TestAMemberThatAnotherHasOvertakenIsNotReadForAWhile(t *testing.T) {
+	for _, through := range []int{0, 3} {
+		play(t, func(s *story) {
+			s.save(scrape("up", 20, noon))
+			for _, n := range s.Nodes {
+				n.Flush()
+			}
+			var slow *querytest.Node
+			for _, n := range s.Nodes[:quorum.Replicas] {
+				onRead(n, func() {
+					if slow = cmp.Or(slow, n); n == slow {
+						sched.Sleep(context.Background(), s.rt, 20*time.Second)
+					}
+				})
+			}
+			require.Greater(t, s.exact(s.Nodes[through]), time.Second)
+			require.Less(t, s.exact(s.Nodes[through]), 100*time.Millisecond)
+			sched.Sleep(context.Background(), s.rt, 10*time.Minute)
+		})
+	}
+}
+
+func TestASwampedMemberRefusesNoQueryWhileAnotherIsAway(t *testing.T) {
+	for swamped := range 2 {
+		tell(t, querytest.Options{CacheBytes: 1}, func(s *story) {
+			s.save(scrape("up", 20, noon))
+			s.Nodes[swamped].Flush()
+			onRead(s.Nodes[swamped], func() { sched.Sleep(context.Background(), s.rt, 10*time.Millisecond) })
+			s.c.Down, s.Nodes[swamped].Swamped = true, true
+			s.d.Endpoint.SetSlow([]quorum.NodeID{s.Nodes[1-swamped].Self()}) // so that the swamped one is read first
+			queries := sched.NewGroup(s.rt)
+			for range 400 {
+				queries.Go(func() { s.exact(s.d) })
+				sched.Sleep(context.Background(), s.rt, time.Millisecond)
+			}
+			queries.Wait()
+			require.Positive(t, s.count(s.Nodes[swamped], "shed_calls"))
 		})
 	}
 }

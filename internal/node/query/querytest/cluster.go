@@ -76,6 +76,8 @@ type Node struct {
 	Metrics  *prometheus.Registry
 	// A node that is Down refuses calls, and one that is Frozen never answers them.
 	Down, Frozen, Unproven bool
+	// Swamped says that it refuses writes for want of processors.
+	Swamped bool
 
 	cluster   *Cluster
 	builder   *labelindex.Builder
@@ -125,6 +127,7 @@ func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 		n.Reader = query.New(query.Config{
 			Runtime: rt, Endpoint: n.Endpoint, View: n, Store: n.Store, Index: index, Metrics: n.Metrics,
 			AskControl: func(context.Context, tenant.Rules) (*tenant.News, error) { return nil, nil },
+			Strain:     func() (refusing, late bool) { return n.Swamped, false },
 			PageBytes:  options.PageBytes,
 			Limits:     scan.Limits{PageRows: options.PageRows, Workers: options.Workers, ScanBytes: options.ScanBytes, Shares: n.Shares},
 		})

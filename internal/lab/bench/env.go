@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"time"
@@ -65,6 +66,7 @@ func inDirs(ctx context.Context, parents []string, run func(dirs []string) error
 
 // onCluster calls run with a new cluster, and a driver of a workload for it.
 func (e Env) onCluster(ctx context.Context, nodes int, w *loadgen.Workload, run func(*harness.Cluster, *loadgen.Driver) error) error {
+	debug.SetGCPercent(400) // the load's own collections would be in the tails
 	cfg := e.Cluster
 	if e.NodeCores > 0 {
 		lists, takeBack, err := harness.DealCPUs(nodes, e.NodeCores)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -95,7 +94,6 @@ type pool struct {
 
 // newPool takes drivers that are not yet asking. It leaves out those that are nil.
 func newPool(p Pooling, env Env, r *Report, c *harness.Cluster, victims []*harness.Node, drivers ...*loadgen.Driver) *pool {
-	debug.SetGCPercent(400) // the load's own collections would be in the tails
 	drivers = slices.DeleteFunc(drivers, func(d *loadgen.Driver) bool { return d == nil })
 	for _, d := range drivers {
 		if !d.Strict { // one that is may already be sending
@@ -248,8 +246,8 @@ func (p *pool) catchUp(ctx context.Context) {
 	const calms, pause = 4, 20 * time.Millisecond
 	began := time.Now()
 	keepsUp := func(r *loadgen.Record) bool {
-		all := r.All()
-		return len(all) > 0 && all[len(all)-1].Due.After(began) && all[len(all)-1].Took <= p.calmP99
+		last := r.Last()
+		return last.Due.After(began) && last.Took <= p.calmP99
 	}
 	for loadgen.Sleep(ctx, pause) && time.Since(began).Seconds() < calms*p.calm.seconds() {
 		if keepsUp(&p.drivers[0].Writes) && keepsUp(&p.drivers[0].Queries) {

@@ -195,7 +195,8 @@ func (f *fleetRun) awaitStillFor(ctx context.Context, still time.Duration) (last
 		if err != nil {
 			return err
 		}
-		if settled(status) != nil || status.Control.Unsteady || !slices.EqualFunc(status.Nodes, last.Nodes, sameSeats) {
+		mayBalance := status.Control.Unsteady && len(status.Nodes) > quorum.Replicas // with no more, each has every shard
+		if settled(status) != nil || mayBalance || !slices.EqualFunc(status.Nodes, last.Nodes, sameSeats) {
 			lastMove = time.Now()
 		}
 		if last = status; time.Since(lastMove) < still {

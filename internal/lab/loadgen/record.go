@@ -30,22 +30,40 @@ func (r Request) Refused() bool {
 
 // Record collects requests. It is safe for concurrent use.
 type Record struct {
-	mu       sync.Mutex
-	requests []Request
+	mu sync.Mutex
+	// pages have pageRequests each, but for the last. To grow one long slice would stop the load, and that would be in the tails.
+	pages [][]Request
 }
+
+const pageRequests = 1024
 
 // Add records a request that has finished.
 func (r *Record) Add(req Request) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.requests = append(r.requests, req)
+	if n := len(r.pages); n == 0 || len(r.pages[n-1]) == pageRequests {
+		r.pages = append(r.pages, nil)
+	}
+	last := &r.pages[len(r.pages)-1]
+	*last = append(*last, req)
 }
 
-// All returns the requests finished so far. The caller must not change them.
-func (r *Record) All() []Request {
+// All returns the requests finished so far.
+func (r *Record) All() []Request { return slices.Concat(r.finished()...) }
+
+// Last returns the request that finished last, or the zero Request.
+func (r *Record) Last() (last Request) {
+	if pages := r.finished(); len(pages) > 0 {
+		page := pages[len(pages)-1]
+		last = page[len(page)-1]
+	}
+	return last
+}
+
+func (r *Record) finished() [][]Request {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.requests
+	return slices.Clone(r.pages)
 }
 
 // Summary describes a set of requests.
@@ -69,24 +87,30 @@ func (s Summary) Served() float64 {
 }
 
 // Summarize describes the finished requests that keep accepts, or all if it is nil.
-func (r *Record) Summarize(keep func(Request) bool) Summary { return Summarize(r.All(), keep) }
+func (r *Record) Summarize(keep func(Request) bool) Summary { return summarize(r.finished(), keep) }
 
 // Summarize describes the requests that keep accepts, or all if it is nil.
 func Summarize(requests []Request, keep func(Request) bool) Summary {
+	return summarize([][]Request{requests}, keep)
+}
+
+func summarize(pages [][]Request, keep func(Request) bool) Summary {
 	var s Summary
 	var took []time.Duration
-	for _, req := range requests {
-		if keep != nil && !keep(req) {
-			continue
-		}
-		took = append(took, req.Took)
-		s.Rows += int64(req.Rows)
-		if req.Refused() {
-			s.Refused++
-		}
-		if req.Err != nil {
-			if s.Failed++; s.Failed == 1 {
-				s.FirstError = req.Err.Error()
+	for _, page := range pages {
+		for _, req := range page {
+			if keep != nil && !keep(req) {
+				continue
+			}
+			took = append(took, req.Took)
+			s.Rows += int64(req.Rows)
+			if req.Refused() {
+				s.Refused++
+			}
+			if req.Err != nil {
+				if s.Failed++; s.Failed == 1 {
+					s.FirstError = req.Err.Error()
+				}
 			}
 		}
 	}

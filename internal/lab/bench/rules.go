@@ -36,7 +36,7 @@ const (
 	// tenantsAtOnce is how many are filled, loaded or checked at once.
 	tenantsAtOnce = 64
 
-	rulesPerTenant = 5
+	usualRules = 5
 	// tenantRules is each tenant's group, less its name and interval. The rows
 	// of the last one, which stays pending, show each evaluation that was made when it was due.
 	tenantRules = `
@@ -55,6 +55,8 @@ const (
 // Rules measures the ruler, with a group of five rules for each of many uneven tenants.
 type Rules struct {
 	Nodes, Tenants int
+	// Thresholds is how many more alerts each group has. Each reads one series, and never fires.
+	Thresholds int
 	// Interval is each group's. Hold is how long the calm and each fault last.
 	Interval, Hold time.Duration
 	// CalmOnly leaves out the faults. Vmalert, if set, is a program to compare with.
@@ -135,7 +137,7 @@ func (b *rulesRun) fill(ctx context.Context) error {
 	err := b.eachTenant(func(tenant int, via *harness.Node) error {
 		var all []prompb.TimeSeries
 		for i := range instancesOf(tenant) {
-			instance := fmt.Sprintf("10.%d.%d.%d:8080", tenant%256, i/256, i%256)
+			instance := instanceName(tenant, i)
 			all = append(all, series(1, 0, "__name__", "up", "instance", instance),
 				series(1000, 1, "__name__", "requests_total", "code", "200", "instance", instance),
 				series(1000, errorsOf(tenant), "__name__", "requests_total", "code", "500", "instance", instance))
@@ -147,9 +149,21 @@ func (b *rulesRun) fill(ctx context.Context) error {
 	return errors.Join(err, b.c.AwaitCalm(ctx))
 }
 
-func (b *rulesRun) group(name, more string) string {
-	return fmt.Sprintf("- name: %s\n  interval: %dms%s%s", name, b.Interval.Milliseconds(), more, tenantRules)
+func instanceName(tenant, i int) string {
+	return fmt.Sprintf("10.%d.%d.%d:8080", tenant%256, i/256, i%256)
 }
+
+func (b *rulesRun) group(tenant int, name, more string) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "- name: %s\n  interval: %dms%s%s", name, b.Interval.Milliseconds(), more, tenantRules)
+	for i := range b.Thresholds {
+		const alert = "  - {alert: Low%d, expr: 'requests_total{code=\"200\", instance=%q} < %[1]d', for: 5m}\n"
+		fmt.Fprintf(&text, alert, i, instanceName(tenant, i%instancesOf(tenant)))
+	}
+	return text.String()
+}
+
+func (b *rulesRun) rulesPerTenant() float64 { return float64(usualRules + b.Thresholds) }
 
 // total adds up one of the nodes' counters.
 func (b *rulesRun) total(ctx context.Context, name string) (sum float64, err error) {
@@ -180,7 +194,7 @@ func (b *rulesRun) measure(ctx context.Context) error {
 	b.env.say("loading their rules")
 	began := time.Now()
 	err := b.eachTenant(func(tenant int, via *harness.Node) error {
-		return rulesapi.Client{Node: via.Admin, Tenant: tenantName(tenant)}.Load(ctx, "bench", []byte("groups:\n"+b.group("api", "")))
+		return rulesapi.Client{Node: via.Admin, Tenant: tenantName(tenant)}.Load(ctx, "bench", []byte("groups:\n"+b.group(tenant, "api", "")))
 	})
 	if err != nil {
 		return err
@@ -253,7 +267,7 @@ func (b *rulesRun) check(ctx context.Context, phases []phase) error {
 		if i == 0 {
 			limit = maxMissedInCalm
 		}
-		b.report.add(p.name+"_evaluations_due", due*rulesPerTenant)
+		b.report.add(p.name+"_evaluations_due", due*b.rulesPerTenant())
 		b.report.atMost(p.name+"_missed_share", 1-float64(tallies[i].evaluated.Load())/due, limit)
 		b.report.atMost(p.name+"_unrecorded_share", 1-float64(tallies[i].recorded.Load())/due, limit)
 	}
@@ -274,7 +288,7 @@ func distinctIn(times []int64, after, upTo int64) (n int64) {
 func (b *rulesRun) measureVmalert(ctx context.Context, alertmanager string) error {
 	rules := []byte("groups:\n")
 	for i := range b.Tenants {
-		rules = append(rules, b.group(tenantName(i), fmt.Sprintf("\n  headers: [\"X-Scope-OrgID: %s\"]\n  labels: {tenant: %[1]s}", tenantName(i)))...)
+		rules = append(rules, b.group(i, tenantName(i), fmt.Sprintf("\n  headers: [\"X-Scope-OrgID: %s\"]\n  labels: {tenant: %[1]s}", tenantName(i)))...)
 	}
 	return b.env.inDir(ctx, func(dir string) error {
 		v, err := peer.StartVmalert(ctx, b.Vmalert, dir, b.env.Cluster.CPUs, rules, b.c.Nodes[0].URL, alertmanager)
@@ -283,7 +297,7 @@ func (b *rulesRun) measureVmalert(ctx context.Context, alertmanager string) erro
 		}
 		defer v.Close()
 		theirs, _, err := b.cost(ctx, "vmalert_", "stemma_http_read_requests_total", append(b.c.Pids(), v.Pids()...))
-		if rate, _ := b.report.Get("vmalert_evaluations_per_second"); rate < 0.98*float64(b.Tenants*rulesPerTenant)/b.Interval.Seconds() {
+		if rate, _ := b.report.Get("vmalert_evaluations_per_second"); rate < 0.98*float64(b.Tenants)*b.rulesPerTenant()/b.Interval.Seconds() {
 			b.report.Misses = append(b.report.Misses, "vmalert did not keep up, so its cost is that of an overload; give it more processors or fewer --tenants")
 		}
 		ours, _ := b.report.Get("cpu_us_per_evaluation")

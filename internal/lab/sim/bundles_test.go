@@ -1,12 +1,14 @@
 package sim_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/ingest"
 )
 
@@ -79,6 +81,27 @@ func TestABundleThatOnlyOneMemberHasIsNotReportedAsSaved(t *testing.T) {
 		}
 		s.b.Start()
 		s.c.Start()
+	}, unrelayed)
+}
+
+func TestAPoolThatNobodyWaitsForIsNotSent(t *testing.T) {
+	const tick = 40 * time.Millisecond
+	play(t, func(s *story) {
+		s.split()
+		s.crowd(300, s.Hosts, func() {})
+		s.Sleep(s.World.Now().Truncate(tick).Add(tick + time.Millisecond).Sub(s.World.Now()))
+		sent := s.countTraffic("ingest.")
+		s.Error(s.a.Do(func(ctx context.Context, n *node.Node) error {
+			batch := rows.NewBatch(len(s.Series))
+			for _, series := range s.Series {
+				batch.Add(n.Table.Intern(series.Tenant, series.Labels), s.World.Now().UnixMilli(), 1, "")
+			}
+			ctx, hangUp := s.a.Process.WithTimeout(ctx, tick/2)
+			defer hangUp()
+			return n.Router.Write(ctx, batch)
+		}))
+		s.Sleep(time.Second)
+		s.Zero(sent.calls)
 	}, unrelayed)
 }
 

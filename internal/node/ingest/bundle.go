@@ -114,7 +114,9 @@ func (r *Router) pooled(ctx context.Context, tenant string, shards int, batch *r
 	}
 	r.pooledRequests.Inc()
 	now, tick := r.rt.Now(), tickFor(shards)
-	return r.outcome(ctx, r.gather(&r.ticking, tenant, batch, now.Truncate(tick).Add(tick).Sub(now), shards*thinPieceRows, 0), batch)
+	p := r.gather(&r.ticking, tenant, batch, now.Truncate(tick).Add(tick).Sub(now), shards*thinPieceRows, 0)
+	defer r.ticking.leave(p)
+	return r.outcome(ctx, p, batch)
 }
 
 // join adds a piece to a bundle, or returns nil if it should be a write by itself. It does not block.

@@ -25,6 +25,9 @@ type pool struct {
 	batch rows.Batch
 	// charged is its share of the relay's room. It holds that until it is done, even if its routers have given up.
 	charged int64
+	// wanted counts the requests that have not left. giveUp is set once it takes no more. pools.mu guards both.
+	wanted int
+	giveUp context.CancelFunc
 	// begun is closed once pieces is set, and done once each of them has ended.
 	begun, done chan struct{}
 	pieces      []pooledPiece
@@ -78,22 +81,41 @@ func (r *Router) gather(into *pools, tenant string, batch *rows.Batch, open time
 	}
 	p.batch.AddAll(batch)
 	p.charged += charged
+	p.wanted++
 	return p
 }
 
+// leave notes that a request no longer waits for a pool. Rows that nobody waits for are not tried again, since their senders will repeat them.
+func (from *pools) leave(p *pool) {
+	from.mu.Lock()
+	p.wanted--
+	unwanted, giveUp := p.wanted == 0, p.giveUp
+	from.mu.Unlock()
+	if unwanted && giveUp != nil {
+		giveUp()
+	}
+}
+
 func (r *Router) empty(from *pools, tenant string, p *pool) {
+	wanted, giveUp := context.WithCancel(r.life)
+	defer giveUp()
 	from.mu.Lock()
 	if from.byTenant[tenant] == p {
 		delete(from.byTenant, tenant)
 	}
+	p.giveUp = giveUp
+	unwanted := p.wanted == 0
 	from.mu.Unlock()
+	if unwanted {
+		giveUp()
+	}
 
 	pieces := cut(r.view.Shards(hull(&p.batch)), &p.batch)
 	p.pieces = make([]pooledPiece, len(pieces))
 	for i, in := range pieces {
 		p.pieces[i] = pooledPiece{piece: in, done: make(chan struct{})}
 	}
-	ctx, cancel := r.step(r.life, from.patience, func() bool {
+	ctx, cancel := r.step(wanted, from.patience, func() bool {
 		return slices.ContainsFunc(pieces, func(in piece) bool { return r.isShort(in.record, "") })
 	})
 	defer cancel()

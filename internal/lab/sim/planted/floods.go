@@ -18,7 +18,7 @@ var floodBugs = []bug{
 		{"node/query/ration.go", "r.paidAt[tenant] >= now+rationBurst", "false"},
 	}},
 	{"floods: queries keep calling a member that sheds them", "TestSwampedMembersShedOnlyAFloodOfQueriesAndAreSparedIt", []edit{
-		{"node/query/ration.go", "r.spared.On(r.rt, to)", "false"},
+		{"node/query/ration.go", "r.spared.Begin(r.rt, to, sparedFor)", ""},
 	}},
 	{"floods: a write is retried quickly at full heads", "TestAWriteOutwaitsFullHeads", []edit{
 		{"node/ingest/route.go", "awaitsFlush(err)", "false"},

@@ -12,7 +12,7 @@ const (
 	loadGap, loadTime = 50 * time.Millisecond, 250 * time.Millisecond
 	// fullShare is how busy processors are when they count as full.
 	fullShare = 0.9
-	// burstLasts is how long a line may stand and still be a burst, such as the panels of one dashboard.
+	// burstLasts is how long a request may wait and still be part of a burst, such as the panels of one dashboard.
 	burstLasts = 500 * time.Millisecond
 	// A write is late after lateWrite. If that is for lack of CPU, and has lasted, the node counts as overloaded for starvedFor.
 	// A lone tenant's queries are held back for writesFirstFor, which is long because that makes its writes prompt again.
@@ -86,12 +86,15 @@ func (s *Shares) Overloaded() bool {
 }
 
 // Sheds reports whether a tenant's next request should be refused at once: the node is overloaded,
-// the tenant is heavy, and its line has stood for longer than a burst. Those in the line keep their places.
+// the tenant is heavy, and the next in its line has waited for longer than a burst. Those in the line keep their places.
 func (p *Places) Sheds(tenant string) bool {
 	s := p.shares
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.rt.Uptime()
 	l := p.lines[s.accounts[tenant]]
-	return l != nil && l.waiters.Len() > 0 && now-l.formed >= burstLasts && l.standing(false, now) == Heavy && s.overloaded(now)
+	if l == nil || l.waiters.Len() == 0 {
+		return false
+	}
+	return now-l.waiters.Front().Value.(*waiter).came >= burstLasts && l.standing(false, now) == Heavy && s.overloaded(now)
 }

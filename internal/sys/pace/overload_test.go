@@ -280,3 +280,25 @@ func TestLateWritesAreAnOverloadEvenIfHeavyQueriesHaveMostProcessors(t *testing.
 		require.False(t, n.Shares.Overloaded())
 	})
 }
+
+func TestALineThatIsNeverEmptyButMovesQuicklyIsNotShed(t *testing.T) {
+	withHeavy(t, func(n tenants) {
+		places := n.Shares.NewPlaces(math.MaxInt, Most{1, 1, 1})
+		n.keepBusy(6) // as during a collection
+		time.Sleep(time.Second)
+		var inTurn []chan Place
+		for range 3 {
+			inTurn = append(inTurn, n.queue(places, "heavy", 1))
+		}
+		for range 100 {
+			time.Sleep(20 * time.Millisecond)
+			require.False(t, places.Sheds("heavy"))
+			inTurn = append(inTurn, n.queue(places, "heavy", 1))
+			first := <-inTurn[0]
+			first.Leave()
+			inTurn = inTurn[1:]
+		}
+		time.Sleep(burstLasts)
+		require.True(t, places.Sheds("heavy"))
+	})
+}

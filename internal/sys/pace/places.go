@@ -68,6 +68,8 @@ type waiter struct {
 	ready chan struct{}
 	// urgent says that it goes before its tenant's others.
 	urgent bool
+	// came is the uptime at which it began to wait.
+	came time.Duration
 }
 
 // Place is one of some Places. The zero Place is not held.
@@ -169,7 +171,7 @@ func (p *Places) take(ctx context.Context, tenant string, limit time.Duration, u
 		}
 		p.waiting, l.formed = append(p.waiting, l), now
 	}
-	w := &waiter{ready: make(chan struct{}), urgent: urgent}
+	w := &waiter{ready: make(chan struct{}), urgent: urgent, came: now}
 	at, joined := l.join(w), l.progress
 	p.serve(now) // the tenant's standing may have changed
 	s.mu.Unlock()

@@ -52,6 +52,7 @@ type upkeep struct {
 	judge    health.Judge
 	outages  placement.Outages
 	absences placement.Absences
+	famines  placement.Famines
 	keepers  keepers
 	// replaced has the addresses of earlier controls that witnesses of a rebuild still followed, sorted.
 	replaced []string
@@ -225,7 +226,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 			n.FreeBytes, n.TotalBytes, n.RemoteBucket = p.beat.FreeBytes, p.beat.TotalBytes, p.beat.RemoteBucket
 			n.Refilling, n.DiskFails = p.beat.Refilling, p.beat.Health.Disk.Failure != ""
 			if n.Quiet < u.Policy.StandInAfter { // it beats late
-				n.SwampedBy = p.beat.Health.SwampedBy
+				n.SwampedBy, n.Cores = p.beat.Health.SwampedBy, p.beat.Health.Cores
 			}
 		}
 		if n.Quiet >= u.Policy.StandInAfter && !n.Forgotten {
@@ -241,6 +242,9 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 	u.resumeEvictions(fleet.Nodes, now)
 	u.doubtAddresses(s, fleet.Nodes)
 	placement.CompareDisks(fleet.Nodes)
+	for _, n := range u.famines.Weigh(fleet.Nodes, now) {
+		u.Log.Warn("a node's host withholds much of its CPU, so it is given less load", "node", n.ID, "load_percent", int(100*(1-n.Lack)))
+	}
 	u.outages.Spare(fleet.Nodes, now, u.Policy)
 	u.absences.Time(fleet.Nodes, u.Policy)
 	for _, n := range fleet.Nodes {

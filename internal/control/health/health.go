@@ -59,6 +59,13 @@ type Report struct {
 	Told Verdict
 	// SwampedBy has the keys of the tenant that sends it more rows than it can save, if any does.
 	SwampedBy *extent.Range `cbor:",omitempty"`
+	Cores     Cores         `cbor:",omitzero"`
+}
+
+// Cores is how the cores of a node's machine have lately fared. It is zero until that is known.
+type Cores struct {
+	// Wanted is the share of their time in which they had work, and Granted the share of that in which their host let them run.
+	Wanted, Granted float32
 }
 
 // Disk is what a node has found of its own disk.

@@ -131,7 +131,7 @@ func (l *leveller) help(n *node, why string) bool {
 		return false
 	}
 	// Hot shards that cannot move just now are soon cut, or can. Moving all the others meanwhile would only make the node busier.
-	onlyHot := why == whySwamped && n.lastingLoad() < swamped
+	onlyHot := why == whySwamped && n.lastingLoad() < swamped*(1-n.Lack)
 	var (
 		best             *shard
 		bestFrom, bestTo *node

@@ -52,8 +52,12 @@ func (p *planner) shardsOf(tenant extent.Range) []*shard {
 	return slices.DeleteFunc(slices.Clone(p.shards), func(s *shard) bool { return !s.Keys.Overlaps(tenant) })
 }
 
-// needsRelief reports whether n's recent rate is at least some level. What a tenant may be offering counts only if n says that it is swamped.
+// needsRelief reports whether n's recent rate is at least some level, for the cores that it gets.
+// What a tenant may be offering counts only if n says that it is swamped.
 func (n *node) needsRelief(level float64) bool {
+	if n.Lack > 0 && n.measured >= level*(1-n.Lack) {
+		return true
+	}
 	return n.load[byRecent] >= level && (n.SwampedBy != nil || n.measured >= level)
 }
 

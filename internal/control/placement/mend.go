@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -101,6 +102,10 @@ func (p *planner) relieveStandIn(s *shard, seat int) {
 	}
 }
 
+// A seat that a node has failed to take back is offered again only while fewer than retriesAtOnce are moving
+// to it. Whatever held it up would hold up all of them, and each such shard has no member to spare meanwhile.
+const retriesAtOnce = 2
+
 // moveAllBack returns seats to one node after another. A node is ready once it has them all, so a zone's clients come back gradually too.
 func (p *planner) moveAllBack() {
 	type place struct {
@@ -120,8 +125,19 @@ func (p *planner) moveAllBack() {
 			p.pace.held = p.pace.held || owner.Live && len(kept[owner.ID]) > 0
 			continue
 		}
+		var retries []place
 		for _, at := range kept[owner.ID] {
-			p.moveBack(at.shard, at.seat)
+			if at.Failed == owner.ID {
+				retries = append(retries, at)
+			} else {
+				p.moveBack(at.shard, at.seat)
+			}
+		}
+		slices.SortStableFunc(retries, func(a, b place) int { return cmp.Compare(b.Age, a.Age) })
+		for _, at := range retries {
+			if owner.joins < retriesAtOnce {
+				p.moveBack(at.shard, at.seat)
+			}
 		}
 	}
 }

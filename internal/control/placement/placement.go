@@ -138,6 +138,9 @@ type Node struct {
 	Hung bool
 	// SwampedBy has the keys of the tenant that sends it more rows than it can save, if any does.
 	SwampedBy *extent.Range
+	// Cores is what it has found of its machine's. Lack, which Famines sets, is how much less of them it gets than other nodes, as a share.
+	Cores health.Cores
+	Lack  float64
 }
 
 // Shard is a record and what its members last said of it.

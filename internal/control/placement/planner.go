@@ -96,6 +96,8 @@ type node struct {
 	// fills counts seats whose rows it has yet to copy, and incoming is their size.
 	fills    int
 	incoming int64
+	// joins counts the moves to it that are under way or planned.
+	joins int
 	// behind counts the other seats in which it lacks writes.
 	behind int
 	// releasing says that it is a former holder of some shard.
@@ -145,6 +147,8 @@ func newPlanner(f Fleet, policy Policy) *planner {
 	for _, s := range p.shards {
 		p.count(s)
 	}
+	sum := f.total()
+	p.weighLacks(scale.times(weight{bySteady: f.perNode(sum.Steady), byRecent: f.perNode(sum.Recent)}))
 	return p
 }
 
@@ -181,6 +185,7 @@ func (p *planner) shift(s *shard, from, to *node) {
 	from.releasing, s.leaving, s.joining = true, from, to
 	from.leaving += s.Bytes
 	p.moving++
+	to.joins++
 	to.fills++
 	to.incoming += s.Bytes
 }
@@ -256,8 +261,10 @@ func (p *planner) lastingCrowd(s *shard, seat int, site quorum.Site) int {
 	return count
 }
 
-// isAiling reports whether n fails to keep up with the seats that it has, or may be gone.
-func (n *node) isAiling() bool { return !n.Well() || n.Unheard || n.behind*ailingShare > len(n.seats) }
+// isAiling reports whether n fails to keep up with the seats that it has, is starved, or may be gone.
+func (n *node) isAiling() bool {
+	return !n.Well() || n.Unheard || n.Lack > 0 || n.behind*ailingShare > len(n.seats)
+}
 
 func (n *node) isFilling() bool { return n.fills > 0 }
 

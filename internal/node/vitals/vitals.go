@@ -55,8 +55,9 @@ type Monitor struct {
 	cfg Config
 	rt  sched.Runtime
 
-	// ring is used only by Run.
-	ring ring
+	// ring is used only by Run, and cores only by Report.
+	ring  ring
+	cores coresWatch
 	// wasStranded wakes Rejoin.
 	wasStranded sched.Signal
 
@@ -114,6 +115,7 @@ func (m *Monitor) Report() (report health.Report, amiss bool) {
 	if m.cfg.SwampedBy != nil {
 		report.SwampedBy = m.cfg.SwampedBy()
 	}
+	report.Cores = m.cores.read(m.rt)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	report.Disk, report.Told = m.disk.found, m.ownVerdict()

@@ -269,7 +269,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		Memory: n.Memory, MemoryBytes: cfg.LimitBytes, Shares: n.Budget.Shares, Log: log, Metrics: cfg.Metrics,
 	})
 	n.Census = census.NewTaker(census.Config{
-		Runtime: background, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Keeper: n.Keeper,
+		Runtime: background, Foreground: rt, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Keeper: n.Keeper,
 		Credentials: cfg.Credentials, Fetcher: n.Fetcher, Log: log, Unchecked: n.unsampled, Warmth: n.warmth, Shares: n.Budget.Shares,
 	})
 	n.Admin = admin.New(admin.Config{

@@ -362,11 +362,12 @@ func (t *Taker) callRoll(ctx context.Context, terms *repair.Terms) []Witness {
 	}
 	last, _ := t.overview.Get() // nil will do
 	witnesses, present := make([]Witness, len(nodes)), make([]*presence, len(nodes))
+	lull, end := t.watchForLull(ctx)
 	t.peers.Each(len(nodes), len(nodes), func(i int) {
-		limit := t.rollLimit(last.Of(nodes[i].ID), nodes[i].ID, allowanceFor(len(nodes)))
 		witnesses[i].Node = nodes[i]
-		present[i], witnesses[i].Err = ask.One(ctx, t.peers, rollMethod, nodes[i].ID, &rollCall{}, limit)
+		present[i], witnesses[i].Err = t.callOne(ctx, lull, last.Of(nodes[i].ID), nodes[i].ID, allowanceFor(len(nodes)))
 	})
+	end()
 	glances := make([][]repair.Glance, len(nodes))
 	terms.Nodes, terms.Stamps = nil, nil
 	for i, w := range witnesses {

@@ -1,7 +1,9 @@
 package census
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
 	"github.com/corvane-telemetry/stemma/internal/node/ask"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // A heal fills links and queues, so a node that misses a time limit need not be down.
@@ -27,6 +30,36 @@ func (t *Taker) rollLimit(seen wire.NodeOverview, id quorum.NodeID, allowance ti
 		return longestPing + allowance
 	}
 	return min(e.Stretch(phrase.Choose(e.Unreachable(id), suspectPingTimeout, PingTimeout)), longestPing) + allowance
+}
+
+// lull ends a roll call once answers have stopped coming. The allowance is for the asker's own work, and that is done by then.
+type lull struct {
+	ctx   context.Context //nolint:containedctx // ends with the lull
+	heard sched.Signal
+}
+
+func (t *Taker) watchForLull(ctx context.Context) (_ lull, end func()) {
+	ctx, end = context.WithCancel(ctx)
+	l, rt := lull{ctx, sched.NewSignal()}, t.cfg.Foreground
+	rt.Go(func() {
+		defer end()
+		for ctx.Err() == nil && rt.Wait(ctx, l.heard, min(t.cfg.Endpoint.Stretch(PingTimeout), longestPing)) {
+			continue
+		}
+	})
+	return l, end
+}
+
+// callOne makes one call of the roll. A node that is known to be slow is waited for beyond the lull.
+func (t *Taker) callOne(ctx context.Context, l lull, seen wire.NodeOverview, id quorum.NodeID, allowance time.Duration) (*presence, error) {
+	calling := phrase.Choose(seen.Health.State == health.Slow, ctx, l.ctx)
+	answer, err := ask.One(calling, t.peers, rollMethod, id, &rollCall{}, t.rollLimit(seen, id, allowance))
+	if err == nil {
+		l.heard.Notify()
+	} else if calling.Err() != nil && ctx.Err() == nil {
+		err = fmt.Errorf("%w in time", ask.ErrNoAnswer)
+	}
+	return answer, err
 }
 
 // noteLate marks the witnesses that ran out of time, although this node and control have both lately heard from them.

@@ -19,16 +19,17 @@ import (
 
 // Config is the parts of a node that a census looks at.
 type Config struct {
-	Runtime     sched.Runtime
-	Endpoint    *rpc.Endpoint
-	View        *member.View
-	Session     *member.Session
-	Store       *store.Store
-	Repairer    *repair.Repairer
-	Fetcher     *fetch.Fetcher
-	Keeper      *keep.Keeper
-	Log         *slog.Logger
-	Credentials *creds.Credentials // may be nil
+	// Runtime gives way to requests. Foreground does not, and calls the other nodes: a thousand turns to give way add up on a busy machine.
+	Runtime, Foreground sched.Runtime
+	Endpoint            *rpc.Endpoint
+	View                *member.View
+	Session             *member.Session
+	Store               *store.Store
+	Repairer            *repair.Repairer
+	Fetcher             *fetch.Fetcher
+	Keeper              *keep.Keeper
+	Log                 *slog.Logger
+	Credentials         *creds.Credentials // may be nil
 	// Unchecked reports whether the start has yet to see that its parts can be read.
 	Unchecked func() bool
 	Warmth    func() Warmth
@@ -54,8 +55,8 @@ type Taker struct {
 
 // NewTaker returns a Taker, and registers the calls that it serves for other nodes.
 func NewTaker(cfg Config) *Taker {
-	t := &Taker{Spares: &Spares{store: cfg.Store}, cfg: cfg, peers: ask.Peers{Runtime: cfg.Runtime, Endpoint: cfg.Endpoint, View: cfg.View}}
-	t.overview = ask.Cache[wire.Overview]{Runtime: cfg.Runtime, Ask: t.askControl, Lifetime: OverviewLifetime}
+	t := &Taker{Spares: &Spares{store: cfg.Store}, cfg: cfg, peers: ask.Peers{Runtime: cfg.Foreground, Endpoint: cfg.Endpoint, View: cfg.View}}
+	t.overview = ask.Cache[wire.Overview]{Runtime: cfg.Foreground, Ask: t.askControl, Lifetime: OverviewLifetime}
 	stockMethod.Handle(cfg.Endpoint, t.serveStock)
 	rollMethod.Handle(cfg.Endpoint, t.serveRoll)
 	reportMethod.Handle(cfg.Endpoint, t.serveReport)

@@ -159,7 +159,9 @@ func (m Method[Req, Reply]) Call(ctx context.Context, e *Endpoint, addr string, 
 	if err != nil {
 		return nil, err
 	}
-	m.yield(e)
+	if len(rest) >= largeReply {
+		m.yield(e)
+	}
 	return decode[Reply](rest, msg.Body)
 }
 

@@ -218,6 +218,6 @@ func (p *planner) mayShift(s *shard, from, to *node, why string) bool {
 	// members are too busy to fill the first. Those that leave keep their rows until all three have them.
 	hurried := why == whySwamped && s.Bytes < youngBytes*s.Recent && len(s.Former) < quorum.Replicas && p.seated(s)
 	return (hurried || p.whole(s)) && (why == whySwamped || s.Age >= p.Settle) && p.mayLeave(s, seat) && to.takes(s, s.Bytes) &&
-		to.ID != s.Failed && !to.isAiling() && to.SwampedBy == nil && !to.Wiped && !to.Mending && !to.Refilling &&
+		to.ID != s.Failed && !p.isAiling(to) && to.SwampedBy == nil && !to.Wiped && !to.Mending && !to.Refilling &&
 		!slices.Contains(s.Former, to.ID) && s.crowd(seat, to.Site()) <= s.crowd(seat, from.Site())
 }

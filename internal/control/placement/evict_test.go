@@ -109,6 +109,23 @@ func TestNodeThatLacksWritesIsGivenNoMoreSeats(t *testing.T) {
 	}
 }
 
+func TestALostZonesStandInsAreSpreadThoughMostSurvivorsLackWrites(t *testing.T) {
+	f := newFleet(30)
+	f.weigh()
+	f.settle(t)
+	for i, s := range f.Shards {
+		for seat, m := range s.Members {
+			f.Shards[i].Lagging[seat] = m.Node != "n0" && m.Node != "n1" && f.node(m.Node).Zone != "c"
+		}
+	}
+	for i := 2; i < len(f.Nodes); i += 3 {
+		f.silence(f.Nodes[i].ID, time.Hour)
+	}
+	f.settle(t)
+	require.InEpsilon(t, f.rateOn("n3"), f.rateOn("n0"), 0.2)
+	require.Greater(t, f.seats("n3"), 30)
+}
+
 func TestForgottenMembersAreReplaced(t *testing.T) {
 	f := newFleet(9)
 	f.Shards = f.Shards[:1]

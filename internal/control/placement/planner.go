@@ -262,8 +262,9 @@ func (p *planner) lastingCrowd(s *shard, seat int, site quorum.Site) int {
 }
 
 // isAiling reports whether n fails to keep up with the seats that it has, is starved, or may be gone.
-func (n *node) isAiling() bool {
-	return !n.Well() || n.Unheard || n.Lack > 0 || n.behind*ailingShare > len(n.seats)
+// After a mass failure most nodes lack some writes, and to count that would give all the stand-ins to the few that do not.
+func (p *planner) isAiling(n *node) bool {
+	return !n.Well() || n.Unheard || n.Lack > 0 || !p.braked && n.behind*ailingShare > len(n.seats)
 }
 
 func (n *node) isFilling() bool { return n.fills > 0 }
@@ -301,7 +302,7 @@ func (p *planner) bestFor(s *shard, seat int, eligible func(*node) bool) *node {
 			continue
 		}
 		rank, load := crowds*p.lastingCrowd(s, seat, n.Site())+crowd, n.load.dot(s.weight)
-		if n.ID == s.Failed || n.isAiling() {
+		if n.ID == s.Failed || p.isAiling(n) {
 			rank += crowds * crowds
 		}
 		if rank *= 2; n.Room() < 0 {

@@ -50,7 +50,7 @@ func (p *planner) dealOut(f Fleet, wiped *node) {
 		}
 		var to *node
 		for _, n := range p.nodes {
-			fits := n.Zone == wiped.Zone && !n.isAiling() && !n.Refilling && n.takes(s, s.Bytes) && n.incoming < wiped.seatBytes()
+			fits := n.Zone == wiped.Zone && !p.isAiling(n) && !n.Refilling && n.takes(s, s.Bytes) && n.incoming < wiped.seatBytes()
 			if fits && (to == nil || cmp.Or(cmp.Compare(n.incoming, to.incoming), cmp.Compare(n.load[bySteady], to.load[bySteady])) < 0) {
 				to = n
 			}

@@ -74,6 +74,18 @@ func TestRule16ARebuildKeepsAMoveThatALaterEpochOfOtherMachinesLacks(t *testing.
 	}, nodes(6))
 }
 
+// No address is a former one, so nobody announces the new machines, and each node goes on with the control that answers it.
+func TestRule16NodesDoNotStaySplitBetweenTwoControlsAtTheSameAddresses(t *testing.T) {
+	play(t, func(s *story) {
+		old := s.moveBehindTheOldMachines((*story).ReplaceTwoControlsInPlace)
+		s.Sleep(time.Minute)
+		s.heal()
+		s.Sleep(2 * time.Minute)
+		s.onlyActive(old)
+		s.unaided()
+	}, nodes(6))
+}
+
 // startBesideTheOldMachines has a restart where it reaches only c and the old machines, which are then switched off.
 // It reports whether they let a in on their own records.
 func (s *story) startBesideTheOldMachines(old *sim.ControlPlane) (admitted bool) {

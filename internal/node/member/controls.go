@@ -15,6 +15,8 @@ import (
 const (
 	// announceEvery is how often a node tells control's former addresses which tenure it follows.
 	announceEvery = 5 * time.Second
+	// rivalFor is the time within which a peer that follows another tenure shows its records again.
+	rivalFor = time.Minute
 	// keptFormer is how many of those it remembers, beside the ones that it was given.
 	keptFormer = 10
 )
@@ -163,6 +165,19 @@ func (s *Session) announce(ctx context.Context) {
 		})
 		cancel()
 		sched.Sleep(ctx, s.rt, sched.Jitter(s.rt, announceEvery))
+	}
+}
+
+// seekRival has the node call one address of control after another, for as long as its peers follow another tenure. Two controls
+// that take themselves to have the same addresses each answer their own nodes, and only a node of one can tell the other.
+func (s *Session) seekRival(ctx context.Context) {
+	for s.rt.Wait(ctx, s.View.rivalled, sched.Forever) && sched.Sleep(ctx, s.rt, announceEvery) {
+		s.rt.Wait(ctx, s.View.rivalled, 0) // after a restart of control, a peer may only have heard of that sooner
+		for s.rt.Wait(ctx, s.View.rivalled, rivalFor) && ctx.Err() == nil {
+			s.preferred.Store((s.preferred.Load() + 1) % int64(len(s.controlsToTry())))
+			s.View.BeatSoon()
+			sched.Sleep(ctx, s.rt, announceEvery)
+		}
 	}
 }
 

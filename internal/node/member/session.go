@@ -240,7 +240,7 @@ func (s *Session) Run(ctx context.Context) error {
 	tasks := sched.NewGroup(s.rt)
 	for _, task := range []func(context.Context){
 		s.beat, s.count, s.route, s.propose, s.remember, s.rememberShelves, s.mirror, s.meet, s.overhear, s.watchBucket,
-		s.rememberTenants, s.announce, s.lookAround, s.lodge, s.rememberLodged, s.goDirect,
+		s.rememberTenants, s.announce, s.lookAround, s.lodge, s.rememberLodged, s.goDirect, s.seekRival,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

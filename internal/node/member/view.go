@@ -31,6 +31,8 @@ type View struct {
 	outdated sched.Signal
 	// unmet says that an address was needed and unknown.
 	unmet sched.Signal
+	// rivalled says that a peer has shown a record of an era that this node does not follow.
+	rivalled sched.Signal
 	// revision counts changes to mine and to the calendar, and stored those that are on the disk.
 	revision, stored atomic.Uint64
 	storedChanged    sched.Broadcast
@@ -97,7 +99,7 @@ func NewView(rt sched.Runtime, endpoint *rpc.Endpoint) *View {
 
 func newView(rt sched.Runtime, endpoint *rpc.Endpoint, self quorum.NodeID) *View {
 	return &View{
-		Clock: newClock(rt), rt: rt, endpoint: endpoint, self: self, outdated: sched.NewSignal(), unmet: sched.NewSignal(),
+		Clock: newClock(rt), rt: rt, endpoint: endpoint, self: self, outdated: sched.NewSignal(), unmet: sched.NewSignal(), rivalled: sched.NewSignal(),
 		nodes: map[quorum.NodeID]quorum.Node{}, standing: quorum.NewStanding(self, nil),
 	}
 }
@@ -272,6 +274,9 @@ func (v *View) admissibleLocked(records []*quorum.Record, told bool) []*quorum.R
 		// A rebuild relies on a testimony, so the witness must not act on a record that it left out.
 		bound := v.answered < v.testified && r.Involves(v.Self())
 		foreign := !told && r.Era != v.tenure.Era && !v.tenure.Inherits(r) // rule 16
+		if foreign && r.Era != wire.ProvisionalEra {
+			v.rivalled.Notify()
+		}
 		// A record of an earlier era follows none of a later one, whatever its epoch. It could take this node's seat away.
 		outdated := func(own *quorum.Record) bool { return v.tenure.Postdates(own, r) }
 		return bound || (foreign && (r.Member(v.Self()) != nil || r.Joining(v.Self()) || slices.ContainsFunc(v.table.Overlapping(r.Keys), outdated)))

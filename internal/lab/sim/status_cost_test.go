@@ -2,12 +2,14 @@ package sim_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/node/census"
 )
 
 func TestWhatAStatusSendsEachNodeDoesNotGrowWithTheFleet(t *testing.T) {
@@ -42,5 +44,46 @@ func TestAStatusSendsTheRollAgainIfAnotherHasReplacedIt(t *testing.T) {
 		other := s.Go(func() { s.False(s.statusOf(s.a, s.b).Up) })
 		s.True(s.Status(s.a).Converged)
 		other()
+	})
+}
+
+func TestARollCallEndsOnceAnswersHaveStopped(t *testing.T) {
+	t.Parallel()
+	playSeed(t, *firstSeed, func(s *story) {
+		s.Sleep(5 * time.Second)
+		s.drop(func(p simnet.Packet) bool { return p.To == s.b.Addr && p.Method == "admin.roll" })
+		began, asked := s.World.Elapsed(), time.Duration(0)
+		s.delay(0, func(p simnet.Packet) bool {
+			if p.Method == "admin.report" && asked == 0 {
+				asked = s.World.Elapsed()
+			}
+			return false
+		})
+		s.False(s.statusOf(s.b, s.a).Up)
+		s.InDelta(census.PingTimeout, asked-began, float64(50*time.Millisecond), "the allowance for 24 nodes is 120 ms")
+	}, nodes(24), settled)
+}
+
+func TestNodesCallTheActiveControllerIfTheyReachIt(t *testing.T) {
+	play(t, func(s *story) {
+		for range 3 {
+			s.Control.Elect()
+			s.Sleep(5 * time.Second)
+			active := s.Status(s.b).Control.Active
+			s.Net.Cut(s.a.Addr, active)
+			s.Sleep(2 * time.Minute)
+			called := map[string][]string{}
+			s.delay(0, func(p simnet.Packet) bool {
+				if p.Method == "control.beat" && !p.Reply && !slices.Contains(called[p.From], p.To) {
+					called[p.From] = append(called[p.From], p.To)
+				}
+				return false
+			})
+			s.Sleep(2 * time.Minute)
+			s.Equal([]string{active}, called[s.b.Addr])
+			s.Len(called[s.a.Addr], 1)
+			s.NotContains(called[s.a.Addr], active)
+			s.heal()
+		}
 	})
 }

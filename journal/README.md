@@ -39,6 +39,8 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Health from evidence](health.md) |
 | | [Half-broken machines](half-broken-machines.md) |
 | | [Status in a heal, and in a large fleet](status-in-a-heal.md) |
+| | [Control among starved machines](starved-machines.md) |
+| | [What grows with the fleet](a-thousand-nodes.md) |
 | | [Four hundred nodes](fleet-at-400.md) |
 | | [A lost zone and a lost disk on many machines](fleet-on-many-machines.md) |
 | | [Dense nodes on many machines](dense-fleet.md) |

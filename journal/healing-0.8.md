@@ -11,8 +11,9 @@
 | Dense survivors of a zone's cut use 1.5 to 1.7 times their calm CPU, and p99s rise 2 to 160 times | [The busiest survivor](#a-lost-zone-of-dense-nodes) reaches 3.3 to 3.6 of its four cores, while the mean is 2.1 to 2.8 | Trace the stall with `--timeline` and a disk for each node. Even out the largest tenant's load. |
 | A large new tenant swamps the three nodes of its first shard | [A harder start](where-the-time-goes.md#a-harder-start) | [Fixed on 24 nodes](starting-at-full-load.md). Repeat it on 400. |
 
-Two failures of the simulator showed on a schedule that no commit has, and neither is fixed. A new node whose registration was delivered twice counted as having lost its data, which raised a needless doubt.
-In one of 24 seeds of a story of rule 16, nodes stayed split between two controls. One of about 470 storms with deleted series raised a doubt that no harm explained, and its seed passes on later commits. Any change that redraws the schedules may meet these again.
+Two failures of the simulator showed on a schedule that no commit has, and each now has an aimed test and a fix. A new node whose registration was repeated counted as having lost its data, if the cluster had formed or another controller taken over in between. Control now stores the first answer.
+And nodes stayed split between two controls that took themselves to have the same addresses, since each node called only the one that answered it. A node whose peers go on showing records of another era now tries the other addresses. The schedules are lost, so it is not certain that these were their causes.
+One of about 470 storms with deleted series raised a doubt that no harm explained, and its seed passes on every commit that was tried: 5fee269a, 1aa0aef0 and later ones. Any change that redraws the schedules may meet that again.
 
 One gap in the tests remains. `stemma bench history` flushes so often by default that it seldom ships a log, so one of the gate's runs should have `--flush-interval=10m`.
 

@@ -33,7 +33,7 @@ The list is still sent whole when it has changed, which is about 15 MB among 1,0
 
 Much of a large status was waiting. A silent node got 5 ms for each node of the fleet, which is 5 s among 1,000, and now gets that only while control hears from it.
 A census no longer waits for more than 64 nodes to finish repairs, or for over half a second if more than 256 shards are moving. In a large return it may therefore miss a moment of three copies that it used to wait for.
-**None of this was timed on a large fleet.** The goal of 3 s on 1,000 nodes is open.
+**None of this was timed on a large fleet.** [Later runs](a-thousand-nodes.md) missed the goal of 3 s on 1,000 nodes.
 
 **Surveys** are no square. They grow until a node's shards all have different partners, and then stop. A slower cadence would only have delayed proofs, and was not built.
 

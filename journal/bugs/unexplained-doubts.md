@@ -15,8 +15,8 @@ which backup was used each time, the pauses (0.5 s to a minute), and restarts be
 
 `TestSeedsWithRivalRules` empties and restores control about ten times while nodes miss its news. It restarts no node, so any doubt in it is needless. Of seeds 1 to 199, 163 and 172 end with one.
 
-- **Cause,** from the doubts' texts and the code: a rebuild marks a node that it does not hear, or whose start it cannot place before the copy came back (`testimonies.unchecked`). Two marks on a shard are a doubt. The two runs were not traced step by step.
-- **Not fixed:** those marks are what notices an old disk that an old control has admitted, so a wrong exception gives short answers. None was tried.
+- **Cause,** from the doubts' texts and the code: a rebuild marks a node that it does not hear, or whose start it cannot place before the copy came back (`testimonies.unchecked`). Two marks on a shard are a doubt. In both runs, control was restored and rebuilt without one of three nodes at least twice. Each such rebuild marks the absent node, and the mark stays in the records while that node is silent, so a later rebuild without another node adds the second.
+- **Not fixed:** those marks are what notices an old disk that an old control has admitted, so a wrong exception gives short answers. None was tried. It is not enough that the marked node proves to be the very process which the restored copy knows: that copy may itself be of an old control that admitted an old disk. The mark would have to name the tenure that it suspects.
 - **What no design can avoid:** while two members are silent, a restored control sees the same whether they have run on, or were put back and admitted by an old copy of its data. It cannot clear them during that silence.
 - **What is merely unfixed:** the doubt stays once they answer. A process that has run since before the copy was taken may tell the two histories apart, so nothing shows that this needs an operator.
 - **Test:** `TestKnownNodesThatNeverRestartedAreNotInDoubt` is expected to fail. A change to the code can redraw its schedule, so it may pass.

@@ -35,6 +35,8 @@ type benchRecover struct {
 	Tenants  int           `group:"In place of the case's own" help:"Tenants, of very uneven size."`
 	Series   int           `group:"In place of the case's own" help:"Series in the history."`
 	Days     int           `group:"In place of the case's own" help:"Days stored, today included."`
+	DaySteps int           `group:"In place of the case's own" help:"Rows of a series in a day."`
+	Padding  int           `group:"In place of the case's own" help:"Characters of a random label on each series of the history, which fills disks for little CPU."`
 	Live     float64       `group:"In place of the case's own" help:"Rows a second that keep arriving."`
 	Queries  float64       `group:"In place of the case's own" help:"Checked queries a second."`
 	DiskRate byteSize      `group:"In place of the case's own" help:"Cap on what each node reads, and writes, in a second. Needs root." xor:"cap"`
@@ -63,19 +65,21 @@ func (c *benchRecover) Validate() error {
 		return errors.New("--uneven and --slow-receiver are shares, at least 0 and below 1")
 	case c.Silent && c.pooling() != nil:
 		return errors.New("--silent cannot be pooled")
+	case c.DaySteps == 1:
+		return errors.New("--day-steps must be above 1")
 	case c.Days > 90:
 		return errors.New("--days must be at most 90, the default retention")
 	}
 	return errors.Join(c.validate(), notNegative(float64(c.Nodes), float64(c.Tenants), float64(c.Series), float64(c.Days),
-		c.Live, c.Queries, float64(c.Calm), float64(c.Hold)))
+		float64(c.DaySteps), float64(c.Padding), c.Live, c.Queries, float64(c.Calm), float64(c.Hold)))
 }
 
 func (c *benchRecover) Run(ctx context.Context) error {
 	recovery := bench.Recovery{
 		Case: c.Case, Size: c.Size, SkipProof: c.SkipProof, Nodes: c.Nodes, Tenants: c.Tenants, Series: c.Series, Days: c.Days,
 		Live: c.Live, Queries: c.Queries, DiskRate: int64(c.DiskRate), Calm: c.Calm, Hold: c.Hold,
-		Neighbour: int64(c.Neighbour),
-		Uncapped:  c.Uncapped, Pool: c.pooling(), Uneven: c.Uneven, SlowReceiver: c.SlowReceiver, Silent: c.Silent, Fit: c.Fit,
+		Neighbour: int64(c.Neighbour), DaySteps: c.DaySteps, Padding: c.Padding,
+		Uncapped: c.Uncapped, Pool: c.pooling(), Uneven: c.Uneven, SlowReceiver: c.SlowReceiver, Silent: c.Silent, Fit: c.Fit,
 	}
 	return c.print(c.save(recovery.Run(ctx, c.place(c.env()))))
 }

@@ -19,6 +19,7 @@ type Recovery struct {
 	Size float64
 
 	Nodes, Tenants, Series, Days int
+	DaySteps, Padding            int           // as in loadgen.HistoryConfig
 	Live, Queries                float64       // rows and queries a second
 	DiskRate                     int64         // the cap on each disk, in bytes a second
 	Calm, Hold                   time.Duration // how long the calm is watched, and how long a fault lasts
@@ -42,7 +43,7 @@ type Recovery struct {
 // recoveryCase is a Recovery at full size, and what happens in it.
 type recoveryCase struct {
 	Recovery
-	daySteps, backlog int // as in loadgen.HistoryConfig
+	backlog int // as in loadgen.HistoryConfig
 	// hasty waits for shelves to rest and not for seats, which have nothing to do with past days.
 	hasty        bool
 	compressible bool // values are of the usual mix, and not noise
@@ -60,53 +61,53 @@ const smallParts = "--max-part-bytes=180000"
 
 var recoveryCases = map[string]recoveryCase{
 	"cells": {
-		Recovery: Recovery{Series: 10_000}, daySteps: 8, backlog: 1800, compressible: true,
+		Recovery: Recovery{Series: 10_000, DaySteps: 8}, backlog: 1800, compressible: true,
 		poolable: true, event: (*recoveryRun).missCells,
 	},
 	"parts": {
-		Recovery: Recovery{Series: 30_000}, daySteps: 120, nodeFlags: []string{smallParts},
+		Recovery: Recovery{Series: 30_000, DaySteps: 120}, nodeFlags: []string{smallParts},
 		poolable: true, event: (*recoveryRun).refill,
 	},
 	"slow-source": {
-		Recovery: Recovery{Series: 8000, Days: 10, DiskRate: 20e6}, daySteps: 480, event: (*recoveryRun).refillFromSlowSource,
+		Recovery: Recovery{Series: 8000, Days: 10, DiskRate: 20e6, DaySteps: 480}, event: (*recoveryRun).refillFromSlowSource,
 	},
 	"s3": {
-		Recovery: Recovery{Series: 3000, Days: 30}, daySteps: 360, nodeFlags: []string{smallParts},
+		Recovery: Recovery{Series: 3000, Days: 30, DaySteps: 360}, nodeFlags: []string{smallParts},
 		event: (*recoveryRun).refillOnS3,
 	},
 	"compacted": {
-		Recovery: Recovery{Series: 30_000, Days: 1, Live: 4000}, daySteps: 2400, event: (*recoveryRun).missUntilCompacted,
+		Recovery: Recovery{Series: 30_000, Days: 1, Live: 4000, DaySteps: 2400}, event: (*recoveryRun).missUntilCompacted,
 	},
 	"past-barrier": {
-		Recovery: Recovery{Series: 30_000, Days: 2, Live: 4000}, daySteps: 1200, backlog: 60,
+		Recovery: Recovery{Series: 30_000, Days: 2, Live: 4000, DaySteps: 1200}, backlog: 60,
 		// A segment of the log lasts for two flush intervals, however short its keep.
 		nodeFlags: []string{"--keep-log=1s", "--flush-interval=1s"}, event: (*recoveryRun).missPastBarrier,
 	},
 	"rot": {
-		Recovery: Recovery{Series: 30_000, Days: 2}, daySteps: 1200, event: (*recoveryRun).rot,
+		Recovery: Recovery{Series: 30_000, Days: 2, DaySteps: 1200}, event: (*recoveryRun).rot,
 	},
 	"scrub": {
-		Recovery: Recovery{Series: 30_000, Days: 2, DiskRate: 150 << 20}, daySteps: 1200, event: (*recoveryRun).scrub,
+		Recovery: Recovery{Series: 30_000, Days: 2, DiskRate: 150 << 20, DaySteps: 1200}, event: (*recoveryRun).scrub,
 	},
 	"frozen-zone": {
-		Recovery: Recovery{Nodes: 60, Tenants: 2000, Series: 10_000, Days: 88, Hold: 45 * time.Second}, daySteps: 4,
-		event: (*recoveryRun).freezeZone,
+		Recovery: Recovery{Nodes: 60, Tenants: 2000, Series: 10_000, Days: 88, Hold: 45 * time.Second, DaySteps: 4},
+		event:    (*recoveryRun).freezeZone,
 	},
 	"zone-return": {
-		Recovery: Recovery{Nodes: 24, Tenants: 720, Series: 30_000, Live: 10_000, DiskRate: 10e6}, daySteps: 4, backlog: 4000,
+		Recovery: Recovery{Nodes: 24, Tenants: 720, Series: 30_000, Live: 10_000, DiskRate: 10e6, DaySteps: 4}, backlog: 4000,
 		poolable: true, event: (*recoveryRun).returnZone,
 	},
 	"lost-disk": {
-		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 12_000, Live: 4000, DiskRate: 400e3}, daySteps: 192,
-		hasty: true, poolable: true, once: true, event: (*recoveryRun).loseDisk,
+		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 12_000, Live: 4000, DiskRate: 400e3, DaySteps: 192},
+		hasty:    true, poolable: true, once: true, event: (*recoveryRun).loseDisk,
 	},
 	"dead-node": {
-		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 36_000, Live: 4000, DiskRate: 3e6, Silent: true}, daySteps: 192,
-		hasty: true, event: (*recoveryRun).loseDisk,
+		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 36_000, Live: 4000, DiskRate: 3e6, Silent: true, DaySteps: 192},
+		hasty:    true, event: (*recoveryRun).loseDisk,
 	},
 	"dead-machine": {
-		Recovery: Recovery{Nodes: 9 * machineDisks, Tenants: 360, Series: 21_600, Live: 4000, DiskRate: 3e6, Hold: 30 * time.Second, Silent: true}, daySteps: 192,
-		hasty: true, event: (*recoveryRun).loseMachine,
+		Recovery: Recovery{Nodes: 9 * machineDisks, Tenants: 360, Series: 21_600, Live: 4000, DiskRate: 3e6, Hold: 30 * time.Second, Silent: true, DaySteps: 192},
+		hasty:    true, event: (*recoveryRun).loseMachine,
 	},
 	"read-only":   ailing((*recoveryRun).refuseWrites, false),
 	"full-disk":   ailing((*recoveryRun).fillDisk, true),
@@ -115,17 +116,17 @@ var recoveryCases = map[string]recoveryCase{
 	"unreachable": ailing((*recoveryRun).hideAddress, false),
 	"slow-link":   ailing((*recoveryRun).slowLink, false),
 	"two-slow-links": {
-		Recovery: Recovery{Nodes: 21, Tenants: 40, Series: 4000, Days: 2, Hold: time.Minute}, daySteps: 48,
-		proxied: true, sparesSecond: true, event: (*recoveryRun).slowTwoLinks,
+		Recovery: Recovery{Nodes: 21, Tenants: 40, Series: 4000, Days: 2, Hold: time.Minute, DaySteps: 48},
+		proxied:  true, sparesSecond: true, event: (*recoveryRun).slowTwoLinks,
 	},
 	"flap": {
-		Recovery: Recovery{Series: 4000, Days: 2, Hold: 10 * time.Minute}, daySteps: 48, proxied: true, event: (*recoveryRun).flap,
+		Recovery: Recovery{Series: 4000, Days: 2, Hold: 10 * time.Minute, DaySteps: 48}, proxied: true, event: (*recoveryRun).flap,
 	},
 	"strain": {
-		Recovery: Recovery{Nodes: 12, Series: 10_000, Days: 10, Hold: time.Hour}, daySteps: 48, event: (*recoveryRun).strain,
+		Recovery: Recovery{Nodes: 12, Series: 10_000, Days: 10, Hold: time.Hour, DaySteps: 48}, event: (*recoveryRun).strain,
 	},
 	"old-queries": {
-		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 20_000}, daySteps: 48, hasty: true,
+		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 20_000, DaySteps: 48}, hasty: true,
 	},
 }
 
@@ -161,6 +162,8 @@ func (rc Recovery) sized() (recoveryCase, error) {
 		Tenants:  tenants,
 		Series:   cmp.Or(rc.Series, scale(c.Series, 3*tenants)),
 		Days:     cmp.Or(rc.Days, c.Days, 90),
+		DaySteps: cmp.Or(rc.DaySteps, c.DaySteps),
+		Padding:  rc.Padding,
 		Live:     cmp.Or(rc.Live, float64(scale(int(cmp.Or(c.Live, 20_000)), minLive))),
 		Queries:  cmp.Or(rc.Queries, queries),
 		DiskRate: cmp.Or(rc.DiskRate, c.DiskRate),

@@ -27,8 +27,8 @@ type ailment func(*recoveryRun, context.Context) (mend func() error, err error)
 // ailing returns a case in which the victim has an ailment, and a second node dies once that has lasted for the hold.
 func ailing(afflict ailment, onVolume bool) recoveryCase {
 	return recoveryCase{
-		Recovery: Recovery{Nodes: 12, Tenants: 40, Series: 4000, Days: 2, Hold: time.Minute}, daySteps: 48,
-		proxied: true, onVolume: onVolume, sparesSecond: true,
+		Recovery: Recovery{Nodes: 12, Tenants: 40, Series: 4000, Days: 2, Hold: time.Minute, DaySteps: 48},
+		proxied:  true, onVolume: onVolume, sparesSecond: true,
 		event: func(r *recoveryRun, ctx context.Context) error { return r.ail(ctx, afflict) },
 	}
 }

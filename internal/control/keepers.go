@@ -111,7 +111,9 @@ func (u *upkeep) observeShelves(s *state, seats placement.Fleet, copying map[quo
 			n.Copying = p.beat.Copying
 		}
 		n.Wiped = n.Wiped && u.seatsDealt(seats, n.ID)
-		n.Returned = s.nodes[n.ID].GivenUp && isBack(plain, p.shelvesStart == s.nodes[n.ID].Start)
+		givenUp, back := s.nodes[n.ID].GivenUp, plain.Works() && !plain.Unsteady && p.shelvesStart == s.nodes[n.ID].Start
+		// One that is to get no shelves back need not wait.
+		n.Returned = p.returnee.observe(now, n.Quiet, u.Policy.StandInAfter, givenUp, back) || givenUp && n.Live && (n.Draining || n.Cramped())
 		if n.Cramped() {
 			news.cramped++
 		}
@@ -124,11 +126,6 @@ func (u *upkeep) observeShelves(s *state, seats placement.Fleet, copying map[quo
 		k.planned, k.standings, k.news = now, standings, news
 	}
 	return fleet, due && len(s.shelves) > 0
-}
-
-// isBack reports whether control can decide which shelves a node that was given up gets back. One that is to have none need not wait for that.
-func isBack(n placement.Node, reported bool) bool {
-	return n.Live && (n.Works() && !n.Unsteady && reported || n.Draining || n.Cramped())
 }
 
 // seatsDealt reports whether a wiped node's surplus seats have gone to others, or have been waited for

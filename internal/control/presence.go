@@ -27,6 +27,7 @@ type presence struct {
 	// called is the same, but only control's own absence restarts it, and not that of other nodes.
 	called    time.Duration
 	comebacks comebacks
+	returnee  returnee
 	// The node is live while it has a beat waiting, and until liveUntil.
 	waiting   bool
 	liveUntil time.Duration

@@ -198,4 +198,11 @@ func (d *draft) rebuildShelves(witnesses []*wire.Testimony, absent []quorum.Node
 	if len(d.table) > 0 {
 		d.putShelves(shelves...)
 	}
+	// No node remembers that it was given up, but its shelves show it. A drained one gets nothing back anyway.
+	kept, former := d.shelvesByNode()
+	for _, id := range d.ids {
+		if former[id] > kept[id] {
+			d.editNode(id).GivenUp = true
+		}
+	}
 }

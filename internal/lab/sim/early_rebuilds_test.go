@@ -86,6 +86,33 @@ func TestANodeThatFlapsThroughItsRebuildsKeepsItsRows(t *testing.T) {
 	}, twoWaits)
 }
 
+func TestANodeThatKeepsLeavingCancelsOnlyOneRebuild(t *testing.T) {
+	playSpread(t, func(s *spread) {
+		before := s.History().Shelves
+		for visit := range 3 {
+			s.x.Kill()
+			s.rebuild()
+			s.x.AwaitServing()
+			s.Sleep(3 * s.Policy.StandInAfter)
+			s.Equal(visit == 0, s.keepsShelves(s.x))
+		}
+		s.requireReturn(before)
+	}, twoWaits)
+}
+
+func TestARebuiltControlGivesAReturnedNodeItsShelvesBack(t *testing.T) {
+	playSpread(t, func(s *spread) {
+		before := s.History().Shelves
+		s.x.Kill()
+		s.rebuild()
+		s.Control.Wipe()
+		s.x.Start()
+		s.Control.Start()
+		s.x.AwaitServing()
+		s.requireReturn(before)
+	}, twoWaits)
+}
+
 func TestANodeThatReturnsToItsRebuildOnAnOldDiskCostsNoCopy(t *testing.T) {
 	playSpread(t, func(s *spread) {
 		old := s.x.Disk.Durable()

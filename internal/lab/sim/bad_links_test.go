@@ -44,6 +44,22 @@ func TestANodeThatPassesOnlySmallPacketsStopsServing(t *testing.T) {
 	}
 }
 
+func TestAFleetThatPassesOnlySmallPacketsLeavesItsLoadBalancerNodes(t *testing.T) {
+	play(t, func(s *story) {
+		stop := s.StartClients()
+		lift := s.dropLarge(func(simnet.Packet) bool { return true })
+		s.Sleep(time.Minute)
+		for range 30 {
+			s.Sleep(time.Second)
+			for _, h := range s.Hosts {
+				s.NoError(h.Node.NotServing())
+			}
+		}
+		lift()
+		stop()
+	}, nodes(6), settled)
+}
+
 // A link that loses packets delivers every message, and stalls on many. Pings, which are one packet, mostly pass.
 func TestANodeWithALossyLinkIsEvicted(t *testing.T) {
 	play(t, func(s *story) {

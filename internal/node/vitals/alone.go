@@ -51,6 +51,23 @@ func (m *Monitor) alone() bool {
 		!slices.ContainsFunc(tried, func(p *peer) bool { return !p.isSilent() }) && !slices.ContainsFunc(m.peers, (*peer).answers)
 }
 
+// linksFailAll reports whether most watched nodes have the same fault as this one: links that carry only pings. The caller holds m.mu.
+func (m *Monitor) linksFailAll() bool {
+	return m.mostWatched(func(p *peer) bool { return p.pingsOnly && p.othersPingOnly })
+}
+
+func (m *Monitor) mostWatched(test func(*peer) bool) bool {
+	var margin int
+	for _, p := range m.peers {
+		if p.watched && test(p) {
+			margin++
+		} else if p.watched {
+			margin--
+		}
+	}
+	return margin > 0
+}
+
 // scout pings the nodes that come after the watched ones, while none of those answers. The caller holds m.mu.
 func (m *Monitor) scout(ctx context.Context, others []*quorum.Node, round int) {
 	before := m.scouts
@@ -74,5 +91,5 @@ func (m *Monitor) scout(ctx context.Context, others []*quorum.Node, round int) {
 
 // stranded reports whether the node is cut off, alone or with its zone. The caller holds m.mu.
 func (m *Monitor) stranded() bool {
-	return m.cutOff() || (m.rt.Uptime()-m.toldAt > aloneAfter && m.cfg.Endpoint.Islanded())
+	return !m.linksFailAll() && (m.cutOff() || m.rt.Uptime()-m.toldAt > aloneAfter && m.cfg.Endpoint.Islanded())
 }

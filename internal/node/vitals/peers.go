@@ -27,12 +27,18 @@ const (
 )
 
 // ping times the way to a node, and asks about its disk. The answer waits for nothing.
-var ping = rpc.NewMethod[struct{}, health.Disk]("vitals.ping")
+var ping = rpc.NewMethod[struct{}, pong]("vitals.ping")
 
-func (m *Monitor) servePing(context.Context, *struct{}) (*health.Disk, error) {
+type pong struct {
+	health.Disk
+	// PingsOnly says that most of the nodes that it watches answer it a ping and no echo.
+	PingsOnly bool `cbor:",omitempty"`
+}
+
+func (m *Monitor) servePing(context.Context, *struct{}) (*pong, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return new(m.disk.found), nil
+	return &pong{m.disk.found, m.mostWatched(func(p *peer) bool { return p.pingsOnly })}, nil
 }
 
 // peer is what pings have shown of another node.
@@ -47,9 +53,11 @@ type peer struct {
 	echoesDue, turns int
 	// pingsOnly says that it has answered a ping and no echo, and not both since.
 	pingsOnly bool
-	roundTrip samples
-	stalls    stalls
-	disk      health.Disk
+	// othersPingOnly is the PingsOnly of its last pong.
+	othersPingOnly bool
+	roundTrip      samples
+	stalls         stalls
+	disk           health.Disk
 }
 
 func (p *peer) isSilent() bool { return p.missed >= silentAfter }
@@ -166,9 +174,12 @@ func (m *Monitor) call(ctx context.Context, p *peer) {
 	pinging, cancel := m.rt.WithTimeout(ctx, pingTimeout)
 	defer cancel()
 	began := m.rt.Uptime()
-	disk, err := ping.Call(pinging, m.cfg.Endpoint, rpc.Address(p.node), &struct{}{})
+	reply, err := ping.Call(pinging, m.cfg.Endpoint, rpc.Address(p.node), &struct{}{})
 	took := m.rt.Uptime() - began
 	m.mu.Lock()
+	if err == nil {
+		p.othersPingOnly = reply.PingsOnly
+	}
 	troubled := m.cfg.Endpoint.Healing(p.node.ID) && began > aloneAfter // all are healing when the whole cluster has just started
 	echoes := err == nil && (p.echoesDue > 0 || m.disk.idle && p.watched && troubled)
 	m.mu.Unlock()
@@ -189,7 +200,7 @@ func (m *Monitor) call(ctx context.Context, p *peer) {
 	} else if echoes {
 		p.echoesDue = max(p.echoesDue-1, 0)
 	}
-	p.answered, p.missed, p.disk = p.answered+1, 0, *disk
+	p.answered, p.missed, p.disk = p.answered+1, 0, reply.Disk
 	p.roundTrip.add(took)
 }
 

@@ -146,6 +146,7 @@ func (m *Monitor) Unready() error {
 		return fmt.Errorf("the node has failed: %s", m.disk.found.Failure)
 	}
 	switch {
+	case m.linksFailAll():
 	case m.cutOff():
 		return errCutOff
 	case m.stranded():

@@ -62,6 +62,8 @@ type observation struct {
 	piled int64
 	// felt says that a request was late.
 	felt bool
+	// besideQueries says that the pieces were reads, of a disk that queries may read too.
+	besideQueries bool
 }
 
 // hurt reports whether background work may have delayed a request.
@@ -74,6 +76,8 @@ type rate struct {
 	limit, capacity float64
 	// confirmed is the last capacity that has been met twice.
 	confirmed, step float64
+	// harmless is the highest speed that has hurt nobody, since the work last paused.
+	harmless float64
 	// draining is how many more periods the limit may wait before it climbs.
 	draining int
 	// noisy is for how many more periods a late request says nothing.
@@ -86,11 +90,16 @@ type rate struct {
 }
 
 // interrupt says that the next period does not follow on from the last.
-func (r *rate) interrupt() { r.recent, r.full = nil, 0 }
+func (r *rate) interrupt() { r.recent, r.full, r.harmless = nil, 0, 0 }
 
 // steer takes in a period, and reports whether that has shown the disk to be full.
 func (r *rate) steer(o observation, s shares) bool {
 	calm := len(r.recent) == spanPeriods && !slices.ContainsFunc(r.recent, observation.hurt)
+	if calm {
+		r.harmless = max(r.harmless, speedOf(r.recent))
+	} else if r.futileCuts > 0 && r.full > 0 {
+		r.harmless = 0 // it is full again at that speed
+	}
 	r.recent = append(r.recent[max(0, len(r.recent)-spanPeriods+1):], o)
 	if r.full++; !r.saturated(o) {
 		r.full = 0
@@ -114,7 +123,7 @@ func (r *rate) steer(o observation, s shares) bool {
 		}
 		r.capacity = max(speed, minCapacity)
 		r.limit, r.draining = s.usual*r.capacity, drainPeriods
-		r.interrupt()
+		r.recent, r.full = nil, 0
 	case r.limit == 0:
 	case r.draining == 1 && r.limit < slowDisk && r.futileCuts < maxFutileCuts && o.felt && o.stalled >= o.length*9/10:
 		// The queue has not drained. The measure counted room that belongs to the requests which were piling up.
@@ -135,8 +144,9 @@ func (r *rate) steer(o observation, s shares) bool {
 
 // saturated reports whether the disk was given more than it could do. Late pieces alone do not show that: others may
 // share the disk or the processors. As long as it keeps up with the limit, lowering that would only starve the work.
+// But a queue of reads stays at any limit that matches the disk, and queries wait in it, so a few cuts are tried.
 func (r *rate) saturated(o observation) bool {
-	if r.limit == 0 {
+	if r.limit == 0 || o.besideQueries && r.futileCuts < maxFutileCuts {
 		return o.stalled >= o.length/4
 	}
 	if r.futileCuts >= maxFutileCuts && float64(o.piled) < r.limit*period.Seconds() {
@@ -151,7 +161,13 @@ func (r *rate) speedIfFull() (speed float64, full bool) {
 	if r.full < fullPeriods || !slices.ContainsFunc(run, observation.hurt) {
 		return 0, false
 	}
-	speed = speedOf(run)
+	if speed = speedOf(run); run[0].besideQueries {
+		// Reads from memory, and the burst that a cap allows, flatter some periods. A neighbour's hiccup does the opposite.
+		for i := range run {
+			speed = min(speed, speedOf(run[i:i+1]))
+		}
+		speed = max(speed, r.harmless)
+	}
 	mild := speed > fastDisk || slices.ContainsFunc(run, func(o observation) bool { return o.longest < longStall })
 	return speed, !mild || r.full >= fastFullPeriods
 }

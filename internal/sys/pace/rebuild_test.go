@@ -166,3 +166,64 @@ func TestARecalledCapacitySparesTheFirstSeconds(t *testing.T) {
 		require.Greater(t, share, 0.6)
 	})
 }
+
+// cachedFile has some of its pages in memory.
+type cachedFile struct{ *node }
+
+func (f cachedFile) ReadAt(p []byte, _ int64) (int, error) {
+	if f.rt.Uint64()%5 > 0 {
+		f.use(int64(len(p)))
+	}
+	return len(p), nil
+}
+
+// supplyBesideQueries returns the share of a capped disk that a source gets over some time, and that of queries' reads which would wait for it.
+func (n *node) supplyBesideQueries(span time.Duration) (share, late float64) {
+	var read, looks float64
+	for range 16 {
+		n.tasks.Go(func() {
+			for buf := make([]byte, 100<<10); n.ctx.Err() == nil; read += float64(len(buf)) {
+				_, _ = pace.ReaderAt(n.For(n.ctx, pace.TwoCopies), cachedFile{n}).ReadAt(buf, 0) // it fails only as the test ends
+			}
+		})
+	}
+	for ; n.rt.Uptime() < span; looks++ {
+		n.Queried()
+		if probe, now := n.disk, n.rt.Uptime(); probe.finish(now, 16<<10) > now+10*time.Millisecond {
+			late++
+		}
+		n.sleep(7 * time.Millisecond)
+	}
+	return read * 4 / 5 / span.Seconds() / n.limit, late / looks
+}
+
+func TestASourceSoonLearnsToLeaveItsDiskToQueries(t *testing.T) {
+	var shares, lates, runs float64
+	for limit := 3e6; limit < 20e6; limit *= 1.1 {
+		for _, earlier := range []int64{0, 200e6} {
+			simulate(t, disk{speed: 2000 * mib, latency: 300 * time.Microsecond, limit: limit}, func(n *node) {
+				n.Recall(pace.Capacity{Reads: earlier})
+				share, late := n.supplyBesideQueries(10 * time.Second)
+				shares, lates, runs = shares+share, lates+late, runs+1
+			})
+		}
+	}
+	t.Logf("%.0f%% of the disk, and %.1f%% of queries' reads would wait", 100*shares/runs, 100*lates/runs)
+	require.Greater(t, shares/runs, 0.75)
+	require.Less(t, lates/runs, 0.06)
+}
+
+func TestASourceKeepsItsSpeedThroughANeighboursHiccups(t *testing.T) {
+	simulate(t, disk{speed: 2000 * mib, latency: 300 * time.Microsecond, limit: 20e6}, func(n *node) {
+		n.tasks.Go(func() {
+			for n.sleep(2 * time.Second) {
+				n.free = n.rt.Uptime() + 60*time.Millisecond
+				n.sleep(100 * time.Millisecond)
+				n.free = n.rt.Uptime() + 60*time.Millisecond
+			}
+		})
+		share, _ := n.supplyBesideQueries(time.Minute)
+		t.Logf("%.0f%% of the disk", 100*share)
+		require.Greater(t, share, 0.65)
+	})
+}

@@ -168,7 +168,7 @@ func (m *Monitor) Unready() error {
 	case own.State == health.Unreachable && 2*alike < m.nodes:
 		return fmt.Errorf("the node is unreachable: %s", own.Reason)
 	}
-	if m.rejoining && !m.othersAreCold() {
+	if m.rejoining && !m.linksFailAll() && !m.othersAreCold() {
 		return errRejoining
 	}
 	return nil

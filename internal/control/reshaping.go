@@ -11,6 +11,8 @@ const (
 	// Every node hears of each change to the shelves, and asks the holders of those that concern it. So plans that
 	// only improve the layout are gapPerNode, times the nodes, apart. They are growingGaps times that while it would not last.
 	gapPerNode, growingGaps = 15 * time.Millisecond, 15
+	// They are firstDayGaps times that until a day with rows has closed. The layout places nothing before then, and its weights are mostly noise.
+	firstDayGaps = 60
 	// The fleet is growing until so many times Policy.Settle after it last gained 1/steadyShare.
 	growingSettles = 2
 	// A plan is large if it improves more than one shelf in so many.
@@ -24,12 +26,16 @@ type reshaping struct {
 	peak int64
 	// These are uptimes. The gap before the next round runs from gapFrom.
 	growingTill, gapFrom, holdTill time.Duration
+	// allOpen says that the last plan found rows, and none of a closed day.
+	allOpen bool
 }
 
 // mayImprove reports whether a plan may do more than mend.
 func (r *reshaping) mayImprove(now time.Duration, nodes int) bool {
 	gap := time.Duration(nodes) * gapPerNode
-	if now < r.growingTill {
+	if r.allOpen {
+		gap *= firstDayGaps
+	} else if now < r.growingTill {
 		gap *= growingGaps
 	}
 	return now >= r.gapFrom+gap
@@ -46,6 +52,7 @@ func (r *reshaping) note(now time.Duration, fleet shelving.Fleet, plan shelving.
 	if !plan.Weighed || plan.Limit == 0 {
 		return
 	}
+	r.allOpen = plan.NodeBytes > 0 && !plan.AnyClosed
 	nextRound := time.Duration(len(fleet.Nodes))*gapPerNode + policy.Settle
 	switch {
 	case r.peak > 0 && plan.NodeBytes > max(r.peak+r.peak/steadyShare, policy.ShelfBytes):

@@ -125,7 +125,7 @@ func newPlanner(f Fleet, policy placement.Policy) *planner {
 	var total int64
 	for _, s := range p.shelves {
 		s.weigh()
-		total += s.bytes
+		total, p.AnyClosed = total+s.bytes, p.AnyClosed || s.closed > 0
 	}
 	for _, n := range p.nodes {
 		p.noteShort(n)

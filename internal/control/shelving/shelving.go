@@ -82,6 +82,8 @@ type Plan struct {
 	HalveAbove int64
 	// NodeBytes is what the mean node keeps.
 	NodeBytes int64
+	// AnyClosed says that some of that is of closed days.
+	AnyClosed bool
 	// Weighed says that the nodes had reported their bytes. Only then are Wiped and Returned acted on.
 	Weighed bool
 	// Filling lists the keepers that are copying shelves, or will be after the steps.

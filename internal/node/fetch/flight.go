@@ -8,6 +8,8 @@ const (
 	// leastFlightBytes is allowed on any disk. A commit writes some ten blocks of its own, so with
 	// smaller batches a slow disk would seem slower still, and get even smaller ones.
 	leastFlightBytes = 768 << 10
+	// flightMemory is how long a bound holds without being tried.
+	flightMemory = 10 * time.Second
 	// batchesInFlight is how many batches share it, so that the disk has work while one waits for its source.
 	batchesInFlight = 3
 )
@@ -15,7 +17,19 @@ const (
 // flight bounds the small parts that are under way, by how fast this node stores them. Their calls run far ahead of
 // the disk, so a slow one would take on all of its work at once. It would commit nothing for a long time, hold up other
 // receivers at the sources, and go on with shelves that control has given to others. A fast disk never meets the bound.
-type flight struct{ bytes int64 }
+type flight struct {
+	bytes int64
+	// triedAt is the uptime at which a batch last ended that had begun beside enough others to show the disk's speed.
+	triedAt time.Duration
+}
+
+// forget starts again from the least bound, if the present one has not been tried lately. The disk may have
+// other work by now, and a rebuild that began with too much would fill its sources' disks all at once.
+func (f *flight) forget(now time.Duration) {
+	if now > f.triedAt+flightMemory {
+		f.bytes = 0
+	}
+}
 
 func (f flight) limit() int64 { return max(f.bytes, leastFlightBytes) }
 
@@ -24,6 +38,9 @@ func (f flight) limit() int64 { return max(f.bytes, leastFlightBytes) }
 func (f *flight) learn(b *batch, now time.Duration) {
 	if b.beside == 0 || b.got == 0 {
 		return
+	}
+	if b.beside >= leastFlightBytes/2 {
+		f.triedAt = now
 	}
 	fitsIf := func(took time.Duration) int64 {
 		return int64(float64(b.beside) * float64(b.got) / float64(b.bytes) * flightTime.Seconds() / max(took, time.Millisecond).Seconds())

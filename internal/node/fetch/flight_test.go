@@ -15,8 +15,8 @@ func TestTheFlightFollowsTheDiskAndNotItsSources(t *testing.T) {
 	const ms, large = time.Millisecond, 64 << 20
 	require.Greater(t, after(flight{}, 10*ms, 5*ms), int64(large))
 	require.EqualValues(t, leastFlightBytes, after(flight{}, 3000*ms, 2990*ms), "the disk was writing while the batch waited")
-	require.EqualValues(t, large, after(flight{large}, 8000*ms, 7990*ms))
-	require.EqualValues(t, large/4, after(flight{large}, 8000*ms, 0))
+	require.EqualValues(t, large, after(flight{bytes: large}, 8000*ms, 7990*ms))
+	require.EqualValues(t, large/4, after(flight{bytes: large}, 8000*ms, 0))
 	require.EqualValues(t, leastFlightBytes, after(flight{}, time.Minute, 0))
 }
 
@@ -26,4 +26,13 @@ func TestLateSourcesAtMostDoubleTheFlight(t *testing.T) {
 		q.batches = append(q.batches, &batch{urgency: TwoCopies, state: waiting, small: leastFlightBytes / batchesInFlight})
 	}
 	require.Len(t, q.batches, 2*batchesInFlight)
+}
+
+func TestAFlightThatIsNotTriedIsForgotten(t *testing.T) {
+	q := &queue{}
+	q.flight.learn(&batch{beside: leastFlightBytes, bytes: 1, got: 1}, 10*time.Millisecond)
+	q.nextBatches(time.Second, Bulk)
+	require.Greater(t, q.flight.limit(), int64(10*leastFlightBytes))
+	q.nextBatches(time.Minute, Bulk)
+	require.EqualValues(t, leastFlightBytes, q.flight.limit())
 }

@@ -132,6 +132,7 @@ func (q *queue) load() map[quorum.NodeID]int64 {
 // jobs, the most urgent first, and then those that others have not got round to.
 func (q *queue) nextBatches(now time.Duration, least Urgency) []*batch {
 	d := q.newDeal(least)
+	q.flight.forget(now)
 	d.small = q.inFlight(now)
 	d.handFlushes(now)
 	d.handShipments(now)

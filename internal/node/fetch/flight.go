@@ -8,6 +8,8 @@ const (
 	// leastFlightBytes is allowed on any disk. A commit writes some ten blocks of its own, so with
 	// smaller batches a slow disk would seem slower still, and get even smaller ones.
 	leastFlightBytes = 768 << 10
+	// flightGrowth bounds what one batch can show. A capped disk takes a first burst at any speed.
+	flightGrowth = 3
 	// flightMemory is how long a bound holds without being tried.
 	flightMemory = 10 * time.Second
 	// batchesInFlight is how many batches share it, so that the disk has work while one waits for its source.
@@ -49,7 +51,7 @@ func (f *flight) learn(b *batch, now time.Duration) {
 	case own > flightTime:
 		f.bytes = min(f.limit(), fitsIf(own))
 	case fits > 2*f.limit():
-		f.bytes = fits / 2
+		f.bytes = max(f.limit(), min(fits/2, flightGrowth*b.beside))
 	case fits > f.limit():
 		f.bytes = (3*f.limit() + fits) / 4
 	}

@@ -45,7 +45,7 @@ var shelvingBugs = []bug{
 		{"node/member/history.go", "uint64(s.Version) > v.shelving.letGo.Load()", "v.shelving.letGo.Load() == 0"},
 	}},
 	{"returns: a moment's return ends a rebuild", "TestANodeThatFlapsThroughItsRebuildsKeepsItsRows", []edit{
-		{"control/keepers.go", " && !n.Unsteady", ""},
+		{"control/keepers.go", " && !plain.Unsteady", ""},
 	}},
 	{"returns: seats stay with their successors", "TestANodeThatReturnsAfterItsRebuildHasItsSeatsBack", []edit{
 		{"control/unseated.go", "later = d.awaitAgain(n.ID)", "later = nil"},

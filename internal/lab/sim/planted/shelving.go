@@ -44,6 +44,12 @@ var shelvingBugs = []bug{
 	{"returns: an earlier word lets it delete", "TestAReturnedNodeDeletesNothingWhileControlIsAway", []edit{
 		{"node/member/history.go", "uint64(s.Version) > v.shelving.letGo.Load()", "v.shelving.letGo.Load() == 0"},
 	}},
+	{"returns: every visit ends a rebuild", "TestANodeThatKeepsLeavingCancelsOnlyOneRebuild", []edit{
+		{"control/returnees.go", "now-r.away >= r.probation", "true"},
+	}},
+	{"returns: a rebuilt control has given nobody up", "TestARebuiltControlGivesAReturnedNodeItsShelvesBack", []edit{
+		{"control/shelves.go", "former[id] > kept[id]", "former[id] > kept[id] && false"},
+	}},
 	{"returns: a moment's return ends a rebuild", "TestANodeThatFlapsThroughItsRebuildsKeepsItsRows", []edit{
 		{"control/keepers.go", " && !plain.Unsteady", ""},
 	}},

@@ -33,8 +33,8 @@ const (
 	bundleRows = 8192
 	// poolTick is doubled from slowTickShards on. Routers pool for about poolFor after they last heard of a crowd.
 	poolTick, slowTickShards, poolFor = 40 * time.Millisecond, 32, 500 * time.Millisecond
-	// pooledPieceRows is the number of rows that cost as much to relay as one call does.
-	pooledPieceRows = 24
+	// pooledPieceRows is the mean size of a pool's pieces below which relays are cheaper.
+	pooledPieceRows = 32
 )
 
 // Crowd says when a coordinator is crowded: a tenant has at least so many Shards, and sends it so many thin Pieces a second for one.
@@ -86,11 +86,11 @@ func tickFor(shards int) time.Duration {
 }
 
 // fillsPools reports whether this router gets so many of a tenant's rows a second that a call to each shard at each tick is cheaper than relays.
-// It then has them pooled. One that pools already goes on down to half that rate, since coordinators have learnt its series.
+// It then has them pooled. One that pools already goes on a little below that rate, so that it does not keep changing.
 func (r *Router) fillsPools(tenant string, shards int, rate float64) bool {
 	enough := float64(shards * pooledPieceRows)
 	if r.crowding.On(r.rt, tenant) {
-		enough /= 2
+		enough *= 7.0 / 8
 	}
 	if rate*tickFor(shards).Seconds() < enough {
 		return false

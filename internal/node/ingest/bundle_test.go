@@ -17,12 +17,13 @@ func (frozen) Uptime() time.Duration { return time.Hour }
 func TestOnlyABusyRouterDoesWithoutRelays(t *testing.T) {
 	r := &Router{transit: transit{rt: frozen{sched.Real}}}
 	require.False(t, r.fillsPools("a", 53, 2500), "a small node")
-	require.False(t, r.fillsPools("a", 53, 12_000))
-	require.False(t, r.fillsPools("a", 300, 42_000), "a tenant with very many shards")
+	require.False(t, r.fillsPools("a", 53, 20_000))
+	require.False(t, r.fillsPools("a", 130, 42_000), "a tenant with very many shards")
 	require.False(t, r.crowding.On(r.rt, "a"))
 
 	require.True(t, r.fillsPools("a", 53, 42_000), "a dense node")
 	require.True(t, r.crowding.On(r.rt, "a"), "its requests are pooled")
-	require.True(t, r.fillsPools("a", 53, 12_000), "a dip does not send it back")
-	require.False(t, r.fillsPools("b", 53, 12_000))
+	require.True(t, r.fillsPools("a", 53, 20_000), "a dip does not send it back")
+	require.False(t, r.fillsPools("a", 130, 42_000), "but being cut much further does")
+	require.False(t, r.fillsPools("b", 53, 20_000))
 }

@@ -16,7 +16,7 @@ import (
 func TestHistoryKeepsEveryPromise(t *testing.T) {
 	dir := t.TempDir()
 	t.Cleanup(func() { inspectLogs(t, dir) })
-	local := history.Local{Cluster: harness.Config{Binary: binary, Dir: dir, Nodes: 5, TLS: true}, Tenants: 8, Timeout: 10 * time.Second}
+	local := history.Local{Cluster: harness.Config{Binary: binary, Dir: dir, Nodes: 5, TLS: true}, Tenants: 8, Timeout: 10 * time.Second, Ships: true}
 	load := history.Load{
 		Seed: 1, Duration: 3 * time.Minute, Rows: 1500, Queries: 15,
 		Record: filepath.Join(dir, "history.jsonl.zst"), Progress: t.Output(),
@@ -26,4 +26,5 @@ func TestHistoryKeepsEveryPromise(t *testing.T) {
 	require.NoError(t, err)
 	report.Print(t.Output())
 	require.NoError(t, report.Err())
+	require.Positive(t, report.Heals.Shipped, "no log was shipped")
 }

@@ -21,7 +21,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket/s3test"
 )
 
-func TestHistoryKeepsEveryPromiseWithKeepersOnS3(t *testing.T) {
+func TestKeepersOnS3KeepEveryPromise(t *testing.T) {
 	dir := t.TempDir()
 	t.Cleanup(func() { inspectLogs(t, dir) })
 	cluster := harness.Config{Binary: binary, Dir: dir, Nodes: 7, Keepers: 3, Bucket: s3test.Start(t)}

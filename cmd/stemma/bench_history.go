@@ -82,8 +82,9 @@ type historyLocal struct {
 	Volumes      bool          `help:"Also hang, fill and throttle disks and cut their power, on file systems made for that. Needs root."`
 	Commands     bool          `help:"Also delete series, undo and purge that, and set limits."`
 	Heals        bool          `help:"Flush rarely, give nodes up within seconds, and count shipped logs, parked writes and early rebuilds."`
+	Ships        bool          `help:"Have nodes ship their logs for as few as 200 rows, and count how often they do."`
 	Lossy        bool          `help:"Also have links lose packets."`
-	Rest         time.Duration `help:"After every fifth episode and the last, wait until no fault excuses a rule's missed slot, and then this long. It adds to --duration."`
+	Rest         time.Duration `help:"After every fifth episode too, and not only the last, wait until no fault excuses a rule's missed slot, and then this long. It adds to --duration."`
 }
 
 func (c *historyLocal) Run(ctx context.Context) error {
@@ -97,7 +98,7 @@ func (c *historyLocal) Run(ctx context.Context) error {
 			Binary: c.Binary, Dir: dir, Nodes: c.Nodes, TLS: c.TLS, NodeFlags: c.NodeFlag, ControlFlags: c.ControlFlag,
 			Keepers: c.Keepers, Bucket: c.Bucket,
 		},
-		Tenants: c.Tenants, Timeout: c.Timeout, Volumes: c.Volumes, Commands: c.Commands, Heals: c.Heals, Lossy: c.Lossy,
+		Tenants: c.Tenants, Timeout: c.Timeout, Volumes: c.Volumes, Commands: c.Commands, Heals: c.Heals, Ships: c.Ships, Lossy: c.Lossy,
 	}
 	if c.MachineDisks > 0 {
 		local.Cluster.Edit = harness.OnMachines(c.MachineDisks)

@@ -35,6 +35,7 @@ func shownDefaults() kong.Vars {
 		"block_cache_bytes":  cacheShare.String(),
 		"label_index_bytes":  indexShare.String(),
 		"repair_cycle_bytes": size(fetch.DefaultCycleBytes),
+		"repair_ship_rows":   strconv.Itoa(fetch.DefaultFlushRows),
 		"catalog_claims":     strconv.Itoa(store.DefaultCatalogClaims),
 		"write_memory_bytes": writeShare.String(),
 		"query_memory_bytes": queryShare.String(),

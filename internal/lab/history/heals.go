@@ -18,6 +18,7 @@ const (
 )
 
 var (
+	shipNodeFlags    = []string{"--repair-ship-rows=200", "--log-level=debug"}
 	healNodeFlags    = []string{"--flush-interval=10m", "--log-level=debug"}
 	healControlFlags = []string{"--replace-lone-after=" + loneAfter.String(), "--replace-machine-after=" + machineAfter.String()}
 
@@ -57,7 +58,7 @@ var (
 
 // countHeals watches the cluster, if the run asks for that, until stop records what it has seen.
 func (t *trial) countHeals(ctx context.Context) (stop func()) {
-	if !t.local.Heals {
+	if !t.local.Heals && !t.local.Ships {
 		return func() {}
 	}
 	running, cancel := context.WithCancel(ctx)
@@ -75,7 +76,7 @@ func (t *trial) countHeals(ctx context.Context) (stop func()) {
 			}
 		})
 	}
-	return sync.OnceFunc(func() {
+	return func() {
 		cancel()
 		loops.Wait()
 		var seen Heals
@@ -89,5 +90,5 @@ func (t *trial) countHeals(ctx context.Context) (stop func()) {
 			seen.Returns += len(returnLine.FindAllIndex(log, -1))
 		}
 		t.record.add(Event{Heals: &seen})
-	})
+	}
 }

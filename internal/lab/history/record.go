@@ -55,7 +55,7 @@ type Run struct {
 	Began time.Time `json:"began"`
 	// Faults says that the record lists every fault.
 	Faults bool `json:"faults"`
-	// Rests says that the run leaves time between its faults in which rules may miss no slot.
+	// Rests says that the run leaves time after faults in which rules may miss no slot.
 	Rests bool `json:"rests,omitempty"`
 	// Overloaded says that it asks for more than the cluster can do.
 	Overloaded bool `json:"overloaded,omitempty"`

@@ -41,7 +41,9 @@ type Load struct {
 	// Overload is how many clients flood the cluster with costly queries. With any, it may shed requests.
 	Overload int
 	// Rest is how long, now and then, a local run goes on with no fault that excuses a rule's slot. It is not part of Duration.
-	Rest time.Duration
+	// Without it, the run does so only briefly, after its last fault.
+	Rest  time.Duration
+	rests bool
 	// Record is the path of the file to write.
 	Record   string
 	Progress io.Writer
@@ -58,7 +60,7 @@ type session struct {
 
 // record runs do with a new session, and completes the record's file.
 func record(target Target, load Load, faults bool, do func(*session) error) error {
-	run := Run{ID: rand.Text()[:8], Seed: load.Seed, Began: time.Now(), Faults: faults, Rests: load.Rest > 0, Overloaded: load.Overload > 0}
+	run := Run{ID: rand.Text()[:8], Seed: load.Seed, Began: time.Now(), Faults: faults, Rests: load.rests, Overloaded: load.Overload > 0}
 	recorder, err := newRecorder(load.Record, run)
 	if err != nil {
 		return err

@@ -15,7 +15,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/proxy"
-	"github.com/corvane-telemetry/stemma/internal/lab/rulegaps"
 	"github.com/corvane-telemetry/stemma/internal/launch"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
@@ -43,6 +42,8 @@ type Local struct {
 	Commands bool
 	// Heals keeps rows in the log, shortens control's waits, and adds faults that outlast them.
 	Heals bool
+	// Ships has nodes ship their logs for a few rows already, so that a light load exercises that.
+	Ships bool
 	// Lossy adds links that lose packets.
 	Lossy bool
 }
@@ -61,8 +62,6 @@ type trial struct {
 	// featured are those that the run has asked for. They lead every other episode, from a deck of their own.
 	featured, featuredDeck []fault
 	episodes               int
-	// excuses are the times in which rules may miss slots.
-	excuses rulegaps.Faults
 	// doomed are the tokens of the tenant that is deleted.
 	doomed Tokens
 	// spared, if set, is no episode's victim.
@@ -77,6 +76,10 @@ func Inflict(ctx context.Context, local Local, load Load) error {
 		local.Cluster.NodeFlags = slices.Concat(healNodeFlags, local.Cluster.NodeFlags)
 		local.Cluster.ControlFlags = slices.Concat(healControlFlags, local.Cluster.ControlFlags)
 	}
+	if local.Ships {
+		local.Cluster.NodeFlags = slices.Concat(shipNodeFlags, local.Cluster.NodeFlags)
+	}
+	load.rests = true
 	return withTrial(ctx, local, load, func(t *trial) error {
 		t.feature(local.Heals, healFaults)
 		t.feature(local.Lossy, lossFaults)
@@ -214,8 +217,7 @@ func (t *trial) run(ctx context.Context) error {
 		return err
 	}
 	defer stopCommands()
-	stopCounting := t.countHeals(ctx)
-	defer stopCounting()
+	defer t.countHeals(ctx)()
 	end := t.record.now() + t.load.Duration
 	stop, stopMeddling := t.start(ctx), t.meddle(ctx, t.doomed)
 	defer stop()
@@ -226,15 +228,14 @@ func (t *trial) run(ctx context.Context) error {
 		if err := t.nextEpisode(ctx); err != nil {
 			return err
 		}
-		if t.episodes%episodesPerRest == 0 {
-			end += t.rest(ctx)
+		if t.load.Rest > 0 && t.episodes%episodesPerRest == 0 && t.record.now() < end {
+			end += t.rest(ctx, ruled)
 		}
 	}
-	t.rest(ctx)
+	t.rest(ctx, ruled)
 	stopMeddling()
 	stopRuling()
 	stopCommands()
-	stopCounting()
 	t.auditRules(ctx, ruled)
 	return t.prove(ctx, stop)
 }
@@ -277,11 +278,7 @@ func (t *trial) between(least, most time.Duration) time.Duration {
 // episode inflicts faults that overlap, each on a node of its own, and waits for the cluster to converge.
 func (t *trial) episode(ctx context.Context, chosen []fault) error {
 	span := Event{Start: t.record.now(), Fault: &Fault{Episode: true, Tolerated: len(chosen) == 1 && chosen[0].tolerated}}
-	defer func() {
-		t.record.add(span)
-		span.End = t.record.now()
-		t.record.excuse(&t.excuses, span)
-	}()
+	defer func() { t.record.add(span) }()
 	var blows errgroup.Group
 	exposed := t.cluster.Without(t.spared)
 	victims := t.random.Perm(len(exposed))

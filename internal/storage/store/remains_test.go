@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
@@ -37,6 +38,21 @@ func TestRowsThatWereReleasedUnflushedAreFoundInTheLog(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRowsWhoseFsyncFailedAreFoundInTheLog(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{})
+		require.NoError(t, n.append(w.newWrite(today, extent.All, 1)))
+		n.disk.SetFaults(simdisk.Faults{SyncError: 1})
+		require.Error(t, n.append(w.newWrite(today, extent.All, 7)))
+		n.disk.SetFaults(simdisk.Faults{})
+		for name, want := range map[string]int{"tenant6": 1, "other": 0} {
+			remnants, err := n.LoggedRemnants(ctx, tenant.Purges{{Tenant: name, Before: math.MaxInt64}}, true)
+			require.NoError(t, err)
+			require.Len(t, remnants, want, name)
+		}
+	})
 }
 
 func TestLabelsThatWereShippedWithoutRowsAreFoundInTheLog(t *testing.T) {

@@ -6,10 +6,20 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
+func (s *Segment) noteRefused(entries []Entry) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range entries {
+		if e.Place.Size > 0 {
+			s.refused = append(s.refused, lane{laneKey: laneKey{e.Day, e.Keys}, writes: []located{{offset: e.Place.Offset, size: uint32(e.Place.Size)}}})
+		}
+	}
+}
+
 // Purged returns the tenants of whose purges the segment has rows, or may have in a write that cannot be read. It is bound as Read is.
 func (s *Segment) Purged(purges tenant.Purges) (found []string) {
-	var lanes []lane
 	s.mu.Lock()
+	lanes := slices.Clone(s.refused)
 	for _, l := range s.lanes {
 		lanes = append(lanes, *l)
 	}

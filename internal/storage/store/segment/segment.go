@@ -30,6 +30,8 @@ type Segment struct {
 	lanes []*lane // in order of first use
 	byDay map[extent.Day][]*lane
 	byKey map[laneKey]*lane
+	// refused has the writes of a commit whose fsync failed. They count for nothing, but may be in the file.
+	refused []lane
 }
 
 // A lane lists the readable writes of one cell. The list only grows.
@@ -324,6 +326,9 @@ func (w *Writer) Commit(writes []rows.Write, first uint64) ([]Entry, error) {
 	}
 	if err := errors.Join(tooLarge, w.log.Commit()); err != nil {
 		w.encoder.Reset() // the labels just confirmed may not be in the file
+		if w.Broken() {
+			w.noteRefused(entries)
+		}
 		return nil, fmt.Errorf("log segment %s: %w", Name(w.Number), err)
 	}
 	w.locate(entries)

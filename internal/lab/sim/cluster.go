@@ -41,6 +41,8 @@ type Options struct {
 type Cluster struct {
 	// stormBackups, if set, has a whole backup that was made during a storm.
 	stormBackups *place.Place
+	// replaced, if set, has the control processes that a storm has replaced, and left running.
+	replaced *ControlPlane
 
 	Settings
 	World   *simsched.World

@@ -287,6 +287,9 @@ func (c *Cluster) CloseHarm() {
 		r.struck, r.destroyed = 0, r.destroyed && len(slices.DeleteFunc(slices.Clone(c.Hosts), lacks)) < quorum.Replicas
 	}
 	c.harm = harm{}
+	if c.replaced != nil && c.replaced.Active() { // nodes may still register there, and their successor has yet to meet those starts
+		c.harm.unchecked = setOf(c.Hosts)
+	}
 }
 
 // controlHearsAll reports whether every host is in touch with a control that is not being rebuilt.

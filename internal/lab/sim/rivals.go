@@ -12,6 +12,7 @@ import (
 func (s *storm) rivalControls() {
 	s.rest(s.ctx, s.length/2)
 	old := s.ReplaceTwoControls(true)
+	s.replaced = old
 	s.harm.unchecked |= setOf(s.Hosts) // as for an old copy of control's disks
 	hidden := map[string][]string{}
 	for _, h := range s.Hosts {

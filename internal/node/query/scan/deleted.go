@@ -46,7 +46,9 @@ func (g *gather) dropDeleted(from *source, run *rows.Samples) {
 		return
 	}
 	for _, d := range g.deleting {
-		d.Drop(run)
+		if n := len(run.Times); n > 0 && d.During(run.Times[0], run.Times[n-1]) {
+			d.Drop(run)
+		}
 	}
 	run.ForgetExemptions()
 }

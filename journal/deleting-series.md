@@ -45,7 +45,18 @@ A write that overlaps the call may go either way. There are four traps:
 - **The simulator's oracle** judges only by when calls began and ended. The first 300 storms failed four times. Twice a search trusted the
   remembered footer of a label file that had been swapped, which is fixed. The others, and two more in a later run, were damaged files that are kept
   for an accepted loss. The oracle allows those only while `clean_tombstones` names them. Of at least 473 further storms, with backups, restores and rival controls, one failed: seed 11140
-  raised a doubt, after control lost its data, that the simulator could not explain. Its cause is not known.
+  raised a doubt, after control lost its data, that the simulator could not explain. That run cannot be replayed, but the third row below has the same words.
+- **2,000 fresh storms** at fa3fde6c (seeds 731001 to 733000) lost no row and gave no wrong answer. Eleven failed:
+
+  | Seeds | Cause | Outcome |
+  |---|---|---|
+  | 732661 | [A refused write stayed in the log](bugs/refused-write-stays-in-the-log.md) | Fixed |
+  | 732077 | [A node stayed unready](bugs/unready-after-a-brief-cut.md), which is no matter of deletions | Fixed |
+  | 732090, 732771 | A replaced control led through a calm, and nodes restarted under it. Its successor later raised the documented doubt | The oracle had forgotten that fault at the calm, and now keeps it while the replaced control leads |
+  | 731080, 731305, 731988, 732586 | A backup had unchecked files, whose rows a restore gives as new writes. The ledger took those for invented | Storms restore no such backup, so the simulator does not cover that |
+  | 731438, 732787 | Just after the 204, a node heard of the deletion only while it saved a write, and answered 503, as designed | The oracle has the write sent once more. The manual now says so |
+  | 731820 | A node that had not reached control since a failover heard of a deletion from its peers | Open; see the limits below |
+
 - **Planted bugs** for each invariant and trap: `go run ./internal/lab/sim/planted -only '^series'`.
 - **Prometheus 3** with its admin API gave the same answers after 24 drawn deletions, for each of 10 seeds.
 - **Real processes:** a marker label leaves every disk, including that of a node that returns on an old one (`test/series_test.go`).
@@ -57,14 +68,18 @@ The machine was very busy, so these are shares of a profile, or the least CPU ti
 **No deletion.** Three nodes took 100,000 rows and 20 queries a second. Of 810 samples, every look-up and check of the rule, old and new, had under 1%, and the
 new functions had none. Two builds were not timed against each other: the noise was over 10%.
 
-**100 deletions** (`BenchmarkDeletions`), as a ratio to none. The target of 1.5 is missed by some of the smallest reads.
+**100 deletions** (`BenchmarkDeletions`), as a ratio to none. The target of 1.5 is still missed by a label's values, in two runs of three, if all 100 cut times out of every series.
 
-| Read | With none | With 100 |
-|---|---|---|
-| 51,000 series | 292 ms | 1.0 to 1.4 |
-| 969 series | 13 ms | 0.9 to 1.1, or 1.6 if the deletions cut times |
-| One series | 0.4 ms | 1.35 to 1.65 |
-| A label's values | 7 ms | 1.1 to 1.8, or 2.6 with regular expressions |
+| Read | With none | With 100, at first | Now |
+|---|---|---|---|
+| 51,000 series | 292 ms | 1.0 to 1.4 | Not measured |
+| 969 series | 13 ms | 0.9 to 1.1, or 1.6 if the deletions cut times | 1.1 to 1.4 |
+| One series | 0.4 ms | 1.35 to 1.65 | 1.1 to 1.2 |
+| A label's values | 7 ms | 1.1 to 1.8, or 2.6 with regular expressions | 1.2 to 1.4, or 1.3 to 1.6 if the deletions cut times |
+
+Each scan used to index the deletions anew, and run their expressions on every value. Scans now share the `Sieve` of a set of deletions, with its verdicts, until it holds 2 MiB.
+With that alone, deletions that cut times cost 2.0 on 969 series. A scan now also passes over those that lie outside a run of rows.
+On six real processes, a label's 1,000 values took 2.97 times the CPU with 100 expressions, and then 0.9 (one run each, on a host whose noise was about 30%).
 
 **Erasing.** With three nodes on four cores, and four deletions that touched every series, `clean_tombstones` took 12.3 s for 530 MB a node, or 43 MB/s.
 It was 12 MB/s until the searches of label files and logs stopped at their first answer. Nothing larger was measured, nor a heal during an erase.
@@ -75,4 +90,5 @@ It was 12 MB/s until the searches of label files and logs stopped at their first
 - A damaged file that is kept for an accepted loss keeps its bytes. `clean_tombstones` names it, and does not succeed.
 - Limits' status and metadata can name a deleted metric for 20 minutes. Resent exemplars stay hidden.
 - `repeat-purge` does not repeat a deletion that was only hidden at the last backup.
-- The storms of backups' marks and the history checker draw no deletions of series.
+- A node that has not reached control since an ordinary failover cannot tell the new controller from a rival. It takes a deletion that it hears of from peers for unconfirmed, and refuses requests for those rows until it reaches control.
+- The storms of backups' marks draw no deletions of series.

@@ -87,3 +87,13 @@ Both unplanned failures were the checker's.
 - Seed 15 wiped one node and took its seal while another rebooted. That makes a doubt by rule 14, as documented. The pairing was always possible, and passes only if the first node recovers in time.
   Runs with the new faults now leave that seal. Seed 1 has such a pairing in its twentieth episode on five nodes.
 - In seed 17, queries of the flooded tenant queued for up to the documented 10 s, which was also the client's timeout. In the half minute that was examined, no other tenant's query failed.
+
+## Slots and shipped logs in the gate
+
+The gate's records checked no slot, and seldom shipped a log, since a source needs 100,000 unflushed rows for that. Their seeds, loads and faults are unchanged by what follows.
+
+- **Every run now rests after its last episode.** Waiting out the longest excuse would have taken over a minute. But a wait for senders is one gap, so it ends with a group's next slot. A rest is then the takeover's 10 s, one slot and 4 s, about 12 s more than the audit took before.
+- **`--repair-ship-rows`** makes the threshold a flag, and the main record sets it to 200. A larger load would not fit beside the race detector. That record fails if it ships nothing.
+- **The record on S3 has four cores again.** It was given eight after it failed on 429s, whose cause [has been removed](lending-and-shedding.md). That frees more core-seconds than the two rests take.
+
+With the race detector, the main record checked 38 slots and shipped 52 logs. Three runs on S3 with four cores checked 30 to 40 slots, and took 109 to 120 s, against 83 s with eight cores and no rest.

@@ -117,6 +117,9 @@ var promiseBugs = []bug{
 		{"storage/wal/writer.go", "outcome := disk.Commit(w.file, buf[:size], buf[size:], w.written)", "var outcome disk.Committed\n_, outcome.WriteErr = w.file.WriteAt(buf, w.written)"},
 		{"storage/wal/writer.go", "w.broken != nil || w.reserved-w.written", "w.file != nil || w.reserved-w.written"},
 	}},
+	{"only a commit is not fsynced", "TestPowerCutEverywhere", []edit{
+		{"storage/wal/writer.go", "outcome := disk.Commit(w.file, buf[:size], buf[size:], w.written)", "var outcome disk.Committed\n_, outcome.WriteErr = w.file.WriteAt(buf, w.written)"},
+	}},
 	{"a part is not fsynced", "TestPowerCutEverywhere", []edit{
 		{"storage/bucket/local.go", "u.file.Sync(), ", ""},
 	}},

@@ -141,7 +141,7 @@ var tenantBugs = []bug{
 		{"control/tenant_rivals.go", "return 2*recalled >= len(v.table)", "return recalled >= 0"},
 	}},
 	{"rule 17: a power cut leaves the rules unconfirmed", "TestARebuildAfterAPowerCutConfirmsTheRulesByItself", []edit{
-		{"control/tenant_rivals.go", "!slices.ContainsFunc(involved(r), forgets)", "forgets == nil"},
+		{"control/tenant_rivals.go", "!slices.ContainsFunc(r.Involved(), forgets)", "forgets == nil"},
 	}},
 	{"rule 17: an unconfirmed rule hides rows silently", "TestAnUnconfirmedRetentionRefusesOnlyTheDaysThatItHides", []edit{
 		{"node/query/rules.go", "if from < sure && from <= q.askedTo {", "if sure < from && from <= q.askedTo {"},

@@ -43,10 +43,50 @@ These are single runs on six nodes of one core each, on a shared machine. Times 
 | | Series; rows and queries a second | Busy: least and most | Largest tenant's queries: calm, worst | Others' | Refused |
 |---|---|---|---|---|---|
 | Before | 7.5 M; 400,000 and 500 | 0.2, 0.6 | 172, 6,900 | 24, 144 | 677 |
-| Prints, and balanced seats | 6 M; 300,000 and 450 | 0.3, 0.4 | 27, 500 | 14, 316 | 7 |
+| Prints | The same | 0.3, 0.5 | 45, 746 | 25, 250 | 44 |
+| And balanced seats | 6 M; 300,000 and 450 | 0.3, 0.4 | 27, 500 | 14, 316 | 7 |
 
-The second has less load, and both changes. Prints alone show in profiles of the unbalanced start of each run: a scan's gathering of rows fell from 22% of the nodes' CPU to 6%.
+The last has less load. With prints, scans fell from 32% of the nodes' CPU to 19%, of which the new look-ups are 1.3.
 The rule for shedding has only its unit test. Three nodes of two cores refused 89 queries before it and none after, at the same load, but the second run was 46% busy and the first 60%.
+
+## At full size
+
+Build e7736429 ran the first command with `--live 1500000 --queries 2250 --calm 16s --hold 38s --verify 0.0001`, on an idle machine whose memory had been touched beforehand.
+To save time, a patch had the benchmark cut **one cluster three times,** at `--busy` 0.4, 0.55 and 0.7. So each is a single run with a short cut, and the last had flushes and the largest heads. No answer was wrong.
+The first settled below the load that it asked for. Each series came every 8, 5 and 4 s, which hides work that is done for each series.
+The p99s are in ms: the calm's, and then those of the worst ten seconds of the cut and the return.
+
+| | Target | 34% busy | 56% | 72% |
+|---|---|---|---|---|
+| Rows a second | | 1.93 M | 3.26 M | 3.72 M |
+| Each node's cores in the calm | | 1.1 to 1.8 | 1.9 to 2.5 | 2.4 to 3.5 |
+| The survivors' cores in the cut | | 1.8 to 2.3 | 2.7 to 3.1 | 3.3 to 3.6 |
+| Their worst CPU ÷ calm: cut, return | 1.65 | **1.67**, 1.54 | 1.46, 1.40 | 1.30, 1.32 |
+| The largest tenant's queries | | 8.5; 24, 12 | 8.0; 1,181, 497 | 103; 7,080, 9,904 |
+| Others' queries | | 4.4; 10, 6 | 5.0; 68, 57 | 9.7; 839, 571 |
+| Its writes | | 10; 73, 14 | 13; 231, 317 | 23; 4,328, 3,945 |
+| Their writes | | 5.5; 14, 8 | 5.9; 57, 51 | 13; 2,809, 1,762 |
+| Worst p99 ÷ calm, in that order | 2.5, at 40% | **2.8**, 2.3, **7.3**, 2.5 | 147, 14, 25, 10 | 96, 86, 190, 214 |
+| Queries refused: the largest tenant's, others' | None at 55%; 0.1% of others' at 70% | None | **736**, none | 43,847, 203 |
+| Writes refused | None | None | None | **1,323, 3** |
+| The slowest refusal of its queries, s | 1 | | 0.1 | **10.3** |
+| Seconds to three copies | 15, at 50% | 12.7 | 3.3 | 16.1 |
+| The slowest status, s | | 1.5 | 0.8 | 3.0 |
+
+At 34% the cluster took 1.4 times the load that had made it 40% busy before. No run is at 40%, and **the targets at 55 and 70% are missed.** Of the eleven worst seconds at the first two loads, ten had a collection on some node.
+So the collector, which was not the first cause, is the next: its idle workers fill the cores for a third of a second. At 72%, commits also took 200 to 330 ms on average in two of the three worst seconds, on the one disk that all nodes shared.
+
+### A flood of writes
+
+**This is not fixed, or traced.** The guess was that the load shared the nodes' cores, and that is at most a small part. These are `stemma bench fair burst --calm 3s --duration 7s --node-cpus 0-3/4-7/8-11`, with the same build.
+
+| The load's cores | Others' write p99, ms | ÷ calm | Their query p99 ÷ calm |
+|---|---|---|---|
+| 12 to 31 | 20, 24, 36 | 7.8, 9.1, 15 | 7.0, 10, 6.6 |
+| 0 to 15 | 30, 44 | 9.9, 15 | 10, 13 |
+
+The calm's p99 was 2.4 to 3.0 ms, where [earlier runs](healing-0.8.md#queries-that-queued-and-a-flood-of-writes) had 4, so the ratios are worse for much the same times. The medians stayed near 2 ms, and the slowest request took 55 to 97.
+One stall of that length sets the p99 of 7 s, so the flood's onset, when all its series are new, is the suspect.
 
 ## A starved survivor refused polls
 
@@ -65,7 +105,7 @@ That fleet also had a minute of timeouts with no zone away. All but a few were o
 
 | Option | Why not |
 |---|---|
-| Choosing the reader and the coordinator by load | All three replicas of the largest tenant were the busy nodes, so there was nothing to choose. Balanced nodes were within a tenth of their mean. |
+| Choosing the reader and the coordinator by load | All three replicas of the largest tenant were the busy nodes, so there was nothing to choose. Once balanced, the busiest survivor at full size used about a tenth more than the mean in the cut. |
 | Recording in a label file that it has no clash with the files before it | That needs a new format, and would not help parts that are there already. |
 | Lending places while the tenant's tasks wait for a turn | At 75% busy, waits for a place were 3.5 times those for a turn. But the work would only wait in another line, and the study saw it reach other tenants. |
 

@@ -8,7 +8,7 @@
 | The node is warm after 28 to 35 s, and after 64 s in a second heal. 0.7.1 took 24 to 39 s for a first | [Giving the replay all cores](warming-up.md#the-replay-of-shipped-logs) has [gained little at full size](#a-dense-kill), and the second heal is as slow as before. The roofline is about 16 s in all | Profile a second heal at full size. |
 | The write p99 in a heal is 1.5 to 2.8 times the calm's, and once was 63 times | All nodes of the benchmark share a disk, and in that run another benchmark did too | Measure with a disk for each node. Four missed hours and the messy case are not measured at full size. |
 | A zone's return no longer spreads over 7 s | [Only in the simulator](shipping-the-log.md#a-zones-return) | Measure its time, and the p99 of its first seconds, on 400 nodes. |
-| Dense survivors of a zone's cut use 1.5 to 1.7 times their calm CPU, and p99s rise 2 to 160 times | [The busiest survivor](#a-lost-zone-of-dense-nodes) reaches 3.3 to 3.6 of its four cores, while the mean is 2.1 to 2.8 | Trace the stall with `--timeline` and a disk for each node. Even out the largest tenant's load. |
+| In a dense zone's cut, p99s rise 2 to 7 times at 34% busy, and the largest tenant has queries refused at 56% | [The worst seconds](a-dense-zones-queries.md#at-full-size) are those in which stand-ins learn their series or a node collects garbage | Make a stand-in's first rows cheaper. Trace the first tenth of a second of a flood of writes. |
 | A large new tenant swamps the three nodes of its first shard | [A harder start](where-the-time-goes.md#a-harder-start) | [Fixed on 24 nodes](starting-at-full-load.md). Repeat it on 400. |
 
 Two failures of the simulator showed on a schedule that no commit has, and each now has an aimed test and a fix. A new node whose registration was repeated counted as having lost its data, if the cluster had formed or another controller taken over in between. Control now stores the first answer.
@@ -45,7 +45,7 @@ The p99s are in ms: the calm's, and then those of the worst ten seconds of the c
 
 The ratios of CPU flatter. Each series came every 10 or 11 s, not every 20, which hides work that is done for each series. And the first run's return was cheaper than its calm, so that calm probably had other work in it.
 The first run's stall hit every kind of request, and is not traced. The host withheld only 9 CPU-seconds in that run. All six nodes shared the disk, which is a suspect.
-The largest tenant's queries had a p99 of 124 and 257 ms with no fault at all, which is not traced either.
+The largest tenant's queries had a p99 of 124 and 257 ms with no fault at all, which [was traced later](a-dense-zones-queries.md): control had not yet balanced these fleets.
 
 Build 72c04b11, which sheds later, then ran seed 28176 at 41% busy. The survivors' worst CPU was **1.69** times the calm's in the cut, and 1.19 in the return. Three copies took 1.7 s, and **1,348** of the largest tenant's queries were refused.
 The p99s, calm and worst, were 15 and 299 ms for its writes, **2,587** and 4,619 for its queries, 11 and 238 for others' writes, and 7.5 and 220 for their queries. **170 requests failed in the calm,** the first with a 429.

@@ -52,7 +52,7 @@ The rule for shedding has only its unit test. Three nodes of two cores refused 8
 ## At full size
 
 Build e7736429 ran the first command with `--live 1500000 --queries 2250 --calm 16s --hold 38s --verify 0.0001`, on an idle machine whose memory had been touched beforehand.
-To save time, a patch had the benchmark cut **one cluster three times,** at `--busy` 0.4, 0.55 and 0.7. So each is a single run with a short cut, and the last had flushes and the largest heads. No answer was wrong.
+To save time, a patch had the benchmark cut **one cluster three times,** at `--busy` 0.4, 0.55 and 0.7. So each is a single run with a short cut. No answer was wrong.
 The first settled below the load that it asked for. Each series came every 8, 5 and 4 s, which hides work that is done for each series.
 The p99s are in ms: the calm's, and then those of the worst ten seconds of the cut and the return.
 
@@ -73,8 +73,8 @@ The p99s are in ms: the calm's, and then those of the worst ten seconds of the c
 | Seconds to three copies | 15, at 50% | 12.7 | 3.3 | 16.1 |
 | The slowest status, s | | 1.5 | 0.8 | 3.0 |
 
-At 34% the cluster took 1.4 times the load that had made it 40% busy before. No run is at 40%, and **the targets at 55 and 70% are missed.** Of the eleven worst seconds at the first two loads, ten had a collection on some node.
-So the collector, which was not the first cause, is the next: its idle workers fill the cores for a third of a second. At 72%, commits also took 200 to 330 ms on average in two of the three worst seconds, on the one disk that all nodes shared.
+At 34% the cluster took 1.4 times the load that had made it 40% busy before. No run is at 40%, and **the targets at 55 and 70% are missed.** Of the eleven worst seconds at the first two loads, ten had a collection on some node, where chance would give about half.
+So the collector, which was not the first cause, is the next suspect: its idle workers fill the cores for a third of a second. At 72%, commits also took 200 to 330 ms on average in two of the three worst seconds, on the one disk that all nodes shared.
 
 ### A flood of writes
 

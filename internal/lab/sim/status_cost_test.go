@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node/census"
 )
@@ -86,4 +87,29 @@ func TestNodesCallTheActiveControllerIfTheyReachIt(t *testing.T) {
 			s.heal()
 		}
 	})
+}
+
+func TestManyEmptyNodesTakeFewCensuses(t *testing.T) {
+	t.Parallel()
+	playSeed(t, *firstSeed, func(s *story) {
+		s.save(s.a)
+		empty := slices.DeleteFunc(slices.Clone(s.Hosts), func(h *sim.Host) bool { return h.Node.View.Zone(h.ID) == s.a.Node.View.Zone(s.a.ID) })
+		for _, h := range empty {
+			s.drop(fetches(h))
+			h.Wipe()
+		}
+		for _, h := range empty {
+			h.Start()
+		}
+		var looks int
+		s.delay(0, func(p simnet.Packet) bool {
+			if p.Method == "admin.report" && !p.Reply && p.To == s.a.Addr {
+				looks++
+			}
+			return false
+		})
+		s.Sleep(3 * time.Second)
+		s.Less(looks, 4*len(empty))
+		s.unaided()
+	}, nodes(24), settled)
 }

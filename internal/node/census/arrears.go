@@ -133,6 +133,7 @@ func (t *Taker) AwaitRestored(ctx context.Context, keys extent.Ranges, unchecked
 		longest := max(lastRefillPause, refillPausePerNode*time.Duration(len(t.cfg.View.Roster())))
 		if !t.cfg.Fetcher.Fetching() || rt.Uptime()-looked >= fetchingPauses*longest {
 			left.lenient = unchecked != nil && rt.Uptime()-began >= absencePatience
+			asked := rt.Uptime()
 			c := t.countCopies(ctx, repair.Terms{
 				Keys: left.keys(), Itemize: true, Loser: self, Traceless: traceless, GivenUp: t.givenUp(since), OnlyAtHand: unchecked != nil,
 			})
@@ -152,6 +153,9 @@ func (t *Taker) AwaitRestored(ctx context.Context, keys extent.Ranges, unchecked
 			}
 			if len(left.keys()) == 0 {
 				return away, nil
+			}
+			if rest := c.restOfRefill(looked - asked); rest > 0 {
+				sched.Sleep(ctx, rt, sched.Jitter(rt, rest))
 			}
 		}
 		if !sched.Sleep(ctx, rt, pause) {

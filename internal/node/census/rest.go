@@ -26,3 +26,22 @@ func (t *Taker) TakeRested(ctx context.Context) *Census {
 	}
 	return c
 }
+
+// Each node that is refilling takes censuses of its own, so many at once would cost the square of the fleet. It rests for restPerRefill
+// for each of them beyond fewRefills. A fleet that is too busy to say how many there are makes a census slow, and that earns twice its time.
+const fewRefills, restPerRefill, longestRefillRest = 8, 200 * time.Millisecond, time.Minute
+
+// restOfRefill returns how much longer a refilling node waits for its next census, after one that took some time.
+func (c *Census) restOfRefill(took time.Duration) time.Duration {
+	var refilling int
+	for _, w := range c.Nodes {
+		if w.Err == nil && w.Report.Refilling {
+			refilling++
+		}
+	}
+	rest := time.Duration(max(refilling-fewRefills, 0)) * restPerRefill
+	if took >= slowCensus && len(c.Nodes) > fewRefills {
+		rest = max(rest, 2*took)
+	}
+	return min(rest, longestRefillRest)
+}

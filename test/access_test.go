@@ -101,7 +101,7 @@ func TestAHoleAndItsReasonStayWithTheTenantThatLostRows(t *testing.T) {
 
 	expect(unlucky, "query?query=up", "", http.StatusServiceUnavailable)
 	require.Contains(t, expect(twin, "query?query=up", "", http.StatusOK), `"777"`)
-	require.Equal(t, []string{unlucky}, ask[adminapi.Holes](f, "holes").Holes[0].Tenants)
+	require.Equal(t, []string{unlucky}, f.datedHoles()[0].Tenants)
 	succeed(t, f.operator("holes", "accept", "--all", "--reason=disk fire"))
 	require.Contains(t, expect(unlucky, "query?query=up", "", http.StatusOK), "an operator accepted")
 	require.NotContains(t, expect(twin, "query?query=up", "", http.StatusOK), "an operator accepted")

@@ -91,6 +91,7 @@ func backUpAndRestore(t *testing.T, at string) {
 	require.Equal(t, place.Whole, first.State)
 
 	f.write(max(864-f.d.Ledger.End(), 1))
+	f.saveUsage()
 	f.settle(f.peers...)
 	second := ask[place.Summary](f, "backup", "create", at)
 	require.Less(t, second.Copied, second.Bytes)
@@ -233,6 +234,7 @@ func backUpASiteThatIsPutBack(t *testing.T, at string) {
 
 	putBack()
 	f.requireRows(map[string]int{"purged": 1, "other": 1})
+	f.saveUsage()
 	require.Contains(t, succeed(t, f.operator("backup", "create", at)), "It begins a new history")
 	newest := ask[place.Summary](f, "backup", "create", at)
 	require.Zero(t, newest.Copied)
@@ -262,7 +264,7 @@ func TestABackupFillsAHole(t *testing.T) {
 	whole := ask[place.Summary](f, "backup", "create", at)
 	f.loseEverything()
 
-	files, err := filepath.Glob(filepath.Join(at, "*.rows"))
+	files, err := filepath.Glob(filepath.Join(at, "*_2???-*.rows")) // those of real days
 	f.must(err)
 	intact, err := os.ReadFile(files[0])
 	f.must(err)

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"testing"
 	"time"
 
@@ -95,6 +96,7 @@ func (f *fixture) placeAt(dir string) place.Place {
 func (f *fixture) onlyBlockIn(p place.Place) part.Block {
 	_, m, err := p.Choose(f.ctx, "")
 	f.must(err)
+	m.Files = slices.DeleteFunc(m.Files, func(file place.File) bool { return file.Day == extent.LastingDay })
 	require.Len(f.t, m.Files, 1)
 	r, err := p.Read(f.ctx, m.Files[0], make([]byte, m.Files[0].Size))
 	f.must(err)

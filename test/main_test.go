@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 	"github.com/corvane-telemetry/stemma/internal/lab/patience"
@@ -185,12 +186,18 @@ func (f *fixture) converge() adminapi.Status {
 	return status
 }
 
-// parts returns a node's live parts.
+// parts returns a node's live parts, but for those of the lasting day. The cluster saves its own records there whenever it likes.
 func (f *fixture) parts(n *harness.Node) []adminapi.Part {
 	f.t.Helper()
 	all, err := n.Admin.Parts(f.ctx)
 	f.must(err)
-	return slices.DeleteFunc(all.Parts, func(p adminapi.Part) bool { return p.State != adminapi.Live })
+	return slices.DeleteFunc(all.Parts, func(p adminapi.Part) bool { return p.State != adminapi.Live || p.Day == extent.LastingDay })
+}
+
+// saveUsage has the cluster save its usage now. It then writes no row of its own until a tenant calls, or a node starts or stops.
+func (f *fixture) saveUsage() {
+	f.t.Helper()
+	succeed(f.t, f.operator("tenants", "usage"))
 }
 
 // awaitRows waits until live load has saved some more rows.

@@ -9,12 +9,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
@@ -85,6 +87,12 @@ func (f *fixture) loseEverything() (backup map[string][]byte) {
 	return backup
 }
 
+// datedHoles returns the holes in real days. The cluster may also have lost its own records, if it has run for long enough to flush any.
+func (f *fixture) datedHoles() []adminapi.Hole {
+	f.t.Helper()
+	return slices.DeleteFunc(ask[adminapi.Holes](f, "holes").Holes, func(h adminapi.Hole) bool { return h.From.UnixMilli() >= extent.LastingDay.Start() })
+}
+
 func (f *fixture) awaitStatus(what string, reached func(adminapi.Status) bool) {
 	f.t.Helper()
 	f.must(harness.Await(f.ctx, what, 10*time.Millisecond, func(ctx context.Context) error {
@@ -103,7 +111,7 @@ func TestAHoleHealsByTheCommandsThatItSuggests(t *testing.T) {
 	f.write(10)
 	backup := f.loseEverything()
 
-	hole := ask[adminapi.Holes](f, "holes").Holes[0]
+	hole := f.datedHoles()[0]
 	require.Equal(t, []string{"default"}, hole.Tenants)
 	require.Equal(t, []adminapi.Answer{{Node: "n0", Verdict: "damaged"}, {Node: "n1", Verdict: "damaged"}, {Node: "n2", Verdict: "damaged"}}, hole.Answers)
 	require.Contains(t, succeed(t, f.operator("status")), "NOT CONVERGED")
@@ -130,8 +138,8 @@ func TestAcceptingALossEndsRefusalsButNotWarnings(t *testing.T) {
 	f := start(t, harness.Config{NodeFlags: []string{forgetLog}}, oneTenant)
 	f.write(10)
 	f.loseEverything()
-	open := ask[adminapi.Holes](f, "holes").Holes
-	query := fmt.Sprintf(`/api/v1/series?match[]={__name__=~".%%2B"}&start=%d&end=%d`, open[0].From.Unix(), open[0].To.Unix())
+	open, dated := ask[adminapi.Holes](f, "holes").Holes, f.datedHoles()[0]
+	query := fmt.Sprintf(`/api/v1/series?match[]={__name__=~".%%2B"}&start=%d&end=%d`, dated.From.Unix(), dated.To.Unix())
 
 	refuse(t, f.operator("holes", "accept", open[0].ID), "give a reason")
 	refuse(t, f.operator("holes", "accept", open[0].ID, "hole-0", "--reason=typo"), `"hole-0" is not open`)

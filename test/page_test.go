@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 func TestPromtoolAcceptsTheAlertRules(t *testing.T) {
@@ -33,7 +32,7 @@ func TestStatusPageOfARealCluster(t *testing.T) {
 		require.Equal(t, http.StatusNoContent, code, reply)
 	}
 	f.loseEverything()
-	holes := ask[adminapi.Holes](f, "holes").Holes
+	holes := f.datedHoles()
 	succeed(t, f.operator("holes", "accept", holes[1].ID, "--reason", markup))
 
 	args := []string{

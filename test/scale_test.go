@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
@@ -38,6 +39,20 @@ func (f *fixture) claimsBehind(n *harness.Node, p adminapi.Part) []lineage.Claim
 	i := slices.IndexFunc(tree.Replicas, func(family adminapi.Family) bool { return string(family.Node) == n.ID })
 	require.GreaterOrEqual(f.t, i, 0)
 	return tree.Replicas[i].Claims
+}
+
+// datedClaims counts a node's claims, but for those of the lasting day, which has a catalog of its own.
+func (f *fixture) datedClaims(n *harness.Node) int {
+	f.t.Helper()
+	claims := n.In(f.converge()).Claims
+	all, err := n.Admin.Parts(f.ctx)
+	f.must(err)
+	for _, p := range all.Parts {
+		if p.Day == extent.LastingDay {
+			claims -= len(f.claimsBehind(n, p))
+		}
+	}
+	return claims
 }
 
 // depth returns the length of the longest chain among claims in topological order.
@@ -106,7 +121,7 @@ func TestTrimmedCatalogHealsADeepPartBesideItsStaleAncestor(t *testing.T) {
 		descendant = generation()
 	}
 	for _, n := range f.Nodes {
-		require.LessOrEqual(t, n.In(f.converge()).Claims, 8, "17 claims were made")
+		require.LessOrEqual(t, f.datedClaims(n), 8, "17 claims were made")
 	}
 
 	f.must(f.victim.Stop(f.ctx))

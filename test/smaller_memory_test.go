@@ -18,6 +18,7 @@ func TestARestartWithLessMemoryReplaysWithinIt(t *testing.T) {
 	}
 	f := start(t, harness.Config{NodeFlags: []string{"--memory-bytes=4GiB"}}, loadgen.Config{Series: series})
 	f.must(f.d.Advance(f.ctx, 2, loadgen.Plan{}))
+	f.saveUsage()
 	f.converge()
 	f.must(f.victim.Kill(f.ctx))
 	f.victim.Command = append(f.victim.Command, fmt.Sprint("--memory-bytes=", budget))

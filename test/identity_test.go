@@ -111,6 +111,9 @@ func TestABucketIsMovedOnlyWhole(t *testing.T) {
 		t.Skip("it copies a directory")
 	}
 	f.write(10)
+	// A node saves its usage as it stops, unless it has just started. Any replica may have to fetch that.
+	f.saveUsage()
+	f.restart(f.victim)
 	f.converge() // a write is saved on two nodes, and the third may have to fetch it
 	f.settle(f.victim)
 	before := f.converge()

@@ -194,7 +194,7 @@ func (f *fixture) parts(n *harness.Node) []adminapi.Part {
 	return slices.DeleteFunc(all.Parts, func(p adminapi.Part) bool { return p.State != adminapi.Live || p.Day == extent.LastingDay })
 }
 
-// saveUsage has the cluster save its usage now. It then writes no row of its own until a tenant calls, or a node starts or stops.
+// saveUsage has the cluster save its usage now. Unless a node stops, it then writes no row of its own for 50 s, nor later while nothing happens.
 func (f *fixture) saveUsage() {
 	f.t.Helper()
 	succeed(f.t, f.operator("tenants", "usage"))

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
@@ -181,7 +182,7 @@ func (f *fixture) acceptADoubt() (from time.Time) {
 	f.must(harness.Each(f.Nodes[1:], func(n *harness.Node) error { return n.Run(f.ctx) }))
 	f.awaitStatus("a doubt", func(s adminapi.Status) bool { return s.Doubts == 1 && s.Wants == 0 })
 	doubt := ask[adminapi.Holes](f, "holes").Doubts[0]
-	require.Equal(t, []string{"default"}, doubt.Tenants)
+	require.Equal(t, []string{"default"}, slices.DeleteFunc(doubt.Tenants, func(name string) bool { return name == rows.AnnexOf(rows.ClusterTenant) }))
 	require.Contains(t, succeed(t, f.operator("holes")), "stemma holes accept "+doubt.ID+" --from")
 
 	from = doubt.To.Add(-11 * time.Minute).Truncate(time.Second)

@@ -75,7 +75,7 @@ func (s *server) serveAudited(w http.ResponseWriter, r *http.Request, need creds
 		Token: grant.ID, TokenName: grant.Name, Access: grant.Access, Tenant: tenant.From(ctx), Call: r.Method + " " + r.URL.EscapedPath(),
 		Address: r.RemoteAddr, ForwardedFor: strings.Join(r.Header.Values("X-Forwarded-For"), ", "),
 	})
-	if call.Arguments, _ = arguments(r.URL.Query(), false); !isStep {
+	if call.Arguments, _ = arguments(adminPath(r), r.URL.Query(), false); !isStep {
 		if err := call.Announce(ctx); err != nil {
 			deny(w, r, unavailable("%v", err))
 			return
@@ -98,7 +98,7 @@ func (s *server) serveAudited(w http.ResponseWriter, r *http.Request, need creds
 		call.Drop(ctx)
 	default:
 		var hid bool
-		if call.Arguments, hid = arguments(r.Form, need == creds.Delete); !hid || !refused { // a refusal may quote what is hidden
+		if call.Arguments, hid = arguments(adminPath(r), r.Form, need == creds.Delete); !hid || !refused { // a refusal may quote what is hidden
 			call.Result = reply.result()
 		}
 		maps.Copy(call.Arguments, remarks.Arguments)
@@ -113,20 +113,25 @@ func (s *server) serveAudited(w http.ResponseWriter, r *http.Request, need creds
 
 // arguments returns the parameters as the audit keeps them, and whether it hid any. Selectors stay only if the caller
 // knows that params is all that a deletion was given, since redact may be in the body.
-func arguments(params url.Values, isDeletion bool) (kept url.Values, hid bool) {
+func arguments(path string, params url.Values, isDeletion bool) (kept url.Values, hid bool) {
 	redact, _ := strconv.ParseBool(params.Get("redact"))
 	kept = url.Values{}
 	for name, values := range params {
 		switch selects := name == "match" || name == "match[]"; {
 		case name == "basis" || name == "ticket":
-		case selects && (redact || !isDeletion), secretName.MatchString(name), name == "series",
-			quota.Limit(name).IsList() && !slices.Contains([]string{"[]", adminapi.UnsetLimit}, strings.Join(values, "")): // which may name what a tenant has leaked
+		case selects && (redact || !isDeletion), secretName.MatchString(name), name == "series", path == "tenants/limits" && mayBeList(name, values):
 			kept[name], hid = []string{"(hidden)"}, true
 		default:
 			kept[name] = values
 		}
 	}
 	return kept, hid
+}
+
+// mayBeList reports whether a parameter of a change of limits is a list, even under a misspelt name. It may name what a tenant has leaked.
+func mayBeList(name string, values []string) bool {
+	text := strings.Join(values, "")
+	return (quota.Limit(name).IsList() || strings.ContainsAny(text, "{[:")) && text != "[]" && text != adminapi.UnsetLimit
 }
 
 // heldReply keeps a reply from its client. Headers and deadlines reach the connection, and send nothing.

@@ -197,9 +197,10 @@ func TestTheAuditKeepsNoSecret(t *testing.T) {
 	a.post("/api/v1/admin/tsdb/delete_series?match[]="+selector, []byte("redact=true"), "Content-Type", formType)
 	a.post("/api/v1/admin/tsdb/delete_series?redact=1", []byte("match="+selector), "Content-Type", formType)
 	a.post("/admin/v1/tenants/limits?drop_series="+selector, nil)
+	a.post("/admin/v1/tenants/limits?tenant=acme&drop-series="+selector, nil)
 	a.post("/admin/v1/tenants/delete?api_key="+secret+"&reason=leaked+"+token, nil, "Authorization", "Bearer "+token, "X-Forwarded-For", token)
 	entries := a.take()
-	require.Len(t, entries, 4)
+	require.Len(t, entries, 5)
 	require.Contains(t, kept, "delete_series")
 	for _, text := range []string{"bob", token} {
 		require.NotContains(t, fmt.Sprint(entries)+kept, text)

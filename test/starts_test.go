@@ -14,6 +14,7 @@ import (
 
 func TestANodeThatStartsWhileControlIsDownAnswersQueries(t *testing.T) {
 	f := start(t, harness.Config{}, oneTenant)
+	c := newCustomers(f)
 	code, reply := f.call(http.MethodPost, "/api/v1/import", fmt.Sprintf(
 		`{"metric":{"__name__":"up"},"values":[777],"timestamps":[%d]}`, time.Now().Add(-time.Second).UnixMilli()))
 	require.Equal(t, http.StatusNoContent, code, reply)
@@ -31,4 +32,10 @@ func TestANodeThatStartsWhileControlIsDownAnswersQueries(t *testing.T) {
 	require.Contains(t, reply, `"777"`)
 	code, _ = f.call(http.MethodGet, "/-/ready", "")
 	require.Equal(t, http.StatusServiceUnavailable, code)
+
+	for _, control := range f.Control {
+		f.must(control.Start())
+	}
+	f.converge()
+	require.EqualValues(t, 1, c.bill().Usage[0].Queries, "it counted the query, though it had not heard the time")
 }

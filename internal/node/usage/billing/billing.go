@@ -99,11 +99,11 @@ func (s *Service) now() (int64, error) {
 	if s.cfg.View.ClusterVersion() < compat.V8 {
 		return 0, errUnfinished
 	}
-	now, doubt := s.cfg.View.Clock.Now()
-	if now.UnixMilli() > 0 { // one that is in doubt will do
-		return now.UnixMilli(), nil
+	now, _ := s.cfg.View.Clock.Now() // one that is in doubt will do
+	if now.UnixMilli() <= 0 {
+		now = s.cfg.Runtime.Now() // a node that starts while control is down knows none, and still answers queries
 	}
-	return 0, doubt
+	return now.UnixMilli(), nil
 }
 
 var errUnfinished = compat.V7.Require(compat.V8, "recording usage")

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -83,8 +84,8 @@ func TestNoRowCountsTwiceAndNoneIsMissingUnmarked(t *testing.T) {
 			return func() batch { return n.take(now, n.start, req) }
 		}
 		save := func(c *running, rs Rows) {
-			for _, b := range c.books {
-				if b.unsaved {
+			for _, day := range slices.Sorted(maps.Keys(c.books)) { // in order, so that a seed repeats
+				if b := c.books[day]; b.unsaved {
 					_ = rs.save(ctx, b)
 				}
 			}
@@ -174,6 +175,34 @@ func TestALostTextIsMarkedAndItsFullVersionCounts(t *testing.T) {
 	require.NoError(t, all.fill(t.Context(), r, Request{}, nil, nil))
 	require.Equal(t, []Line{{Day: firstDay.String(), Tenant: "a", Rows: 5}}, r.Lines)
 	require.Contains(t, r.Notes[0].Text, "have lost rows")
+}
+
+func TestACrashAroundMidnightMarksBothDays(t *testing.T) {
+	for name, restart := range map[string]extent.Day{"the node is back": firstDay + 1, "it stays away": 0, "it was back before midnight": firstDay} {
+		_, all := newAnnex()
+		a, midnight := newAccounts(rand.Uint64), firstDay.End()+1
+		collect := func(m *meter, now int64, start uint64) {
+			a.enter(m.node, new(m.take(now, start, &takeRequest{Got: a.got[m.node], Want: wantAll})))
+		}
+		run := func(m *meter, from int64, start uint64) {
+			collect(m, from, start)
+			m.note(midnight+60_000, "a", counts{Rows: 1})
+			m.stop(midnight + 60_000)
+			collect(m, midnight+60_000, start)
+		}
+		run(&meter{node: "n0", life: 1}, midnight-20_000, 1)
+		collect(&meter{node: "n1", life: 2}, midnight-20_000, 1) // which is not heard again
+		if restart != 0 {
+			run(&meter{node: "n1", life: 3}, max(restart.Start()+30_000, midnight-10_000), 2)
+		}
+		for _, b := range a.books {
+			b.enterSample(nil, wholeSample)
+			require.NoError(t, all.save(t.Context(), b))
+		}
+		r := &Report{From: firstDay + 1, To: firstDay + 1}
+		require.NoError(t, all.fill(t.Context(), r, Request{}, nil, nil))
+		require.Equal(t, restart == firstDay, r.Lines[0].Complete, "%s: %v", name, r.Notes)
+	}
 }
 
 func TestTenTimesTooManyNamesAreCountedAsOthers(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -41,7 +42,17 @@ type pooledPiece struct {
 	err  error
 }
 
-// outcome waits for the shards that have some of a batch's rows, and returns the
+// hasAnyOf reports whether some of a batch's rows fall in the piece's cell.
+func (p *piece) hasAnyOf(batch *rows.Batch) bool {
+	for i, s := range batch.Series {
+		if p.record.Keys.Contains(s.Key) && extent.DayOf(batch.Times[i]) == p.day {
+			return true
+		}
+	}
+	return false
+}
+
+// outcome waits for the cells that have some of a batch's rows, and returns the
 // failure of any. A shard that is down thus neither fails nor delays the others.
 func (r *Router) outcome(ctx context.Context, p *pool, batch *rows.Batch) error {
 	// Usually the whole pool is saved at once, and nobody need look for their own rows in it.
@@ -51,8 +62,7 @@ func (r *Router) outcome(ctx context.Context, p *pool, batch *rows.Batch) error 
 	}
 	for i := range p.pieces {
 		in := &p.pieces[i]
-		isIn := func(s *rows.Handle) bool { return in.record.Keys.Contains(s.Key) }
-		if (done && in.err == nil) || !slices.ContainsFunc(batch.Series, isIn) {
+		if (done && in.err == nil) || !in.hasAnyOf(batch) {
 			continue
 		}
 		if !r.rt.Wait(ctx, in.done, sched.Forever) {

@@ -60,6 +60,7 @@ Quiet calls now go by the load alone, unless more tasks want a processor than th
 - **Joining any two light pieces of a tenant.** The plans never ended: balance parted pairs as fast as they were gathered, and halved what had been joined. Pairs are now left alone by balance, and only a tenant with twice the pieces that it needs is joined.
   That stops well above the ideal, and takes minutes of moves. The first cut is still too fine when one tenant starts alone.
 - **That bundles of a fixed 4 ms would do.** With 27 nodes on four full cores, a tick's calls straggled, and a shard took about three times the writes that were due. The longer wait for slow writes was not measured alone.
+- **Sharing a pool's failures by shard,** as relays had. A request with rows of a purged day then failed the others of its tick. They are now shared by cell.
 - **That the study was right that batching across requests finds no company.** That is so for a link, and for light nodes. A dense fleet's coordinator gets hundreds of pieces a second.
 
 A sender that waits for each answer gets one request through in a tick, so a few such senders of a large tenant are slower than before.
@@ -74,9 +75,23 @@ A sender that waits for each answer gets one request through in a tick, so a few
 
 Allocation is 7% of it, maps 5%, and contexts and timers 5%, with no one caller over 0.8%. One processor in place of five saved 3%, and two lost 9%, in one run each.
 The target needs a quarter of all CPU to go. [Pacing commits](cheaper-calls.md) gave 5%, and thirty senders leave little to share. **Nothing was built for this case.**
+In three alternating runs at `--scale 0.4`, on four busy cores that the load shared, f018b79c saved 193, 163 and 186 thousand rows a CPU-second, and 7b095f3e saved 195, 191 and 195.
 
 ## A threshold alert
 
 `stemma bench rules` reports the mean of five kinds of rule, of which two record rows and one keeps an alert pending. Under half of its profile is queries. The rest is those writes, their pledges and notes, and scheduling.
 So the 0.4 to 0.5 ms that it gave is not the cost of a threshold. `--thresholds` adds alerts on one series each, so that two runs give theirs.
 With 35 of them, the upstream engine and its parser took about 12% of the profile, the scan 18%, the shard's logic 10% and polls on the wire 3%. Allocation, spread over all of those, took 15%. Nothing was changed.
+
+| `--calm-only --tenants 600 --interval 3s --hold 9s`, on those cores | µs for an evaluation, in three alternating runs |
+|---|---|
+| The five usual rules | 882, 861, 1,119 |
+| With `--thresholds 15` | 401, 407, 436 |
+| So, for each added alert | 241, 255, 208 |
+
+That is about the target of 0.25 ms, but it is a new measure and not a gain. It leaves the group's shared poll to the other rules.
+
+## The light fleet
+
+`stemma bench fleet cost` was not measured again on an idle machine, so [its earlier figures](fewer-wake-ups.md) stand. Its coordinators get about ten pieces a second for a shard, and so make no bundles.
+One attempt on the busy machine overloaded its cores, with p99s of seconds: f018b79c saved 47,000 rows a CPU-second, and 7b095f3e 58,000, or 57,000 with round robin.

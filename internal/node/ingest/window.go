@@ -91,7 +91,7 @@ func (w *window) stretch() float64 {
 // proven is the size that requests which did not queue have earned. Such a request says nothing of the cluster's
 // capacity but that it has not been reached, however long the request took.
 func (w *window) proven(now time.Duration) float64 {
-	if now-w.carriedAt > w.unqueued() {
+	if now-w.carriedAt > 2*w.unqueued() { // one that waits for a link's last call takes twice as long
 		return 0
 	}
 	return unqueuedGrowth * float64(w.carried)

@@ -163,10 +163,14 @@ func (r *rate) speedIfFull() (speed float64, full bool) {
 	}
 	if speed = speedOf(run); run[0].besideQueries {
 		// Reads from memory, and the burst that a cap allows, flatter some periods. A neighbour's hiccup does the opposite.
+		least := max(alikeShare*speed, r.harmless)
+		if r.confirmed == 0 { // the first reads wait behind those of names and inodes, so a very slow disk is believed only by steps
+			least = max(least, slowDisk/float64(1+2*r.futileCuts))
+		}
 		for i := range run {
 			speed = min(speed, speedOf(run[i:i+1]))
 		}
-		speed = max(speed, r.harmless)
+		speed = max(speed, least)
 	}
 	mild := speed > fastDisk || slices.ContainsFunc(run, func(o observation) bool { return o.longest < longStall })
 	return speed, !mild || r.full >= fastFullPeriods

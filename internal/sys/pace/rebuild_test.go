@@ -1,6 +1,7 @@
 package pace_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -225,5 +226,35 @@ func TestASourceKeepsItsSpeedThroughANeighboursHiccups(t *testing.T) {
 		share, _ := n.supplyBesideQueries(time.Minute)
 		t.Logf("%.0f%% of the disk", 100*share)
 		require.Greater(t, share, 0.65)
+	})
+}
+
+// A source first reads names and inodes, which the budget does not see.
+func TestASourceRecoversFromABusyStart(t *testing.T) {
+	var shares, runs float64
+	for limit := 200e3; limit < 3e6; limit *= 1.2 {
+		simulate(t, disk{speed: 2000 * mib, latency: 300 * time.Microsecond, limit: limit}, func(n *node) {
+			n.tasks.Go(func() {
+				for n.rt.Uptime() < time.Second {
+					n.use(int64(limit / 5))
+				}
+			})
+			share, _ := n.supplyBesideQueries(6 * time.Second)
+			shares, runs = shares+share, runs+1
+		})
+	}
+	t.Logf("%.0f%% of the disk", 100*shares/runs)
+	require.Greater(t, shares/runs, 0.5)
+}
+
+func TestALimitFromAFasterDiskDoesNotHangASlowOne(t *testing.T) {
+	simulate(t, disk{speed: 2000 * mib, latency: time.Millisecond, limit: 200e3}, func(n *node) {
+		n.Recall(pace.Capacity{Writes: 500e6})
+		n.commitEvery(500 * time.Millisecond)
+		n.sleep(time.Second)
+		n.write(pace.Flush)
+		n.sleep(30 * time.Second)
+		t.Log("the slowest commit took", slices.Max(n.commits))
+		require.Less(t, slices.Max(n.commits), 2*time.Second)
 	})
 }

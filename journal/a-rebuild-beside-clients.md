@@ -46,7 +46,7 @@ The runs are few and noisy, and some have the tail that is described below. But 
 The model's disk stores all that it is given. A real one also writes names, inodes and the index, so a receiver with no limit stores about 77% of its cap, and the limit takes its share of that.
 
 Nor were the receivers' commits what clients waited for, since these clients avoid that zone and a write needs only the other two. Without the limit, queries of past days had the worst p99 in most rounds, at 220 to 440 ms.
-They read from the sources, whose caps the rebuild fills before they have learnt them. That is the next thing to try.
+They read from the sources, whose caps the rebuild fills before they have learnt them, as [a trace](#what-the-slow-requests-wait-for) confirmed.
 
 ### Pacing the link
 
@@ -54,6 +54,70 @@ A receiver timed its small calls, and cut its rate of fetching to four fifths wh
 On six real nodes whose replies shared 100 Mbit/s, it took 28 and 12 s in place of 6.9 and 8.2. The write p99 was 308 and 671 ms, against 507 and 516.
 
 The likely reason is that a reply of 1 MiB holds such a link for 84 ms at any rate. So the cuts never brought a calm. Calls would have to shrink first, and that was not built.
+
+### BBR on the connections that carry parts
+
+The second try at links left the pacing to the kernel. It is in the commit "Send parts with BBR, so that a full link keeps a short queue".
+
+| Small calls beside the copy, in ms | CUBIC | BBR |
+|---|---|---|
+| Eight plain streams through a router of 200 Mbit/s with a queue of 50 ms: median; p99 | 51, 51; 55, 53 | 9.4, 9.4; 51, 51 |
+| The same at 1 Gbit/s | 42, 46; 54, 52 | 7.6, 7.5; 38, 16 |
+| Six nodes on links of 100 Mbit/s: the p99 of writes through the receiver | 37, 38 | 51, 116, 153 |
+| Their rebuild's seconds beyond what its bytes need | 1.3, 1.2 | 4.1, 2.9, 4.0 |
+
+So it wins on steady streams, and lost on real nodes. Their links were queues on loopback, where Linux already bounds what one socket may queue, which favours CUBIC. The first CUBIC run was of 0.7.1.
+It was removed, since the only test of the product showed a loss. **Links are still not paced.** The next try needs real nodes behind a router.
+
+## What the slow requests wait for
+
+A patched build logged every request, commit, read of a query and piece of background work. It ran `stemma bench recover dead-node --nodes 12 --tenants 120 --days 30 --live 2000`, with caps of 3 MB/s, on four cores of a very busy machine.
+After its first three seconds a rebuild cost clients little. These were the causes.
+
+| Cause | What showed it | Now |
+|---|---|---|
+| Sources kept a queue of 200 to 370 ms for up to 3.5 s | Reads from memory had flattered the measured capacity, so the limit matched the cap. It held pieces back, which counted as proof that the disk was not full, and it even climbed. | Fixed. Queues of 100 ms last up to 0.7 s. |
+| Receivers began by fetching twenty seconds of work | Two thirds of the bytes had come after a third of the time. The bound on the flight was from an idle disk, and one quick batch could raise it forty times. | The bound lapses, and a batch can only triple it. |
+| A flush on one source delays writes | Slow writes coincide with flushes of 0.5 to 1 MB, which use up a slice of the cap. In the calm the third replica hides that. Such bursts are too short to learn from. | **Not fixed.** |
+| The deal's first half second | All requests were slow before any part was read. Twelve nodes shared four cores, so this may not happen on machines. | **Not traced.** |
+
+Each step was tried alone on model disks of 3 to 20 MB/s, over a source's first ten seconds. The last column is a minute beside a neighbour that stalls the disk twice every two seconds.
+
+| Added in turn | Share of the disk | Queries' reads that would wait | Share beside the neighbour |
+|---|---|---|---|
+| Nothing | 88% | 21.7% | 83% |
+| Stalled reads show a full disk, whatever the limit | 86% | 17.8% | 30% |
+| The gate rests while the queue drains | 82% | 6.6% | 37% |
+| The slowest period is the measure | 78% | 4.4% | 46% |
+| No measure is below a speed that has hurt nobody | 79% | 4.3% | 72% |
+| Four reads at once | 79% | 3.2% | 70% |
+
+The first guess was that the rest alone would do. It changed nothing or did harm, since the limit that followed was still too high.
+
+These are all the runs on real processes. Each has the worst p99 ÷ calm of the largest tenant's writes, others' writes, and the same for queries. They are too noisy to show a gain, and **the goal of 2 is still missed.**
+
+| Build | History | Speed, of a roofline of 2.31 | p99 ÷ calm | The p99 of queries of past days: calm, rebuild |
+|---|---|---|---|---|
+| Before | Padded, 121 MB | 2.46 | 10, 5.0; 2.5, 12 | 134, 910 ms |
+| Without the last step, and with a flight that only lapses | The same | 2.30 | 6.9, 9.4; 0.5, 2.5 | 130, 626 ms |
+| All | Plain, 75 MB | 1.43 | 7.0, 3.6; 1.6, 1.6 | 101, 133 ms |
+| All | Plain, 51 MB | 2.17 | 2.7, 5.3; 4.3, 5.3 | 26, 116 ms |
+
+The third run had all its bytes after 11 s, and status then named the dead node as a keeper for six more. That is not traced. The shared disk was near the mark at which nodes take no shelves.
+
+## 408 nodes
+
+They ran on 51 machines, with about 815 MB each in twelve closed days of padded labels and even tenants. The build had the changes above. A node stayed dead, and the roofline is 104.
+
+| Cap | Seconds | Speed | In the middle | What held it back |
+|---|---|---|---|---|
+| 200 kB/s | 87 | **46** | 80 to 90 | Writes hung for seconds on some nodes, so 16 were evicted and 8 receivers got no share. The last 5% took 26 s. |
+| 1 MB/s | 29.6 | **28** | 80 | Some sources took eight seconds to reach half of their caps. The busiest of 172 served 13 MB, twice a receiver's share. Control dealt 66 of 272 shelves again. |
+
+The goal of 75 is missed. The model reproduced two likely causes, and both are fixed there:
+
+- The disks were capped after the nodes had learnt their limits. A limit also sets how much may be at the disk, so one checkpoint could be queued whole. The slowest commit went from 15.8 to 0.45 s once the pieces' size bounded that too.
+- A source whose first reads wait behind others takes its disk for a far slower one. Over six such seconds it used 34% of the disk before these changes, and 28% with them. It uses 56% now that a very low measure is believed only by steps. Climbing faster gave 41 to 43%.
 
 ## Sixty nodes
 
@@ -69,3 +133,6 @@ Keepers counted its copy of those for a minute after its last answer, and so saw
 | The default wait | At most 5.6 s | At most 2.5 s |
 
 That this was the tail on 60 nodes is likely, but not shown. Even without it, a rebuild this short is mostly its start and its end, so the speed should be measured with more on each disk.
+
+One more try filled 60 nodes with `--series 33000 --days 30 --padding 12000 --day-steps 48` and 1 GiB each. It was not at rest after eight minutes, and had used 12,000 CPU-seconds. The labels came to 1.2 GB, which is the suspect.
+With even tenants, fewer labels for each router and `--compact-interval 1h`, twelve nodes were filled for 22 CPU-seconds a gigabyte.

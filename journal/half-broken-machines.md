@@ -61,3 +61,8 @@ Under 5% it gave up one seat, and then waited for that to be released.
 
 Higher fixed marks would have full fleets pass rows in circles. So the marks rise with the free share of the node's zone, up to twice. By the zone's emptiest disk, one new node would have received a whole rebuild alone.
 A story and a unit test show the relief. The run of 400 s under a throttle that first showed the fault was not repeated.
+
+## A wrong MTU everywhere
+
+Every node then found itself cut off, and a load balancer was left with none. The answer to a ping now says whether most of that node's echoes fail too. A node whose peers mostly say so goes on serving.
+The first try asked whether the peer reached nobody. Idle nodes send echoes only to those in trouble, so half of them said no.

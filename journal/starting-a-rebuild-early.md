@@ -62,7 +62,7 @@ The gain is that a dead node's rows have two copies for 8 minutes, not 22. The c
 
 ## What is left
 
-- A node that keeps coming back for over 15 s and going for over a minute has its rebuild begun and cancelled each time. Nothing learns from that.
+- A node that leaves again soon after its welcome must stay twice as long for the next, up to five minutes. One whose visits are longer still cancels each rebuild, and a failover of control forgets the wait.
 - In a cluster with tiny shelves, the successors' unmerged copies change the weights, and balance may move a few shelves after a return.
-- A control that is rebuilt from the nodes forgets whom it had given up on. Such a node gets rows and seats again only by balance.
+- A control that is rebuilt from the nodes takes a node for given up if it has left more shelves than it keeps. Its seats come back only by balance.
 - With more or fewer zones than three, the record does not say which keeper was the successor. Control guesses, and a wrong guess adds a set of keepers until the fleet is tidied.

@@ -28,7 +28,7 @@ type keepers struct {
 	planned   time.Duration
 	standings []shelving.Standing
 	news      shelfNews
-	// changed is when the fleet last gained a node, was braked or was rebuilding.
+	// changed is when the fleet last gained a node, was braked, was rebuilding or had a node return to its rebuild.
 	changed time.Duration
 	// rebuilding says that keepers have been replaced, and that some shelves are still short of a copy.
 	rebuilding bool
@@ -101,6 +101,9 @@ func (u *upkeep) observeShelves(s *state, seats placement.Fleet, copying map[quo
 	}
 	// Until a node that was given up has its shelves back, it seems empty, and balance would give it others.
 	returning := slices.ContainsFunc(seats.Nodes, func(n placement.Node) bool { return s.nodes[n.ID].GivenUp && n.Works() })
+	if returning { // and then its successors' unmerged copies distort the weights, until they are deleted
+		k.changed = now
+	}
 	fleet.MendOnly = now < k.calmAt || returning || !k.reshaping.mayImprove(now, len(seats.Nodes))
 	news.mendOnly, u.reshaping = fleet.MendOnly, k.reshaping.holds(now)
 	var standings []shelving.Standing

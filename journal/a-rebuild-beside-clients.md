@@ -105,20 +105,6 @@ These are all the runs on real processes. Each has the worst p99 ÷ calm of the 
 
 The third run had all its bytes after 11 s, and status then named the dead node as a keeper for six more. That is not traced. The shared disk was near the mark at which nodes take no shelves.
 
-## 408 nodes
-
-They ran on 51 machines, with about 815 MB each in twelve closed days of padded labels and even tenants. The build had the changes above. A node stayed dead, and the roofline is 104.
-
-| Cap | Seconds | Speed | In the middle | What held it back |
-|---|---|---|---|---|
-| 200 kB/s | 87 | **46** | 80 to 90 | Writes hung for seconds on some nodes, so 16 were evicted and 8 receivers got no share. The last 5% took 26 s. |
-| 1 MB/s | 29.6 | **28** | 80 | Some sources took eight seconds to reach half of their caps. The busiest of 172 served 13 MB, twice a receiver's share. Control dealt 66 of 272 shelves again. |
-
-The goal of 75 is missed. The model reproduced two likely causes, and both are fixed there:
-
-- The disks were capped after the nodes had learnt their limits. A limit also sets how much may be at the disk, so one checkpoint could be queued whole. The slowest commit went from 15.8 to 0.45 s once the pieces' size bounded that too.
-- A source whose first reads wait behind others takes its disk for a far slower one. Over six such seconds it used 34% of the disk before these changes, and 28% with them. It uses 56% now that a very low measure is believed only by steps. Climbing faster gave 41 to 43%.
-
 ## Sixty nodes
 
 The roofline is 14.6 times one disk's cap, or 5.4 s for 235 MB. The two rounds above had 96% of the bytes after about 6 s, which is a speed of 12, and the busiest receiver had 1.02 times the mean.

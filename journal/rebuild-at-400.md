@@ -38,3 +38,13 @@ Part of that load is our own. A node that has lost its disk is ready once a cens
 That grows with the square of the fleet when a zone is wiped. How much of the CPU it took was not measured.
 
 A calm status took 0.4 to 1.1 s, and one during a rebuild 2 to 7 s.
+
+## The tail and the hangs
+
+In the second run, the late receivers waited for sources, some of which took eight seconds to reach half of their caps. The busiest of the 172 sources served 13 MB, twice a receiver's share.
+Control dealt 66 of the 272 shelves again, which cannot help when the sources are what is slow. Neither that nor the uneven sources is fixed.
+
+Model disks reproduced two likely causes. Both are fixed there, which the runs above do not include.
+
+- The disks were capped after the nodes had learnt their limits. A limit also sets how much may be at the disk, so one checkpoint could be queued whole. The slowest commit went from 15.8 to 0.45 s once the pieces' size bounded that too.
+- A source whose first reads wait behind others takes its disk for a far slower one. Over six such seconds it used 34% of the disk at first, and 28% with [the changes for queries](a-rebuild-beside-clients.md#what-the-slow-requests-wait-for). It uses 56% now that a very low measure is believed only by steps. Climbing faster gave 41 to 43%.

@@ -59,6 +59,15 @@ An outage and its return add about 800 surveys for each node, which the spare co
 
 **The question for many machines:** does a status answer within 3 s in a zone's return, when the asker has a core of its own? Among 30 nodes with cores to spare it took under 2 s.
 
+On 408 nodes with machines of their own, a calm status took 0.4 to 1.1 s, and 2 to 7 s in a rebuild. No zone was cut there.
+
+## Many empty nodes
+
+Two zones of those 408 nodes were wiped. Each of the 272 empty nodes counted the whole fleet's copies again and again, which filled every core, and some read-backs were refused for three minutes.
+A refilling node now rests 0.2 s for each other beyond eight, or twice as long as a slow census took, up to a minute. In the simulator, 16 empty nodes of 24 took 34 censuses in three seconds, and not 252.
+
+That has not run on real nodes. It bounds the rate, but each node still needs a first and a last census of its own, and may be ready a minute later. One census that all of them share would end the square.
+
 ## What did not work
 
 | Try | Result |

@@ -138,7 +138,12 @@ func (d *Decoder) name(buf []byte, room []*Handle) (all []*Handle, samples []byt
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	defined, series := dictionaryCursor{dictionary: &d.known}, all
+	var last uint64 // the ref of the previous row
 	for ref, count := range c.runs(rows) {
+		if ref == last && ref != 0 && count > 0 { // a series often has several rows together
+			series[0] = all[len(all)-len(series)-1]
+			series, ref, count = series[1:], ref+1, count-1
+		}
 		for count > 0 {
 			first, n := defined.from(ref)
 			if ref == 0 && len(unnumbered) > 0 {
@@ -150,7 +155,7 @@ func (d *Decoder) name(buf []byte, room []*Handle) (all []*Handle, samples []byt
 			for i := range n {
 				series[i] = first.after(i)
 			}
-			series, ref, count = series[n:], ref+uint64(n), count-n
+			series, last, ref, count = series[n:], ref+uint64(n)-1, ref+uint64(n), count-n
 		}
 	}
 	if c.Failed {

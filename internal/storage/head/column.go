@@ -138,6 +138,20 @@ func appendSteady(columns []column, times []int64, values []uint64) int {
 	return n
 }
 
+// appendSteady is the function of that name for rows that all go to one column.
+func (c *column) appendSteady(times []int64, values []uint64) (n int) {
+	if c.step == 0 || c.extra != 0 {
+		return 0
+	}
+	t, value, used := c.time, c.value, int(c.tail.used)
+	for values = values[:len(times)]; n < len(times) && times[n]-t == c.step && used <= chunkBytes-1-wordBytes; n++ {
+		used += putChange(c.tail.bytes[used:], 0, values[n]^value)
+		t, value = times[n], values[n]
+	}
+	c.time, c.value, c.tail.used = t, value, uint8(used)
+	return n
+}
+
 // putChange writes a sample's flags and the change in its value, and returns their size.
 func putChange(out []byte, flags byte, change uint64) int {
 	skipped := min(bits.LeadingZeros64(change)/8, skippedBytes)

@@ -56,18 +56,24 @@ func (cs *columnSet) addBatch(b *rows.Batch) {
 	var prefetched int
 	var next columnID
 	for i := 0; i < b.Len(); {
-		s, n := b.Series[i], 1
-		if next > 0 && cs.owner(next-1) == s {
-			next--
-		} else if n = cs.series.Match(uint32(next), b.Series[i:]); n == 0 {
+		n := cs.series.Match(uint32(next), b.Series[i:])
+		if n == 0 {
 			if i >= prefetched {
 				prefetched = min(i+prefetchRows, len(b.Series))
 				cs.prefetchSlots(b.Series[i:prefetched])
 			}
-			next, n = cs.columnFor(s), 1
+			next, n = cs.columnFor(b.Series[i]), 1
 		}
 		n = cs.appendRun(next, b, i, i+n)
 		i, next = i+n, next+columnID(n)
+		end := i
+		for end < len(b.Series) && b.Series[end] == b.Series[i-1] {
+			end++
+		}
+		if end > i {
+			cs.appendToOne(next-1, b, i, end)
+			i = end
+		}
 	}
 }
 
@@ -98,13 +104,38 @@ func (cs *columnSet) appendRun(first columnID, b *rows.Batch, from, to int) int 
 			prefetch.Value(&columns[i+columnsAhead])
 		}
 		if grown := cs.samples.append(&columns[i], times[i], values[i], b.Extra(from+i)); grown > 0 {
-			size := cs.sizes.at(uint32(first) + uint32(i))
-			*size = uint32(min(int64(*size)+int64(grown), math.MaxUint32))
-			cs.longest = max(cs.longest, int64(*size))
+			cs.noteGrowth(first+columnID(i), grown)
 		}
 	}
 	cs.noteTimes(first, times)
 	return n
+}
+
+// appendToOne appends some rows to one column. A client that is catching up sends many of each series together.
+func (cs *columnSet) appendToOne(id columnID, b *rows.Batch, from, to int) {
+	columns := cs.columns.from(uint32(id))
+	if len(columns) > columnsAhead {
+		prefetch.Value(&columns[columnsAhead])
+	}
+	c, times, values := &columns[0], b.Times[from:to], b.Values[from:to]
+	for i := 0; i < len(times); i++ {
+		if len(b.Extras) == 0 {
+			if i += c.appendSteady(times[i:], values[i:]); i == len(times) {
+				break
+			}
+		}
+		if grown := cs.samples.append(c, times[i], values[i], b.Extra(from+i)); grown > 0 {
+			cs.noteGrowth(id, grown)
+		}
+	}
+	cs.noteTimes(id, times)
+}
+
+// noteGrowth counts bytes that a column has added to samples.
+func (cs *columnSet) noteGrowth(id columnID, bytes int) {
+	size := cs.sizes.at(uint32(id))
+	*size = uint32(min(int64(*size)+int64(bytes), math.MaxUint32))
+	cs.longest = max(cs.longest, int64(*size))
 }
 
 // prefetchSlots overlaps the cache misses of the lookups that are coming.

@@ -160,34 +160,39 @@ func TestAReaderSeesEveryEarlierAdd(t *testing.T) {
 	require.EqualValues(t, 2*workers*steps, h.Rows())
 }
 
-// Scrapes repeat their series and their step, but for a row that is missed, late or has an extra.
+// Scrapes repeat their series and their step, but for a row that is missed, late or has an extra. A client may send several together.
 func TestRegularScrapesReadBack(t *testing.T) {
-	series, want := make([]*rows.Handle, 1100), make([]rows.Samples, 1100)
-	for i := range series {
-		series[i] = numbered(i).Handle()
-	}
-	h, random := head.New(), rand.New(rand.NewPCG(1, 2))
-	for step := range 100 {
-		var b rows.Batch
-		for i, s := range series {
-			at, value, extra := int64(step)*15_000, random.Uint64()>>(i%64), ""
-			switch odd := random.IntN(200); {
-			case odd == 0:
-				continue
-			case odd == 1:
-				at++
-			case odd == 2 && step%10 == 0:
-				extra = rows.EncodeExtra(rows.Extra{Start: 1})
-			}
-			b.Add(s, at, value, extra)
-			want[i].Append(at, value, extra)
+	for _, span := range []int{1, 2, 25} {
+		series, want := make([]*rows.Handle, 1100), make([]rows.Samples, 1100)
+		for i := range series {
+			series[i] = numbered(i).Handle()
 		}
-		h.Add(b.Pack())
-	}
-	for i, s := range series {
-		var got rows.Samples
-		h.Read(s, math.MinInt64, math.MaxInt64, &got)
-		require.Equal(t, listOf(s.Series(), &want[i]), listOf(s.Series(), &got))
+		h, random := head.New(), rand.New(rand.NewPCG(1, 2))
+		for first := 0; first < 100; first += span {
+			var b rows.Batch
+			for i, s := range series {
+				for step := first; step < first+span; step++ {
+					at, value, extra := int64(step)*15_000, random.Uint64()>>(i%64), ""
+					switch odd := random.IntN(200); {
+					case odd == 0:
+						continue
+					case odd == 1:
+						at++
+					case odd == 2 && first%10 == 0:
+						extra = rows.EncodeExtra(rows.Extra{Start: 1})
+					}
+					b.Add(s, at, value, extra)
+					want[i].Append(at, value, extra)
+				}
+			}
+			h.Add(b.Pack())
+			require.True(t, h.MayHaveRows(0, 1, int64(first+span-1)*15_000, math.MaxInt64))
+		}
+		for i, s := range series {
+			var got rows.Samples
+			h.Read(s, math.MinInt64, math.MaxInt64, &got)
+			require.Equal(t, listOf(s.Series(), &want[i]), listOf(s.Series(), &got))
+		}
 	}
 }
 

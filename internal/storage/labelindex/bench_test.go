@@ -13,17 +13,19 @@ import (
 )
 
 // BenchmarkWarmUp restarts a store with a million series in its heads, and times the replay and then their index.
-// With files, an earlier flush has listed them all.
+// With files, an earlier flush has listed them all. A backlog adds forty rows of each series, ten at a time.
 func BenchmarkWarmUp(b *testing.B) {
-	for _, name := range []string{"new", "files"} {
+	for _, name := range []string{"new", "files", "backlog"} {
 		b.Run(name, func(b *testing.B) {
 			const series, steps = 1 << 20, 8
 			n := newFixture(b)
 			n.scrape(series, 1)
-			if name == "files" {
+			if name != "new" {
 				require.NoError(b, n.store.Flush(b.Context(), extent.All))
 			}
-			n.scrape(series, steps)
+			if n.scrape(series, steps); name == "backlog" {
+				n.send(series, 40, 10)
+			}
 			var replay, index time.Duration
 			for b.Loop() {
 				n.stop()

@@ -71,21 +71,24 @@ func (n *fixture) stop() {
 }
 
 // scrape commits the next rows of so many series, in requests that are cut by shard.
-func (n *fixture) scrape(series, steps int) {
+func (n *fixture) scrape(series, steps int) { n.send(series, steps, 1) }
+
+// send is scrape with span rows of each series together.
+func (n *fixture) send(series, steps, span int) {
 	const requestRows = 2048
 	workload := loadgen.New(loadgen.Config{Start: time.UnixMilli(today.Start() + 60_000), Series: series, Tenants: 20})
 	handles := make([]*rows.Handle, series)
 	for i := range handles {
 		handles[i] = n.table.Intern(workload.Tenant(i), rows.EncodeLabels(workload.Labels(i, 0)))
 	}
-	for end := n.steps + steps; n.steps < end; n.steps++ {
+	for end := n.steps + steps; n.steps < end; n.steps += span {
 		var writes []rows.Write
 		for first := 0; first < series; first += requestRows {
 			for _, keys := range shards {
 				batch := rows.NewBatch(requestRows)
 				for i := first; i < min(first+requestRows, series); i++ {
-					if keys.Contains(handles[i].Key) {
-						batch.Add(handles[i], workload.Time(i, n.steps), math.Float64bits(workload.Value(i, n.steps)), "")
+					for step := n.steps; step < n.steps+span && keys.Contains(handles[i].Key); step++ {
+						batch.Add(handles[i], workload.Time(i, step), math.Float64bits(workload.Value(i, step)), "")
 					}
 				}
 				if batch.Len() > 0 {

@@ -118,6 +118,25 @@ The sources' work is small. These changes were made together, and not timed apar
 
 Four missed hours were run only at a sixteenth of the size, on a machine with a load of 100: 463 MB took 9.7 s, which says little.
 
+## The heal that took 7 s
+
+A second heal once took 7.3 s where the others took 2.1 to 2.8, and a traced one took 5.8 s. Its 1.2 GB of log had come after 1.9 s. The 0.5 GB of parts then took the rest, while the receiver waited.
+
+The sources had flushed in the middle of the outage, so each part had older rows too. A source *sifts* a part whose wanted writes lie in under half of its time: it decodes the part, and encodes only those rows.
+That was meant for a merged day. A dense node's flush has some 60 rows of each series, so sifting costs as much as the flush did and spares few bytes.
+Times are known by the quarter of an hour, so it happened only when a quarter began late in the part and before the outage. That is why it was rare.
+
+The full-size runs had no log of their batches. The cause was confirmed at a quarter of the size, by starting this command eight and a half minutes before a quarter of an hour:
+
+```sh
+stemma bench heal --dense --series 1875000 --live 62500 --writes 200 --queries 30 --requests 100 --before 34 --flush-first=false --missed 20m \
+  --window 1s --after 0s --admit serving --check-rows 100000 --skip-proof --node-flag=--keep-log=15m --node-flag=--memory-bytes=4GiB --node-flag=--cores=4 --node-flag=--log-level=debug
+```
+
+A batch of 16 MB then took 0.5 to 1.3 s, where unsifted ones take 0.08 to 0.16 s, and the heal took 4.1 s. A part of many series is now sifted only if that leaves out 128 rows of each.
+
+The same logs showed that the largest cell's one task waited for its source only a quarter to a third of its time. It committed every 64 MiB, and now does so whenever it has doubled, or after a second. That was not timed apart.
+
 ## What went wrong
 
 - **The first measure of speed counted the bytes that the source had read.** That was meant to keep the compressing of labels from looking like a slow link. It made a slow link look five times as fast, and the heal took twice as long as before.

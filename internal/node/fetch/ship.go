@@ -18,8 +18,8 @@ const (
 	// A batch has a call under way for every parcelsPerCall that it has to make, within these bounds. One cell
 	// may have a third of a node's rows, and would end long after the others if it had only its share of the calls.
 	leastParcelsAhead, mostParcelsAhead, parcelsPerCall = 2, 12, 24
-	// A shipment is committed every slicesPerCommit slices' worth of bytes, and at least every commitEvery.
-	// Each commit holds up the node's own writes for an fsync.
+	// A shipment is committed after slicesPerCommit slices' worth of bytes, then whenever it has doubled, and at least every commitEvery.
+	// Each commit holds up the shipment for two fsyncs, and the node's own writes for one.
 	slicesPerCommit, commitEvery = 4, time.Second
 )
 
@@ -125,7 +125,8 @@ func (f *Fetcher) adopt(ctx, reading context.Context, b *batch, wants extent.ByD
 		}
 		err = adoption.Add(reply.Bytes, reply.Tenants)
 		rpc.FreeBuffer(reply.Bytes)
-		if left = left[1:]; err == nil && len(left) > 0 && (adoption.Uncommitted() >= slicesPerCommit*b.jobs[0].from.sliceBytes || f.rt.Uptime() >= committedAt+commitEvery) {
+		due := adoption.Uncommitted() >= max(slicesPerCommit*b.jobs[0].from.sliceBytes, b.stored) || f.rt.Uptime() >= committedAt+commitEvery
+		if left = left[1:]; err == nil && len(left) > 0 && due {
 			err = commit()
 		}
 		if err != nil {

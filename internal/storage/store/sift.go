@@ -22,6 +22,9 @@ import (
 const (
 	// maxSiftedShare is the largest share of a part's time that is worth decoding the part to pick out.
 	maxSiftedShare = 0.5
+	// Sifting takes about as long for each series as a flush, and their labels come anyway. So
+	// a part with manySiftedSeries is sifted only if that leaves out leastSparedRows of each.
+	manySiftedSeries, leastSparedRows = 4096, 128
 	// maxCutBlocks is the most blocks that are worth decoding to be rid of the unwanted keys in the first and last.
 	maxCutBlocks = 8
 	// maxSiftedBytes is the largest block that is sifted. The result must fit in one reply.
@@ -61,7 +64,8 @@ func sievesFor(parts []*Part, want, held extent.Extent, times extent.Times) map[
 		}
 		wanted := p.Extent.Intersect(want)
 		periods := known.Periods(wanted, p.Day)
-		if periods.ShareOf(p.MinTime, p.MaxTime) > maxSiftedShare {
+		share := periods.ShareOf(p.MinTime, p.MaxTime)
+		if share > maxSiftedShare || p.Series >= manySiftedSeries && (1-share)*float64(p.Rows) < float64(leastSparedRows*p.Series) {
 			continue
 		}
 		unwanted := p.Extent.ClipTo(wanted.Keys()).Subtract(want)

@@ -29,3 +29,19 @@ func TestASiftedPartBringsNoRowsThatNothingClaims(t *testing.T) {
 		}
 	})
 }
+
+func TestAPartOfManySeriesIsSiftedOnlyIfThatSparesManyRowsOfEach(t *testing.T) {
+	for writes, sifted := range map[int]bool{60: false, 150: true} {
+		simulate(t, 1, func(w *world) {
+			source := w.started(store.Config{})
+			for range writes {
+				require.NoError(t, source.append(w.newWrite(today, extent.All, 4096)))
+			}
+			source.flush()
+			offer, err := source.Offer(ctx, today, ids(15, 29), store.Terms{MaxBytes: 1 << 30, Sift: true})
+			require.NoError(t, err)
+			require.Len(t, offer.Parts, 1)
+			require.Equal(t, sifted, offer.Parts[0].Sieve != nil, "%d writes", writes)
+		})
+	}
+}

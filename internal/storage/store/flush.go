@@ -27,6 +27,9 @@ const flushWaveShare, leastFlushWaveBytes = 16, 4 << 20
 // leastSeriesBytes is a low guess at what one series takes in a part.
 const leastSeriesBytes = 8
 
+// healLook is how often the indexer looks whether a heal still goes first.
+const healLook = 50 * time.Millisecond
+
 // Flush returns once every write that overlaps keys, and was committed before the call, is in parts.
 func (s *Store) Flush(ctx context.Context, keys extent.Range) error {
 	if err := s.awaitReplay(ctx, keys, extent.MinDay, extent.MaxDay); err != nil {
@@ -104,14 +107,15 @@ func (s *Store) flushContext(ctx context.Context) context.Context {
 // less memory, and sorts new series so that a flush need not.
 func (s *Store) runIndexer(ctx context.Context) {
 	for ctx.Err() == nil && s.rt.Wait(ctx, s.wakeIndexer, sched.Forever) {
+		for s.cfg.Budget.HealsFirst() && s.indexingCanWait() && sched.Sleep(ctx, s.rt, healLook) {
+			continue // every series is new to a node that has just started
+		}
 		var heads []*dayHead
 		class, backlog := pace.Blocking, 0
+		if s.indexingCanWait() {
+			class = pace.Flush
+		}
 		s.locked(func() {
-			// While queries go to other nodes, nobody waits for this until it is far behind.
-			const farBehindShare = 8
-			if s.unindexedBytes*indexGrowth < s.cfg.MaxHeadBytes/farBehindShare && s.cfg.Budget.Bypassed() {
-				class = pace.Flush
-			}
 			heads, backlog, s.unindexedBytes = s.allHeads(), int(s.unindexedBytes/indexBytes), 0
 		})
 		_ = sched.Each(s.rt, len(heads), s.cfg.Budget.IndexingWidth(backlog), func(i int) error {
@@ -124,6 +128,13 @@ func (s *Store) runIndexer(ctx context.Context) {
 		})
 		s.locked(s.recountHeads)
 	}
+}
+
+// indexingCanWait reports whether queries go to other nodes, and the indexer is not far behind.
+func (s *Store) indexingCanWait() (can bool) {
+	const farBehindShare = 8
+	s.locked(func() { can = s.unindexedBytes*indexGrowth < s.cfg.MaxHeadBytes/farBehindShare })
+	return can && s.cfg.Budget.Bypassed()
 }
 
 func (s *Store) allHeads() (heads []*dayHead) {

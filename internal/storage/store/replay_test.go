@@ -68,3 +68,35 @@ func TestAReplayThatNearlyFitsIsFlushedOnlyAtItsEnd(t *testing.T) {
 		require.Empty(t, n.Heads())
 	})
 }
+
+// One heal leaves dozens, and a node may have only four of its own.
+func TestAStartFlushesNothingForTheNumberOfItsShippedSegments(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{})
+		n.write(5)
+		for range 10 {
+			_, err := n.Adopt(ctx, nil, 1)
+			require.NoError(t, err)
+		}
+		n.start()
+		w.sleep(time.Minute)
+		require.Empty(t, n.Parts())
+		n.checkWhole()
+	})
+}
+
+func TestAHealingNodeIndexesItsRowsAfterTheCopy(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{Budget: pace.New(pace.Config{Runtime: w.main}), MaxHeadBytes: 4 << 30})
+		n.cfg.Budget.Cold(time.Minute)
+		n.cfg.Budget.For(ctx, pace.TwoCopies)
+		for n.Stats().HeadBytes < 2<<20 {
+			require.NoError(t, n.append(w.newWrite(today, extent.All, 40)))
+		}
+		head := n.Heads()[0].Heads[0]
+		w.sleep(time.Second / 2)
+		require.Zero(t, head.SeriesCount())
+		w.sleep(2 * time.Second)
+		require.Positive(t, head.SeriesCount())
+	})
+}

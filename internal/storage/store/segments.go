@@ -23,7 +23,7 @@ const (
 	maxSegmentBytes, bytesPerSeries = 1 << 30, 512
 	// maxLiveSegments bounds what a start reads: the heads of older segments are flushed.
 	maxLiveSegments = 4
-	// maxAdoptedSegments is the same for adopted ones, of which one heal makes one or two for each cell.
+	// maxAdoptedSegments is the same for shipped ones, also of an earlier start, of which one heal makes one or two for each cell.
 	maxAdoptedSegments = 256
 )
 
@@ -223,7 +223,7 @@ func (s *Store) planLog() logPlan {
 			plan.retire = append(plan.retire, seg)
 		default:
 			live, most := &own, maxLiveSegments
-			if seg.adopted {
+			if seg.Shipped {
 				live, most = &copied, maxAdoptedSegments
 			}
 			if *live++; *live >= most && seg.haste == unhurried {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -121,6 +122,9 @@ func (c *Contents) Resume() (*Writer, error) {
 
 // Pace has all further writes made at the pace of the background work of ctx. The Writer can then no longer be read.
 func (w *Writer) Pace(ctx context.Context) { w.file = disk.Bulk(ctx, w.file) }
+
+// Grow makes room to buffer so many more bytes.
+func (w *Writer) Grow(bytes int) { w.pending = slices.Grow(w.pending, bytes) }
 
 // Add buffers a record and returns where it will lie. The head must not be empty.
 func (w *Writer) Add(head, body []byte) (Place, error) {

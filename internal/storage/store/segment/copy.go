@@ -46,6 +46,7 @@ func (c *Copy) NumberFrom(first, records uint64) { c.next, c.end = first, first+
 
 // Add writes the records of a parcel. It fails if one is a write that is not wanted.
 func (c *Copy) Add(parcel []byte, wanted func(*Entry) bool) error {
+	c.log.Grow(len(parcel)) // in small steps, it would leave four times as much garbage
 	for rest := (fields.Cursor{Rest: parcel}); len(rest.Rest) > 0; {
 		head, body := rest.Take(entryBytes), rest.Sized()
 		if rest.Failed || c.next == c.end {

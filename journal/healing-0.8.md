@@ -5,7 +5,7 @@
 | Gap | The measurement | What to try |
 |---|---|---|
 | A dense heal takes 2.7 to 3.5 s, and a plain copy of its 2.5 GB 1.2 s | [The receiver's cores are 80% busy](shipping-the-log.md#at-full-size), about half of that with live rows whose series are all new to it | Fewer bytes, or cheaper first rows. Direct writes and halving the largest cell did not help. |
-| The node is warm after 28 to 35 s, and after 64 s in a second heal. 0.7.1 took 24 to 39 s for a first | [Giving the replay all cores](warming-up.md#the-replay-of-shipped-logs) has [gained little at full size](#a-dense-kill), and the second heal is as slow as before. The roofline is about 16 s in all | Profile a second heal at full size. |
+| The node is warm after 22 to 26 s, and after 37 s from a wipe. The roofline is about 16 s | [Its cores are full throughout](warming-up.md#where-the-time-goes-at-full-size), and the profile is flat | Less fresh memory. Replay in steps of several writes, which a starved node needs. |
 | The write p99 in a heal is 1.5 to 2.8 times the calm's, and once was 63 times | All nodes of the benchmark share a disk, and in that run another benchmark did too | Measure with a disk for each node. Four missed hours and the messy case are not measured at full size. |
 | A zone's return no longer spreads over 7 s | [Only in the simulator](shipping-the-log.md#a-zones-return) | Measure its time, and the p99 of its first seconds, on 400 nodes. |
 | In a dense zone's cut, p99s rise 2 to 7 times at 34% busy, and the largest tenant has queries refused at 56% | [The worst seconds](a-dense-zones-queries.md#at-full-size) are those in which stand-ins learn their series or a node collects garbage | Make a stand-in's first rows cheaper. Trace the first tenth of a second of a flood of writes. |
@@ -77,6 +77,19 @@ Earlier, 04ed3f2f and 0.7.1 had run in turn, three times each:
 
 The calm's p99s were 5 to 7 ms, and 10 to 11 ms in the newer build's last run. A plain copy of the missed bytes took 0.3 to 0.8 s. The newer build [ships log records](../docs/repair.md#how-rows-travel), and so fetched 1.8 and 2.5 GB where 0.7.1 fetched 0.6.
 The host withheld CPU in the last two runs of 0.7.1, so its first is the fairest. A time limit stopped the newer build's first two runs before their ends. No request failed in the five runs that reported that.
+
+### Two dense clusters side by side
+
+Each cluster had 16 of the 32 cores, and they shared the disk. [The manual](../docs/performance.md#dense-nodes) has the figures. Each case ran once, and not three times in turn.
+
+| Runs | Build | Conditions |
+|---|---|---|
+| A kill; two kills; a minute's outage; 0.7.1 beside the last two | The [changes to the warm-up](warming-up.md#where-the-time-goes-at-full-size), with replay in steps of up to 128 writes, which is not in the release. It still sifted dense parts | The host withheld under 6 CPU-seconds in each. All free memory had been touched once before the two kills. The lone kill's warm-up overlapped its neighbour's heal, which probably explains its 57 ms. |
+| Wipe, pause, roll, early proof, and capped links beside 0.7.1 | Those changes without the steps, and with the rule on sifting | The host withheld 762 of 8,190 CPU-seconds. |
+| Capped disks | [An earlier build](shipping-the-log.md#at-full-size) | |
+
+The early proof had three copies after 3.0 s. The pause's 8.2 s is not traced, and an earlier build took 3.6 s. The roll misses its 50 ms in the worst ten seconds.
+Four missed hours, the reference heal and the messy case were not run.
 
 ### Queries that queued, and a flood of writes
 

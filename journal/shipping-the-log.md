@@ -133,7 +133,7 @@ stemma bench heal --dense --series 1875000 --live 62500 --writes 200 --queries 3
   --window 1s --after 0s --admit serving --check-rows 100000 --skip-proof --node-flag=--keep-log=15m --node-flag=--memory-bytes=4GiB --node-flag=--cores=4 --node-flag=--log-level=debug
 ```
 
-A batch of 16 MB then took 0.5 to 1.3 s, where unsifted ones take 0.08 to 0.16 s, and the heal took 4.1 s. A part of many series is now sifted only if that leaves out 128 rows of each.
+A batch of 16 MB then took 0.5 to 1.3 s, where unsifted ones take 0.08 to 0.16 s, and the heal took 4.1 s. A part of many series is now sifted only if that leaves out 128 rows of each. With that, and `--before 24` to suit another time of day, such batches took 0.07 to 0.2 s and the heal 1.0 s.
 
 The same logs showed that the largest cell's one task waited for its source only a quarter to a third of its time. It committed every 64 MiB, and now does so whenever it has doubled, or after a second. That was not timed apart.
 

@@ -455,3 +455,18 @@ func TestARuleThatIsRefusedIsTriedAgainWhileItsSlotIsDue(t *testing.T) {
 		q.Zero(q.Counted("iterations_given_up"))
 	})
 }
+
+func TestAnEvaluatedSlotThatEndsDuringAHandoverIsNotCountedAsMissed(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.gauge("up", 1)
+		q.delay(20*time.Millisecond, func(simnet.Packet) bool { return true })
+		for i := range 40 {
+			q.load(`{name: g%[1]d, interval: 1s, rules: [{record: r%[1]d, expr: sum(up)}]}`, i)
+		}
+		q.Sleep(15 * time.Second)
+		for i := range 40 {
+			q.Zero(q.oneAtEverySlot(fmt.Sprint("r", i), time.Second))
+		}
+		q.Zero(q.Counted("iterations_given_up"))
+	})
+}

@@ -59,6 +59,8 @@ type group struct {
 	written int64
 	// inherited is the slot that was due when it took the group over.
 	inherited int64
+	// excused is that slot, if it is not missed by ending before this task comes to it: it is settled already, or the group is new.
+	excused int64
 	// wait is that of all its rules after an outage, and sourcesWait the end of the last that has held a recording which they read.
 	wait        lease.Wait
 	sourcesWait int64

@@ -25,6 +25,9 @@ func (g *group) skipTo(last int64) {
 	for _, r := range g.rules {
 		r.lacks, r.mayRetry = nil, false
 	}
+	if g.excused == g.done+g.interval() && g.excused <= last {
+		g.done = g.excused
+	}
 	if skipped := (last - g.done) / g.interval(); skipped > 0 {
 		g.r.metrics.skipped.Add(float64(skipped))
 		g.r.metrics.givenUp.Add(float64(skipped))
@@ -41,11 +44,15 @@ func (g *group) countTakeover(t *trace, known lease.Progress, ran int64, whole b
 		from = known.Settled
 	case from == 0 || from < t.deletedUntil:
 		if t.now-changed < newFor.Milliseconds() { // it begins with the slot that is due
+			g.excused = g.inherited
 			return
 		}
 		from = max(g.slotAt(changed)+g.interval(), g.slotAt(g.schedule().recalledFrom(t.now)))
 	case whole:
 		from = max(from, ran+g.interval())
+	}
+	if from > g.inherited {
+		g.excused = g.inherited
 	}
 	g.r.metrics.givenUp.Add(float64(max(g.done+g.interval()-from, 0) / g.interval()))
 }

@@ -120,6 +120,7 @@ func TestALeakedLabelLeavesEveryAnswerDiskAndBackup(t *testing.T) {
 	f.expect(name, via, exemplars, "", http.StatusOK, `"data":[]`)
 	require.Contains(t, succeed(t, f.operator("series", "list")), id)
 	succeed(t, f.operator("series", "undo", id))
+	require.Contains(t, succeed(t, f.operator("audit", "--tenant", name)), "series/undo")
 	shown(true, f.Nodes...)
 	refuse(t, f.operator("series", "undo", "00000000000000ff"), "no deletion of series has the id")
 

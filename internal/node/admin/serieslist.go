@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
+	"github.com/corvane-telemetry/stemma/internal/node/audit"
 )
 
 func describeSeries(r *tenant.Rule, d tenant.SeriesDeletion) adminapi.SeriesDeletion {
@@ -106,6 +107,7 @@ func (a *Admin) ShowSeriesDeletion(ctx context.Context, id tenant.DeletionID) (a
 func (a *Admin) UndoSeries(ctx context.Context, id tenant.DeletionID) (adminapi.SeriesDeletions, error) {
 	rule, err := a.ruleWith(ctx, id)
 	if err == nil {
+		audit.Note(ctx, "tenant", rule.Name)
 		_, err = a.openTenant(ctx, wire.TenantChange{Action: wire.UndoSeries, Names: []string{rule.Name}, IDs: []tenant.DeletionID{id}})
 	}
 	return adminapi.SeriesDeletions{

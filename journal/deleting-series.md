@@ -53,7 +53,7 @@ A write that overlaps the call may go either way. There are four traps:
   | 732661 | [A refused write stayed in the log](bugs/refused-write-stays-in-the-log.md) | Fixed |
   | 732077 | [A node stayed unready](bugs/unready-after-a-brief-cut.md), which is no matter of deletions | Fixed |
   | 732090, 732771 | A replaced control led through a calm, and nodes restarted under it. Its successor later raised the documented doubt | The oracle had forgotten that fault at the calm, and now keeps it while the replaced control leads |
-  | 731080, 731305, 731988, 732586 | A backup had unchecked files, whose rows a restore gives as new writes. The ledger took those for invented | Storms restore no such backup, so the simulator does not cover that |
+  | 731080, 731305, 731988, 732586 | A backup had unchecked files, whose rows a restore gives as new writes. The ledger took those for invented | After such a restore the ledger allows writes that it has not seen, and still judges every row. All four then pass |
   | 731438, 732787 | Just after the 204, a node heard of the deletion only while it saved a write, and answered 503, as designed | The oracle has the write sent once more. The manual now says so |
   | 731820 | A node that had not reached control since a failover heard of a deletion from its peers | Open; see the limits below |
 

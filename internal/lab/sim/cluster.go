@@ -39,8 +39,9 @@ type Options struct {
 // Cluster is a running simulation. Its methods are called by the story, or by
 // tasks that the story starts. A check that fails ends the run.
 type Cluster struct {
-	// stormBackups, if set, has a whole backup that was made during a storm.
-	stormBackups *place.Place
+	// stormBackups, if set, has a whole backup that was made during a storm. stormUnchecked says that it has unchecked files.
+	stormBackups   *place.Place
+	stormUnchecked bool
 	// replaced, if set, has the control processes that a storm has replaced, and left running.
 	replaced *ControlPlane
 

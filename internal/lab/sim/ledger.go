@@ -116,14 +116,16 @@ func (l *ledger) writesIn(keys extent.Range) []write {
 type ledger struct {
 	// withLimits says that nodes make rows of limits, which Limits checks.
 	withLimits bool
-	byShard    map[extent.Range]*shardWrites
-	series     []*history
-	byName     map[seriesName]*history
-	rows       []*Row
-	writes     []write
-	byID       map[extent.WriteID]int
-	fates      map[string]*fate
-	audited    audited
+	// renamed says that a restore has given rows under new ids, which the ledger has not seen made. It still judges those rows.
+	renamed bool
+	byShard map[extent.Range]*shardWrites
+	series  []*history
+	byName  map[seriesName]*history
+	rows    []*Row
+	writes  []write
+	byID    map[extent.WriteID]int
+	fates   map[string]*fate
+	audited audited
 }
 
 func newLedger() *ledger {
@@ -204,6 +206,9 @@ func (l *ledger) checkExtent(day extent.Day, claimed extent.Extent, found rowSet
 			for seq := run.First; seq <= run.Last; seq++ {
 				id := extent.WriteID{Stream: run.Stream, Seq: seq}
 				at, ok := l.byID[id]
+				if !ok && l.renamed {
+					continue
+				}
 				if !ok || l.writes[at].day != day {
 					return fmt.Errorf("claims write %v, which nobody made on %v", id, day)
 				}

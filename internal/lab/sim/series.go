@@ -294,8 +294,8 @@ func (s *storm) backUpOnce() {
 		return
 	}
 	if via, to := s.anyServing(), s.NewPlace(); via != nil {
-		if made, err := s.Backup(via, to); err == nil && made.State == place.Whole && len(made.Gaps) == 0 && s.isChecked(to, made) {
-			s.stormBackups = &to
+		if made, err := s.Backup(via, to); err == nil && made.State == place.Whole && len(made.Gaps) == 0 {
+			s.stormBackups, s.stormUnchecked = &to, !s.isChecked(to, made)
 		}
 	}
 }
@@ -357,6 +357,7 @@ func (c *Cluster) namesKeptPart(text string) bool {
 func (c *Cluster) eraseMarker() {
 	c.DeleteMarker()
 	if c.stormBackups != nil {
+		c.ledger.renamed = c.stormUnchecked
 		if _, err := c.Restore(c.anyServing(), *c.stormBackups); err != nil {
 			c.Failf("restore: %w", err)
 		}

@@ -100,9 +100,11 @@ func TestATenantIsHiddenBroughtBackAndPurged(t *testing.T) {
 	succeed(t, f.operator("tenants", "delete", doomed, "--undo"))
 	requireRows(doomed, 3, f.Nodes...)
 
-	before, err := filesOf(f.victim, doomed)
-	f.must(err)
-	require.NotEmpty(t, before)
+	for _, text := range []string{doomed, "rows of " + doomed} {
+		before, err := filesWith(f.victim, text)
+		f.must(err)
+		require.NotEmpty(t, before, text)
+	}
 	f.must(f.victim.Pause())
 	succeed(t, f.operator("tenants", "delete", doomed, "--reason=left", "--now"))
 	f.must(f.victim.Resume())

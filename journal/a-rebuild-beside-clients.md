@@ -122,3 +122,4 @@ That this was the tail on 60 nodes is likely, but not shown. Even without it, a 
 
 One more try filled 60 nodes with `--series 33000 --days 30 --padding 12000 --day-steps 48` and 1 GiB each. It was not at rest after eight minutes, and had used 12,000 CPU-seconds. The labels came to 1.2 GB, which is the suspect.
 With even tenants, fewer labels for each router and `--compact-interval 1h`, twelve nodes were filled for 22 CPU-seconds a gigabyte.
+Sixty such nodes of 720 MB took 90 s to fill on 32 cores, and were still balancing or merging when a limit of 250 s ended the run. **So the speed on 60 nodes is still not measured.**

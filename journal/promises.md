@@ -1,24 +1,93 @@
 # Checking the promises from outside
 
-The list below was drawn from the design and the manual, not from the code. The [history checker](../docs/history-checker.md) then recorded real
-clients while nodes failed. No run lost a saved row, counted one twice, or left one out silently. One run refused too much.
+The lists below were drawn from the brief for the design and from the manual, not from the code, by a reader who wrote none of it. The first sections are true of release 0.8.0.
+[The earlier runs](#the-earlier-runs) follow them.
 
-## What is promised
+A *record* is a run of the [history checker](../docs/history-checker.md), with real clients and processes. A *story* and *seeds* run in the [simulator](../docs/simulator.md), and are in `internal/lab/sim`.
+Other tests are in the package that is named, or else on real processes in `test/`. The gate runs every named test. Its two records use neither `--commands`, `--heals`, `--lossy`, `--volumes` nor `--overload`, so a record with one of those is marked *by hand*.
+The tests were matched to the promises mostly by their names, and were not all read or run for this list.
 
-| Promise | Stated in | Checked by |
+## What the design promises
+
+| Promise | Checked by |
+|---|---|
+| A 2xx means two synced copies (P1) | `storage/store` crashes at every disk operation, and `TestSeeds` cuts the power. A planted bug leaves out a commit's fsync. On real disks, only a record with `--volumes`, by hand |
+| A saved row outlives all but one copy, or a full set of its descendants, and repair discards none (P2, P6) | `core/lineage`, `lab/model` and `TestSeeds`. A record exports every row, and reads each zone alone |
+| No row counts twice, so a write may be repeated by any protocol (P3) | The simulator's ledger, and a record's upper bounds on exports, selectors, counts and sums |
+| An answer is whole, refused or marked (P4), and a node with an old or empty disk catches up first (P7) | The same, as lower bounds. The simulator also looks inside the nodes for two that would vouch without a saved row |
+| Replicas agree within 10 minutes (P5) | Every seed and every episode of a record must converge in that time, and `verify` compares the rows |
+| 4,000 nested claims and 256 wants do not hold repair back | `TestClosureOf4000ClaimsAnswers256Wants`. Only a benchmark times it |
+| A trimmed catalog makes no false hole | `TestTrimmedCatalogHealsADeepPartBesideItsStaleAncestor` |
+| A split that is wider than a cycle's budget is fetched in full, and an unreadable part stalls no merge | `TestWideSplitIsFetchedABlockAtATimeThroughARestart` and `TestUnreadablePartsDoNotStopMerges` |
+| One node that is away or cannot work costs no request | A record requires 99.9% served under a single fault |
+| `converged` means three copies in three zones | A record kills everything at the first `converged`, and reads each zone alone |
+| One wrong clock hides, deletes and rejects nothing | Seeds. No record has a wrong clock |
+| 400 nodes, 3 million rows a second and 2 PB | No test. [Single runs](../docs/performance.md) had the nodes and the rate for minutes, and nothing has held the bytes |
+
+## What 0.8.0 adds
+
+| Page | Promise | Checked by |
 |---|---|---|
-| A 2xx means two synced copies (P1) | guarantees, writing | Two machines lose power while the third is down, and the third is then wiped |
-| A saved row outlives all but one copy, and repair discards none (P2, P6) | guarantees | A full export at the end; on one machine, from each zone alone |
-| No row counts twice, so a write may be repeated by any protocol (P3) | README, writing | Upper bounds on exports, selectors, and counts and sums on the replicas |
-| An answer is whole, refused, or states its gap (P4, P7) | README, querying | Lower bounds on the same, and on series and label calls |
-| Replicas agree within 10 minutes (P5) | guarantees | `converged` after each episode, and `verify` |
-| Hand-overs, stale shelves and label files change no answer | history, querying | The same bounds, with 60% of writes going to closed days |
-| Both values at one time are kept, and tenants stay apart | querying, writing | Every label and value of every answer |
-| One node that is away or cannot work costs no request | guarantees, health | 99.9% served under a single fault; on one machine only |
-| One wrong clock hides, deletes and rejects nothing | deletion | A machine 400 days ahead, then 3 days behind, with a restart in each |
-| `converged` means three copies in three zones | operations | Everything is killed at the first `converged`, and each zone is read alone |
+| [Repair](../docs/repair.md#how-rows-travel) | A shipped log counts only once it is synced, and survives a crash at either end | The stories `TestAShippedCopyCountsOnlyOnceItIsSynced`, `TestCrashInsideAShipment` and `TestASourceIsWipedInTheMiddleOfAShipment`. The gate's main record fails if it ships nothing |
+| | Shipped rows are never answered short before their replay, and nobody flushes for them | The story `TestShippedRowsAreNotAnsweredShortBeforeTheirReplay`, and `TestManyMissedRowsAreShippedWithoutAFlush` |
+| | Nothing damaged or purged is shipped, and nothing before the finish | The stories `TestASourceFindsDamageInTheLogThatItShips`, `TestAPurgedRowIsNotShipped` and `TestNothingIsShippedBeforeTheFinish` |
+| [The store](../docs/store.md#parked-writes) | A parked write is a copy, and is read when a second member fails | The stories `TestAParkedWriteThatIsTheLastCopyOutlivesAPowerCut` and `TestParkedWritesAreReadWhenASecondMemberFails`, and `TestASecondMemberFailsWhileStandInsOnlyLog` |
+| | A stand-in drops parked writes only once the owners have them | `TestAReleaseDropsParkedWritesOnlyIfAllAreConfirmed` in `storage/store` |
+| [Control](../docs/control.md#how-long-a-node-is-waited-for) | A lone node is rebuilt after a minute, and a failover restarts no wait | `TestADiskIsWaitedForAMinuteAndAMachineForFifteen` in `control/placement`, and the story `TestAFailoverOfControlRestartsNoWait` |
+| | A node that returns to its rebuild loses nothing, and nothing is copied again | The stories in `early_rebuilds_test.go`, and a record with `--heals`, by hand |
+| | A tenant that swamps nodes is spread, and a starved machine gets less load | `choke_test.go` and `starved_test.go` in `control/placement`. No test has real steal time |
+| [Disks](../docs/disks.md) | Copies lie on three machines, and a dead machine heals with no operator | `TestMachineSeeds`, the stories `TestCopiesOnOneMachineAreNotThree` and `TestAMachineThatIsDestroyedHealsByItself`, and `TestAMachineIsDrainedStoppedAndForgotten` |
+| | Roles keep every promise, three zones come before them, and a running cluster can move to them | `TestRoleSeeds`, the story `TestAZoneWithNoKeeperKeepsItsHistoryOnAMember`, the record `TestKeepersOnS3KeepEveryPromise`, and `TestARunningClusterMovesItsHistoryToS3` |
+| [Writing](../docs/writing.md#large-tenants) | Requests that share a write are confirmed only once it is saved | `TestBundleSeeds`, and the story `TestABundleThatOnlyOneMemberHasIsNotReportedAsSaved`. No record has so large a tenant |
+| [Fair shares](../docs/fairness.md#what-is-shed-first) | A heavy tenant's queries are shed first, rules never, and refusals come within a second | `overload_test.go` in `sys/pace`, `shed_test.go` in `node/query/engine`, and `refusal_test.go` in `node/ingest`. A record with `--overload`, by hand |
+| | Others are served beside a flood, and an overload ends by itself | `test/known_floods_test.go`, and `TestAnOverloadedClusterComesBackByItself` |
+| [Deleting series](../docs/wrong-data.md#what-is-promised) | After the 204 no read shows the rows, rows sent later count, and an undo brings all back | `TestSeedsWithSeriesDeletions`, `TestDrawnDeletionsLeaveWhatPrometheusLeaves`, and a record with `--commands`, by hand |
+| | No repair, old disk, salvage, restore or rebuild of control brings them back | The stories `TestNothingBringsDeletedSeriesBack` and `TestAShippedLogBringsNoDeletedSeriesBack`, and `TestCorrectedValuesOutliveARestoreAndARollback` |
+| | `clean_tombstones` answers 204 only once no file has them | Each of those seeds ends with a search of every disk, and so does `TestALeakedLabelLeavesEveryAnswerDiskAndBackup` |
+| | An unconfirmed deletion refuses its rows and purges none | The story `TestAnUnconfirmedDeletionOfSeriesRefusesItsRowsAndPurgesNone`. No story shows that a node's refusals after a failover end when it reaches control |
+| [Relabelling](../docs/relabelling.md) | Series are stored as the lists say, two never merge in silence, and only a confirmed list drops a row | `api/relabel_test.go`, and `TestACommandRelabelsAndLimitsOnEveryNode`. No record or storm has a list |
+| [Queries](../docs/costly-queries.md) | A killed query stops on every replica, a killed export cannot pass for whole, a blocked one gets a 400, and a tenant sees only its own | `TestAnOperatorSeesKillsAndBlocksAQuery`. It does not reach the bounds on the lists' lengths |
+| [Usage](../docs/usage.md#when-something-fails) | No request counts twice, and a day that may lack some is marked | `TestNoRowCountsTwiceAndNoneIsMissingUnmarked` in `node/usage/billing`, `TestUsageIsWhatClientsCountThroughFaultsAndARestore` and `TestUsageOlderThanAMinuteSurvivesACrashOfEveryNode`. It is [broken in two rare cases](bugs/usage-short-with-no-mark.md#a-first-minute-open) |
+| [The audit](../docs/audit.md) | Every confirmed change has one entry, through crashes and outages | `TestTheAuditHasEveryConfirmedChangeOnceThroughFaults`, and `TestEveryRouteThatChangesSomethingIsAudited` in `api`. No test restores entries from a backup |
+| | No entry has a token or a redacted selector | `TestTheAuditKeepsNoSecret` in `api` |
+| [Security](../docs/security.md#names-and-expiry) | An expired token gets a 401 everywhere, and 0.7.1 refuses any that can expire | `TestAnExpiredTokenReachesNoRoute` in `api`, and `expiry_test.go` in `peer/creds`. That running requests end is tested only for a revoked token, which takes the same path |
+| [Rules](../docs/rules.md) | A slot is evaluated while it is due or never, and only a fault excuses a missed one | `TestDrawnRulesStayRightThroughFaults`, and the 30 to 40 slots of each record's last rest |
+| [Upgrading](../docs/upgrading.md) | A cluster rolls from 0.7.1 and back, and that release never reads corrected rows | `test/previous_test.go`, and `TestCorrectedRowsNeverReachThePreviousRelease` |
 
-## The runs
+The promises of backups, deleted tenants and pairs are [listed below](#the-new-promises). The gate now covers them with `TestMarkSeeds` in `node/backup`, the simulator's storms with deletions, and `node/query/pairs`.
+
+### What nothing covers
+
+- No record has a wrong clock, dense nodes, a large tenant, relabelling, usage or the audit.
+- Deletions of series, early rebuilds, lossy links, power cuts and shedding are in a record only when someone runs one by hand.
+- The simulator's writes bypass HTTP. It has its own copy of the front's checks against deletions, so only `api/series_test.go` and real processes test the real ones.
+- No test holds a time for healing or a p99. Those are figures of benchmarks.
+- Nothing has run on real hard disks, or with 5 TB on a node.
+
+### Changes to fault tests since 975d1fd5
+
+Each was read against its diff.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Storms with deleted series | They restored no backup with unchecked files | Looser than it had to be. Such a restore gives rows as new writes, so it is the likeliest to bring deleted ones back. It runs again, and only the check of write ids yields. With that, the four seeds that had failed at fa3fde6c pass there |
+| The write that ends a storm | It is sent once more if its node hears of a deletion while saving it | Required, since a 2xx would confirm a hidden row. Only that error is excused, and only once. The manual's sentence came with the change |
+| Doubts after a calm | They are excused while a replaced control still leads | Required, since the fault has not ended. It excuses any two nodes, as the fault always did, where those that restarted would do. It excuses no lost row or short answer |
+| `TestAJoinerWaitsOutItsRelease` | It stalls the index in place of a flush | As strict. Its planted bug is still caught, and a new story has the old scene |
+| Tests that count parts, holes or bytes | They leave out the cluster's own records, or have usage saved first | As strict for tenants' rows. No limit changed |
+| `TestATenantIsHiddenBroughtBackAndPurged` | A file with the cluster's records may have the tenant's name | Required by the audit. A label stands in for the name there, and the test now sees that the label was on disk before |
+| The gate's records | They rest, check slots and ship logs, and the one on S3 has four cores in place of eight | Stricter. The main one now fetches few writes by id, which the one on S3 still does |
+| The stories of rule 12, and nginx | They go on at two times, and use the shipped file | Stricter. The story of a reboot keeps only the later time, since the earlier is a [stated limit](../docs/guarantees.md#limits) |
+| The known bugs of `verify` and of restores into 0.7.1 | They became plain tests | Stricter |
+| The size of a flight, and the reshaping of shelves | They follow new designs | Required. Both test speed, and neither a promise |
+
+Seed 31 of the storms with deleted series failed at 1097e5cf, and a later commit redrew it. A replaced control had moved the purge line, and its successor had not yet. A restarted node then refused rows of the purged day.
+The HTTP front rejects rows before the horizon, but the simulator's copy of it leaves out only those before the node's purge line. So the fault is the test's, and another seed may show it again.
+
+## The earlier runs
+
+The history checker recorded real clients while nodes failed. No run lost a saved row, counted one twice, or left one out silently. One run refused too much.
+What these sections call open or not covered is as it stood then.
 
 Each had 10,000 rows (6,000 on 12 nodes) and 50 queries a second, through all four write protocols, on VMs of 8 cores. Runs on one machine lasted 4 minutes.
 From seed 103 on they had `--backfill 0.6`, `--replace-after=4s`, and a day that closed after 70 s. Rows were changing hands in 85% or more of the statuses of each run.
@@ -44,7 +113,7 @@ loss dropped unsynced writes, and the seals were removed before the restart. In 
 2. A second had its clock set wrong both ways, and then got the same wipes and power loss.
 3. The third's nodes were killed. The other two lost power, and the third was wiped, so every row had to come from disks that had lost power.
 
-## What was found
+### What was found
 
 **A move that could not finish was kept.** Control evicted a node that had recovered a second earlier, just as another member was killed.
 The leaver counted for nothing, and since it was judged failed the move had three times the usual patience. Its shards refused requests
@@ -57,7 +126,7 @@ interrupted, with no wrong answer in their records. The background budget was th
 queued in the test proxy, each for its own scan of descriptors, so no new one passed. The checker also recorded a node without descriptors as down, while
 that node answered the status call.
 
-## Not covered
+### Not covered
 
 - Expiry, a change of retention, salvage, `forget`, accepted losses, S3, and upgrades.
 - Most clocks being wrong, and partitions between real machines.
@@ -65,12 +134,12 @@ that node answered the status call.
 - Size: a node held about 10 MB, so rebuilds took seconds.
 - A build without its fsyncs was not run, so nothing here shows how surely the power losses would catch one.
 
-## Repeated on a20bde3
+### Repeated on a20bde3
 
 `stemma bench history --duration 3m --backfill 0.3` ran once more after the last changes to the product, each on an 8-core machine of its own:
 seeds 107, 108 and 109, with 7, 8 and 9 nodes. Every promise held, over 5.3 M saved rows. Power loss was not repeated.
 
-## Repeated after packs, backups, deletion and pairs
+### Repeated after packs, backups, deletion and pairs
 
 No run lost a saved row, counted one twice, or showed a deleted one. Two waits have grown, and are [still open](#still-open).
 Runs on one machine shared it with other work, at loads of 85 to 265 on 32 cores, so their times are noisy. 5120513 has the last change to the product.
@@ -91,7 +160,7 @@ Runs on one machine shared it with other work, at loads of 85 to 265 on 32 cores
 Seed 77 ran for 200 s with `--replace-after=20s`, and each power loss erased the seals. One node lost power five times: once it came back empty, and its zone's other node
 lost power during that rebuild, and once it stayed away for 32 s. Then all six lost power, and then a zone was cut off for 18 s.
 
-### The new promises
+#### The new promises
 
 The history checker knows nothing of these, so a separate script recorded imports and exports through six nodes, with half of the writes going to closed days.
 It ran the commands of the runbooks while it killed, paused and wiped nodes. Each export was compared with the record, row by row. It is not in the repository.
@@ -115,7 +184,7 @@ the doubts that follow a wipe once a rebuild of control has voided the seals.
 
 `stemma holes` said that a hole's tenants were `none` when their names had been lost with the rows. It now says `unknown`.
 
-### Changes to fault tests
+#### Changes to fault tests
 
 Each change since 7d94a05 was read against its diff.
 
@@ -129,7 +198,7 @@ Each change since 7d94a05 was read against its diff.
 | Three copies during a drain | A row may also have been in three zones at a drain within the call | Left. The claim was true at that instant |
 | `verify` | It names no live keeper during a backfill | Left. Status does, and the checker reads each zone alone |
 
-### Still open
+#### Still open
 
 **While late rows keep coming, a lost copy of a closed day waits.** A keeper believes a shortage only once it has lasted. After a node's old disk came back, status showed 130 kB on two copies
 and nothing being fetched. Convergence took 6 to 20 s in the earlier runs, and now takes 40 to 80 s. The same wait applies to rows on one copy.

@@ -62,3 +62,7 @@ One sender ran out of memory in the start, so the load was 12.2 million rows a s
 Relays are now dealt to a zone's nodes in turn, in an order that routers work out from the tenant's shards. A span with over 40,000 rows a second has several in each zone, among which each router takes turns.
 That second part is needed because fewer shards make fewer spans: with 26 shards, one relay would carry 280,000 rows a second.
 A fixed number of relays for each node of the zone was not built. At the brief's load of 3 million rows a second, it would give each node four times the writes for nothing.
+
+## The second run
+
+It asks whether the changes since have ended the largest tenant's collapse, and makes the rolling restart and the power cut that the first could not finish. Only starved machines and a tenant with dozens of shards show that, so it has the same layout.

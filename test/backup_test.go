@@ -261,6 +261,7 @@ func TestABackupFillsAHole(t *testing.T) {
 	at := t.TempDir()
 	refuse(t, f.operator("restore", at), "the place has no backups")
 	f.write(10)
+	f.saveUsage() // or it could be saved after the backup, and be lost for good
 	whole := ask[place.Summary](f, "backup", "create", at)
 	f.loseEverything()
 

@@ -335,6 +335,11 @@ func (c *Cluster) settleSince(began time.Duration) {
 	for _, h := range slices.Clone(c.Hosts) {
 		sent := c.randomRows()
 		err := c.Write(h, sent)
+		if err != nil && strings.Contains(err.Error(), store.ErrPurged.Error()) {
+			// A replaced control may have had days purged that the present one only hides. The HTTP front rejects their rows.
+			sent = slices.DeleteFunc(sent, func(r *Row) bool { return r.day() < h.Node.View.Horizon() })
+			err = c.Write(h, sent)
+		}
 		if errors.Is(err, errDeletedMeanwhile) { // this write has told the node of the deletion, so its repetition is saved
 			err = c.Write(h, sent)
 		}

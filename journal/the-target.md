@@ -66,3 +66,46 @@ A fixed number of relays for each node of the zone was not built. At the brief's
 ## The second run
 
 It asks whether the changes since have ended the largest tenant's collapse, and makes the rolling restart and the power cut that the first could not finish. Only starved machines and a tenant with dozens of shards show that, so it has the same layout.
+
+The build was 2760b8aa with the three commits up to 730c8884. It ran for 22 minutes, which took 195 core-hours. The largest tenant's senders began last, so that it was cut into 41 shards and not 130. That makes the later phases easier than the first run's, and the start harder.
+All senders lasted, so the load was 12.75 million rows a second. No answer was wrong. After the power cut, 16 senders read back 33 million rows, all right. The largest tenant's eight had not finished their exports after 40 s, when the machines were given back.
+
+| Phase | The largest tenant's writes: failed; p99 | Its queries | Others' writes | Their queries |
+|---|---|---|---|---|
+| The start, at its worst | 91%; 68 s | 98%; 30 s | 0.3%; 1.6 s | None; 440 ms |
+| Calm, for 30 s | None; 230 to 250 ms | None; **2.1 s** | None; 78 to 92 ms | None; 78 to 92 ms |
+| A node is killed for a minute | 0.08%; 340 ms | None; 490 ms | 0.06%; 103 ms | 0.02%; 106 ms |
+| A zone is cut off for two minutes: its worst ten seconds | **71%; 35 s** | **48%; 30 s** | 2.1%; 30 s | 2.0%; 2.0 s |
+| Its second minute | 2.7%; 2.5 s | 7%; 30 s | None; 170 ms | None; 190 ms |
+| The first minute of its return | 0.6%; 1.8 s | 0.3%; 10 s | None; 300 ms | None; 230 ms |
+| Balancing and the first flush, for two minutes | 0.9%; 2.7 s | 3.4%; 30 s | None; 400 ms | None; 270 ms |
+| One zone is restarted, once `ok-to-stop` allows it | **21%; 10 s** | 20%; 30 s | 0.4%; 2.0 s | 0.06%; 270 ms |
+
+Failures include the requests that were on their way to a node as it was lost. Those to the zone that was cut off ended after the senders' 30 s.
+
+| At the target | Must | The first run | The second |
+|---|---|---|---|
+| Rows for a CPU-second | 200,000 | **120,000** | **130,000** |
+| Calm p99: other tenants; the largest | 50 ms; 250 ms | **200 ms; 910 ms** | **92 ms; 250 ms for writes, and 2.1 s for queries** |
+| A killed node: three copies; the worst p99 of writes ÷ calm | 5 s; 2 | **5 to 10 s; 2.3** | 1.1 to 2.9 s; 1.4 |
+| A zone: served; three copies | 99.9%; 30 s | **No; not in five minutes** | **No; 170 s** |
+| A power cut, until clients are served as before | 2 minutes | Not measured at full load | **3 minutes, and the largest tenant's queries not in five** |
+| A rolling restart | No failure | Not run | **Failures, in the one zone that was tried** |
+
+The killed node's figure is between the asking and the answer of the first status to say `three_copies`. A later one found 61 bytes short again. The calm was short, since the start took until four and a half minutes after the largest tenant had begun.
+Many changes came between the runs, on other machines, so no gain can be put down to one of them.
+
+**The whole target was not run,** since a quarter does not hold.
+
+### What is left, the largest first
+
+1. **The largest tenant's queries fall into a state that feeds itself.** After its seats have moved or its nodes have started, their series are not in the label index yet, and a query reads every series of its metric.
+   Such scans need one of a few places, and 500 waited for those on single nodes. They used as much CPU as the indexing that would have ended them. Their callers gave up after 30 s, and new ones had taken their places.
+   It lasted for two minutes after the start's writes had recovered. Five minutes after the power cut, 15% of its queries still failed, most of them of one metric, and the one error that was kept names a single replica with "too many reads at once".
+   Try refusing such a scan at once while others wait, so that the index catches up, and reading from a replica that has its index.
+2. **Stand-ins and new routers cost most in the first 40 s of a cut,** when each meets millions of series for the first time. Interning them was 12% of the profiles, against 3% in the calm. That is when the largest tenant's writes fail.
+   They had recovered a minute into the cut, where in the first run they never did. Stand-ins were now even: 32 at most, and 17 at the median.
+3. **One slow node holds three copies back.** Of 16.6 GB, 93% were back 9 to 11 s after the zone. The last 18 MB, of two shards on one node, took two more minutes. The likely cause is that a starved node's replay gets almost no CPU, as the first run showed.
+   Replaying 16 writes in each turn on a processor was built for it. It is not in: it was never tried on a starved node, and its schedules failed the floor of service in two sets of 20 seeds, though 200 passed.
+4. **A zone's restart is a zone's cut with a cold return,** and fails for the same reasons. `ok-to-stop` needed two and a half minutes to say yes, since some node was always warming up after a move.
+5. **The cost of a row hardly moved.** Scans were 15% of the calm's profile, and label files 10%, both left over from the start. Nodes whose hosts withhold nothing would do better, but that is not measured.

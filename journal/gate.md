@@ -191,3 +191,12 @@ By those times the six new servers cost 400 core-seconds, and the 20 cores that 
 ## The README's command
 
 `go test -short ./...` took 216 s on four cores, once compiled, while the machine's other cores were busy. Within the whole gate it took 293 s.
+
+## Failures on a crowded host
+
+One run of 4ea1c8dd shared the machine with other tests, and four jobs failed. One was [a bug that had passed for fixed](starting-at-full-load.md#it-is-still-open). The other three tests are unchanged:
+
+- `TestDrawnRulesStayRightInAlertmanagerThroughFaults` missed a slot of 6 s. A node takes back 26 groups in 0.3 s with room, and in 9 s on crowded cores under the race detector. 975d1fd5 fails there too.
+- `TestKnownASlowMatchLetsAnotherTenantReadALongSeries` has a limit of 3 s of wall time. It then passed 66 times, in 0.7 to 2.6 s with its set-up, so slowness is the likely cause.
+- `TestARollingUpgradeOnS3SurvivesKillsAndTheLossOfControl` fell behind just as other work took its cores, and never caught up. For ten minutes it used under two cores and served half of its requests, while its long queries took up to a minute.
+  It then passed nine times on cores of its own. That a cluster in that state does not recover is probably [the same weakness](the-target.md#what-is-left-the-largest-first) as on many machines, but that was not traced.

@@ -1,4 +1,4 @@
-# A large new tenant stopped all writes (R18): fixed, as far as one machine shows
+# A large new tenant stopped all writes (R18): partly fixed
 
 [Starting at full load](../starting-at-full-load.md) has the last causes and their fixes. This page ends where that one begins.
 

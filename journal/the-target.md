@@ -109,3 +109,8 @@ Many changes came between the runs, on other machines, so no gain can be put dow
    Replaying 16 writes in each turn on a processor was built for it. It is not in: it was never tried on a starved node, and its schedules failed the floor of service in two sets of 20 seeds, though 200 passed.
 4. **A zone's restart is a zone's cut with a cold return,** and fails for the same reasons. `ok-to-stop` needed two and a half minutes to say yes, since some node was always warming up after a move.
 5. **The cost of a row hardly moved.** Scans were 15% of the calm's profile, and label files 10%, both left over from the start. Nodes whose hosts withhold nothing would do better, but that is not measured.
+
+## The third run
+
+The first two left two questions, which only the same layout can answer. How much of their failure came from the starved machines? And what refuses the largest tenant's writes in the first 40 s of a cut?
+So this run has 6e0d6e2a, leaves out the machines whose hosts withhold the most, and keeps every node's stacks and counters during the cut. It ends after the zone's return.

@@ -78,6 +78,6 @@ Nothing is locked, so a command that is killed blocks no other. Each history has
 |---|---|---|
 | 1 | Notes the floor. It uses only the files of a finished backup at or above it, and those written at or above it. | Raises the floor. |
 | 2 | Copies what it lacks, and writes its manifest. | Reads every manifest at or above the floor, finished or not. |
-| 3 | Reads the floor again. If that has moved, it goes back to 1. Otherwise it removes `ID.begun`. | Deletes what was written below the floor, is in none of those, and is no [last copy](../docs/backup.md#last-copies). If it could not read one, it deletes no rows. |
+| 3 | Reads the floor again. If that has moved, it goes back to 1. Otherwise it removes `ID.begun`. | Deletes what was written below the floor, is in none of those, and is no [last copy](../docs/incomplete-backups.md#last-copies). If it could not read one, it deletes no rows. |
 
 So either the backup sees the new floor, or the expiry sees the manifest. That needs listings to show every finished write, as a local file system's and S3's do.

@@ -279,7 +279,7 @@ A node returns with an empty disk, and the clock runs until `three_copies`. The 
 | 60 nodes on the idle machine, by `bench recover lost-disk --calm 12s` | 304d3dca | 79 MB | 400 kB/s | 45 | 4.4 |
 | 30 nodes on four cores of the busy machine | Late builds of 0.7.0 | 55 MB | 400 kB/s | 26, 26, 28, 28 | 4.9 to 5.3 |
 
-At 52 to 56 disk speeds, 5 TB on disks of 150 MB/s would take 10 to 11 minutes. That is extrapolated from one size, and excludes the [wait for a silent node](../docs/control.md#how-long-a-node-is-waited-for).
+At 52 to 56 disk speeds, 5 TB on disks of 150 MB/s would take 10 to 11 minutes. That is extrapolated from one size, and excludes the [wait for a silent node](../docs/rebuilds.md#how-long-a-node-is-waited-for).
 
 The 408 nodes took only 6,000 rows and 200 queries a second, with padded labels, equal disks and no background merges. In the worst ten seconds, small tenants' write p99 was 160 and 137 ms, against a calm of 35 and 93.
 For queries it was 109 and 94 ms, against 81 and 65. On 30 and 60 nodes, where the load alone takes a third to a half of each cap, the write p99 rose from 4 to 35 ms to between 0.2 and 1.2 s.

@@ -33,7 +33,7 @@ The tests were matched to the promises mostly by their names, and were not all r
 | | Nothing damaged or purged is shipped, and nothing before the finish | The stories `TestASourceFindsDamageInTheLogThatItShips`, `TestAPurgedRowIsNotShipped` and `TestNothingIsShippedBeforeTheFinish` |
 | [The store](../docs/store.md#parked-writes) | A parked write is a copy, and is read when a second member fails | The stories `TestAParkedWriteThatIsTheLastCopyOutlivesAPowerCut` and `TestParkedWritesAreReadWhenASecondMemberFails`, and `TestASecondMemberFailsWhileStandInsOnlyLog` |
 | | A stand-in drops parked writes only once the owners have them | `TestAReleaseDropsParkedWritesOnlyIfAllAreConfirmed` in `storage/store` |
-| [Control](../docs/control.md#how-long-a-node-is-waited-for) | A lone node is rebuilt after a minute, and a failover restarts no wait | `TestADiskIsWaitedForAMinuteAndAMachineForFifteen` in `control/placement`, and the story `TestAFailoverOfControlRestartsNoWait` |
+| [Control](../docs/rebuilds.md#how-long-a-node-is-waited-for) | A lone node is rebuilt after a minute, and a failover restarts no wait | `TestADiskIsWaitedForAMinuteAndAMachineForFifteen` in `control/placement`, and the story `TestAFailoverOfControlRestartsNoWait` |
 | | A node that returns to its rebuild loses nothing, and nothing is copied again | The stories in `early_rebuilds_test.go`, and a record with `--heals`, by hand |
 | | A tenant that swamps nodes is spread, and a starved machine gets less load | `choke_test.go` and `starved_test.go` in `control/placement`. No test has real steal time |
 | [Disks](../docs/disks.md) | Copies lie on three machines, and a dead machine heals with no operator | `TestMachineSeeds`, the stories `TestCopiesOnOneMachineAreNotThree` and `TestAMachineThatIsDestroyedHealsByItself`, and `TestAMachineIsDrainedStoppedAndForgotten` |

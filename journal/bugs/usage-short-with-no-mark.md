@@ -6,7 +6,7 @@ No release has these bugs. An independent test found them by reading the code, a
 
 - **How it shows.** A node crashes at 00:00:30, before the day's first round. Only the day before is marked, so a new month's report says `complete`.
 - **Cause.** Notes came only from a day's own spans, and that process has none. The property test asks for a note on any day.
-- **Fix.** A node whose last span of the day before does not close marks this day too, and so does a process that closed it at midnight and was not heard again. The property test found that second case once in some thousands of draws. An idle process sends no sheets, so its last time says nothing of when it died, and a crash at noon costs a needless mark unless the node is back that day.
+- **First fix,** which [the chain](#a-first-minute) has replaced. A node whose last span of the day before does not close marks this day too, and so does a process that closed it at midnight and was not heard again. The property test found that second case once in some thousands of draws. An idle process sends no sheets, so its last time says nothing of when it died, and a crash at noon costs a needless mark unless the node is back that day.
 - **Test.** `TestACrashAroundMidnightMarksBothDays`.
 
 ## Queries of a node that starts while control is down
@@ -16,11 +16,15 @@ No release has these bugs. An independent test found them by reading the code, a
 - **Fix.** It goes by its own clock until then.
 - **Test.** `TestANodeThatStartsWhileControlIsDownAnswersQueries`.
 
-## A first minute (open)
+## A first minute
 
 - **How it shows.** A node is stopped cleanly or is new, starts, serves for under a minute, and crashes. The day is marked only while the node is silent on that same day. Once it is forgotten, or the day is over, the mark is gone.
-- **Cause.** The process leaves no sheet, and only the node's next start shows that one is missing.
-- **A fix** would have each process save an empty sheet as it starts. Every cluster would then have rows of its own from its first second, and each start would add a book.
-- **Test.** `TestKnownANodeThatDiesInItsFirstMinuteMarksTheUsage`.
-
-The property test still finds an unmarked loss once in about 30,000 draws (`-rapid.seed=415310611`). It takes a crash, and a clock that goes back over midnight.
+  The property test also found an unmarked loss once in about 30,000 draws, with a crash and a clock that went back over midnight.
+- **Cause.** A report looked for signs of a loss, one kind at a time, and a process that leaves no sheet gives none.
+- **Fix.** A day is now complete only on evidence. Its books list the cluster's nodes, and each of those needs an unbroken chain of sheets to midnight, or to the present.
+  A sheet follows the one before it, and a process's first follows the clean stop of the previous start. A process that serves before control has counted its start leaves an empty file, which breaks the next one's chain.
+- **Cost.** More needless marks: a node that is stopped cleanly and is not back by midnight marks that day, even if it was drained and forgotten. So does a clock that goes back over midnight by more than a minute.
+- **Not chosen.** Each process could save an empty sheet before its first answer. That answer would wait for the records' shard, every start would add a book, and the window would stay open whenever that shard is down.
+- **Limits.** A node that starts while control is down, crashes within a minute, and is back that day with an empty disk or had a full one, leaves no trace anywhere. With a wrong clock, the mark can be on another day than the loss.
+- **Tests.** `TestANodeThatDiesInItsFirstMinuteMarksTheUsage`, `TestANewNodeThatDiesInItsFirstMinuteMarksTheUsage` and `TestANodeThatServesAndDiesWhileControlIsDownMarksTheUsage`.
+  The property test now also stops nodes and loses them for good, and asks for the mark on the very day of the loss unless the clock went back. It held on 200,000 fresh draws.

@@ -2,7 +2,7 @@
 //
 // Each node counts the requests that it answers on a sheet (meter.go). About once a minute some node, the collector, takes all
 // the sheets, adds them to its own book of the day (book.go), and saves that as rows (rows.go). A sheet goes into at most one book,
-// so any number of collectors may run at once, and none is elected. A report adds up a day's books, and names the sheets that are in none (gaps.go).
+// so any number of collectors may run at once, and none is elected. A report adds up a day's books, and names the breaks in each node's chain of sheets (gaps.go).
 package billing
 
 import (
@@ -23,6 +23,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/ask"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -34,6 +35,8 @@ const (
 	saveTimeout              = 10 * time.Second
 	// stopTimeout is how long a node that is stopping tries to save its last counts.
 	stopTimeout = 2 * time.Second
+	// forgottenFor is how long books still list a node that has been forgotten. It may have come and gone between two rounds.
+	forgottenFor = 3 * time.Minute
 )
 
 var (
@@ -46,6 +49,7 @@ var (
 type Config struct {
 	ask.Peers
 	Rows Rows
+	Dir  disk.Dir
 	// Sample counts every tenant's active series and stored bytes, and reports whether it has left nothing out.
 	Sample func(context.Context) (_ map[string]Level, whole bool)
 	Log    *slog.Logger
@@ -57,12 +61,15 @@ type Service struct {
 	meter   meter
 	turn    atomic.Pointer[turn]
 	sampler sampler
+	served  atomic.Bool
 
 	// collecting lets one round run at a time, and guards the rest.
 	collecting *sched.Semaphore
 	accounts   accounts
 	// owing has the nodes that may have handed over a batch which has not arrived.
 	owing map[quorum.NodeID]bool
+	// listedUntil has an uptime for each forgotten node. It is nil until the roster is known.
+	listedUntil map[quorum.NodeID]time.Duration
 }
 
 // turn is the last collector that has asked this node, and the uptime at which this node is next to collect.
@@ -82,6 +89,9 @@ func New(cfg Config) *Service {
 	s := &Service{
 		cfg: cfg, meter: meter{node: cfg.View.Self(), life: uint32(rt.Uint64())}, collecting: sched.NewSemaphore(rt, 1),
 		accounts: newAccounts(rt.Uint64), owing: map[quorum.NodeID]bool{},
+	}
+	if s.findUncounted() {
+		s.meter.skipped = 1
 	}
 	s.sampler.wanted = sched.NewSignal()
 	s.follow(cfg.View.Self())
@@ -111,6 +121,7 @@ var errUnfinished = compat.V7.Require(compat.V8, "recording usage")
 // NoteRows counts rows that have been saved.
 func (s *Service) NoteRows(name string, rows int) {
 	if now, err := s.now(); err == nil && rows > 0 {
+		s.noteUncounted()
 		s.meter.note(now, name, counts{Rows: int64(rows)})
 	}
 }
@@ -118,6 +129,7 @@ func (s *Service) NoteRows(name string, rows int) {
 // NoteQuery counts a query. One across several tenants counts for each, and they share its time.
 func (s *Service) NoteQuery(names string, took time.Duration) {
 	if now, err := s.now(); err == nil {
+		s.noteUncounted()
 		share := took.Microseconds() / int64(strings.Count(names, tenant.Separator)+1)
 		for name := range strings.SplitSeq(names, tenant.Separator) {
 			s.meter.note(now, name, counts{Queries: 1, QueryMicros: share})
@@ -143,11 +155,16 @@ func (s *Service) serveTake(ctx context.Context, req *takeRequest) (*batch, erro
 	return &b, nil
 }
 
-// Run collects whenever no other node does, until ctx ends.
+// Run collects whenever no other node does, until ctx ends. The node must have registered with control.
 func (s *Service) Run(ctx context.Context) {
+	s.dropUncounted()
 	rt, tasks := s.cfg.Runtime, sched.NewGroup(s.cfg.Runtime)
 	tasks.Go(func() { s.runSampler(ctx) })
 	defer tasks.Wait()
+	if s.collecting.Acquire(ctx) == nil {
+		s.members() // those that are forgotten by now are no news
+		s.collecting.Release()
+	}
 	for failing := false; sched.Sleep(ctx, rt, min(max(s.turn.Load().due-rt.Uptime(), 0), roundEvery)); {
 		want := wantOwed
 		if rt.Uptime() >= s.turn.Load().due {
@@ -191,6 +208,7 @@ func (s *Service) collect(ctx context.Context, w want) (*round, error) {
 	if w != wantOwed {
 		s.turn.Store(&turn{s.cfg.View.Self(), s.cfg.Runtime.Uptime() + roundEvery})
 	}
+	members := s.members()
 	now, err := s.now()
 	if err == nil {
 		err = s.save(ctx, now)
@@ -200,7 +218,30 @@ func (s *Service) collect(ctx context.Context, w want) (*round, error) {
 	}
 	r := s.takeAll(ctx, w)
 	s.sampler.enter(&s.accounts)
+	if w != wantOwed {
+		s.accounts.of(extent.DayOf(now))
+	}
+	s.accounts.expect(extent.DayOf(now), members)
 	return r, s.save(ctx, now)
+}
+
+// members returns the nodes that may have served lately.
+func (s *Service) members() (members []quorum.NodeID) {
+	roster, now, grace := s.cfg.View.Roster(), s.cfg.Runtime.Uptime(), forgottenFor
+	if s.listedUntil == nil && len(roster) > 0 {
+		s.listedUntil, grace = map[quorum.NodeID]time.Duration{}, 0
+	}
+	for _, n := range roster {
+		if _, seen := s.listedUntil[n.ID]; !n.Forgotten {
+			delete(s.listedUntil, n.ID)
+		} else if !seen {
+			s.listedUntil[n.ID] = now + grace
+		}
+		if !n.Forgotten || now < s.listedUntil[n.ID] {
+			members = append(members, n.ID)
+		}
+	}
+	return members
 }
 
 func (s *Service) takeAll(ctx context.Context, w want) *round {

@@ -69,7 +69,9 @@ func TestNoRowCountsTwiceAndNoneIsMissingUnmarked(t *testing.T) {
 			lives       uint32
 			late        []func()
 			served      = map[string]int64{}
-			crashed     bool
+			// troubled allows a note, and wentBack allows it to be on another day than the loss.
+			troubled, wentBack bool
+			roster             = []quorum.NodeID{"n0", "n1", "n2"}
 		)
 		restart := func(i int, start uint64) {
 			lives++
@@ -81,9 +83,13 @@ func TestNoRowCountsTwiceAndNoneIsMissingUnmarked(t *testing.T) {
 		pick := func(t *rapid.T) int { return rapid.IntRange(0, len(nodes)-1).Draw(t, "node") }
 		take := func(c, n *running, w want) func() batch {
 			req := &takeRequest{Collector: c.life, Got: c.got[n.node], Want: w}
-			return func() batch { return n.take(now, n.start, req) }
+			return func() batch {
+				troubled = troubled || !slices.Contains(nodes[:], c) // the collector has gone
+				return n.take(now, n.start, req)
+			}
 		}
 		save := func(c *running, rs Rows) {
+			c.expect(extent.DayOf(now), roster)
 			for _, day := range slices.Sorted(maps.Keys(c.books)) { // in order, so that a seed repeats
 				if b := c.books[day]; b.unsaved {
 					_ = rs.save(ctx, b)
@@ -96,7 +102,35 @@ func TestNoRowCountsTwiceAndNoneIsMissingUnmarked(t *testing.T) {
 				nodes[pick(t)].note(now, name, counts{Rows: n})
 				served[extent.DayOf(now).String()+name] += n
 			},
-			"tick": func(t *rapid.T) { now = firstDay.Start() + rapid.Int64Range(0, 2).Draw(t, "day")*86_400_000 },
+			"tick": func(t *rapid.T) {
+				next := firstDay.Start() + rapid.Int64Range(0, 2).Draw(t, "day")*86_400_000
+				if next == now+86_400_000 && rapid.Bool().Draw(t, "every node sees both days") {
+					for _, n := range nodes {
+						n.turnTo(now)
+						n.turnTo(next)
+					}
+				} else if next != now {
+					troubled = true
+				}
+				now, wentBack = next, wentBack || next < now
+			},
+			"stop": func(t *rapid.T) {
+				if rapid.IntRange(0, 5).Draw(t, "really") == 0 {
+					i := pick(t)
+					n := nodes[i]
+					// An idle process leaves no sheet, and what a node owes other collectors goes with it.
+					troubled = troubled || n.open == nil || slices.ContainsFunc(n.handed, func(h handover) bool { return h.collector != n.life }) ||
+						slices.ContainsFunc(nodes[:], func(o *running) bool {
+							return o != n && slices.ContainsFunc(o.handed, func(h handover) bool { return h.collector == n.life })
+						})
+					n.stop(now)
+					for range 2 {
+						n.enter(n.node, new(take(n, n, wantNews)()))
+					}
+					save(n, all)
+					restart(i, n.start+1)
+				}
+			},
 			"take": func(t *rapid.T) {
 				c, n := nodes[pick(t)], nodes[pick(t)]
 				call := take(c, n, want(rapid.IntRange(0, 2).Draw(t, "want")))
@@ -123,14 +157,16 @@ func TestNoRowCountsTwiceAndNoneIsMissingUnmarked(t *testing.T) {
 				if rapid.IntRange(0, 5).Draw(t, "really") == 0 {
 					i := pick(t)
 					restart(i, nodes[i].start+1)
-					crashed = true
+					troubled = true
 				}
 			},
 		})
 		present := map[quorum.NodeID]mark{}
-		for i, c := range nodes {
-			for _, n := range slices.Concat(nodes[:], nodes[:]) {
-				if i < len(nodes)-1 {
+		left := nodes[max(rapid.IntRange(-4, 2).Draw(t, "gone for good"), 0):]
+		troubled = troubled || len(left) < len(nodes)
+		for i, c := range left {
+			for _, n := range slices.Concat(left, left) {
+				if i < len(left)-1 {
 					c.enter(n.node, new(take(c, n, wantOwed)()))
 				} else {
 					c.enter(n.node, new(take(c, n, wantAll)()))
@@ -143,13 +179,17 @@ func TestNoRowCountsTwiceAndNoneIsMissingUnmarked(t *testing.T) {
 		r := &Report{From: firstDay, To: firstDay + 2}
 		require.NoError(t, all.fill(ctx, r, Request{}, present, nil))
 		doubted := slices.ContainsFunc(r.Notes, func(n Note) bool { return strings.Contains(n.Text, "may lack") })
-		require.False(t, doubted && !crashed, "%v", r.Notes)
+		require.False(t, doubted && !troubled, "%v", r.Notes)
 		for _, l := range r.Lines {
 			served[l.Day+l.Tenant] -= l.Rows
 		}
-		for of, left := range served {
-			require.GreaterOrEqual(t, left, int64(0), "%s counts twice", of)
-			require.False(t, left > 0 && !doubted, "%s lacks %d rows in silence", of, left)
+		for of, lost := range served {
+			marked := slices.ContainsFunc(r.Notes, func(n Note) bool {
+				ofTheDay := n.From.String() <= of[:len(of)-1] && of[:len(of)-1] <= n.To.String()
+				return ofTheDay && (strings.Contains(n.Text, "may lack") || strings.Contains(n.Text, "no requests were recorded"))
+			})
+			require.GreaterOrEqual(t, lost, int64(0), "%s counts twice", of)
+			require.False(t, lost > 0 && !marked && (!wentBack || !doubted), "%s lacks %d rows in silence", of, lost)
 		}
 	})
 }
@@ -187,14 +227,14 @@ func TestACrashAroundMidnightMarksBothDays(t *testing.T) {
 		run := func(m *meter, from int64, start uint64) {
 			collect(m, from, start)
 			m.note(midnight+60_000, "a", counts{Rows: 1})
-			m.stop(midnight + 60_000)
-			collect(m, midnight+60_000, start)
+			collect(m, (firstDay + 2).Start(), start)
 		}
 		run(&meter{node: "n0", life: 1}, midnight-20_000, 1)
 		collect(&meter{node: "n1", life: 2}, midnight-20_000, 1) // which is not heard again
 		if restart != 0 {
 			run(&meter{node: "n1", life: 3}, max(restart.Start()+30_000, midnight-10_000), 2)
 		}
+		a.expect(firstDay+1, []quorum.NodeID{"n0", "n1"})
 		for _, b := range a.books {
 			b.enterSample(nil, wholeSample)
 			require.NoError(t, all.save(t.Context(), b))
@@ -203,6 +243,19 @@ func TestACrashAroundMidnightMarksBothDays(t *testing.T) {
 		require.NoError(t, all.fill(t.Context(), r, Request{}, nil, nil))
 		require.Equal(t, restart == firstDay, r.Lines[0].Complete, "%s: %v", name, r.Notes)
 	}
+}
+
+func TestRequestsThatReadTheClockOutOfOrderAtMidnightLeaveNoMark(t *testing.T) {
+	m, midnight := &meter{node: "n0", life: 1}, firstDay.End()+1
+	for _, now := range []int64{midnight - 2, midnight, midnight - 1, midnight + 1} {
+		m.note(now, "a", counts{Rows: 1})
+	}
+	b := m.take(midnight-1, 1, &takeRequest{Want: wantAll})
+	require.Len(t, b.Sheets, 2)
+	require.Equal(t, firstDay+1, m.open.Day)
+	before, after := []span{b.Sheets[0].Span}, []span{b.Sheets[1].Span}
+	require.Empty(t, gapsOf(nil, before, nil, nil))
+	require.Empty(t, gapsOf(nil, after, before, map[quorum.NodeID]mark{"n0": b.mark()}))
 }
 
 func TestTenTimesTooManyNamesAreCountedAsOthers(t *testing.T) {

@@ -28,6 +28,8 @@ type record struct {
 	Spans   []span           `cbor:"3,keyasint,omitempty"`
 	// Sampled is the best of the day's samples of series and bytes.
 	Sampled quality `cbor:"4,keyasint,omitempty"`
+	// Nodes are those that may have served on the day, in order.
+	Nodes []quorum.NodeID `cbor:"5,keyasint,omitempty"`
 }
 
 // quality is that of a sample. The numbers are stored.
@@ -168,6 +170,20 @@ func (a *accounts) of(day extent.Day) *book {
 		a.books[day] = newBook(a.draw(), day)
 	}
 	return a.books[day]
+}
+
+// expect lists the cluster's nodes in today's book, and in any other that has news.
+func (a *accounts) expect(today extent.Day, nodes []quorum.NodeID) {
+	for day, b := range a.books {
+		if day != today && !b.unsaved {
+			continue
+		}
+		for _, node := range nodes {
+			if i, listed := slices.BinarySearch(b.all.Nodes, node); !listed {
+				b.all.Nodes, b.unsaved = slices.Insert(b.all.Nodes, i, node), true
+			}
+		}
+	}
 }
 
 // enter adds a node's batch, unless it has done so before.

@@ -16,6 +16,8 @@ const (
 	maxTenants = 100_000
 	// maxCollectors is how many collectors' last batches a meter keeps. If an older one never arrived, it is a gap.
 	maxCollectors = 16
+	// lateMillis is how far before its day a count may be dated and stay on the open sheet. Requests read the clock in any order.
+	lateMillis = 60_000
 )
 
 // Others stands for the tenants past maxTenants.
@@ -37,7 +39,7 @@ type span struct {
 	// Life is drawn by the process, and Start is control's count of the node's starts.
 	Life  uint32
 	Start uint64
-	// First and Last are the sheets' numbers, which begin with 1. From and To are Unix milliseconds, and are only shown.
+	// First and Last are the sheets' numbers, which begin with 1. From and To are Unix milliseconds.
 	First, Last uint64
 	From, To    int64
 	// Opens and Closes say that the process has no sheet of this day just before it, or just after.
@@ -119,6 +121,8 @@ type handover struct {
 type meter struct {
 	node quorum.NodeID
 	life uint32
+	// skipped is 1 if an earlier process may have served unheard. The missing first sheet stands for that.
+	skipped uint64
 
 	mu sync.Mutex
 	// open is nil until the first count or handover. cut has the sheets that wait for a collector.
@@ -145,12 +149,12 @@ func (m *meter) note(now int64, tenant string, c counts) {
 	sum.add(c)
 }
 
-// turnTo makes the open sheet one of the present day.
+// turnTo makes the open sheet one of the present day. A clock that goes back closes nothing, so the days that it touches are marked.
 func (m *meter) turnTo(now int64) {
 	if m.open == nil {
-		m.begin(now, 1, true)
-	} else if m.open.Day != extent.DayOf(now) {
-		m.cutAt(now, true)
+		m.begin(now, 1+m.skipped, true)
+	} else if day := m.open.Day; now > day.End() || now < day.Start()-lateMillis {
+		m.cutAt(now, now > day.End())
 	}
 }
 
@@ -164,8 +168,11 @@ func (m *meter) begin(now int64, number uint64, opens bool) {
 
 func (m *meter) cutAt(now int64, closes bool) {
 	s := m.open
-	s.Span.To, s.Span.Closes = min(now, s.Day.End()), closes
+	s.Span.To, s.Span.Closes = min(max(now, s.Day.Start()), s.Day.End()), closes
 	s.Counts, m.cut = pack(m.tenants), append(m.cut, s)
+	if now >= s.Day.Start()-lateMillis {
+		now = max(now, s.Day.Start())
+	}
 	m.begin(now, s.Span.Last+1, closes)
 }
 
@@ -204,6 +211,7 @@ func (m *meter) stop(now int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.stopped = true; m.open != nil {
-		m.cutAt(now, true)
+		m.turnTo(now)
+		m.cutAt(min(now, m.open.Day.End()-1), true) // which is not midnight
 	}
 }

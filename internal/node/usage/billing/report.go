@@ -124,6 +124,7 @@ func (t totals) add(tenant string, figures [columns]int64) {
 // dayBooks is what the books of one day have together.
 type dayBooks struct {
 	totals  totals
+	nodes   []quorum.NodeID
 	spans   []span
 	sampled quality
 	lacks   []string
@@ -133,7 +134,7 @@ type dayBooks struct {
 func (rs Rows) readDay(ctx context.Context, day extent.Day, wanted func(tenant string) bool) (d dayBooks, err error) {
 	d.totals = totals{}
 	d.lacks, err = rs.read(ctx, day, func(r *record) {
-		d.spans, d.sampled = append(d.spans, r.Spans...), max(d.sampled, r.Sampled)
+		d.nodes, d.spans, d.sampled = append(d.nodes, r.Nodes...), append(d.spans, r.Spans...), max(d.sampled, r.Sampled)
 		for i, tenant := range r.Tenants {
 			if wanted(tenant) {
 				var figures [columns]int64
@@ -167,7 +168,7 @@ func (d *dayBooks) notes(before []span, present map[quorum.NodeID]mark) []string
 	if d.crowded {
 		notes = append(notes, fmt.Sprintf("the tenants past the first %d are counted as %s", maxTenants, Others))
 	}
-	return append(notes, gapsOf(d.spans, before, present)...)
+	return append(notes, gapsOf(d.nodes, d.spans, before, present)...)
 }
 
 // fill gives a report its lines and notes, of which some are known already.

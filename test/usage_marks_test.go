@@ -1,0 +1,71 @@
+//go:build integration
+
+package test
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+)
+
+// serveAndVanish has the fourth node save nine rows of acme after its first, die, and be forgotten. A round of the collector may come just in time.
+func (c *customers) serveAndVanish(n *harness.Node) {
+	c.converge()
+	c.expect("acme", n, "/api/v1/import", numbered("m", 9), http.StatusNoContent)
+	c.must(n.Kill(c.ctx))
+	c.must(harness.Await(c.ctx, "control to miss it", 100*time.Millisecond, func(context.Context) error {
+		return c.operator("forget", n.ID).Run()
+	}))
+	c.awaitStatus("three nodes", func(s adminapi.Status) bool { return s.Converged && len(s.Nodes) == 3 })
+	b := c.bill()
+	require.True(c.t, b.Usage[0].Rows == 10 || !b.Usage[0].Complete, "short with no mark")
+	require.Contains(c.t, b.notes(), "may lack what "+n.ID)
+}
+
+func TestANodeThatDiesInItsFirstMinuteMarksTheUsage(t *testing.T) {
+	f := start(t, harness.Config{Nodes: 4}, loadgen.Config{})
+	c, n := newCustomers(f), f.Nodes[3]
+	f.expect("acme", n, "/api/v1/import", numbered("m", 1), http.StatusNoContent)
+	f.saveUsage()
+	f.restart(n)
+	c.serveAndVanish(n)
+}
+
+func TestANewNodeThatDiesInItsFirstMinuteMarksTheUsage(t *testing.T) {
+	f := start(t, harness.Config{}, loadgen.Config{})
+	c := newCustomers(f)
+	f.expect("acme", f.victim, "/api/v1/import", numbered("m", 1), http.StatusNoContent)
+	f.saveUsage()
+	added, err := f.Grow(f.ctx, 1)
+	f.must(err)
+	c.serveAndVanish(added[0])
+}
+
+func TestANodeThatServesAndDiesWhileControlIsDownMarksTheUsage(t *testing.T) {
+	f := start(t, harness.Config{}, loadgen.Config{})
+	c, n := newCustomers(f), f.victim
+	c.send(f.Nodes...)
+	c.settled()
+	f.must(n.Stop(f.ctx))
+	for _, control := range f.Control {
+		f.must(control.Kill(f.ctx))
+	}
+	f.must(n.Start())
+	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.NoError(t, n.Healthy(f.ctx)) }, time.Minute, 10*time.Millisecond)
+	f.expect("acme", n, "/api/v1/query?query=m", "", http.StatusOK)
+	f.must(n.Kill(f.ctx))
+	for _, control := range f.Control {
+		f.must(control.Start())
+	}
+	f.must(n.Run(f.ctx))
+	f.converge()
+	require.Contains(t, c.bill().notes(), "may lack what "+n.ID)
+}

@@ -64,7 +64,7 @@ func (d *draft) makeFirm() {
 // newestRules returns the table that a rebuild is to have. The caller has yet to change the state.
 func (s *state) newestRules(ts testimonies, v verdict) tenant.Rules {
 	tables := tablesOf(ts.witnesses())
-	own := s.tenants.Facing(tables)
+	own := s.tenants.WithdrawUnseenPurges(tables)
 	tables = append(tables, own)
 	joined := tenant.Join(tables...)
 	if !slices.ContainsFunc(tables, tenant.Rules.Stamped) {
@@ -108,7 +108,7 @@ func (ts testimonies) recallEveryCommand(v verdict) bool {
 // heedRules takes from the rules of a disk that is alone ahead, which may be nil, what keeps rows. What more they hide is unconfirmed.
 func (d *draft) heedRules(rules *tenant.Rules) {
 	if rules != nil && !d.tenants.Covers(*rules) {
-		changed := d.tenants.Heeding(*rules)
+		changed := d.tenants.ChangesToKeepRows(*rules)
 		for _, r := range changed {
 			r.WaitAgain(d.Waited)
 		}

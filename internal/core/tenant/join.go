@@ -96,9 +96,9 @@ func (rs Rules) Disputed(tables []Rules, trusted bool) Rules {
 	return rs
 }
 
-// Facing returns control's own table as it goes into a rebuild with those of the nodes. A purge that none of those has is
+// WithdrawUnseenPurges returns control's own table as it goes into a rebuild with those of the nodes. A purge that none of those has is
 // withdrawn if there is another branch: it may rest on reports from nodes which have since left, and seen the deletion undone.
-func (rs Rules) Facing(witnesses []Rules) Rules {
+func (rs Rules) WithdrawUnseenPurges(witnesses []Rules) Rules {
 	if !slices.ContainsFunc(witnesses, func(w Rules) bool { return !rs.Covers(w) }) {
 		return rs
 	}
@@ -122,8 +122,8 @@ func (rs Rules) Facing(witnesses []Rules) Rules {
 	return rs.With(rs.Version, changed)
 }
 
-// Heeding returns the rules that change if the word of another table is enough to keep rows, but not to hide any.
-func (rs Rules) Heeding(o Rules) []*Rule {
+// ChangesToKeepRows returns the rules that change if the word of another table is enough to keep rows, but not to hide any.
+func (rs Rules) ChangesToKeepRows(o Rules) []*Rule {
 	if rs.Covers(o) {
 		return nil
 	}
@@ -146,7 +146,7 @@ func (rs Rules) joinBranch(o Rules, trusted bool) Rules {
 			}
 		case weKnow && !theyKnow && (ours.givesUp(theirs) || !trusted):
 		case theyKnow && !weKnow && !trusted:
-			changed = append(changed, ours.Doubting(theirs))
+			changed = append(changed, ours.WithUnconfirmed(theirs))
 		case theyKnow && !weKnow && theirs.givesUp(ours):
 			changed = append(changed, theirs)
 		default:
@@ -172,8 +172,8 @@ func (r *Rule) givesUp(o *Rule) bool {
 	return r.Floor >= o.Floor && r.Purged >= o.Purged && r.AnnexFloor >= o.AnnexFloor && r.AnnexPurged >= o.AnnexPurged && r.givesUpSeries(o)
 }
 
-// Doubting returns the rule after a later one that is believed where it keeps rows. What more it hides is unconfirmed.
-func (r *Rule) Doubting(later *Rule) *Rule {
+// WithUnconfirmed returns the rule after a later one that is believed where it keeps rows. What more it hides is unconfirmed.
+func (r *Rule) WithUnconfirmed(later *Rule) *Rule {
 	return r.lesser(later, false).claiming(later)
 }
 

@@ -80,9 +80,9 @@ func TestAJoinKeepsEveryCommandThatSucceededOrLeavesItUnconfirmed(t *testing.T) 
 
 func TestAPurgeThatOnlyControlHasWaitsUnlessANodeTurnsUpWithIt(t *testing.T) {
 	purged, undone := upkeep(upkeep(forked, 0), 7), command(forked, newMachines, 9, rule{})
-	require.Equal(t, purged, purged.Facing([]tenant.Rules{forked}))
+	require.Equal(t, purged, purged.WithdrawUnseenPurges([]tenant.Rules{forked}))
 
-	rebuilt := tenant.Join(undone, purged.Facing([]tenant.Rules{undone})).StampedBy(oldMachines, 100)
+	rebuilt := tenant.Join(undone, purged.WithdrawUnseenPurges([]tenant.Rules{undone})).StampedBy(oldMachines, 100)
 	require.Empty(t, rebuilt.Purges())
 	require.False(t, rebuilt.Covers(purged))
 
@@ -103,8 +103,8 @@ func TestConfirmingASuspendedRuleGivesItBack(t *testing.T) {
 
 func TestOneDisksWordKeepsRowsAndHidesNone(t *testing.T) {
 	undone := command(forked, oldMachines, 9, rule{})
-	require.Equal(t, rule{}, effect(forked.Heeding(undone)[0]))
-	doubted := undone.Heeding(upkeep(command(undone, oldMachines, 10, rule{Deletion: hidden}), 7))[0]
+	require.Equal(t, rule{}, effect(forked.ChangesToKeepRows(undone)[0]))
+	doubted := undone.ChangesToKeepRows(upkeep(command(undone, oldMachines, 10, rule{Deletion: hidden}), 7))[0]
 	require.Equal(t, rule{Unconfirmed: &tenant.Claim{Deletion: forGood, Floor: 7}}, effect(doubted))
 	require.EqualValues(t, math.MaxInt64, doubted.SureFrom())
 }

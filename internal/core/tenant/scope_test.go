@@ -154,5 +154,5 @@ func TestAJoinKeepsEveryPurgeAndLeavesWhatOneBranchDeletesUnconfirmed(t *testing
 		rule.Confirm(0)
 		require.Equal(t, []tenant.SeriesStage{hidden, hidden, purged, givenUp, givenUp}, stagesOf(rule.Series))
 	}
-	require.Empty(t, a.Facing([]tenant.Rules{b}).Purges(), "no witness has that purge")
+	require.Empty(t, a.WithdrawUnseenPurges([]tenant.Rules{b}).Purges(), "no witness has that purge")
 }

@@ -61,7 +61,7 @@ func (v *View) Tenant(name string) *tenant.Rule {
 	if newest.History.Writer == followed {
 		return rule
 	}
-	return told.Of(name).Doubting(rule)
+	return told.Of(name).WithUnconfirmed(rule)
 }
 
 // ToldTenants returns the rules that control has told the node.

@@ -10,7 +10,7 @@ import (
 )
 
 // A store whose index is intact and current begins without its bucket's listing if the bucket is away.
-// It commits to its log, and squares the index with the bucket once that is back.
+// It commits to its log, and reconciles the index with the bucket once that is back.
 
 // listBucket takes the listing for Begin, unless the bucket is away.
 func (s *Store) listBucket(ctx context.Context) (err error) {
@@ -35,22 +35,22 @@ func (s *Store) requireListing(ctx context.Context, start Start) error {
 	return nil
 }
 
-// squareWithListing reconciles the index with the start's listing, or notes that this is still to be done.
-func (s *Store) squareWithListing(ctx context.Context) error {
+// reconcileWithListing reconciles the index with the start's listing, or notes that this is still to be done.
+func (s *Store) reconcileWithListing(ctx context.Context) error {
 	if s.found.unlisted != nil {
-		s.locked(func() { s.unsquared = &found{removed: s.found.removed} })
+		s.locked(func() { s.unreconciled = &found{removed: s.found.removed} })
 		return nil
 	}
-	s.locked(func() { s.unsquared = nil })
+	s.locked(func() { s.unreconciled = nil })
 	_, err := s.reconcile(ctx, s.found.objects, s.pinParts(func(*Part) bool { return true }), nil)
 	return err
 }
 
-// squareLater does what Begin could not, as soon as the bucket is back.
-func (s *Store) squareLater(ctx context.Context) {
+// reconcileLater does what Begin could not, as soon as the bucket is back.
+func (s *Store) reconcileLater(ctx context.Context) {
 	for sched.Sleep(ctx, s.rt, retryInterval) {
 		if s.relist(ctx) == nil {
-			s.locked(func() { s.unsquared = nil })
+			s.locked(func() { s.unreconciled = nil })
 			return
 		}
 	}
@@ -62,7 +62,7 @@ func (s *Store) firstLook() *found {
 	if s.state == opened {
 		return s.found
 	}
-	return s.unsquared
+	return s.unreconciled
 }
 
 // BucketAway returns an error while a remote bucket does not answer.

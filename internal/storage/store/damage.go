@@ -63,7 +63,7 @@ func (s *Store) record(findings []finding) (damaged int, err error) {
 			} else if edit, ok := s.regaining(f); ok {
 				gains.Days = append(gains.Days, edit)
 			}
-			if edit, ok := s.branding(f); ok {
+			if edit, ok := s.tombstoneForDamage(f); ok {
 				losses.Days = append(losses.Days, edit)
 			}
 		}
@@ -115,10 +115,10 @@ func (s *Store) losing(f finding) (index.Day, bool) {
 	return edit, true
 }
 
-// branding returns the edit that names a file with bad blocks in a tombstone, unless one does already. The file may
+// tombstoneForDamage returns the edit that names a file with bad blocks in a tombstone, unless one does already. The file may
 // stay in use for its good blocks, until a merge takes it. A start that then found it undeleted would believe its
 // footer, and take the bad blocks for held.
-func (s *Store) branding(f finding) (index.Day, bool) {
+func (s *Store) tombstoneForDamage(f finding) (index.Day, bool) {
 	file := f.part.file
 	if file.part == nil || len(f.bad) == 0 || f.missing || s.dayIfAny(file.day).dropped(file.id) {
 		return index.Day{}, false

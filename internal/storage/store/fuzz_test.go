@@ -65,7 +65,7 @@ func startAfterForgery(t *testing.T, name string, magic wal.Magic, dump func(io.
 		file, err := wal.Scanner{Magic: magic, Runtime: w.main}.Open(n.disk.Dir(w.main, "data"), name, 0)
 		require.NoError(t, err)
 		r := file.Records[int(record)%len(file.Records)]
-		body, err := file.Body(r.Place, new([]byte))
+		body, err := file.Body(r.Location, new([]byte))
 		require.NoError(t, err)
 		payload := slices.Concat(r.Head, body)
 		patch(payload)

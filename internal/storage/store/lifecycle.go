@@ -35,7 +35,7 @@ type Start struct {
 
 // Begin puts an opened store to work, until Close. In one durable step it takes
 // the disk id, raises the commit count above start.Commits and merges the old
-// mirror. It then squares the index with the bucket and starts a new mirror.
+// mirror. It then reconciles the index with the bucket and starts a new mirror.
 // After an error it may be called again. ctx bounds only the call.
 func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	if s.found == nil {
@@ -64,7 +64,7 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	}
 	deletesPending := s.boot.Behind(start.Commits) && slices.ContainsFunc(s.found.objects, isPart)
 	s.locked(func() { s.deletesPending = deletesPending })
-	if err := s.squareWithListing(ctx); err != nil {
+	if err := s.reconcileWithListing(ctx); err != nil {
 		return fmt.Errorf("check the bucket: %w", err)
 	}
 	if s.cfg.Seal != nil {
@@ -106,7 +106,7 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	}
 	s.tasks.Go(func() { s.replay(ctx, jobs, func(bool) { s.replaying = false }) })
 	if unlisted != nil {
-		s.tasks.Go(func() { s.squareLater(ctx) })
+		s.tasks.Go(func() { s.reconcileLater(ctx) })
 	}
 	if deletesPending {
 		s.tasks.Go(func() { s.runRelister(ctx) })

@@ -206,7 +206,7 @@ func (job *replayJob) find() {
 	for _, found := range p.segment.Find(p.day, p.extent()) {
 		for _, w := range found.Writes {
 			if found.Keys == p.keys {
-				job.entries = append(job.entries, segment.Entry{ID: w.ID, Keys: p.keys, Day: p.day, Rows: uint32(w.Rows), Place: w.Place})
+				job.entries = append(job.entries, segment.Entry{ID: w.ID, Keys: p.keys, Day: p.day, Rows: uint32(w.Rows), Location: w.Location})
 			}
 		}
 	}

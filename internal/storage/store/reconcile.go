@@ -27,7 +27,7 @@ type stray struct {
 	inspection
 }
 
-// reconcile squares the index with a listing of the bucket that was taken after
+// reconcile makes the index agree with a listing of the bucket that was taken after
 // the listed parts were pinned, and unpins them. Parts that are missing or of
 // the wrong size are damaged, and strays are adopted. With a pass it reads
 // every byte that the pass has not; without, only the strays' footers.

@@ -214,7 +214,7 @@ func (job replayJob) wave(first int, bytes int64) (wave []replayed, next int) {
 	}
 	for next = first; next < len(job.entries) && (bytes > 0 || len(wave) == 0); next++ {
 		if e := &job.entries[next]; job.unflushed[next] || e.Defines && !e.Lost {
-			wave, bytes = append(wave, replayed{Entry: e, index: next, unflushed: job.unflushed[next]}), bytes-e.Place.Size
+			wave, bytes = append(wave, replayed{Entry: e, index: next, unflushed: job.unflushed[next]}), bytes-e.Location.Size
 		}
 	}
 	return wave, next
@@ -223,10 +223,10 @@ func (job replayJob) wave(first int, bytes int64) (wave []replayed, next int) {
 func (r *replayed) read(ctx context.Context, seg *logSegment, scratch *[]byte) {
 	r.err = pace.Compute(ctx, func() (err error) {
 		if !r.unflushed {
-			return seg.Learn(r.Place, scratch)
+			return seg.Learn(r.Location, scratch)
 		}
 		batch := rows.NewLoose()
-		if err = seg.Unpack(r.Place, scratch, &batch.Batch); err == nil {
+		if err = seg.Unpack(r.Location, scratch, &batch.Batch); err == nil {
 			r.batch = batch
 			r.MinTime, r.MaxTime = batch.Bounds() // the entry of a parked write lacks them
 		}

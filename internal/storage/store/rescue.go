@@ -130,7 +130,7 @@ func (s *Store) rescue(ctx context.Context, seg *logSegment) error {
 		switch d := s.dayIfAny(e.Day); {
 		case e.Day < s.horizon || d.holds(e.Keys, e.ID):
 			return want
-		case seg.unread && !seg.taken[e.Place.Offset]: // no tombstone counts, since it was written without a look at this copy
+		case seg.unread && !seg.taken[e.Location.Offset]: // no tombstone counts, since it was written without a look at this copy
 			return extent.OfWrite(e.Keys, e.ID)
 		default:
 			return d.settle(e.Keys).missing()
@@ -182,7 +182,7 @@ func (seg *logSegment) noteTaken(file *segment.Scanned) {
 	}
 	for i := range file.Entries {
 		if e := &file.Entries[i]; !e.Lost {
-			seg.taken[e.Place.Offset] = true
+			seg.taken[e.Location.Offset] = true
 		}
 	}
 }
@@ -200,13 +200,13 @@ func (s *Store) recommit(ctx context.Context, file *segment.Scanned, wanted func
 			switch want := wanted(e); {
 			case e.Lost:
 			case !e.LabelsOnly && want.Overlaps(extent.OfWrite(e.Keys, e.ID)):
-				batch, err := file.Read(e.Place, &scratch)
+				batch, err := file.Read(e.Location, &scratch)
 				if err != nil {
 					return err
 				}
 				writes, bytes = appendWanted(writes, rows.Write{ID: e.ID, Keys: e.Keys, Day: e.Day, Batch: batch}, want), bytes+batch.Bytes()
 			case e.Defines:
-				return file.Learn(e.Place, &scratch)
+				return file.Learn(e.Location, &scratch)
 			}
 			return nil
 		})

@@ -78,11 +78,11 @@ func (s *Store) Manifests(wants extent.ByDay, parcelBytes int64) (all []Manifest
 			}
 		}
 		for _, p := range seg.AllPicks(wants.ClipTo(m.Keys)) {
-			if m.Records++; len(m.Ends) == 0 || m.Bytes[len(m.Ends)-1]+p.Place.Size > parcelBytes {
+			if m.Records++; len(m.Ends) == 0 || m.Bytes[len(m.Ends)-1]+p.Location.Size > parcelBytes {
 				m.Ends, m.Bytes = append(m.Ends, 0), append(m.Bytes, 0)
 			}
 			last := len(m.Ends) - 1
-			m.Ends[last], m.Bytes[last] = p.Place.End(), m.Bytes[last]+p.Place.Size
+			m.Ends[last], m.Bytes[last] = p.Location.End(), m.Bytes[last]+p.Location.Size
 		}
 		if m.Records > 0 {
 			all = append(all, m)
@@ -108,7 +108,7 @@ func (s *Store) ReadParcel(ctx context.Context, order ParcelOrder, buffer func(s
 	seg, picks := segments[at], segments[at].Picks(order.Wants, order.From, order.To)
 	var size int64
 	for _, p := range picks {
-		size += p.Place.Size
+		size += p.Location.Size
 	}
 	if len(picks) > 1 && size > s.LogReadBytes() {
 		return nil, errors.New("the parcel is too large")

@@ -26,7 +26,7 @@ func (s *Store) BehindMirror(keys extent.Ranges) (behind bool) {
 
 // Unlisted reports whether the store has yet to compare its index with a bucket that was away at the start.
 func (s *Store) Unlisted() (unlisted bool) {
-	s.locked(func() { unlisted = s.unsquared != nil || s.state == opened && s.found.unlisted != nil })
+	s.locked(func() { unlisted = s.unreconciled != nil || s.state == opened && s.found.unlisted != nil })
 	return unlisted
 }
 

@@ -135,8 +135,8 @@ type Store struct {
 	adoptsAgainAt time.Duration
 	// lastSegment is the highest number that an adoption has taken. It changes only under logging.
 	lastSegment uint64
-	// unsquared is found, kept until the index has been squared with a bucket that was away at the start.
-	unsquared *found
+	// unreconciled is found, kept until the index has been reconciled with a bucket that was away at the start.
+	unreconciled *found
 
 	files   map[fileKey]*file // every file of the bucket in use, by its own id
 	aliases map[fileKey]*file // by the ids that claims gave them later

@@ -112,11 +112,11 @@ func parseFileHeader(b []byte, magic Magic) (fileHeader, error) {
 	return fileHeader{version: v, salt: le.Uint64(b[8:]), base: int64(le.Uint64(b[16:]))}, nil
 }
 
-// Place is where a record lies in its file.
-type Place struct{ Offset, Size int64 }
+// Location is where a record lies in its file.
+type Location struct{ Offset, Size int64 }
 
-// End returns the offset just past the place.
-func (p Place) End() int64 { return p.Offset + p.Size }
+// End returns the offset just past the record.
+func (p Location) End() int64 { return p.Offset + p.Size }
 
 // recordHeader is the fixed part of a record. A record's head and body have
 // separate checksums, so the head survives damage to the much larger body.

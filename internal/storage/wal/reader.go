@@ -12,7 +12,7 @@ import (
 // readAttempts is how often a read is tried before its bytes count as unreadable.
 const readAttempts = 8
 
-// Reader reads records whose places are known. It is safe for concurrent use,
+// Reader reads records whose locations are known. It is safe for concurrent use,
 // also with the file's Writer.
 type Reader struct {
 	file disk.File
@@ -21,7 +21,7 @@ type Reader struct {
 
 // Body returns the verified body of the record at p. It reads into *scratch,
 // which it grows as needed.
-func (r *Reader) Body(p Place, scratch *[]byte) ([]byte, error) {
+func (r *Reader) Body(p Location, scratch *[]byte) ([]byte, error) {
 	*scratch = slices.Grow((*scratch)[:0], int(p.Size))
 	record := (*scratch)[:p.Size]
 	if err := readAt(r.file, record, p.Offset); err != nil {
@@ -31,7 +31,7 @@ func (r *Reader) Body(p Place, scratch *[]byte) ([]byte, error) {
 	return body, err
 }
 
-func (r *Reader) verify(record []byte, p Place) (head, body []byte, err error) {
+func (r *Reader) verify(record []byte, p Location) (head, body []byte, err error) {
 	h := recordHeader(record)
 	if !h.plausible(p.Size) || !headIntact(record, r.salt, p.Offset) || !bodyIntact(record) {
 		return nil, nil, fmt.Errorf("offset %d: %w", p.Offset, ErrCorrupt)
@@ -39,23 +39,23 @@ func (r *Reader) verify(record []byte, p Place) (head, body []byte, err error) {
 	return record[recordHeaderBytes:h.headEnd()], record[h.headEnd():h.size()], nil
 }
 
-// Visit verifies the records at some places, which are in order, and passes each to visit, which may overwrite it.
+// Visit verifies the records at some locations, which are in order, and passes each to visit, which may overwrite it.
 // Records that lie close together share a read into *scratch.
-func (r *Reader) Visit(places []Place, scratch *[]byte, visit func(i int, head, body []byte) error) error {
+func (r *Reader) Visit(locations []Location, scratch *[]byte, visit func(i int, head, body []byte) error) error {
 	const nearBytes = 4 << 10 // copying them costs about as much as another call
-	for i := 0; i < len(places); {
-		end, from := i+1, places[i].Offset
-		for end < len(places) && places[end].Offset-places[end-1].End() <= nearBytes && places[end].End()-from <= windowBytes {
+	for i := 0; i < len(locations); {
+		end, from := i+1, locations[i].Offset
+		for end < len(locations) && locations[end].Offset-locations[end-1].End() <= nearBytes && locations[end].End()-from <= windowBytes {
 			end++
 		}
-		size := int(places[end-1].End() - from)
+		size := int(locations[end-1].End() - from)
 		*scratch = slices.Grow((*scratch)[:0], size)
 		span := (*scratch)[:size]
 		if err := readAt(r.file, span, from); err != nil {
 			return fmt.Errorf("offset %d: %w: %w", from, ErrUnreadable, err)
 		}
 		for ; i < end; i++ {
-			head, body, err := r.verify(span[places[i].Offset-from:places[i].End()-from], places[i])
+			head, body, err := r.verify(span[locations[i].Offset-from:locations[i].End()-from], locations[i])
 			if err == nil {
 				err = visit(i, head, body)
 			}

@@ -27,7 +27,7 @@ const (
 
 // Record is a record whose head is intact.
 type Record struct {
-	Place
+	Location
 	Head []byte
 	// BodyLost means that the body is damaged.
 	BodyLost bool
@@ -41,7 +41,7 @@ type Contents struct {
 	// Records are in file order. Sync points and the torn tail are left out.
 	Records []Record
 	// Damage lists the bytes that were once durable and are now bad or gone.
-	Damage []Place
+	Damage []Location
 	// Unreadable is why some bytes could not be read. They are in Damage too, but may be intact.
 	Unreadable error
 	// End is where the torn tail begins, or the file's size if it has none.
@@ -132,11 +132,11 @@ func (s Scanner) Scan(file disk.File, length int64) (*Contents, error) {
 	if errors.Is(err, ErrCorrupt) || c.Unreadable != nil {
 		salt, found := c.findSalt()
 		if !found {
-			c.Damage, c.End = []Place{{0, max(size, HeaderBytes)}}, size
+			c.Damage, c.End = []Location{{0, max(size, HeaderBytes)}}, size
 			return c, nil
 		}
 		header, err = fileHeader{s.Magic.version(), salt, HeaderBytes}, nil
-		c.Damage = []Place{{0, HeaderBytes}}
+		c.Damage = []Location{{0, HeaderBytes}}
 	} else if err != nil {
 		return nil, err
 	}
@@ -184,7 +184,7 @@ func (c *Contents) readHeader(magic Magic, rt sched.Runtime) (fileHeader, error)
 	}
 	first, second := buf[:fileHeaderBytes], buf[fileHeaderBytes:]
 	if !bytes.Equal(first, second) {
-		c.Damage = []Place{{0, HeaderBytes}}
+		c.Damage = []Location{{0, HeaderBytes}}
 	}
 	header, err := parseFileHeader(first, magic)
 	if errors.Is(err, ErrCorrupt) {
@@ -205,10 +205,10 @@ func (c *Contents) classify(found []Record, durable int64) {
 			break
 		}
 		if r.Offset > c.End {
-			c.Damage = append(c.Damage, Place{c.End, r.Offset - c.End})
+			c.Damage = append(c.Damage, Location{c.End, r.Offset - c.End})
 		}
 		if r.BodyLost {
-			c.Damage = append(c.Damage, r.Place)
+			c.Damage = append(c.Damage, r.Location)
 		}
 		if len(r.Head) > 0 {
 			c.Records = append(c.Records, r)
@@ -216,7 +216,7 @@ func (c *Contents) classify(found []Record, durable int64) {
 		c.End = r.End()
 	}
 	if c.End < durable {
-		c.Damage = append(c.Damage, Place{c.End, durable - c.End})
+		c.Damage = append(c.Damage, Location{c.End, durable - c.End})
 		c.End = max(c.End, min(durable, c.Size))
 	}
 }
@@ -254,7 +254,7 @@ func (s *stripe) recordAt(offset int64) (Record, bool) {
 	if !h.plausible(s.size - offset) {
 		return Record{}, false
 	}
-	r := Record{Place: Place{offset, h.size()}, durable: h.durable()}
+	r := Record{Location: Location{offset, h.size()}, durable: h.durable()}
 	headEnd := h.headEnd()
 	if r.durable > offset || r.durable < 0 {
 		return Record{}, false

@@ -26,10 +26,10 @@ func create(t testing.TB, d *simdisk.Disk, heads ...[]byte) *wal.Writer {
 	return w
 }
 
-func add(t testing.TB, w *wal.Writer, head string, bodyBytes int) wal.Place {
-	place, err := w.Add([]byte(head), bytes.Repeat([]byte(head[:1]), bodyBytes))
+func add(t testing.TB, w *wal.Writer, head string, bodyBytes int) wal.Location {
+	location, err := w.Add([]byte(head), bytes.Repeat([]byte(head[:1]), bodyBytes))
 	require.NoError(t, err)
-	return place
+	return location
 }
 
 func scan(t testing.TB, d *simdisk.Disk) (c *wal.Contents, heads string) {
@@ -42,29 +42,29 @@ func scan(t testing.TB, d *simdisk.Disk) (c *wal.Contents, heads string) {
 }
 
 // threeCommits writes the records a, then b and c, then d.
-func threeCommits(t testing.TB) (*simdisk.Disk, []wal.Place) {
+func threeCommits(t testing.TB) (*simdisk.Disk, []wal.Location) {
 	d := simdisk.New(1)
 	w := create(t, d)
-	var places []wal.Place
+	var locations []wal.Location
 	for _, group := range []string{"a", "bc", "d"} {
 		for _, head := range group {
-			places = append(places, add(t, w, string(head), 20))
+			locations = append(locations, add(t, w, string(head), 20))
 		}
 		require.NoError(t, w.Commit())
 	}
-	return d, places
+	return d, locations
 }
 
 func TestAFlipCostsAtMostItsOwnRecord(t *testing.T) {
-	d, places := threeCommits(t)
+	d, locations := threeCommits(t)
 	data := d.Bytes("", name)
-	for offset := range places[3].End() {
+	for offset := range locations[3].End() {
 		d.Put("", name, data)
 		d.Flip("", name, offset)
 		c, _ := scan(t, d)
 		require.NotEmpty(t, c.Damage, "offset %d", offset)
 		var scratch []byte
-		for i, p := range places {
+		for i, p := range locations {
 			body, err := c.Body(p, &scratch)
 			if offset >= p.Offset && offset < p.End() {
 				require.ErrorIs(t, err, wal.ErrCorrupt)
@@ -74,7 +74,7 @@ func TestAFlipCostsAtMostItsOwnRecord(t *testing.T) {
 			headHit := offset >= p.Offset && offset < p.End()-20
 			var found bool
 			for _, r := range c.Records {
-				found = found || r.Place == p && r.BodyLost == (err != nil)
+				found = found || r.Location == p && r.BodyLost == (err != nil)
 			}
 			require.Equal(t, !headHit, found, "offset %d, record %d", offset, i)
 		}
@@ -213,13 +213,13 @@ func FuzzScan(f *testing.F) {
 	f.Add(uint16(0), []byte{}, uint16(1000))
 	f.Add(uint16(70), []byte("\xd7REC\xd7REC"), uint16(300))
 	f.Fuzz(func(t *testing.T, at uint16, patch []byte, size uint16) {
-		d, places := threeCommits(t)
+		d, locations := threeCommits(t)
 		data := d.Bytes("", name)
 		data = append(data, patch[copy(data[int(at)%len(data):], patch):]...)
 		d.Put("", name, data[:min(int(size), len(data))])
 		c, heads := scan(t, d)
 		for _, r := range c.Records {
-			require.Equal(t, places[r.Head[0]-'a'], r.Place)
+			require.Equal(t, locations[r.Head[0]-'a'], r.Location)
 		}
 		_, err := c.Resume()
 		require.NoError(t, err)

@@ -127,13 +127,13 @@ func (w *Writer) Pace(ctx context.Context) { w.file = disk.Bulk(ctx, w.file) }
 func (w *Writer) Grow(bytes int) { w.pending = slices.Grow(w.pending, bytes) }
 
 // Add buffers a record and returns where it will lie. The head must not be empty.
-func (w *Writer) Add(head, body []byte) (Place, error) {
-	place := Place{w.written + int64(len(w.pending)), int64(recordHeaderBytes + len(head) + len(body))}
-	if place.Size > MaxRecordBytes {
-		return Place{}, ErrTooLarge
+func (w *Writer) Add(head, body []byte) (Location, error) {
+	location := Location{w.written + int64(len(w.pending)), int64(recordHeaderBytes + len(head) + len(body))}
+	if location.Size > MaxRecordBytes {
+		return Location{}, ErrTooLarge
 	}
-	w.pending = appendRecord(w.pending, w.salt, place.Offset, w.durable, head, body)
-	return place, nil
+	w.pending = appendRecord(w.pending, w.salt, location.Offset, w.durable, head, body)
+	return location, nil
 }
 
 // Write hands the buffered records to the file system without syncing them.

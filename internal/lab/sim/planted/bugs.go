@@ -142,7 +142,7 @@ var promiseBugs = []bug{
 	}},
 	{"a swept part is adopted again", "TestASweptPartDoesNotComeBack", []edit{
 		{"storage/store/rewrite.go", ", Tombstones: []index.Tombstone{{Files: file}}", ""},
-		{"storage/store/damage.go", "s.branding(f); ok {", "s.branding(f); ok && false {"}, // that tombstone would do as well
+		{"storage/store/damage.go", "s.tombstoneForDamage(f); ok {", "s.tombstoneForDamage(f); ok && false {"}, // that tombstone would do as well
 	}},
 	{"a query ignores coverage", "TestNoWholeCopyAnywhere", []edit{
 		{"node/query/page.go", "default:\n\t\t\t\tgot.Merge(p)", "default:\ngot.Merge(p)\nreturn got, nil"},

@@ -13,7 +13,7 @@ var shippingBugs = []bug{
 		{"node/fetch/ship.go", "if len(tenants) == 0 {", "if true {"},
 	}},
 	{"shipping: the labels of writes that are not wanted are left out", "TestMissedWritesAreShippedAndNobodyFlushes", []edit{
-		{"storage/store/segment/parcel.go", "picks = append(picks, Pick{Write{Place: defining[0]}, true})", ""},
+		{"storage/store/segment/parcel.go", "picks = append(picks, Pick{Write{Location: defining[0]}, true})", ""},
 	}},
 	{"shipping: labels come only from the same day", "TestLabelsAreShippedFromOtherCells", []edit{
 		{"storage/store/segment/parcel.go", "want := wants.On(l.day).Clip(l.keys)", "want := wants.On(l.day).Clip(l.keys)\nif want.IsEmpty() {\ncontinue\n}"},

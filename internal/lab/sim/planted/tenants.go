@@ -150,7 +150,7 @@ var tenantBugs = []bug{
 		{"node/query/poll.go", "r.cfg.View.TenantNews(tenant.Rules{Version: req.Tenants, History: req.History})", "r.cfg.View.Tenants().After(req.Tenants)"},
 	}},
 	{"rule 17: another tenure's peer hides rows", "TestWhatOnlyAnotherTenuresPeerHidesIsRefused", []edit{
-		{"node/member/tenants.go", "return told.Of(name).Doubting(rule)", "return rule"},
+		{"node/member/tenants.go", "return told.Of(name).WithUnconfirmed(rule)", "return rule"},
 	}},
 	{"tenants: a receipt brings no rules", "TestANodeThatMissedAReopeningTakesNoRowThatIsHidden", []edit{
 		{"node/ingest/link.go", "l.view.OverhearTenants(answer.Tenants)", ""},

@@ -60,7 +60,7 @@ func (c *Copy) Add(parcel []byte, wanted func(*Entry) bool) error {
 		}
 		e.Commit, c.next = c.next, c.next+1
 		c.head = e.append(c.head[:0])
-		if e.Place, err = c.log.Add(c.head, body); err != nil {
+		if e.Location, err = c.log.Add(c.head, body); err != nil {
 			return err
 		}
 		c.added[len(c.added)-1] = e
@@ -73,7 +73,7 @@ func (c *Copy) Unsynced() int64 {
 	if len(c.added) == 0 {
 		return 0
 	}
-	return c.log.Size() - c.added[0].Place.Offset
+	return c.log.Size() - c.added[0].Location.Offset
 }
 
 // Sync makes the added records durable, and returns them with the file's durable length.

@@ -52,9 +52,9 @@ type Entry struct {
 	// LabelsOnly says that the record is no write, and was shipped only for those labels. Nothing may go by its ID.
 	LabelsOnly bool
 
-	// Place and Lost are not stored. Lost means that the rows cannot be read.
-	Place wal.Place
-	Lost  bool
+	// Location and Lost are not stored. Lost means that the rows cannot be read.
+	Location wal.Location
+	Lost     bool
 }
 
 func (e *Entry) append(b []byte) []byte {
@@ -81,16 +81,16 @@ func parseEntry(r wal.Record) (Entry, error) {
 	}
 	key := func(at int) extent.Key { return extent.Key{Hi: le.Uint64(b[at:]), Lo: le.Uint64(b[at+8:])} }
 	return Entry{
-		Commit:  le.Uint64(b),
-		ID:      extent.WriteID{Stream: extent.StreamID(le.Uint64(b[8:])), Seq: le.Uint32(b[64:])},
-		Keys:    extent.Range{First: key(16), Last: key(32)},
-		MinTime: int64(le.Uint64(b[48:])),
-		MaxTime: int64(le.Uint64(b[56:])),
-		Day:     extent.Day(le.Uint32(b[68:])),
-		Rows:    le.Uint32(b[72:]),
-		Defines: b[76] != 0,
-		Place:   r.Place,
-		Lost:    r.BodyLost,
+		Commit:   le.Uint64(b),
+		ID:       extent.WriteID{Stream: extent.StreamID(le.Uint64(b[8:])), Seq: le.Uint32(b[64:])},
+		Keys:     extent.Range{First: key(16), Last: key(32)},
+		MinTime:  int64(le.Uint64(b[48:])),
+		MaxTime:  int64(le.Uint64(b[56:])),
+		Day:      extent.Day(le.Uint32(b[68:])),
+		Rows:     le.Uint32(b[72:]),
+		Defines:  b[76] != 0,
+		Location: r.Location,
+		Lost:     r.BodyLost,
 
 		LabelsOnly: b[76] == labelsOnly,
 	}, nil

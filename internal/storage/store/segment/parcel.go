@@ -36,7 +36,7 @@ func (s *Segment) Picks(wants extent.ByDay, from, to int64) (picks []Pick) {
 		defining := l.defining[sort.Search(len(l.defining), func(i int) bool { return l.defining[i].Offset >= from }):]
 		labelsBefore := func(offset int64) {
 			for ; len(defining) > 0 && defining[0].Offset < offset; defining = defining[1:] {
-				picks = append(picks, Pick{Write{Place: defining[0]}, true})
+				picks = append(picks, Pick{Write{Location: defining[0]}, true})
 			}
 		}
 		want := wants.On(l.day).Clip(l.keys)
@@ -45,12 +45,12 @@ func (s *Segment) Picks(wants extent.ByDay, from, to int64) (picks []Pick) {
 				if labelsBefore(w.offset); len(defining) > 0 && defining[0].Offset == w.offset {
 					defining = defining[1:]
 				}
-				picks = append(picks, Pick{Write: Write{w.id(), int64(w.rows), w.place()}})
+				picks = append(picks, Pick{Write: Write{w.id(), int64(w.rows), w.location()}})
 			}
 		}
 		labelsBefore(to)
 	}
-	slices.SortFunc(picks, func(a, b Pick) int { return cmp.Compare(a.Place.Offset, b.Place.Offset) })
+	slices.SortFunc(picks, func(a, b Pick) int { return cmp.Compare(a.Location.Offset, b.Location.Offset) })
 	return picks
 }
 
@@ -85,9 +85,9 @@ func (s *Segment) Stock(day extent.Day, want extent.Extent) (stock Stock) {
 	}
 	for _, p := range s.AllPicks(extent.ByDay{}.With(day, stock.Writes)) {
 		if p.LabelsOnly {
-			stock.LabelBytes += p.Place.Size
+			stock.LabelBytes += p.Location.Size
 		} else {
-			stock.Rows, stock.Bytes = stock.Rows+p.Rows, stock.Bytes+p.Place.Size
+			stock.Rows, stock.Bytes = stock.Rows+p.Rows, stock.Bytes+p.Location.Size
 		}
 	}
 	return stock
@@ -130,13 +130,13 @@ func (p *Parcel) Compute(f func()) {
 
 // Pack verifies the picked records and adds them to a parcel, with those that spell out series compressed. It decodes no row.
 func (s *Segment) Pack(p *Parcel, picks []Pick) error {
-	places := make([]wal.Place, len(picks))
+	locations := make([]wal.Location, len(picks))
 	for i := range picks {
-		places[i] = picks[i].Place
+		locations[i] = picks[i].Location
 	}
 	mem := packings.Get().(*packing)
 	defer packings.Put(mem)
-	return s.file.Visit(places, &mem.span, func(i int, head, body []byte) error {
+	return s.file.Visit(locations, &mem.span, func(i int, head, body []byte) error {
 		e, err := parseEntry(wal.Record{Head: head})
 		if err == nil && e.Defines {
 			p.Compute(func() { body, err = p.compress(mem, body, picks[i].LabelsOnly) })
@@ -195,7 +195,7 @@ func expand(body []byte, scratch *[]byte) ([]byte, error) {
 }
 
 // body returns the batch of the record at p.
-func (s *Segment) body(p wal.Place, scratch *[]byte) ([]byte, error) {
+func (s *Segment) body(p wal.Location, scratch *[]byte) ([]byte, error) {
 	body, err := s.file.Body(p, scratch)
 	if err != nil {
 		return nil, err

@@ -68,7 +68,7 @@ func TestAParcelBringsTheLabelsOfEarlierWrites(t *testing.T) {
 			}
 			require.Equal(t, i < 2, e.LabelsOnly)
 			require.Equal(t, uint64(10+i), e.Commit)
-			packed, err := scanned.Read(e.Place, &scratch)
+			packed, err := scanned.Read(e.Location, &scratch)
 			require.NoError(t, err, name)
 			if e.LabelsOnly {
 				require.Zero(t, packed.Len())
@@ -98,8 +98,8 @@ func FuzzParcel(f *testing.F) {
 		require.False(t, scanned.Damaged)
 		var scratch []byte
 		for _, e := range scanned.Entries {
-			_, _ = scanned.Read(e.Place, &scratch)
-			_ = scanned.Pack(new(segment.Parcel), []segment.Pick{{Write: segment.Write{Place: e.Place}, LabelsOnly: e.Rows%2 == 0}})
+			_, _ = scanned.Read(e.Location, &scratch)
+			_ = scanned.Pack(new(segment.Parcel), []segment.Pick{{Write: segment.Write{Location: e.Location}, LabelsOnly: e.Rows%2 == 0}})
 		}
 	})
 }

@@ -10,8 +10,8 @@ func (s *Segment) noteRefused(entries []Entry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, e := range entries {
-		if e.Place.Size > 0 {
-			s.refused = append(s.refused, lane{laneKey: laneKey{e.Day, e.Keys}, writes: []located{{offset: e.Place.Offset, size: uint32(e.Place.Size)}}})
+		if e.Location.Size > 0 {
+			s.refused = append(s.refused, lane{laneKey: laneKey{e.Day, e.Keys}, writes: []located{{offset: e.Location.Offset, size: uint32(e.Location.Size)}}})
 		}
 	}
 }
@@ -41,7 +41,7 @@ func (s *Segment) Purged(purges tenant.Purges) (found []string) {
 			find(func(p tenant.Purge) bool { return p.Series != nil })
 		}
 		for i := 0; i < len(l.writes) && len(open) > 0; i++ {
-			packed, err := s.Read(l.writes[i].place(), &scratch)
+			packed, err := s.Read(l.writes[i].location(), &scratch)
 			if err != nil {
 				find(func(tenant.Purge) bool { return true })
 				break

@@ -11,16 +11,16 @@ import (
 // definers lets a scanned segment be read without its series in memory. The process that wrote
 // it may have had far more. Once they no longer fit, each write's labels are read again from the log.
 type definers struct {
-	mu     sync.Mutex
-	refs   rows.Definers
-	places []wal.Place    // of the writes that refs has noted
-	noted  map[int64]bool // their offsets
+	mu        sync.Mutex
+	refs      rows.Definers
+	locations []wal.Location // of the writes that refs has noted
+	noted     map[int64]bool // their offsets
 	// alone says that the decoder has been emptied, though it is not stale.
 	alone atomic.Bool
 }
 
 // note reads which series a write defines, unless it has been noted.
-func (d *definers) note(p wal.Place, body []byte) error {
+func (d *definers) note(p wal.Location, body []byte) error {
 	if !rows.Defines(body) {
 		return nil
 	}
@@ -29,12 +29,12 @@ func (d *definers) note(p wal.Place, body []byte) error {
 	if d.noted[p.Offset] {
 		return nil
 	}
-	d.places, d.noted[p.Offset] = append(d.places, p), true
-	return d.refs.Note(len(d.places)-1, body)
+	d.locations, d.noted[p.Offset] = append(d.locations, p), true
+	return d.refs.Note(len(d.locations)-1, body)
 }
 
 // outgrown notes a write of a scanned segment, and reports whether the decoder can no longer be used.
-func (s *Segment) outgrown(p wal.Place, body []byte) (bool, error) {
+func (s *Segment) outgrown(p wal.Location, body []byte) (bool, error) {
 	if s.definers == nil {
 		return false, nil
 	}
@@ -51,14 +51,14 @@ func (s *Segment) ForgetSeries() {
 func (s *Segment) recall(body []byte) (*rows.Decoder, error) {
 	s.definers.mu.Lock()
 	r, err := s.definers.refs.Recall(s.table, body)
-	places := s.definers.places
+	locations := s.definers.locations
 	s.definers.mu.Unlock()
 	if err != nil {
 		return nil, err
 	}
 	var scratch []byte
 	for _, n := range r.Batches {
-		earlier, err := s.body(places[n], &scratch)
+		earlier, err := s.body(locations[n], &scratch)
 		if err == nil {
 			err = r.Skim(earlier)
 		}

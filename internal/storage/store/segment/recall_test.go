@@ -41,7 +41,7 @@ func TestASegmentIsReadWithNoRoomForItsSeries(t *testing.T) {
 	var scratch []byte
 	for range 2 { // a replay, and then a peer's wants
 		for i, e := range scanned.Entries {
-			packed, err := scanned.Read(e.Place, &scratch)
+			packed, err := scanned.Read(e.Location, &scratch)
 			require.NoError(t, err)
 			want, got := writes[i].Batch.Unpack(), packed.Unpack()
 			require.Equal(t, want.Values, got.Values)

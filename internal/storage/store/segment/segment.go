@@ -39,7 +39,7 @@ type lane struct {
 	laneKey
 	writes []located
 	// defining has the records that spell out series, whether they are writes or not.
-	defining []wal.Place
+	defining []wal.Location
 }
 
 type laneKey struct {
@@ -54,8 +54,8 @@ type located struct {
 	seq, size, rows uint32
 }
 
-func (w located) id() extent.WriteID { return extent.WriteID{Stream: w.stream, Seq: w.seq} }
-func (w located) place() wal.Place   { return wal.Place{Offset: w.offset, Size: int64(w.size)} }
+func (w located) id() extent.WriteID     { return extent.WriteID{Stream: w.stream, Seq: w.seq} }
+func (w located) location() wal.Location { return wal.Location{Offset: w.offset, Size: int64(w.size)} }
 
 func newSegment(number uint64, file *wal.Reader, table *rows.SeriesTable) *Segment {
 	return &Segment{Number: number, file: file, table: table, decoder: rows.NewDecoder(table), byDay: map[extent.Day][]*lane{}, byKey: map[laneKey]*lane{}}
@@ -98,7 +98,7 @@ func Scan(scanner wal.Scanner, dir disk.Dir, number uint64, length int64, table 
 			continue
 		}
 		if s.Damaged && !e.Lost {
-			_, err := s.Read(e.Place, &scratch)
+			_, err := s.Read(e.Location, &scratch)
 			if e.Lost = err != nil; errors.Is(err, wal.ErrUnreadable) {
 				s.Unreadable = err
 			}
@@ -148,10 +148,10 @@ func (s *Segment) locate(entries []Entry) {
 			s.lanes, s.byDay[key.day], s.byKey[key] = append(s.lanes, l), append(s.byDay[key.day], l), l
 		}
 		if e.Defines {
-			l.defining = append(l.defining, e.Place)
+			l.defining = append(l.defining, e.Location)
 		}
 		if !e.LabelsOnly {
-			l.writes = append(l.writes, located{e.ID.Stream, e.Place.Offset, e.ID.Seq, uint32(e.Place.Size), e.Rows})
+			l.writes = append(l.writes, located{e.ID.Stream, e.Location.Offset, e.ID.Seq, uint32(e.Location.Size), e.Rows})
 		}
 	}
 }
@@ -164,9 +164,9 @@ type Found struct {
 
 // Write is where a write's rows lie.
 type Write struct {
-	ID    extent.WriteID
-	Rows  int64
-	Place wal.Place
+	ID       extent.WriteID
+	Rows     int64
+	Location wal.Location
 }
 
 // Extent returns what the writes cover.
@@ -205,7 +205,7 @@ func (s *Segment) Find(day extent.Day, want extent.Extent) []Found {
 		found := Found{Keys: l.keys}
 		for _, w := range l.writes {
 			if ids.Has(w.id()) {
-				found.Writes = append(found.Writes, Write{w.id(), int64(w.rows), w.place()})
+				found.Writes = append(found.Writes, Write{w.id(), int64(w.rows), w.location()})
 			}
 		}
 		if len(found.Writes) > 0 {
@@ -217,7 +217,7 @@ func (s *Segment) Find(day extent.Day, want extent.Extent) []Found {
 
 // Read returns the rows of the write at p. In a scanned segment it may fail with
 // rows.ErrUnknownSeries until every earlier entry that Defines has been through Read or Learn.
-func (s *Segment) Read(p wal.Place, scratch *[]byte) (batch *rows.Packed, err error) {
+func (s *Segment) Read(p wal.Location, scratch *[]byte) (batch *rows.Packed, err error) {
 	err = s.decode(p, scratch, func(d *rows.Decoder, body []byte) (err error) {
 		batch, err = d.Decode(body)
 		return err
@@ -226,12 +226,12 @@ func (s *Segment) Read(p wal.Place, scratch *[]byte) (batch *rows.Packed, err er
 }
 
 // Unpack is Read for rows that go only to a head.
-func (s *Segment) Unpack(p wal.Place, scratch *[]byte, into *rows.Batch) error {
+func (s *Segment) Unpack(p wal.Location, scratch *[]byte, into *rows.Batch) error {
 	return s.decode(p, scratch, func(d *rows.Decoder, body []byte) error { return d.Unpack(body, into) })
 }
 
 // decode passes the body at p to read, with a decoder that has its labels.
-func (s *Segment) decode(p wal.Place, scratch *[]byte, read func(*rows.Decoder, []byte) error) error {
+func (s *Segment) decode(p wal.Location, scratch *[]byte, read func(*rows.Decoder, []byte) error) error {
 	body, err := s.body(p, scratch)
 	if err != nil {
 		return err
@@ -255,7 +255,7 @@ func (s *Segment) decode(p wal.Place, scratch *[]byte, read func(*rows.Decoder, 
 }
 
 // Learn reads only the labels of the write at p.
-func (s *Segment) Learn(p wal.Place, scratch *[]byte) error {
+func (s *Segment) Learn(p wal.Location, scratch *[]byte) error {
 	body, err := s.body(p, scratch)
 	if err != nil {
 		return err
@@ -314,7 +314,7 @@ func (w *Writer) Commit(writes []rows.Write, first uint64) ([]Entry, error) {
 		}
 		e.MinTime, e.MaxTime = write.Batch.Bounds()
 		w.head = e.append(w.head[:0])
-		if e.Place, tooLarge = w.log.Add(w.head, w.body); tooLarge != nil {
+		if e.Location, tooLarge = w.log.Add(w.head, w.body); tooLarge != nil {
 			break
 		}
 		if e.Defines {

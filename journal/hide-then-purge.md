@@ -120,7 +120,7 @@ once no reader uses it, and only while the bucket's label names this start.
 | An old index file | | A checkpoint is synced before it is renamed over it. | `storage/store/index` |
 | A label file | | It is damaged or replaced, has labels of purged rows, or the node has none of its rows. Nothing depends on it. | `storage/labelindex` |
 | Temporary files, empty log segments and spooled uploads | | They never got their final name, or a first record. | `storage/bucket`, `storage/wal`, `storage/store/open.go` |
-| The mirror in tmpfs | | It could not be updated, or `stemma up` is stopping. The next start is then unproven. | `storage/mirror`, `launch` |
+| The mirror in tmpfs | | It could not be updated, or `stemma up` is stopping. The next start is then unproven. | `storage/sealfile`, `launch` |
 | A control process's earlier copy of the records | | Its new etcd member has the records, durably. | `control/etcd/disk.go` |
 
 The purge line moves only after most shards have two members that have stored control's *notice* of it. A control that is rebuilt from the nodes therefore cannot reopen a purged day.

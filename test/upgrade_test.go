@@ -26,7 +26,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/launch"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
-	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
+	"github.com/corvane-telemetry/stemma/internal/storage/sealfile"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -218,13 +218,13 @@ func unpackReleased(t *testing.T, archive, end string) *upgraded {
 	return u
 }
 
-// requireSeals requires that this build finds the release's mirrors, with their proofs and writes. Nothing else would show that it had not.
+// requireSeals requires that this build finds the release's seals, with their proofs and writes. Nothing else would show that it had not.
 func (u *upgraded) requireSeals(seals string) {
 	var days int
 	for _, p := range u.plan.Nodes {
 		dir, err := disk.OpenDir(filepath.Join(seals, p.ID))
 		require.NoError(u.t, err)
-		contents, err := mirror.Read(dir, sched.Real)
+		contents, err := sealfile.Read(dir, sched.Real)
 		require.NoError(u.t, err)
 		require.NotEmpty(u.t, contents.Seal.Proofs, p.ID)
 		days += len(contents.Days) // a node's shards may have no rows

@@ -13,11 +13,11 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/audit"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/alertnote"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
-	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
+	"github.com/corvane-telemetry/stemma/internal/storage/sealfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/storage/wal"
@@ -26,7 +26,7 @@ import (
 )
 
 type dumpCmd struct {
-	Files []string `arg:"" name:"file" help:"A part, a pack, a label file, a log segment, an index, a seal's mirror, an owner's label, a node's alerts, an audit entry, a backup's manifest, or the directory of a stopped control process."`
+	Files []string `arg:"" name:"file" help:"A part, a pack, a label file, a log segment, an index, a seal, an owner's label, a node's alerts, an audit entry, a backup's manifest, or the directory of a stopped control process."`
 	Rows  bool     `help:"Print every row of a part, and every term of a label file."`
 }
 
@@ -57,7 +57,7 @@ func (c *dumpCmd) dump(w io.Writer, path string) error {
 	}
 	defer file.Close()
 	dumpers := map[wal.Magic]func(io.Writer, disk.File) error{
-		segment.Magic: segment.Dump, index.Magic: index.Dump, mirror.Magic: mirror.Dump, owner.Magic: owner.Dump, place.Magic: place.Dump,
+		segment.Magic: segment.Dump, index.Magic: index.Dump, sealfile.Magic: sealfile.Dump, owner.Magic: owner.Dump, place.Magic: place.Dump,
 		alertnote.Magic: alertnote.Dump, audit.Magic: audit.Dump,
 	}
 	for _, offset := range []int64{0, wal.HeaderBytes / 2} { // the header is stored twice
@@ -89,7 +89,7 @@ func (c *dumpCmd) dump(w io.Writer, path string) error {
 	}
 	r, err := part.Open(path, file, size, nil)
 	if err != nil {
-		return fmt.Errorf("not a log segment, an index, a mirror, a label file or a readable part: %w", err)
+		return fmt.Errorf("not a log segment, an index, a seal, a label file or a readable part: %w", err)
 	}
 	return part.Dump(w, r, c.Rows)
 }

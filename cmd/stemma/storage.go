@@ -107,7 +107,7 @@ func (c *nodeCmd) openSeal(cfg *node.Config, log *slog.Logger) (release func(), 
 	return dirlock.Acquire(seal)
 }
 
-// checkVolatile refuses a directory that survives a reboot. The mirror is never
+// checkVolatile refuses a directory that survives a reboot. The seal is never
 // fsynced, so there it could come back stale and still look whole.
 func checkVolatile(dir string) error {
 	var fs unix.Statfs_t

@@ -152,7 +152,7 @@ func (t *term) register(ctx context.Context, reg *wire.Registration) (*wire.Regi
 	update.Tenure, update.Orders = s.tenureFor(), s.ordersAfter(0)
 	return &wire.Registered{
 		Seal:      quorum.Seal{Generation: s.Generation, Start: entry.Start, Proofs: entry.Proofs},
-		UseMirror: entry.UseMirror,
+		UseSeal:   entry.UseSeal,
 		Commits:   entry.Commits,
 		Lapsed:    entry.Lapsed,
 		Unchecked: entry.Unchecked,

@@ -39,13 +39,13 @@ type world struct {
 type node struct {
 	w  *world
 	id quorum.NodeID
-	// disk, commits, digest, seen and table are on its data disk; mirror is its seal.
+	// disk, commits, digest, seen and table are on its data disk, and seal is in its memory.
 	disk, commits uint64
 	digest        extent.Digest
 	seen          quorum.Epoch
 	cluster       quorum.ClusterID
 	table         quorum.Table
-	mirror        *quorum.Seal
+	seal          *quorum.Seal
 	skew          time.Duration
 	home          uint64
 	version       compat.Version
@@ -152,7 +152,7 @@ func (n *node) self() quorum.Node {
 
 func (n *node) identity() wire.Identity {
 	return wire.Identity{
-		Node: n.id, Start: n.mirror.Start, Generation: n.mirror.Generation, Seen: n.seen, Told: n.seen,
+		Node: n.id, Start: n.seal.Start, Generation: n.seal.Generation, Seen: n.seen, Told: n.seen,
 		Addr: string(n.id), Formed: len(n.table) > 0, Cluster: n.cluster, Tenure: n.tenure, Ordered: n.orders.Version,
 		OrderedBy: n.orders.Writer(), Build: compat.This(), ClusterVersion: n.version,
 	}
@@ -163,7 +163,7 @@ func (n *node) clock() int64 { return n.w.p.Now().Add(n.skew).UnixMilli() }
 func (n *node) registration() wire.Registration {
 	reg := wire.Registration{
 		Node: n.self(), Nonce: n.w.p.Uint64(), Seen: n.seen, Formed: len(n.table) > 0, Clock: n.clock(),
-		Disk: n.disk, NewDisk: n.disk, Commits: n.commits, Digest: n.digest, Mirror: n.mirror, Cluster: n.cluster,
+		Disk: n.disk, NewDisk: n.disk, Commits: n.commits, Digest: n.digest, Seal: n.seal, Cluster: n.cluster,
 		Shards: quorum.Table(n.mine()).Refs(), Home: n.home, Build: compat.This(),
 	}
 	if n.disk == 0 {
@@ -179,7 +179,7 @@ func (n *node) startAs(reg wire.Registration) *wire.Registered {
 	n.w.Helper()
 	reg.Insists = true
 	got := call(n.w, wire.Register, reg)
-	n.disk, n.commits, n.mirror, n.table = reg.NewDisk, got.Commits+1, new(got.Seal), nil
+	n.disk, n.commits, n.seal, n.table = reg.NewDisk, got.Commits+1, new(got.Seal), nil
 	n.apply(&got.Update)
 	return got
 }
@@ -192,7 +192,7 @@ func (n *node) apply(u *wire.Update) {
 		n.orders = *u.Orders
 	}
 	if u.Seal != nil {
-		n.mirror.Generation, n.mirror.Start = u.Seal.Generation, u.Seal.Start
+		n.seal.Generation, n.seal.Start = u.Seal.Generation, u.Seal.Start
 	}
 }
 
@@ -220,12 +220,12 @@ func (n *node) heartbeat(wait time.Duration) wire.Heartbeat {
 	return hb
 }
 
-// prove puts all the node's seats in its mirror, and tells control its commit count.
+// prove puts all the node's seats in its seal, and tells control its commit count.
 func (n *node) prove() {
 	n.apply(call(n.w, wire.Beat, n.heartbeat(0)))
-	n.mirror.Proofs = nil
+	n.seal.Proofs = nil
 	for _, r := range n.mine() {
-		n.mirror.Proofs = append(n.mirror.Proofs, quorum.Proof{Keys: r.Keys, Since: r.Member(n.id).Since})
+		n.seal.Proofs = append(n.seal.Proofs, quorum.Proof{Keys: r.Keys, Since: r.Member(n.id).Since})
 	}
 }
 

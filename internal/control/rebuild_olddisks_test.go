@@ -31,7 +31,7 @@ func TestAnIntactDiskMayMoveToAnotherMachine(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		before := w.first()
 		for _, n := range w.nodes {
-			n.home, n.mirror = 7, nil
+			n.home, n.seal = 7, nil
 			n.start()
 		}
 		require.Equal(t, before, w.first())
@@ -72,7 +72,7 @@ func TestAnEmptyDiskIsNotCountedByAnOldControl(t *testing.T) {
 		fence := w.first().Member(n.id).Fence
 		w.loseControl(backup...)
 		n.wipe()
-		n.mirror = nil
+		n.seal = nil
 		reg := n.registration()
 		_, err := try(w, wire.Register, reg)
 		require.ErrorContains(t, err, "has not heard from")
@@ -134,7 +134,7 @@ func TestAMarkedMemberThatRestartsBesideADisplacedOneRenewsTheDoubt(t *testing.T
 		loseEverything(w.nodes[1])
 		w.run(w.nodes[1:]...)
 		w.sleep(time.Hour)
-		w.nodes[0].mirror = nil
+		w.nodes[0].seal = nil
 		w.nodes[0].start()
 		require.Greater(t, w.first().Doubts[0].Until, w.p.Now().UnixMilli())
 	})
@@ -146,7 +146,7 @@ func TestABlankCopyOfAForgottenDiskIsNotTakenForANewOne(t *testing.T) {
 		w.run(w.nodes[1:]...)
 		w.sleep(time.Minute)
 		call(w, wire.Forget, wire.ForgetRequest{Node: n.id})
-		n.table, n.seen, n.mirror = nil, 0, nil
+		n.table, n.seen, n.seal = nil, 0, nil
 		reg := n.registration()
 		reg.Blank, reg.Insists = true, true
 		_, err := try(w, wire.Register, reg)

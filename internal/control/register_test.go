@@ -14,7 +14,7 @@ import (
 
 func TestWhatAStartKeeps(t *testing.T) {
 	type outcome struct{ sealed, marked bool }
-	reboot := func(n *node) { n.mirror = nil }
+	reboot := func(n *node) { n.seal = nil }
 	newTenure := func(n *node) {
 		n.w.kv.Founded++
 		n.w.startControl("c0", n.w.kv)
@@ -31,13 +31,13 @@ func TestWhatAStartKeeps(t *testing.T) {
 		"a crash, and a new tenure":        {before: newTenure},
 		"a swapped disk, and a new tenure": {before: func(n *node) { n.wipe(); newTenure(n) }},
 		"a new tenure, and then a crash":   {before: func(n *node) { newTenure(n); n.prove() }, want: outcome{sealed: true}},
-		"an unproven start's mirror":       {before: func(n *node) { n.mirror.Proofs = nil }},
-		"the mirror of another stay":       {before: func(n *node) { n.mirror.Proofs = []quorum.Proof{{Keys: extent.All, Since: 9}} }},
-		"another control's mirror":         {before: func(n *node) { n.mirror.Generation++ }},
-		"the mirror of the start before last": {before: func(n *node) {
-			old := *n.mirror
+		"an unproven start's seal":         {before: func(n *node) { n.seal.Proofs = nil }},
+		"the seal of another stay":         {before: func(n *node) { n.seal.Proofs = []quorum.Proof{{Keys: extent.All, Since: 9}} }},
+		"another control's seal":           {before: func(n *node) { n.seal.Generation++ }},
+		"the seal of the start before last": {before: func(n *node) {
+			old := *n.seal
 			n.start()
-			n.mirror = &old
+			n.seal = &old
 		}},
 		"a wiped disk":                        {before: func(n *node) { n.wipe(); reboot(n) }, want: outcome{marked: true}},
 		"another disk":                        {before: func(n *node) { n.disk++; reboot(n) }, want: outcome{marked: true}},
@@ -73,7 +73,7 @@ func TestWhatAStartKeeps(t *testing.T) {
 
 func loseEverything(n *node) {
 	n.wipe()
-	n.mirror = nil
+	n.seal = nil
 	n.start()
 }
 
@@ -228,7 +228,7 @@ func TestForget(t *testing.T) {
 		w.nodes[1].propose(wire.Excuse, w.first())
 		require.True(t, w.first().Member("n1").Excused)
 		require.Len(t, w.first().Doubts, 1)
-		w.nodes[1].mirror = nil
+		w.nodes[1].seal = nil
 		w.nodes[1].start()
 		require.False(t, w.first().Member("n1").Excused, "an excuse lasts for one start")
 	})

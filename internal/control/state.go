@@ -82,9 +82,9 @@ type nodeEntry struct {
 	// Disk is 0 after a rebuild to which the node did not testify.
 	Disk    uint64 `cbor:"5,keyasint"`
 	Commits uint64 `cbor:"6,keyasint"`
-	// Proofs and UseMirror are the answer that the start was given.
-	Proofs    []quorum.Proof `cbor:"7,keyasint,omitempty"`
-	UseMirror bool           `cbor:"8,keyasint,omitempty"`
+	// Proofs and UseSeal are the answer that the start was given.
+	Proofs  []quorum.Proof `cbor:"7,keyasint,omitempty"`
+	UseSeal bool           `cbor:"8,keyasint,omitempty"`
 	// Stop is set if the start stopped cleanly.
 	Stop     *cleanStop `cbor:"9,keyasint,omitempty"`
 	Draining bool       `cbor:"10,keyasint,omitempty"`
@@ -108,7 +108,7 @@ type nodeEntry struct {
 	Lapsed    bool `cbor:"32,keyasint,omitempty"`
 	Unchecked bool `cbor:"40,keyasint,omitempty"`
 	// Key 33 is taken.
-	// HeardBy is the ID of the last tenure that admitted the start, or heard it run. Its mirror is a seal only for that one.
+	// HeardBy is the ID of the last tenure that admitted the start, or heard it run. Its seal is proof only for that one.
 	HeardBy uint64 `cbor:"41,keyasint,omitempty"`
 	// Unsealed is the epoch of the node's last start with no seal, other than its first.
 	Unsealed quorum.Epoch `cbor:"42,keyasint,omitempty"`

@@ -133,7 +133,7 @@ func TestStartsThatAreHeldTogetherGetInButConfirmNoRecord(t *testing.T) {
 		spare.start()
 		var held wire.Registration
 		for i, n := range members {
-			n.mirror = nil
+			n.seal = nil
 			held = n.registration()
 			held.Damaged, held.Insists, held.Tenure = true, true, n.tenure
 			if _, err := try(w, wire.Register, held); i < 2 {

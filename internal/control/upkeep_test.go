@@ -160,7 +160,7 @@ func TestRebuild(t *testing.T) {
 				require.Greater(t, w.first().Epoch, before[0].Epoch)
 				got := away.start()
 				require.Empty(t, got.Seal.Proofs, "seals are void")
-				require.Equal(t, got.Seal.Generation, w.nodes[1].mirror.Generation, "running nodes are told")
+				require.Equal(t, got.Seal.Generation, w.nodes[1].seal.Generation, "running nodes are told")
 				for _, r := range away.mine() {
 					require.True(t, r.Member(away.id).Unchecked, "nothing shows that its disk is not old")
 					require.Empty(t, r.Doubts, "the other two ran throughout")

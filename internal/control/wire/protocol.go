@@ -84,7 +84,7 @@ type Identity struct {
 
 // Registration is what a starting node found, before it changed anything.
 //
-// A shard is sealed if Mirror proves it, is not adrift, and is from this generation and the start just
+// A shard is sealed if Seal proves it, is not adrift, and is from this generation and the start just
 // before, which this tenure has heard. On every other shard of which the node is a member:
 //   - a Disk other than the last registered one is a new epoch (rule 8);
 //   - that, Damaged, a Digest unlike the Farewell's, or Commits below the highest
@@ -109,12 +109,12 @@ type Registration struct {
 	Commits       uint64
 	Damaged       bool
 	Digest        extent.Digest
-	Mirror        *quorum.Seal
+	Seal          *quorum.Seal `cbor:"Mirror"`
 	// Lodged is the latest count that the node's partners have from it. Only a start with no seal asks them.
 	Lodged LodgedCount `cbor:",omitzero"`
 	// Unheard has the partners that may have such a count, and have not answered.
 	Unheard []quorum.NodeID `cbor:",omitempty"`
-	// Adrift says that the disk has been away or been replaced since Mirror was written.
+	// Adrift says that the disk has been away or been replaced since Seal was written.
 	Adrift bool `cbor:",omitempty"`
 	// Blank says that the disk, though it may have an id, has never had a record or a write.
 	Blank bool `cbor:",omitempty"`
@@ -153,8 +153,8 @@ func (r *Registration) Identity() Identity {
 type Registered struct {
 	// Seal has this start's generation and count, and the proofs that it keeps.
 	Seal quorum.Seal
-	// UseMirror says that the mirror is no older than the start before, so that the writes which it has not promised were never saved.
-	UseMirror bool
+	// UseSeal says that the seal is no older than the start before, so that the writes which it has not promised were never saved.
+	UseSeal bool `cbor:"UseMirror"`
 	// Commits is the highest commit count that control has seen from the node.
 	Commits uint64
 	// Lapsed says that the disk is not the one of the last start, is an old copy of it, or cannot be told from one.

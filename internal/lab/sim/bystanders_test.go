@@ -17,7 +17,7 @@ func TestRule15RunningBystandersDoNotEndARebuild(t *testing.T) {
 		s.save(s.a)
 		s.Sleep(time.Minute)
 		s.b.Kill()
-		image, mirror := s.b.Disk.Durable(), s.b.Memory
+		image, memory := s.b.Disk.Durable(), s.b.Memory
 		s.b.Memory = simdisk.New(1)
 		s.awaitProven(s.b)
 		running := s.allBut(s.b, s.c)
@@ -38,7 +38,7 @@ func TestRule15RunningBystandersDoNotEndARebuild(t *testing.T) {
 			h.Kill()
 		}
 		s.b.RollBack(image)
-		s.b.Memory = mirror
+		s.b.Memory = memory
 		s.loseControl()
 		s.heal()
 		s.c.Isolate()

@@ -137,7 +137,7 @@ func TestRule15ASealedNodeThatHasRunElsewhereDoesNotEndARebuild(t *testing.T) {
 		s.save(s.a)
 		s.Sleep(time.Minute)
 		s.b.Kill()
-		image, mirror := s.b.Disk.Durable(), s.b.Memory
+		image, memory := s.b.Disk.Durable(), s.b.Memory
 		s.b.Memory = simdisk.New(1)
 		s.awaitProven(s.b)
 		s.a.Isolate()
@@ -149,7 +149,7 @@ func TestRule15ASealedNodeThatHasRunElsewhereDoesNotEndARebuild(t *testing.T) {
 		s.save(standIn)
 		standIn.Kill()
 		s.b.RollBack(image)
-		s.b.Memory = mirror
+		s.b.Memory = memory
 		s.loseControl()
 		for _, m := range s.Control.Members {
 			s.link(s.a, m.Addr)

@@ -8,7 +8,7 @@ import (
 )
 
 // playReturns plays a story in which b's disk leaves its machine, and an old copy of it, or an empty disk, then
-// meets the mirror that stayed there. leave needs b to be down, and b's next start is on another machine.
+// meets the seal that stayed there. leave needs b to be down, and b's next start is on another machine.
 func playReturns(t *testing.T, script func(s *story, leave func() (comeBack func()))) {
 	for name, arrive := range map[string]func(*simdisk.Disk){
 		"a copy of the device": (*simdisk.Disk).Remount,
@@ -18,12 +18,12 @@ func playReturns(t *testing.T, script func(s *story, leave func() (comeBack func
 		t.Run(name, func(t *testing.T) {
 			play(t, func(s *story) {
 				script(s, func() func() {
-					image, mirror := s.b.Disk.Durable(), s.b.Memory
+					image, memory := s.b.Disk.Durable(), s.b.Memory
 					s.b.Memory = simdisk.New(1)
 					return func() {
 						s.b.RollBack(image)
 						arrive(s.b.Disk)
-						s.b.Memory = mirror
+						s.b.Memory = memory
 					}
 				})
 			})
@@ -31,7 +31,7 @@ func playReturns(t *testing.T, script func(s *story, leave func() (comeBack func
 	}
 }
 
-// The replaced machines keep their tenure, and the last start that they have heard is the mirror's.
+// The replaced machines keep their tenure, and the last start that they have heard is the seal's.
 func TestRule7AReturnedDiskProvesNothingToReplacedControlMachines(t *testing.T) {
 	playReturns(t, func(s *story, leave func() func()) {
 		s.save(s.a)

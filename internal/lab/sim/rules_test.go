@@ -168,7 +168,7 @@ func TestRule7TwoSealedWipesAreNoDoubt(t *testing.T) {
 
 func TestRule7ASealFromAnEarlierStartIsVoid(t *testing.T) {
 	play(t, func(s *story) {
-		// One start runs without the seal's directory, and so leaves the mirror as it was.
+		// One start runs without the seal's directory, and so leaves the seal as it was.
 		s.b.Kill()
 		s.Seals = false
 		s.b.AwaitServing()

@@ -52,8 +52,8 @@ func TestRule15AReturnedDiskThatIsAheadRebuildsNothing(t *testing.T) {
 	}, nodes(6))
 }
 
-// The node merges the writes of any mirror by itself, but abandons none without control's word.
-func TestRule12AMirrorThatIsAheadOfControlAbandonsWhatWasNotPromised(t *testing.T) {
+// The node merges the writes of any seal by itself, but abandons none without control's word.
+func TestRule12ASealThatIsAheadOfControlAbandonsWhatWasNotPromised(t *testing.T) {
 	play(t, func(s *story) {
 		s.Sleep(time.Minute)
 		backup, image := s.Control.Backup(), s.a.Disk.Durable()

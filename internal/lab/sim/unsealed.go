@@ -10,7 +10,7 @@ import (
 
 // sealedProofs returns what a start that has just registered must have kept, going by its seal and not by control's answer.
 func (h *Host) sealedProofs(n *node.Node) []quorum.Proof {
-	c, seal := h.cluster, n.Store.Boot().Mirror
+	c, seal := h.cluster, n.Store.Boot().Seal
 	start, err := control.StoredStart(c.Control.Backup(), h.ID)
 	if err != nil {
 		c.Failf("control's store: %w", err)

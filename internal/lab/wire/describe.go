@@ -76,9 +76,10 @@ func describe(dir string) (*schema, error) {
 // splitFrom gives the package that each of these was split from. Their types keep its name, by which releases know them.
 var splitFrom = map[string]string{"wire": "control", "adminapi": "admin", "census": "admin", "groups": "ruler", "lease": "ruler"}
 
-// formerNames gives the types that such a split has renamed the names by which releases know them.
+// formerNames gives types that have been renamed the names by which releases know them.
 var formerNames = strings.NewReplacer(
 	"ruler.Claims", "ruler.claims", "ruler.Progress", "ruler.progress", "ruler.Wait", "ruler.catchUp", "ruler.Pledge", "ruler.pledge", "ruler.Pledging", "ruler.pledging",
+	"sealfile.storedSeal", "mirror.storedSeal",
 )
 
 func packageName(p *types.Package) string { return cmp.Or(splitFrom[p.Name()], p.Name()) }

@@ -96,7 +96,7 @@ func (s *Session) testimony() *wire.Testimony {
 		t.Build, t.ClusterVersion = s.View.endpoint.Build, s.View.ClusterVersion()
 		t.Commits = 0 // the count on a disk is as old as the disk
 		t.EraFrom = wire.EraFrom(t.Tenure, t.Records)
-		seal := s.Store.Boot().Mirror
+		seal := s.Store.Boot().Seal
 		t.Sealed = seal != nil && !s.Store.Boot().Adrift && seal.Rules <= t.TenantsVersion && slices.Equal(seal.Shards, t.Shards())
 		return &t
 	}
@@ -242,21 +242,21 @@ func (s *Session) storeMemo(ctx context.Context, meta []byte, notice calendar.No
 	return err
 }
 
-// mirror keeps the proofs and the count in the mirror current. It may lag: a missing proof
+// updateSeal keeps the proofs and the count in the seal current. It may lag: a missing proof
 // costs a catch-up, and one that has lapsed names a stay that no record has.
-func (s *Session) mirror(ctx context.Context) {
-	var mirrored quorum.Seal
+func (s *Session) updateSeal(ctx context.Context) {
+	var written quorum.Seal
 	for ctx.Err() == nil {
 		changed := s.View.Changed()
 		seal := s.View.sealed()
 		var err error
-		if !slices.Equal(seal.Proofs, mirrored.Proofs) {
+		if !slices.Equal(seal.Proofs, written.Proofs) {
 			err = s.Store.SetProofs(seal.Proofs)
 		}
-		if seal.Generation != mirrored.Generation {
+		if seal.Generation != written.Generation {
 			err = errors.Join(err, s.Store.SealStart(seal.Generation, seal.Start))
 		}
-		if mirrored = seal; err != nil {
+		if written = seal; err != nil {
 			s.Log.Warn("could not update the seal", "error", err)
 		}
 		s.rt.Wait(ctx, changed, sched.Forever)

@@ -133,7 +133,7 @@ func NewSession(cfg SessionConfig) *Session {
 }
 
 // Join registers this start, waiting for control as long as it takes (rule 2).
-// Only then does the store change its disk or its mirror (rule 9).
+// Only then does the store change its disk or its seal (rule 9).
 func (s *Session) Join(ctx context.Context) error {
 	boot := s.Store.Boot()
 	s.View.endpoint.RaiseVersion(boot.ClusterVersion)
@@ -142,7 +142,7 @@ func (s *Session) Join(ctx context.Context) error {
 	s.recallTenants(boot.TenantRules)
 	req := &wire.Registration{
 		Node: s.Self, Seen: s.remembered.Seen, Formed: s.remembered.Formed, Forgetful: s.remembered.Forgetful,
-		Disk: boot.Disk, NewDisk: s.disk, Commits: boot.Commits, Damaged: boot.Damaged, Digest: boot.Digest, Mirror: boot.Mirror,
+		Disk: boot.Disk, NewDisk: s.disk, Commits: boot.Commits, Damaged: boot.Damaged, Digest: boot.Digest, Seal: boot.Seal,
 		Adrift: boot.Adrift, Home: s.Home,
 		Shards: s.remembered.Shards(), TenantsVersion: s.remembered.TenantsVersion, TenantsHistory: s.remembered.TenantsHistory,
 		Tenure: *s.tenure.Load(), Ordered: s.remembered.Ordered, OrderedBy: s.remembered.OrderedBy, Kept: s.remembered.Calendar.Kept(),
@@ -166,7 +166,7 @@ func (s *Session) Join(ctx context.Context) error {
 	partners, began := s.firstPartners(&s.remembered), s.rt.Uptime()
 	unheard := partners
 	err := s.persevere(stopping, "register", func() (err error) {
-		if (boot.Mirror == nil || boot.Adrift) && !req.Insists {
+		if (boot.Seal == nil || boot.Adrift) && !req.Insists {
 			unheard = s.collectLodged(stopping, unheard, len(partners), &req.Lodged, began)
 		}
 		req.Unheard = nil
@@ -189,15 +189,15 @@ func (s *Session) Join(ctx context.Context) error {
 	s.View.endpoint.SetCluster(registered.Update.Cluster)
 	s.View.endpoint.RaiseVersion(registered.Update.Version)
 	if registered.Update.Cluster == 0 && req.SealCluster != 0 { // before its label is replaced
-		if err := s.persevere(ctx, "set the seal aside", func() error { return s.Store.SetMirrorAside(req.SealCluster) }); err != nil {
+		if err := s.persevere(ctx, "set the seal aside", func() error { return s.Store.SetSealAside(req.SealCluster) }); err != nil {
 			return err
 		}
 	}
 	if err := s.persevere(ctx, "label the disk and the bucket", func() error { return s.claim(ctx) }); err != nil {
 		return err
 	}
-	start := store.Start{Disk: req.NewDisk, Commits: registered.Commits, UseMirror: registered.UseMirror, Seal: registered.Seal}
-	start.BehindMirror = s.Store.BehindMirror(s.ownKeys(registered.Update))
+	start := store.Start{Disk: req.NewDisk, Commits: registered.Commits, UseSeal: registered.UseSeal, Seal: registered.Seal}
+	start.BehindSeal = s.Store.BehindSeal(s.ownKeys(registered.Update))
 	start.Formed, start.Cluster = len(registered.Update.Records) > 0, registered.Update.Cluster
 	for _, n := range registered.Update.Nodes {
 		if n.ID == s.Self.ID {
@@ -239,7 +239,7 @@ func (s *Session) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	tasks := sched.NewGroup(s.rt)
 	for _, task := range []func(context.Context){
-		s.beat, s.count, s.route, s.propose, s.remember, s.rememberShelves, s.mirror, s.meet, s.overhear, s.watchBucket,
+		s.beat, s.count, s.route, s.propose, s.remember, s.rememberShelves, s.updateSeal, s.meet, s.overhear, s.watchBucket,
 		s.rememberTenants, s.announce, s.lookAround, s.lodge, s.rememberLodged, s.goDirect, s.seekRival,
 	} {
 		tasks.Go(func() { task(ctx) })

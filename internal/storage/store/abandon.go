@@ -3,7 +3,7 @@ package store
 import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
-	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
+	"github.com/corvane-telemetry/stemma/internal/storage/sealfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 )
 
@@ -30,11 +30,11 @@ func (s *Store) Promise(w rows.Write) error {
 	if s.cfg.Seal == nil {
 		return nil
 	}
-	defer hold(s.mirroring)()
+	defer hold(s.sealing)()
 	if !s.isRunning() {
-		return ErrClosed // the mirror may be closed already, and would outlive the promise
+		return ErrClosed // the seal may be closed already, and would outlive the promise
 	}
-	return s.mirror.Raise([]mirror.Promise{{Day: w.Day, Keys: w.Keys, Last: w.ID}})
+	return s.sealFile.Raise([]sealfile.Promise{{Day: w.Day, Keys: w.Keys, Last: w.ID}})
 }
 
 // Abandoned returns the writes within keys that this node has abandoned.

@@ -4,7 +4,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
-// anchorName is an empty file on the data disk. Its stamp ties a mirror to the disk that it was written beside (rule 7).
+// anchorName is an empty file on the data disk. Its stamp ties a seal to the disk that it was written beside (rule 7).
 const anchorName = "anchor"
 
 // anchor ties a new seal to the disk. If that fails, the seal will be adrift at the next start.
@@ -12,7 +12,7 @@ func (s *Store) anchor(seal *quorum.Seal) {
 	stamp, err := s.cfg.Dir.Stamp(anchorName)
 	if err == nil && stamp.File == 0 {
 		if file, err := s.cfg.Dir.Create(anchorName); err == nil {
-			_ = file.Close() // it need not outlast a power cut, since the mirror does not
+			_ = file.Close() // it need not outlast a power cut, since the seal does not
 		}
 		stamp, err = s.cfg.Dir.Stamp(anchorName)
 	}

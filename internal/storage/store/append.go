@@ -9,7 +9,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/head"
-	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
+	"github.com/corvane-telemetry/stemma/internal/storage/sealfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/commit"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -113,11 +113,11 @@ func (l storeLog) Prepare() {
 }
 
 // commit logs writes and publishes them. Even with no writes it makes sure
-// that the mirror is not stale, since the caller is about to acknowledge.
+// that the seal is not stale, since the caller is about to acknowledge.
 func (s *Store) commit(writes []rows.Write) commit.Outcome {
 	if len(writes) == 0 {
-		defer hold(s.mirroring)()
-		return commit.Outcome{Unmirrored: s.mirror.Add(nil)}
+		defer hold(s.sealing)()
+		return commit.Outcome{StaleSeal: s.sealFile.Add(nil)}
 	}
 	defer hold(s.logging)()
 	start := s.rt.Uptime()
@@ -128,7 +128,7 @@ func (s *Store) commit(writes []rows.Write) commit.Outcome {
 	took := s.rt.Uptime() - start
 	s.metrics.commitSeconds.Observe(took.Seconds())
 	s.cfg.Budget.Committed(took)
-	var grown []mirror.Day
+	var grown []sealfile.Day
 	if s.cfg.Seal != nil {
 		grown = knownOf(entries, func(int) bool { return true })
 	}
@@ -144,7 +144,7 @@ func (s *Store) commit(writes []rows.Write) commit.Outcome {
 		}
 		s.lastCommit = seg.lastCommit
 	})
-	return commit.Outcome{Unmirrored: err}
+	return commit.Outcome{StaleSeal: err}
 }
 
 func (s *Store) log(writes []rows.Write) ([]segment.Entry, error) {
@@ -198,7 +198,7 @@ func (s *Store) addToHead(seg *logSegment, e *segment.Entry, batch head.Rows) *d
 }
 
 // knownOf returns the writes of the entries that count, with their time bounds, cell by cell.
-func knownOf(entries []segment.Entry, counts func(i int) bool) []mirror.Day {
+func knownOf(entries []segment.Entry, counts func(i int) bool) []sealfile.Day {
 	type cell struct {
 		day  extent.Day
 		keys extent.Range
@@ -221,9 +221,9 @@ func knownOf(entries []segment.Entry, counts func(i int) bool) []mirror.Day {
 		g.runs = append(g.runs, run)
 		g.times.AddRun(run, e.MinTime, e.MaxTime)
 	}
-	days := make([]mirror.Day, len(cells))
+	days := make([]sealfile.Day, len(cells))
 	for i, g := range cells {
-		days[i] = mirror.Day{Day: g.day, Known: extent.Known{Extent: extent.Of(g.keys, extent.IDsOf(g.runs...)), Times: g.times.Build()}}
+		days[i] = sealfile.Day{Day: g.day, Known: extent.Known{Extent: extent.Of(g.keys, extent.IDsOf(g.runs...)), Times: g.times.Build()}}
 	}
 	return days
 }

@@ -8,44 +8,44 @@ import (
 	"syscall"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
+	"github.com/corvane-telemetry/stemma/internal/storage/sealfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 )
 
 // An empty disk beside an empty control may be of a new cluster, which must not learn the old one's writes.
-// But the old one's disks may yet be put back, and then only its mirror shows them to be old.
+// But the old one's disks may yet be put back, and then only its seal shows them to be old.
 
-func asideName(cluster quorum.ClusterID) string { return fmt.Sprint(mirror.FileName, ".", cluster) }
+func asideName(cluster quorum.ClusterID) string { return fmt.Sprint(sealfile.FileName, ".", cluster) }
 
-// SetMirrorAside keeps the mirror for a later start in the cluster that it is of. It may only be called before Begin.
-func (s *Store) SetMirrorAside(cluster quorum.ClusterID) error {
-	if len(s.found.mirror) == 0 && !s.found.mirrorUnread {
+// SetSealAside keeps the seal for a later start in the cluster that it is of. It may only be called before Begin.
+func (s *Store) SetSealAside(cluster quorum.ClusterID) error {
+	if len(s.found.sealDays) == 0 && !s.found.sealUnread {
 		return nil
 	}
-	if err := s.cfg.Seal.Rename(mirror.FileName, asideName(cluster)); !errors.Is(err, fs.ErrNotExist) {
+	if err := s.cfg.Seal.Rename(sealfile.FileName, asideName(cluster)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
 }
 
-// mayYetBeRead reports whether the failure to read a mirror says nothing of its bytes.
+// mayYetBeRead reports whether the failure to read a seal says nothing of its bytes.
 func mayYetBeRead(err error) bool {
 	_, ofKernel := errors.AsType[syscall.Errno](err)
 	return ofKernel && !errors.Is(err, fs.ErrNotExist)
 }
 
-// keepUnreadMirror sets a mirror that this start could not read aside for a later one.
-func (s *Store) keepUnreadMirror(cluster quorum.ClusterID) {
-	if !s.found.mirrorUnread {
+// keepUnreadSeal sets a seal that this start could not read aside for a later one.
+func (s *Store) keepUnreadSeal(cluster quorum.ClusterID) {
+	if !s.found.sealUnread {
 		return
 	}
-	s.found.mirrorUnread = false
-	if err := s.cfg.Seal.Rename(mirror.FileName, fmt.Sprintf("%s.%x", asideName(cluster), s.rt.Uint64())); mayYetBeRead(err) {
-		s.cfg.Log.Warn("the mirror can be neither read nor kept", "err", err)
+	s.found.sealUnread = false
+	if err := s.cfg.Seal.Rename(sealfile.FileName, fmt.Sprintf("%s.%x", asideName(cluster), s.rt.Uint64())); mayYetBeRead(err) {
+		s.cfg.Log.Warn("the seal can be neither read nor kept", "err", err)
 	}
 }
 
-// mergeAside durably adds to known what the mirrors that were set aside have, and names those that have no more to give.
+// mergeAside durably adds to known what the seals that were set aside have, and names those that have no more to give.
 func (s *Store) mergeAside(start Start) (merged []string, err error) {
 	if s.cfg.Seal == nil || !start.Formed {
 		return nil, nil
@@ -56,7 +56,7 @@ func (s *Store) mergeAside(start Start) (merged []string, err error) {
 		if !strings.HasPrefix(e.Name+".", asideName(start.Cluster)+".") {
 			continue
 		}
-		aside, err := mirror.ReadFile(s.cfg.Seal, e.Name, s.rt)
+		aside, err := sealfile.ReadFile(s.cfg.Seal, e.Name, s.rt)
 		if !mayYetBeRead(err) {
 			merged = append(merged, e.Name)
 		}

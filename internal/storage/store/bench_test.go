@@ -48,7 +48,7 @@ func (n *realNode) dir(path ...string) disk.Dir {
 	return dir
 }
 
-// start opens the store as a new process would. The mirror is left out unless
+// start opens the store as a new process would. The seal is left out unless
 // sealed is set, because a temporary directory may not be in memory.
 func (n *realNode) start(sealed bool) *realNode {
 	objects, err := bucket.Local(n.dir(n.path, "bucket"))
@@ -61,7 +61,7 @@ func (n *realNode) start(sealed bool) *realNode {
 	}
 	n.Store, err = store.Open(ctx, cfg)
 	require.NoError(n.b, err)
-	require.NoError(n.b, n.Begin(ctx, store.Start{Disk: 1, UseMirror: true}))
+	require.NoError(n.b, n.Begin(ctx, store.Start{Disk: 1, UseSeal: true}))
 	require.False(n.b, n.Boot().Damaged)
 	return n
 }

@@ -39,7 +39,7 @@ const (
 type Config struct {
 	Node    string
 	Runtime sched.Runtime
-	// Dir holds the index and the log. Seal holds the mirror, and may be nil.
+	// Dir holds the index and the log. Seal is the directory of the seal, and may be nil.
 	Dir, Seal disk.Dir
 	Bucket    bucket.Bucket
 	// RemoteBucket says that Bucket is on S3. BucketDir is set only if it has a local disk of its own.

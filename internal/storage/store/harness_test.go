@@ -107,9 +107,9 @@ func (n *node) openOn(rt sched.Runtime) (err error) {
 	return err
 }
 
-func (n *node) tryBegin(useMirror bool) error {
+func (n *node) tryBegin(useSeal bool) error {
 	n.starts++
-	return n.Begin(ctx, store.Start{Disk: 1, UseMirror: useMirror, Seal: quorum.Seal{Start: n.starts}})
+	return n.Begin(ctx, store.Start{Disk: 1, UseSeal: useSeal, Seal: quorum.Seal{Start: n.starts}})
 }
 
 // start starts the node from its disk alone, after killing it if it is running.

@@ -21,7 +21,7 @@ const damagedPackRetry = time.Minute
 // can free hundreds of files, so one at a time would fall ever further behind.
 const deletesAtOnce = 16
 
-// runJanitor deletes garbage, closes readers, checks files that gave I/O errors, trims the mirror, and records abandoned writes.
+// runJanitor deletes garbage, closes readers, checks files that gave I/O errors, trims the seal, and records abandoned writes.
 func (s *Store) runJanitor(ctx context.Context) {
 	var failed error
 	for retryAt := time.Duration(0); ctx.Err() == nil; {
@@ -32,7 +32,7 @@ func (s *Store) runJanitor(ctx context.Context) {
 		}
 		s.checkSuspects(ctx)
 		next := s.deleteGarbage(ctx)
-		if trim := s.trimMirror(); trim != sched.Forever {
+		if trim := s.trimSeal(); trim != sched.Forever {
 			next = sooner(next, trim)
 		}
 		if failed != nil {

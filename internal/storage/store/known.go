@@ -8,7 +8,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 )
 
-// Inherit durably merges the cells' Known into known, and mirrors it.
+// Inherit durably merges the cells' Known into known, and adds it to the seal.
 func (s *Store) Inherit(_ context.Context, cells []Cell) error {
 	if !s.isRunning() {
 		return ErrClosed
@@ -59,17 +59,17 @@ func (d *day) forgetting(edit index.Day, e extent.Extent, commit uint64) index.D
 }
 
 // shrinkKnown commits an edit that takes writes out of known, and then out of
-// the mirror. A mirror that knows too much is safe, so the order does no harm.
+// the seal. A seal that knows too much is safe, so the order does no harm.
 func (s *Store) shrinkKnown(p *pendingEdit) error {
 	if len(p.Days) == 0 && p.Horizon == nil {
 		return nil
 	}
 	err := s.edit(p)
-	defer hold(s.mirroring)()
+	defer hold(s.sealing)()
 	if p.Horizon != nil {
-		s.mirror.Expire(*p.Horizon)
+		s.sealFile.Expire(*p.Horizon)
 	}
-	return errors.Join(err, s.mirror.Rewrite())
+	return errors.Join(err, s.sealFile.Rewrite())
 }
 
 // Expire drops the days before horizon with their parts and claims, and refuses

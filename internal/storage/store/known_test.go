@@ -17,7 +17,7 @@ func cellOf(e extent.Extent) []store.Cell {
 	return []store.Cell{{Day: today, Known: extent.Known{Extent: e, Times: extent.Times{}.With(e.IDs(), today.Start(), today.End())}}}
 }
 
-// restartSealed kills the node and starts it with its mirror.
+// restartSealed kills the node and starts it with its seal.
 func (n *node) restartSealed() store.Boot {
 	require.NoError(n.t, n.tryOpen())
 	require.NoError(n.t, n.tryBegin(true))
@@ -39,7 +39,7 @@ func TestOpenWritesNothing(t *testing.T) {
 		for range 2 {
 			require.NoError(t, n.tryOpen())
 			require.True(t, n.Boot().Damaged)
-			require.Equal(t, uint64(1), n.Boot().Mirror.Start)
+			require.Equal(t, uint64(1), n.Boot().Seal.Start)
 			_, err := n.Close(ctx)
 			require.NoError(t, err)
 		}
@@ -82,11 +82,11 @@ func TestNoCallChangesTheDiskBeforeBegin(t *testing.T) {
 	})
 }
 
-func TestTheMirrorRestoresKnownToAWipedDisk(t *testing.T) {
+func TestTheSealRestoresKnownToAWipedDisk(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		n := w.started(store.Config{})
 		n.flushed(2)
-		n.write(3000) // enough for the mirror to be written afresh
+		n.write(3000) // enough for the seal to be written afresh
 		require.NoError(t, n.Inherit(ctx, cellOf(ids(4000, 4005))))
 		proofs := []quorum.Proof{{Keys: extent.All, Since: 3}}
 		require.NoError(t, n.SetProofs(proofs))
@@ -95,7 +95,7 @@ func TestTheMirrorRestoresKnownToAWipedDisk(t *testing.T) {
 		n.kill()
 		n.disk.Wipe()
 		boot := n.restartSealed()
-		require.Equal(t, &quorum.Seal{Start: 1, Proofs: proofs, Mount: boot.Mirror.Mount, Anchor: boot.Mirror.Anchor}, boot.Mirror)
+		require.Equal(t, &quorum.Seal{Start: 1, Proofs: proofs, Mount: boot.Seal.Mount, Anchor: boot.Seal.Anchor}, boot.Seal)
 		require.False(t, boot.Adrift)
 		require.Zero(t, boot.Disk)
 		n.powerCut()
@@ -105,17 +105,17 @@ func TestTheMirrorRestoresKnownToAWipedDisk(t *testing.T) {
 	})
 }
 
-func TestAMirrorThatCannotBeUpdatedIsRemovedBeforeTheAck(t *testing.T) {
+func TestASealThatCannotBeUpdatedIsRemovedBeforeTheAck(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		n := w.started(store.Config{})
 		n.seal.SetFaults(simdisk.Faults{WriteError: 1})
 		write := w.newWrite(today, extent.All, 4)
-		require.ErrorIs(t, n.append(write), syscall.EIO, "the mirror is stale and cannot be removed")
-		require.ErrorIs(t, n.append(write), syscall.EIO, "the write is held by now, but still not mirrored")
+		require.ErrorIs(t, n.append(write), syscall.EIO, "the seal is stale and cannot be removed")
+		require.ErrorIs(t, n.append(write), syscall.EIO, "the write is held by now, but still not in the seal")
 
 		n.seal.SetFaults(simdisk.Faults{Capacity: 1})
 		require.NoError(t, n.append(write))
-		require.Nil(t, n.start().Mirror)
+		require.Nil(t, n.start().Seal)
 	})
 }
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
+	"github.com/corvane-telemetry/stemma/internal/storage/sealfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -20,14 +20,14 @@ type Start struct {
 	Disk uint64
 	// Commits is the highest count that any witness saw.
 	Commits uint64
-	// BehindMirror is what the method of that name said of the node's own keys.
-	BehindMirror bool
-	// UseMirror says that the mirror which Open found is of the node's latest start. Only then are its unpromised writes abandoned.
-	UseMirror bool
-	// Formed says that the cluster has formed. Any mirror of the node's own is then merged into known, however old or damaged.
+	// BehindSeal is what the method of that name said of the node's own keys.
+	BehindSeal bool
+	// UseSeal says that the seal which Open found is of the node's latest start. Only then are its unpromised writes abandoned.
+	UseSeal bool
+	// Formed says that the cluster has formed. Any seal of the node's own is then merged into known, however old or damaged.
 	Formed  bool
 	Cluster quorum.ClusterID
-	// Seal starts the new mirror.
+	// Seal starts the new seal.
 	Seal quorum.Seal
 	// Meta, if set, is stored as by SetMeta.
 	Meta []byte
@@ -35,7 +35,7 @@ type Start struct {
 
 // Begin puts an opened store to work, until Close. In one durable step it takes
 // the disk id, raises the commit count above start.Commits and merges the old
-// mirror. It then reconciles the index with the bucket and starts a new mirror.
+// seal. It then reconciles the index with the bucket and starts a new seal.
 // After an error it may be called again. ctx bounds only the call.
 func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	if s.found == nil {
@@ -49,7 +49,7 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	if err := s.requireListing(ctx, start); err != nil {
 		return err
 	}
-	if s.boot.Commits < start.Commits || start.BehindMirror {
+	if s.boot.Commits < start.Commits || start.BehindSeal {
 		s.doubtTails()
 	}
 	if err := s.secureFound(); err != nil {
@@ -69,9 +69,9 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	}
 	if s.cfg.Seal != nil {
 		s.anchor(&start.Seal)
-		s.keepUnreadMirror(start.Cluster)
+		s.keepUnreadSeal(start.Cluster)
 	}
-	writer := mirror.NewWriter(s.cfg.Seal, s.rt, start.Seal, s.allKnown)
+	writer := sealfile.NewWriter(s.cfg.Seal, s.rt, start.Seal, s.allKnown)
 	if err := writer.Rewrite(); err != nil {
 		return err
 	}
@@ -80,8 +80,8 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 			_ = s.cfg.Seal.Remove(name) // merging it again does no harm
 		}
 	}
-	release := hold(s.mirroring)
-	s.mirror = writer
+	release := hold(s.sealing)
+	s.sealFile = writer
 	release()
 
 	s.planReplay(s.found.replay)
@@ -142,9 +142,9 @@ func (s *Store) startEdit(start Start) *index.Edit {
 	if start.Commits >= s.lastCommit {
 		edit.Count = start.Commits - s.lastCommit + 1
 	}
-	own := start.UseMirror || start.Formed && s.found.mirrorSeal.Reuses >= start.Seal.Reuses
-	for _, m := range s.found.mirror {
-		if !start.UseMirror {
+	own := start.UseSeal || start.Formed && s.found.sealHeader.Reuses >= start.Seal.Reuses
+	for _, m := range s.found.sealDays {
+		if !start.UseSeal {
 			m.Abandoned = extent.Extent{}
 		}
 		if d := s.dayIfAny(m.Day); own && (!d.known.Extent.Contains(m.Known.Extent) || !d.abandoned.Contains(m.Abandoned)) {
@@ -173,7 +173,7 @@ func (s *Store) Close(ctx context.Context) (extent.Digest, error) {
 		s.drained.Notify()
 		s.tasks.Wait()
 		err = errors.Join(s.saveAbandoned(), s.endLog())
-		s.trimMirror()
+		s.trimSeal()
 		s.deleteGarbage(ctx)
 	}
 	defer hold(s.editing)()
@@ -205,15 +205,15 @@ func (s *Store) closeFiles() {
 		_ = seg.Close() // whatever counts has been synced
 	}
 	s.closeReaders(0)
-	defer hold(s.mirroring)()
-	s.mirror.Close()
-	s.mirror = mirror.NewWriter(nil, s.rt, quorum.Seal{}, nil)
+	defer hold(s.sealing)()
+	s.sealFile.Close()
+	s.sealFile = sealfile.NewWriter(nil, s.rt, quorum.Seal{}, nil)
 }
 
-// SetProofs records in the mirror which shards are proven.
+// SetProofs records in the seal which shards are proven.
 func (s *Store) SetProofs(proofs []quorum.Proof) error {
-	defer hold(s.mirroring)()
-	return s.mirror.SetProofs(proofs)
+	defer hold(s.sealing)()
+	return s.sealFile.SetProofs(proofs)
 }
 
 // SetShelves is SetMeta for a second value, so that a change of either does not write both.

@@ -231,7 +231,7 @@ func TestATailThatAStartMisreadsIsKeptIfCommitsAreMissing(t *testing.T) {
 				require.NoError(t, n.tryOpen())
 				require.False(t, n.Boot().Damaged)
 				if test.bySeal {
-					start = store.Start{Disk: 1, BehindMirror: true}
+					start = store.Start{Disk: 1, BehindSeal: true}
 				}
 				require.NoError(t, n.Begin(ctx, start))
 				for range 2 { // with the segment on the index's list, and then off it

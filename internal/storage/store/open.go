@@ -14,8 +14,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/sealfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/commit"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
@@ -33,9 +33,9 @@ type Boot struct {
 	Damaged bool
 	// Digest is that of known as it is on the disk.
 	Digest extent.Digest
-	// Mirror is nil unless an intact mirror was found.
-	Mirror *quorum.Seal
-	// Adrift says that the disk has been away or been replaced since Mirror was written, so the node may have run elsewhere.
+	// Seal is nil unless an intact seal was found.
+	Seal *quorum.Seal
+	// Adrift says that the disk has been away or been replaced since Seal was written, so the node may have run elsewhere.
 	Adrift bool
 	// ClusterVersion is the one that the index records, or 0 if there is no index.
 	ClusterVersion compat.Version
@@ -47,20 +47,20 @@ type Boot struct {
 type found struct {
 	objects    []disk.Entry // the bucket's listing
 	unlisted   error        // why there is none
-	mirror     []mirror.Day
-	mirrorSeal quorum.Seal // unlike Boot.Mirror, also that of a damaged one
-	// mirrorUnread says that some of the mirror may be intact, and could not be read.
-	mirrorUnread bool
-	scanned      []*segment.Scanned
-	replay       []replayJob      // parallel to scanned
-	retired      []index.Segment  // the segments that the index no longer lists, oldest first
-	removed      map[fileKey]bool // parts that the index once listed
-	timeless     timeless
-	leftovers    []string // files of Config.Dir that nothing needs
+	sealDays   []sealfile.Day
+	sealHeader quorum.Seal // unlike Boot.Seal, also that of a damaged one
+	// sealUnread says that some of the seal may be intact, and could not be read.
+	sealUnread bool
+	scanned    []*segment.Scanned
+	replay     []replayJob      // parallel to scanned
+	retired    []index.Segment  // the segments that the index no longer lists, oldest first
+	removed    map[fileKey]bool // parts that the index once listed
+	timeless   timeless
+	leftovers  []string // files of Config.Dir that nothing needs
 }
 
 // Open reads the index, verifies the unflushed log and lists the bucket. It
-// changes neither the disk nor the mirror, so that the evidence in Boot outlives
+// changes neither the disk nor the seal, so that the evidence in Boot outlives
 // a crash before control has recorded it (rule 9). Bad bytes are never an error.
 func Open(ctx context.Context, cfg Config) (*Store, error) {
 	s, err := open(ctx, cfg.withDefaults(), false)
@@ -80,17 +80,17 @@ func open(ctx context.Context, cfg Config, contradictory bool) (*Store, error) {
 		cfg: cfg, rt: rt, logDir: disk.Impatient(cfg.Dir, rt), cache: part.NewCache(cfg.CacheBytes), tasks: sched.NewGroup(rt),
 		found:     &found{removed: map[fileKey]bool{}, timeless: timeless{}},
 		piecing:   sched.NewSemaphore(rt, piecesAtOnce),
-		scrubbing: lock(), flushing: lock(), logging: lock(), shrinking: lock(), editing: lock(), mirroring: lock(),
+		scrubbing: lock(), flushing: lock(), logging: lock(), shrinking: lock(), editing: lock(), sealing: lock(),
 		wakeIndexer: sched.NewSignal(), wakeFlusher: sched.NewSignal(), wakeJanitor: sched.NewSignal(),
 		wakeRechecker: sched.NewSignal(), wakeRereader: sched.NewSignal(), wakeCheckpointer: sched.NewSignal(), wakeReplayer: sched.NewSignal(),
 		horizon: extent.MinDay, files: map[fileKey]*file{}, aliases: map[fileKey]*file{},
-		mirror: mirror.NewWriter(nil, rt, quorum.Seal{}, nil),
+		sealFile: sealfile.NewWriter(nil, rt, quorum.Seal{}, nil),
 	}
 	s.openReserves()
 	s.pipeline = commit.NewPipeline(rt, storeLog{s})
 	steps := []func() error{
 		func() error { return s.readDir(ctx, contradictory) },
-		func() error { return s.readMirror(ctx) },
+		func() error { return s.readSeal(ctx) },
 		func() error { return s.listBucket(ctx) },
 	}
 	if err := sched.Each(rt, len(steps), len(steps), func(i int) error { return steps[i]() }); err != nil {
@@ -102,7 +102,7 @@ func open(ctx context.Context, cfg Config, contradictory bool) (*Store, error) {
 	}
 	s.boot.Disk, s.boot.Commits, s.boot.Digest, s.boot.Meta = s.disk, s.Commits(), s.digest(), s.meta
 	s.boot.Shelves, s.boot.TenantRules = s.shelves, s.tenantRules
-	s.boot.Adrift = s.adrift(s.boot.Mirror)
+	s.boot.Adrift = s.adrift(s.boot.Seal)
 	s.metrics = newMetrics(s)
 	return s, nil
 }
@@ -121,26 +121,26 @@ func (s *Store) SecureBoot() error {
 	return sched.Each(s.rt, len(steps), s.cfg.Workers, func(i int) error { return steps[i]() })
 }
 
-// readMirror is as patient as the reading of the index, since Begin overwrites the mirror.
-func (s *Store) readMirror(ctx context.Context) error {
+// readSeal is as patient as the reading of the index, since Begin overwrites the seal.
+func (s *Store) readSeal(ctx context.Context) error {
 	if s.cfg.Seal == nil {
 		return nil
 	}
-	var contents *mirror.Contents
+	var contents *sealfile.Contents
 	err := s.whileUnreadable(ctx, func() (unreadable, err error) {
-		contents, err = mirror.Read(s.cfg.Seal, s.rt)
-		if s.found.mirrorUnread = mayYetBeRead(err); s.found.mirrorUnread {
+		contents, err = sealfile.Read(s.cfg.Seal, s.rt)
+		if s.found.sealUnread = mayYetBeRead(err); s.found.sealUnread {
 			unreadable = err
 		}
 		return unreadable, err
 	})
 	if contents != nil {
-		s.found.mirror, s.found.mirrorSeal = contents.Days, contents.Seal
+		s.found.sealDays, s.found.sealHeader = contents.Days, contents.Seal
 	}
 	if err == nil {
-		s.boot.Mirror = &contents.Seal
+		s.boot.Seal = &contents.Seal
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		s.cfg.Log.Warn("the mirror is damaged, and proves nothing", "err", err)
+		s.cfg.Log.Warn("the seal is damaged, and proves nothing", "err", err)
 		return ctx.Err()
 	}
 	return nil
@@ -372,12 +372,12 @@ func (s *Store) addScanned(file *segment.Scanned) {
 }
 
 // allKnown returns the known and abandoned writes of every day that has any.
-func (s *Store) allKnown() (days []mirror.Day) {
+func (s *Store) allKnown() (days []sealfile.Day) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, d := range s.days {
 		if known := d.settle(extent.All).known; !known.Extent.IsEmpty() || !d.abandoned.IsEmpty() {
-			days = append(days, mirror.Day{Day: d.number, Known: known, Abandoned: d.abandoned})
+			days = append(days, sealfile.Day{Day: d.number, Known: known, Abandoned: d.abandoned})
 		}
 	}
 	return days

@@ -7,7 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
-	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
+	"github.com/corvane-telemetry/stemma/internal/storage/sealfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -129,7 +129,7 @@ func (s *Store) unpark(chosen func(*parkedCell) bool, take func(*day, *parkedCel
 func (s *Store) wake(chosen func(*parkedCell) bool) {
 	s.unpark(chosen, func(_ *day, p *parkedCell) {
 		job := replayJob{segment: p.segment, parked: p}
-		s.holdUnreplayed(&job, []mirror.Day{{Day: p.day, Known: p.known()}})
+		s.holdUnreplayed(&job, []sealfile.Day{{Day: p.day, Known: p.known()}})
 		s.woken, s.toReplay = append(s.woken, p), append(s.toReplay, job)
 		s.noteReplaying()
 		s.wakeReplayer.Notify()

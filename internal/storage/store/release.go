@@ -11,10 +11,10 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// mirrorTrimGap is the least time between two releases that write the mirror afresh. That holds up every commit
-// for as long as all days take, and a zone's return ends dozens of seats on each node. A mirror that knows
+// sealTrimGap is the least time between two releases that write the seal afresh. That holds up every commit
+// for as long as all days take, and a zone's return ends dozens of seats on each node. A seal that knows
 // too much is safe: a start then knows the other releases' writes again, and releases them once more.
-const mirrorTrimGap = time.Minute
+const sealTrimGap = time.Minute
 
 // Release gives up a former holder's copy. Within keys, the parts lose the keys at which a cell's Held covers them,
 // so that must be what the owners were seen to hold. Its Known.Extent then leaves known, except for what a file still has.
@@ -62,10 +62,10 @@ func (s *Store) forget(keys extent.Range, upTo []Cell, heads []*dayHead) error {
 	if len(edit.Days) == 0 {
 		return nil
 	}
-	if err := s.edit(&pendingEdit{Edit: edit, first: func() { s.dropHeads(heads) }, then: func() { s.mirrorIsStale = true }}); err != nil {
+	if err := s.edit(&pendingEdit{Edit: edit, first: func() { s.dropHeads(heads) }, then: func() { s.sealIsStale = true }}); err != nil {
 		return err
 	}
-	s.trimMirror()
+	s.trimSeal()
 	s.wakeJanitor.Notify()
 	return nil
 }
@@ -99,21 +99,21 @@ func (s *Store) dropHeads(heads []*dayHead) {
 	s.recountHeads()
 }
 
-// trimMirror takes released writes out of the mirror if that is due, and otherwise returns how soon it will be.
-func (s *Store) trimMirror() (next time.Duration) {
+// trimSeal takes released writes out of the seal if that is due, and otherwise returns how soon it will be.
+func (s *Store) trimSeal() (next time.Duration) {
 	var due bool
 	s.locked(func() {
 		now := s.rt.Uptime()
-		if due = s.mirrorIsStale && (now >= s.trimMirrorAfter || s.state >= closing); due {
-			s.mirrorIsStale, s.trimMirrorAfter = false, now+mirrorTrimGap
+		if due = s.sealIsStale && (now >= s.trimSealAfter || s.state >= closing); due {
+			s.sealIsStale, s.trimSealAfter = false, now+sealTrimGap
 		}
-		if next = sched.Forever; s.mirrorIsStale {
-			next = s.trimMirrorAfter - now
+		if next = sched.Forever; s.sealIsStale {
+			next = s.trimSealAfter - now
 		}
 	})
 	if due {
-		defer hold(s.mirroring)()
-		_ = s.mirror.Rewrite() // the next commit tries again, and fails if this did
+		defer hold(s.sealing)()
+		_ = s.sealFile.Rewrite() // the next commit tries again, and fails if this did
 	}
 	return next
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
-	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
+	"github.com/corvane-telemetry/stemma/internal/storage/sealfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/storage/wal"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
@@ -32,7 +32,7 @@ type replayJob struct {
 	// unflushed runs parallel to entries.
 	unflushed []bool
 	// planned is the writes of those entries.
-	planned []mirror.Day
+	planned []sealfile.Day
 }
 
 // planReplay counts as held the logged writes that are in no part. They have
@@ -59,7 +59,7 @@ func (s *Store) planReplay(jobs []replayJob) {
 }
 
 // holdUnreplayed counts some writes as held until a job has replayed them. The caller holds s.mu.
-func (s *Store) holdUnreplayed(job *replayJob, cells []mirror.Day) {
+func (s *Store) holdUnreplayed(job *replayJob, cells []sealfile.Day) {
 	job.planned = append(job.planned, cells...)
 	for _, cell := range cells {
 		d := s.day(cell.Day)

@@ -2,20 +2,20 @@ package store
 
 import "github.com/corvane-telemetry/stemma/internal/core/quorum"
 
-// SealShards records in the mirror which records the node has stored.
+// SealShards records in the seal which records the node has stored.
 func (s *Store) SealShards(shards []quorum.Ref) error {
-	defer hold(s.mirroring)()
-	return s.mirror.SetShards(shards)
+	defer hold(s.sealing)()
+	return s.sealFile.SetShards(shards)
 }
 
-// SealStart records in the mirror the generation and the count that a rebuild of control has given this start.
+// SealStart records in the seal the generation and the count that a rebuild of control has given this start.
 func (s *Store) SealStart(generation, start uint64) error {
-	defer hold(s.mirroring)()
-	return s.mirror.SetStart(generation, start)
+	defer hold(s.sealing)()
+	return s.sealFile.SetStart(generation, start)
 }
 
-// SealRules records in the mirror which version of the tenants' rules the node has stored.
+// SealRules records in the seal which version of the tenants' rules the node has stored.
 func (s *Store) SealRules(version quorum.Epoch) error {
-	defer hold(s.mirroring)()
-	return s.mirror.SetRules(version)
+	defer hold(s.sealing)()
+	return s.sealFile.SetRules(version)
 }

@@ -4,18 +4,18 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
+	"github.com/corvane-telemetry/stemma/internal/storage/sealfile"
 )
 
 // This file has the signs, beside MissingParts, that a start has lost rows.
 
-// BehindMirror reports whether the mirror knows of writes on keys that the disk does not. It may only be called before Begin.
-func (s *Store) BehindMirror(keys extent.Ranges) (behind bool) {
+// BehindSeal reports whether the seal knows of writes on keys that the disk does not. It may only be called before Begin.
+func (s *Store) BehindSeal(keys extent.Ranges) (behind bool) {
 	s.locked(func() {
-		behind = slices.ContainsFunc(s.found.mirror, func(m mirror.Day) bool {
+		behind = slices.ContainsFunc(s.found.sealDays, func(m sealfile.Day) bool {
 			d := s.dayIfAny(m.Day).settle(extent.All)
 			unknown := m.Known.Extent.ClipTo(keys).Subtract(d.known.Extent)
-			for _, t := range d.tombstones { // the mirror is trimmed only some time after a release
+			for _, t := range d.tombstones { // the seal is trimmed only some time after a release
 				unknown = unknown.Subtract(t.Extent)
 			}
 			return m.Day >= s.horizon && !unknown.IsEmpty()

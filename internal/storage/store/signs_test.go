@@ -27,7 +27,7 @@ func TestReleasedWritesDoNotMakeADiskLookOld(t *testing.T) {
 					end(n)
 				}
 				require.NoError(t, n.tryOpen())
-				require.False(t, n.BehindMirror(extent.Ranges{extent.All}))
+				require.False(t, n.BehindSeal(extent.Ranges{extent.All}))
 				require.NoError(t, n.tryBegin(true))
 				require.True(t, end == nil || n.cell(today).Known.Extent.IsEmpty(), "the released writes are known again")
 			})

@@ -3,7 +3,7 @@
 //
 // A write is committed to the log (package commit, append.go) and waits in a head until a flush
 // writes it into parts (flush.go). Writes that were missed may come as a peer's log records (ship.go, adopt.go). Every other change is an edit of the index
-// (edit.go). Both become durable first, then are mirrored, and only then show
+// (edit.go). Both become durable first, then go into the seal, and only then show
 // in memory. So at all times, for each day:
 //
 //	held = extents of listed parts ∪ heads ∪ writes awaiting replay (replay.go), which may be put off (parked.go)
@@ -23,8 +23,8 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/sealfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/commit"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
@@ -67,17 +67,17 @@ type Store struct {
 	logging   *sched.Semaphore // guards writer, and changes to the list of segments
 	shrinking *sched.Semaphore // held from planning to applying any edit that takes something away
 	editing   *sched.Semaphore // guards index and unsaved
-	mirroring *sched.Semaphore // guards mirror; held until what was mirrored shows in memory
+	sealing   *sched.Semaphore // guards sealFile; held until what it was given shows in memory
 
 	writer      *segment.Writer // nil until a write needs a segment
 	writerShare float64         // of the limit on rows, at which this segment ends
 	zeros       zerosStep
 	index       *index.File
 	unsaved     []*index.Edit // applied, though their commit failed
-	mirror      *mirror.Writer
-	// mirrorIsStale says that the mirror has released writes, which may go from the uptime trimMirrorAfter. mu guards both.
-	mirrorIsStale   bool
-	trimMirrorAfter time.Duration
+	sealFile    *sealfile.Writer
+	// sealIsStale says that the seal has released writes, which may go from the uptime trimSealAfter. mu guards both.
+	sealIsStale   bool
+	trimSealAfter time.Duration
 
 	tasks *sched.Group
 	stop  context.CancelFunc

@@ -1,5 +1,5 @@
 // Package wal is a file of checksummed records that grows only at its end. The
-// write log, the index and the mirror all use it; docs/formats/log.md gives the bytes.
+// write log, the index and the seal all use it; docs/formats/log.md gives the bytes.
 //
 // Every record states how much of the file was durable when it was written.
 // Bad bytes below the highest such offset are damage, and bad bytes above it are

@@ -15,13 +15,13 @@ const (
 	replacement
 )
 
-// memory is what becomes of the mirror.
+// memory is what becomes of the seal.
 type memory uint8
 
 const (
 	kept memory = iota
 	rebooted
-	// unmounted: the next start neither sees the mirror nor changes it.
+	// unmounted: the next start neither sees the seal nor changes it.
 	unmounted
 )
 
@@ -60,7 +60,7 @@ type mishap struct {
 var mishaps = func() []mishap {
 	all := []mishap{{replacement, rebooted, wiped, same, "node %d starts on a new machine, and the old one runs on"}}
 	for e, how := range []string{crash: "crashes", cleanStop: "stops cleanly"} {
-		for m, with := range []string{kept: "with its mirror", rebooted: "after a reboot", unmounted: "with its mirror out of sight"} {
+		for m, with := range []string{kept: "with its seal", rebooted: "after a reboot", unmounted: "with its seal out of sight"} {
 			for d, on := range []string{intact: "the same disk", wiped: "an empty disk", rolledBack: "an old copy of its disk", shownLate: "an old copy that a witness will show"} {
 				for t, under := range []string{same: "", restarted: ", after control has restarted", restored: ", after control was put back"} {
 					all = append(all, mishap{ending(e), memory(m), disk(d), tenure(t), "node %d " + how + ", and starts on " + on + ", " + with + under})
@@ -90,7 +90,7 @@ func (m model) allows(s *state, n int8, h mishap) bool {
 
 // goesUnnoticed reports whether a node may know less after a mishap, with nothing to show it.
 func (s *state) goesUnnoticed(n int8, h mishap) bool {
-	leftBehind := h.tenure == restored && h.memory == kept && s.mirrors[n].age == outdated
+	leftBehind := h.tenure == restored && h.memory == kept && s.seals[n].age == outdated
 	return h.disk == rolledBack || (h.disk == wiped && leftBehind)
 }
 
@@ -123,7 +123,7 @@ func (s *state) befall(n int8, h mishap) {
 	case crash:
 	}
 	if h.memory == rebooted {
-		s.mirrors[n] = seal{}
+		s.seals[n] = seal{}
 	}
 	if h.disk != intact {
 		old.knows = false
@@ -134,25 +134,25 @@ func (s *state) befall(n int8, h mishap) {
 // register is control's answer to a start.
 func (m model) register(s *state, n int8, h mishap) {
 	knows := s.processes[n].knows
-	mirror, stop := m.lastMirror(s, n, h), s.stops[n]
-	if m.keeps(mirrorMerged) {
-		knows = knows || mirror.knows
+	last, stop := m.lastSeal(s, n, h), s.stops[n]
+	if m.keeps(sealMerged) {
+		knows = knows || last.knows
 	}
-	if m.late && s.saved && mirror.age == absent {
+	if m.late && s.saved && last.age == absent {
 		s.unsealed.Put(n, true)
 		s.awaited.Put(n, h.disk == shownLate || s.awaited.Has(n))
 	}
-	mirrored := mirror.proven || (mirror.age != absent && !m.keeps(sealListsProof))
+	listed := last.proven || (last.age != absent && !m.keeps(sealListsProof))
 	stopped := stop.age == latest || (stop.age == outdated && h.tenure == restored)
 	asItStopped := stop.knows == s.processes[n].knows
-	proven := mirrored && (h.tenure == same || !m.keeps(mirrorOfThisTenure))
+	proven := listed && (h.tenure == same || !m.keeps(sealOfThisTenure))
 	proven = proven || (stopped && asItStopped && stop.proven && !m.keeps(stopIsNoSeal))
-	spared := proven || mirrored || (mirror.age != absent && !m.keeps(markUnproven))
+	spared := proven || listed || (last.age != absent && !m.keeps(markUnproven))
 	noticed := h.disk == wiped || (stopped && !asItStopped)
 	switch r := s.records[s.epoch]; {
 	case noticed && !spared:
 		m.mark(s, n, h.ending == replacement)
-	case !proven && !mirrored && r.forgetful.Has(n) && r.displaced&^search.Of(n) != 0 && m.keeps(markAgain):
+	case !proven && !listed && r.forgetful.Has(n) && r.displaced&^search.Of(n) != 0 && m.keeps(markAgain):
 		renewed := s.publish()
 		renewed.excused.Put(n, false)
 		renewed.doubted = r.doubted || s.saved
@@ -165,23 +165,23 @@ func (m model) register(s *state, n int8, h mishap) {
 		s.prove(n)
 	}
 	switch {
-	case h.memory == unmounted && s.mirrors[n].age != absent:
-		s.mirrors[n].age = outdated
+	case h.memory == unmounted && s.seals[n].age != absent:
+		s.seals[n].age = outdated
 	case h.memory != unmounted && m.seals:
-		s.mirrors[n] = seal{latest, proven, knows}
+		s.seals[n] = seal{latest, proven, knows}
 	}
 	if s.stops[n].age = outdated; m.keeps(stopIsNoSeal) || stop.age == absent {
 		s.stops[n] = seal{}
 	}
 }
 
-// lastMirror returns the mirror that control takes for that of the start before, if there is one.
-func (m model) lastMirror(s *state, n int8, h mishap) seal {
-	mirror := s.mirrors[n]
-	if h.memory == unmounted || (mirror.age == outdated && h.tenure != restored && m.keeps(mirrorIsLatest)) {
+// lastSeal returns the seal that control takes for that of the start before, if there is one.
+func (m model) lastSeal(s *state, n int8, h mishap) seal {
+	last := s.seals[n]
+	if h.memory == unmounted || (last.age == outdated && h.tenure != restored && m.keeps(sealIsLatest)) {
 		return seal{}
 	}
-	return mirror
+	return last
 }
 
 // mark records that a member has lost data.
@@ -263,7 +263,7 @@ func (m model) witnessSteps(s state, n int8, to visit) {
 // forgetSteps destroys a node, and has an operator say so.
 func (m model) forgetSteps(s state, n int8, to visit) {
 	if m.forgets && s.records[s.epoch].forgotten == 0 {
-		s.processes[n], s.mirrors[n], s.stops[n] = process{}, seal{}, seal{}
+		s.processes[n], s.seals[n], s.stops[n] = process{}, seal{}, seal{}
 		s.publish().forgotten = search.Of(n)
 		to(step{Format: "node %d is destroyed and forgotten", A: n}, s)
 	}

@@ -12,24 +12,24 @@ package starts
 import "github.com/corvane-telemetry/stemma/internal/lab/model/search"
 
 const (
-	mirrorBeforeAck    search.Clause = "7: the mirror is updated before each ack"
-	mirrorMerged       search.Clause = "7: a start merges the mirror into known"
-	mirrorIsLatest     search.Clause = "7: a mirror counts only from the start just before"
-	mirrorOfThisTenure search.Clause = "7: a mirror proves only a start that this tenure has heard"
-	stopIsNoSeal       search.Clause = "7: a clean stop is no seal"
-	sealListsProof     search.Clause = "7: a seal proves only what its start had proven"
-	newDiskNewEpoch    search.Clause = "8: a new disk is a new epoch"
-	fence              search.Clause = "8: an earlier start stops at that epoch"
-	bothBeforeAck      search.Clause = "8: a forgetful member commits only after merging from both peers"
-	markUnproven       search.Clause = "9: a seal without proof does not spare a member its mark"
-	markUntilProven    search.Clause = "9: a mark stays until the member is proven"
-	twoMarksDoubt      search.Clause = "9: two marks are a doubt"
-	forgetDoubt        search.Clause = "9: doing without a forgotten peer is a doubt"
-	halt               search.Clause = "13: two displaced members halt the shard"
-	emptyPeer          search.Clause = "14: a peer that has lost data bears out no disk"
-	markAgain          search.Clause = "14: beside a displaced peer, each unsealed start of a marked member is a doubt"
-	lateMark           search.Clause = "9: a witness that returns late marks the member"
-	lateDoubt          search.Clause = "9: it makes a doubt if a partner has started without a seal"
+	sealBeforeAck    search.Clause = "7: the seal is updated before each ack"
+	sealMerged       search.Clause = "7: a start merges the seal into known"
+	sealIsLatest     search.Clause = "7: a seal counts only from the start just before"
+	sealOfThisTenure search.Clause = "7: a seal proves only a start that this tenure has heard"
+	stopIsNoSeal     search.Clause = "7: a clean stop is no seal"
+	sealListsProof   search.Clause = "7: a seal proves only what its start had proven"
+	newDiskNewEpoch  search.Clause = "8: a new disk is a new epoch"
+	fence            search.Clause = "8: an earlier start stops at that epoch"
+	bothBeforeAck    search.Clause = "8: a forgetful member commits only after merging from both peers"
+	markUnproven     search.Clause = "9: a seal without proof does not spare a member its mark"
+	markUntilProven  search.Clause = "9: a mark stays until the member is proven"
+	twoMarksDoubt    search.Clause = "9: two marks are a doubt"
+	forgetDoubt      search.Clause = "9: doing without a forgotten peer is a doubt"
+	halt             search.Clause = "13: two displaced members halt the shard"
+	emptyPeer        search.Clause = "14: a peer that has lost data bears out no disk"
+	markAgain        search.Clause = "14: beside a displaced peer, each unsealed start of a marked member is a doubt"
+	lateMark         search.Clause = "9: a witness that returns late marks the member"
+	lateDoubt        search.Clause = "9: it makes a doubt if a partner has started without a seal"
 )
 
 // A scenario bounds one search.
@@ -37,7 +37,7 @@ type scenario struct {
 	name string
 	// starts is how many there may be, on all nodes together.
 	starts int8
-	// seals lets a start find a mirror or follow a clean stop. twins lets it be on a
+	// seals lets a start find a seal or follow a clean stop. twins lets it be on a
 	// new machine while the old one runs on. forgets lets an operator forget one node.
 	// tenures lets control restart, or be put back, between two starts.
 	// late lets a witness show a rollback only after the start. No read is checked until it has.
@@ -63,8 +63,8 @@ func Checks() (checks []search.Check) {
 			checks = append(checks, search.Needs(s.name, model{s, clause}, clause, search.ShortAnswer))
 		}
 	}
-	needs(sealed, mirrorBeforeAck, mirrorMerged, mirrorIsLatest, sealListsProof)
-	needs(refounded, mirrorOfThisTenure, stopIsNoSeal)
+	needs(sealed, sealBeforeAck, sealMerged, sealIsLatest, sealListsProof)
+	needs(refounded, sealOfThisTenure, stopIsNoSeal)
 	needs(mixed, newDiskNewEpoch, fence, bothBeforeAck)
 	needs(sealed, markUnproven)
 	needs(mixed, markUntilProven, twoMarksDoubt)

@@ -50,7 +50,7 @@ const (
 	outdated
 )
 
-// seal is what a mirror or a clean stop says.
+// seal is what a seal or a clean stop says.
 type seal struct {
 	age           sealAge
 	proven, knows bool
@@ -66,11 +66,11 @@ type state struct {
 	records   [maxEpochs]record
 	epoch     int8
 	processes [processCount]process
-	// mirrors are on the machines of the latest starts, and stops with control.
-	mirrors, stops [nodeCount]seal
-	starts         int8
-	saved          bool
-	read           read
+	// seals are on the machines of the latest starts, and stops with control.
+	seals, stops [nodeCount]seal
+	starts       int8
+	saved        bool
+	read         read
 	// unnoticed is the nodes that lost data of which no witness can tell, and are not proven again. The protocol does not see it.
 	unnoticed set
 	// awaited is the nodes of whose rollback a witness has yet to tell, and unsealed those that have started without a seal since the write.
@@ -81,7 +81,7 @@ func (m model) Start() (s state) {
 	for n := range nodes.All {
 		s.processes[n] = process{running: true, proven: true}
 		if m.seals {
-			s.mirrors[n] = seal{age: latest, proven: true}
+			s.seals[n] = seal{age: latest, proven: true}
 		}
 	}
 	return s
@@ -104,10 +104,10 @@ func (s *state) twinCount() (count int8) {
 	return count
 }
 
-// mirror brings a process's mirror up to date, if it keeps one.
-func (s *state) mirror(p int8) {
-	if p < nodeCount && s.mirrors[p].age == latest {
-		s.mirrors[p].proven, s.mirrors[p].knows = s.processes[p].proven, s.processes[p].knows
+// updateSeal brings a process's seal up to date, if it keeps one.
+func (s *state) updateSeal(p int8) {
+	if p < nodeCount && s.seals[p].age == latest {
+		s.seals[p].proven, s.seals[p].knows = s.processes[p].proven, s.processes[p].knows
 	}
 }
 

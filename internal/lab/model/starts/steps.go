@@ -74,7 +74,7 @@ func (m model) catchUpSteps(s *state, p int8, to visit) {
 		if r.awaited(nodeOf(p), merged.heard) == 0 {
 			next.prove(p)
 		}
-		next.mirror(p)
+		next.updateSeal(p)
 		to(step{Format: "process %d merges the known of %d", A: p, B: q}, next)
 	}
 }
@@ -98,9 +98,9 @@ func (m model) writeSteps(s state, to visit) {
 			}
 			next := s
 			next.saved, next.processes[p].knows, next.processes[q].knows = true, true, true
-			if m.keeps(mirrorBeforeAck) {
-				next.mirror(p)
-				next.mirror(q)
+			if m.keeps(sealBeforeAck) {
+				next.updateSeal(p)
+				next.updateSeal(q)
 			}
 			to(step{Format: "processes %d and %d save the write", A: p, B: q}, next)
 		}

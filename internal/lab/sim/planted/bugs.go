@@ -29,14 +29,14 @@ var bugs = slices.Concat(promiseBugs, joinBugs, diskBugs, timeBugs, repairBugs, 
 // promiseBugs break the rules of docs/guarantees.md, and the durability beneath them.
 var promiseBugs = []bug{
 	{"rule 1: a start with no seal is proven", "TestRule1And3AnOldDiskWaitsForBothPeers", []edit{
-		{"control/register.go", "case mirrored && old.HeardBy == d.Tenure.ID:", "case true:"},
+		{"control/register.go", "case sealed && old.HeardBy == d.Tenure.ID:", "case true:"},
 	}},
 	{"rule 2: a start takes its records from its own disk", "TestRule2AStartDoesNotTrustItsOwnRecords", []edit{
 		{"node/member/session.go", "registered, err = ask(ctx, s, wire.Register, req, callTimeout)", `
 			registered, err = ask(ctx, s, wire.Register, req, callTimeout)
-			if err != nil && boot.Mirror != nil {
+			if err != nil && boot.Seal != nil {
 				update := wire.Update{Records: s.remembered.Records, Nodes: s.remembered.Nodes}
-				registered, err = &wire.Registered{Seal: *boot.Mirror, UseMirror: true, Update: update}, nil
+				registered, err = &wire.Registered{Seal: *boot.Seal, UseSeal: true, Update: update}, nil
 			}`},
 	}},
 	{"rule 2: a start does not raise its count", "TestRule7ASealFromAnEarlierStartIsVoid", []edit{
@@ -63,7 +63,7 @@ var promiseBugs = []bug{
 	{"rule 6: the leaving member still counts", "TestRule6ALeaverDoesNotCount", []edit{
 		{"core/quorum/record.go", " && (r.Move == nil || r.Move.Leaving != n)", ""},
 	}},
-	{"rule 7: the mirror is not merged into known", "TestRule7ASealRemembersWhatTheDiskForgot", []edit{
+	{"rule 7: the seal is not merged into known", "TestRule7ASealRemembersWhatTheDiskForgot", []edit{
 		{"storage/store/lifecycle.go", "; own && (", "; false && own && ("},
 	}},
 	{"rule 7: a seal from any earlier start counts", "TestRule7ASealFromAnEarlierStartIsVoid", []edit{

@@ -28,12 +28,12 @@ var oldDiskBugs = []bug{
 		{"control/register.go", " || s.outdatedBy(m)", ""},
 	}},
 	{"rule 7: a clean stop is a seal", "TestAnOldDiskThatIsCutOffFromControlDoesNotVouchWhileTheRebuildWaits", []edit{
-		{"control/register.go", "case mirrored && old.HeardBy", "case old.Stop != nil && old.Stop.Digest == reg.Digest, mirrored && old.HeardBy"},
+		{"control/register.go", "case sealed && old.HeardBy", "case old.Stop != nil && old.Stop.Digest == reg.Digest, sealed && old.HeardBy"},
 	}},
-	{"rule 7: a mirror is a seal for any tenure", "TestRule7AMirrorThatWasLeftOnAMachineProvesNothingToAnOldControl", []edit{
+	{"rule 7: a seal is proof for any tenure", "TestRule7ASealThatWasLeftOnAMachineProvesNothingToAnOldControl", []edit{
 		{"control/register.go", " && old.HeardBy == d.Tenure.ID", ""},
 	}},
-	{"rule 7: a mirror is a seal beside any disk", "TestRule7AReturnedDiskProvesNothingToReplacedControlMachines", []edit{
+	{"rule 7: a seal is proof beside any disk", "TestRule7AReturnedDiskProvesNothingToReplacedControlMachines", []edit{
 		{"control/register.go", " && !reg.Adrift", ""},
 	}},
 	{"rule 15: a returned disk counts as sealed", "TestRule15AReturnedDiskThatIsAheadRebuildsNothing", []edit{
@@ -42,7 +42,7 @@ var oldDiskBugs = []bug{
 	{"rule 7: a new tenure hears no running start", "TestRule7ASealCountsAgainOnceANewTenureHasHeardItsStart", []edit{
 		{"control/commits.go", "entry.HeardBy != d.Tenure.ID", "false"},
 	}},
-	{"rule 15: a mirror that is ahead of control abandons nothing", "TestRule12AMirrorThatIsAheadOfControlAbandonsWhatWasNotPromised", []edit{
+	{"rule 15: a seal that is ahead of control abandons nothing", "TestRule12ASealThatIsAheadOfControlAbandonsWhatWasNotPromised", []edit{
 		{"control/register.go", "m.Start > n.Start &&", "false &&"},
 	}},
 	{"rule 15: a start that a rebuild finds unproven stays ready", "TestRule15AnOldDiskThatAnOldControlAdmittedIsNeitherProvenNorReady", []edit{

@@ -6,7 +6,7 @@ var startBugs = []bug{
 		{"storage/store/lifecycle.go", "start.Formed && ", "false && "},
 	}},
 	{"rule 7: a seal is read only once", "TestRule7ASealThatCannotBeReadAtFirstIsNotOverwritten", []edit{
-		{"storage/store/open.go", "; s.found.mirrorUnread {", "; false {"},
+		{"storage/store/open.go", "; s.found.sealUnread {", "; false {"},
 	}},
 	{"rule 15: a sealed disk ends a rebuild", "TestRule15ASealedNodeThatHasRunElsewhereDoesNotEndARebuild", []edit{
 		{"control/rebuild.go", "return t.Start == 0 })", "return !t.Current() })"},

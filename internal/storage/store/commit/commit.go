@@ -55,7 +55,7 @@ func Refused(err error) *Commit {
 // Done is closed once the outcome is known.
 func (c *Commit) Done() <-chan struct{} { return c.done }
 
-// Err may be called after Done. Nil means that the writes are fsynced, readable and mirrored.
+// Err may be called after Done. Nil means that the writes are fsynced, readable and in the seal.
 func (c *Commit) Err() error { return c.err }
 
 func (c *Commit) end(err error) {
@@ -75,8 +75,8 @@ type Log interface {
 type Outcome struct {
 	// Unlogged fails the commits that have writes. An empty one only asked that those be decided.
 	Unlogged error
-	// Unmirrored fails every commit: nothing may be acknowledged while the mirror is stale (rule 7).
-	Unmirrored error
+	// StaleSeal fails every commit: nothing may be acknowledged while the seal is stale (rule 7).
+	StaleSeal error
 }
 
 // Pipeline is safe for concurrent use.
@@ -168,7 +168,7 @@ func (p *Pipeline) write(group []*Commit) {
 		if len(c.writes) > 0 && outcome.Unlogged != nil {
 			c.end(outcome.Unlogged)
 		} else {
-			c.end(outcome.Unmirrored)
+			c.end(outcome.StaleSeal)
 		}
 	}
 }

@@ -48,7 +48,7 @@ func TestPipeline(t *testing.T) {
 		<-c.Done()
 		return c.Err()
 	}
-	errDisk, errMirror := errors.New("disk"), errors.New("mirror")
+	errDisk, errSeal := errors.New("disk"), errors.New("seal")
 
 	first := add(1)
 	require.Equal(t, []uint32{1}, <-log.groups)
@@ -68,8 +68,8 @@ func TestPipeline(t *testing.T) {
 	require.Empty(t, <-log.groups)
 	queued := add(5)
 	stop()
-	log.outcomes <- commit.Outcome{Unmirrored: errMirror}
-	require.ErrorIs(t, outcome(empty), errMirror)
+	log.outcomes <- commit.Outcome{StaleSeal: errSeal}
+	require.ErrorIs(t, outcome(empty), errSeal)
 	require.ErrorIs(t, outcome(queued), commit.ErrClosed)
 	require.ErrorIs(t, outcome(add(6)), commit.ErrClosed)
 }

@@ -1,4 +1,4 @@
-package mirror
+package sealfile
 
 import (
 	"testing"
@@ -13,7 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-func TestTheTimeBoundsInAMirrorOfRelease060AreWidened(t *testing.T) {
+func TestTheTimeBoundsInASealOfRelease060AreWidened(t *testing.T) {
 	ids, seal := extent.IDsOf(extent.Run{Stream: 1, First: 1, Last: 3}), quorum.Seal{Start: 9}
 	known := extent.Known{Extent: extent.Of(extent.All, ids), Times: extent.Times{}.With(ids, 5, 5)}
 	readWith := func(sealRecord []byte) extent.Known {

@@ -1,10 +1,10 @@
-// Package mirror copies what a node knows, and which shards it has proven, into
+// Package sealfile copies what a node knows, and which shards it has proven, into
 // memory that outlives the process. It is the evidence of rule 7 of "Who may
 // vouch"; docs/formats/mirror.md gives the bytes.
 //
-// A mirror is either complete or absent: after any method of Writer returns
+// A seal is either complete or absent: after any method of Writer returns
 // nil, Read finds everything it was ever given, or finds nothing.
-package mirror
+package sealfile
 
 import (
 	"errors"
@@ -21,16 +21,16 @@ import (
 )
 
 const (
-	// FileName is the mirror's name in its directory.
+	// FileName is the seal's name in its directory. Every release looks for this one.
 	FileName = "mirror"
-	// Magic opens a mirror.
+	// Magic opens a seal.
 	Magic wal.Magic = "STSL"
 
-	// slackBytes is how far a mirror may outgrow twice its first size before it is written afresh.
+	// slackBytes is how far a seal may outgrow twice its first size before it is written afresh.
 	slackBytes = 256 << 10
-	// saltedBytes is how far into a mirror each update repeats the salt, so that the loss of its first page spares the rest.
+	// saltedBytes is how far into a seal each update repeats the salt, so that the loss of its first page spares the rest.
 	saltedBytes = 8 << 10
-	// retryUpdates is how many updates pass before a removed mirror is tried again.
+	// retryUpdates is how many updates pass before a removed seal is tried again.
 	retryUpdates = 1000
 )
 
@@ -41,7 +41,7 @@ type Day struct {
 	Abandoned extent.Extent
 }
 
-// Writer keeps one start's mirror up to date. It is not safe for concurrent use.
+// Writer keeps one start's seal up to date. It is not safe for concurrent use.
 type Writer struct {
 	dir      disk.Dir
 	rt       sched.Runtime
@@ -49,7 +49,7 @@ type Writer struct {
 	seal     quorum.Seal
 	promises promises
 
-	file    *wal.Writer // nil while there is no complete mirror
+	file    *wal.Writer // nil while there is no complete seal
 	absent  bool        // file is nil, and what was left of it has been removed
 	limit   int64       // the size at which file is written afresh
 	skipped int         // updates since file became nil
@@ -62,10 +62,10 @@ func NewWriter(dir disk.Dir, rt sched.Runtime, seal quorum.Seal, known func() []
 	return &Writer{dir: dir, rt: rt, seal: seal, known: known, promises: promises{}}
 }
 
-// Intact reports whether a complete mirror exists.
+// Intact reports whether a complete seal exists.
 func (w *Writer) Intact() bool { return w.file != nil }
 
-// Add mirrors newly durable writes. If it fails, a stale mirror may be left,
+// Add records newly durable writes. If it fails, a stale seal may be left,
 // and the writes must not be acknowledged.
 func (w *Writer) Add(days []Day) error {
 	if w.dir == nil {
@@ -74,7 +74,7 @@ func (w *Writer) Add(days []Day) error {
 	return w.update(encodeDays(days))
 }
 
-// Raise mirrors promises. If it fails, their writes must not be reported as saved.
+// Raise records promises. If it fails, their writes must not be reported as saved.
 func (w *Writer) Raise(promises []Promise) error {
 	if w.dir == nil {
 		return nil
@@ -118,11 +118,11 @@ func (w *Writer) SetRules(version quorum.Epoch) error {
 	return w.update([][]byte{encodeSeal(w.seal)})
 }
 
-// Rewrite atomically replaces the mirror with the current state. It is how
-// writes that the node has dropped leave the mirror.
+// Rewrite atomically replaces the seal with the current state. It is how
+// writes that the node has dropped leave the seal.
 func (w *Writer) Rewrite() error { return w.rewrite(nil) }
 
-// Close leaves the mirror for the next start.
+// Close leaves the seal for the next start.
 func (w *Writer) Close() {
 	if w.file != nil {
 		_ = w.file.Close() // nothing is buffered
@@ -171,7 +171,7 @@ func (w *Writer) rewrite(more [][]byte) (err error) {
 	return w.append(nil)
 }
 
-// remove gives up a mirror that cause kept from being updated.
+// remove gives up a seal that cause kept from being updated.
 func (w *Writer) remove(cause error) error {
 	w.Close()
 	err := w.dir.Remove(FileName)
@@ -179,5 +179,5 @@ func (w *Writer) remove(cause error) error {
 	if w.absent {
 		return nil
 	}
-	return fmt.Errorf("mirror can be neither updated nor removed: %w", errors.Join(cause, err))
+	return fmt.Errorf("seal can be neither updated nor removed: %w", errors.Join(cause, err))
 }

@@ -1,4 +1,4 @@
-package mirror
+package sealfile
 
 import (
 	"encoding/binary"
@@ -32,12 +32,12 @@ const (
 	promiseBytes = datedBytes + 8 + 4 + 32
 )
 
-// workers is how many tasks read a mirror. That of 90 days has megabytes of time bounds.
+// workers is how many tasks read a seal. That of 90 days has megabytes of time bounds.
 const workers = 4
 
-var errRecord = errors.New("malformed mirror record")
+var errRecord = errors.New("malformed seal record")
 
-// storedSeal also says whether the mirror's time bounds count. Those of release 0.6.0 and earlier may be too narrow.
+// storedSeal also says whether the seal's time bounds count. Those of release 0.6.0 and earlier may be too narrow.
 type storedSeal struct {
 	quorum.Seal
 	Trusted bool `cbor:"20,keyasint,omitempty"`
@@ -120,20 +120,20 @@ func decode(record []byte) (any, error) {
 	return nil, errRecord
 }
 
-// Contents is what a mirror has.
+// Contents is what a seal has.
 type Contents struct {
 	Seal quorum.Seal
-	// Days is sorted and lists each day once. The mirror's start has ended, so
+	// Days is sorted and lists each day once. The seal's start has ended, so
 	// the writes that have no promise are among the abandoned.
 	Days []Day
 }
 
-// Read returns the mirror in dir. It fails unless every byte is intact: unlike
-// a log, a mirror has no way to tell a torn tail from a lost acknowledgement.
+// Read returns the seal in dir. It fails unless every byte is intact: unlike
+// a log, a seal has no way to tell a torn tail from a lost acknowledgement.
 // With wal.ErrCorrupt it still returns the intact records, of which only the known writes can be believed.
 func Read(dir disk.Dir, rt sched.Runtime) (*Contents, error) { return ReadFile(dir, FileName, rt) }
 
-// ReadFile is Read for a mirror under another name.
+// ReadFile is Read for a seal under another name.
 func ReadFile(dir disk.Dir, name string, rt sched.Runtime) (*Contents, error) {
 	file, err := wal.Scanner{Magic: Magic, Runtime: rt, Workers: workers, NoTail: true}.Open(dir, name, 0)
 	if err != nil {
@@ -142,7 +142,7 @@ func ReadFile(dir disk.Dir, name string, rt sched.Runtime) (*Contents, error) {
 	defer file.Close()
 	var damage error
 	if len(file.Damage) > 0 {
-		damage = fmt.Errorf("mirror: %w", errors.Join(wal.ErrCorrupt, file.Unreadable))
+		damage = fmt.Errorf("seal: %w", errors.Join(wal.ErrCorrupt, file.Unreadable))
 	}
 	var c Contents
 	var trusted bool
@@ -150,7 +150,7 @@ func ReadFile(dir disk.Dir, name string, rt sched.Runtime) (*Contents, error) {
 	values := make([]any, len(file.Records))
 	err = sched.Each(rt, len(values), workers, func(i int) (err error) {
 		if values[i], err = decode(file.Records[i].Head); err != nil {
-			return fmt.Errorf("mirror, offset %d: %w", file.Records[i].Offset, err)
+			return fmt.Errorf("seal, offset %d: %w", file.Records[i].Offset, err)
 		}
 		return nil
 	})
@@ -194,7 +194,7 @@ func unionAll(days []Day) Day {
 	return Day{a.Day, a.Known.Union(b.Known), a.Abandoned.Union(b.Abandoned)}
 }
 
-// Dump prints a mirror, record by record.
+// Dump prints a seal, record by record.
 func Dump(w io.Writer, file disk.File) error {
 	return wal.Dump(w, file, Magic, func(_ *wal.Reader, r wal.Record) string {
 		value, err := decode(r.Head)

@@ -12,13 +12,13 @@ import (
 )
 
 // Remnants returns, for each purge, a file that may have its labels, if there is one. That includes files which are out of use.
-// It takes such files out of use.
+// It takes all such files out of use.
 func (x *Index) Remnants(ctx context.Context, st *store.Store, purges tenant.Purges) (found []store.Remnant, err error) {
 	entries, err := x.cfg.Dir.List()
 	if err != nil {
 		return nil, err
 	}
-	purges = slices.Clone(purges)
+	unreported := slices.Clone(purges)
 	for _, e := range entries {
 		day, _, ok := labelfile.ParseName(e.Name)
 		if !ok || ctx.Err() != nil {
@@ -32,7 +32,7 @@ func (x *Index) Remnants(ctx context.Context, st *store.Store, purges tenant.Pur
 		if i := slices.IndexFunc(inUse, func(s *Stored) bool { return s.name == e.Name }); i >= 0 {
 			x.discard(inUse[i])
 		}
-		purges = slices.DeleteFunc(purges, func(p tenant.Purge) bool {
+		unreported = slices.DeleteFunc(unreported, func(p tenant.Purge) bool {
 			has := s.mayHave(ctx, st, tenant.Purges{p})
 			if has {
 				found = append(found, store.Remnant{Tenant: p.Tenant, File: e.Name})

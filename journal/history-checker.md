@@ -98,7 +98,10 @@ The gate's records checked no slot, and seldom shipped a log, since a source nee
 
 With the race detector, the main record checked 38 slots and shipped 52 logs. Three runs on S3 with four cores checked 30 to 40 slots, and took 109 to 120 s, against 83 s with eight cores and no rest.
 
-## The last proof is unsound on S3
+## The last proof was unsound on S3
 
-The proof by wiping puts back the nodes' directories between its three rounds, and not their buckets. So the first round deletes parts that the later ones need, and those pass only if the refill has made the same rows into parts again.
-One run with TLS, S3 and `--heals`, of seed 706429, ended in a hole for that reason: the bucket's log shows the checker deleting the part that the hole names. It is not mended. The buckets must be copied and put back too.
+The proof by wiping put back the nodes' directories between its three rounds, and not their buckets. So the first round deleted parts that the later ones needed, and those passed only if the refill had made the same rows into parts again.
+One run with TLS, S3 and `--heals`, of seed 706429, ended in a hole for that reason: the bucket's log shows the checker deleting the part that the hole names.
+
+The buckets are now copied with the directories, and the surviving zone's are put back for each round. That is stricter too, since a later round can no longer draw on parts that an earlier one refilled.
+`TestANodeOnS3IsPutBackWithItsBucket` checks the copy.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -81,15 +80,7 @@ func (n *Node) ReadPart(ctx context.Context, name string) ([]byte, error) {
 	if sizes[name] == 0 {
 		return nil, fmt.Errorf("%s: %w", name, os.ErrNotExist)
 	}
-	content := make([]byte, sizes[name])
-	return content, n.onS3(func(b bucket.Bucket) error {
-		object, err := b.Open(ctx, name)
-		if err != nil {
-			return err
-		}
-		_, err = io.ReadFull(io.NewSectionReader(object, 0, int64(len(content))), content)
-		return errors.Join(err, object.Close())
-	})
+	return readObject(ctx, n.s3, name, sizes[name])
 }
 
 // WritePart creates a part file, or overwrites it.

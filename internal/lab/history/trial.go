@@ -334,7 +334,7 @@ func (t *trial) allRunning() error {
 }
 
 // prove tests what converged means. A node misses the last writes, and returns with an
-// empty disk. At the first status that says converged, everything is killed and copied. From that
+// empty disk. At the first status that says converged, everything is killed and copied, buckets too. From that
 // copy each zone in turn, and so one replica of each shard, must supply every row to the others.
 func (t *trial) prove(ctx context.Context, stopLoad func()) error {
 	copies := map[string]string{} // by the original
@@ -366,6 +366,9 @@ func (t *trial) prove(ctx context.Context, stopLoad func()) error {
 			return err
 		}
 	}
+	if err := harness.Each(t.cluster.Nodes, func(n *harness.Node) error { return n.BackUpS3(ctx, copies[n.Dir]+"-bucket") }); err != nil {
+		return err
+	}
 	for zone := range zones {
 		if err := t.proveZone(ctx, zone, copies); err != nil {
 			return err
@@ -394,6 +397,8 @@ func (t *trial) proveZone(ctx context.Context, zone string, copies map[string]st
 	for _, n := range t.cluster.Nodes {
 		if n.Zone != zone {
 			err = errors.Join(err, n.Wipe(ctx))
+		} else {
+			err = errors.Join(err, n.RollBackS3(ctx, copies[n.Dir]+"-bucket"))
 		}
 	}
 	if err != nil {

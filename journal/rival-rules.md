@@ -19,7 +19,7 @@ An unconfirmed rule is stored as the *lesser* of the two, with the rest as a cla
 
 ## What the model found
 
-`lab/model/tenures/rules.go` has three nodes, an undo, a repeated deletion, the end of the grace and the purge. Any node may go to any control.
+`lab/model/tenures/policies.go` has three nodes, an undo, a repeated deletion, the end of the grace and the purge. Any node may go to any control.
 With all clauses it finds no failure in 8.4 million states for two controls and six changes, or in 2.4 million for three controls and three. Each of its six clauses is needed.
 It leaves out old disks of nodes, moves and more than one shard; the simulator's stories have those.
 
@@ -32,7 +32,7 @@ It broke three drafts:
    What works is that a rebuild takes back a purge which only control has, and remembers which, in case a node turns up with it.
 
 The simulator found one more. A node joined a peer's rival table with its own and kept only the result. That descended from both, so the failed command could never be overruled there. A node now keeps the branches apart.
-`TestSeedsWithRivalRules` then emptied and put back control at random, amid failed commands and nodes that missed the news. In 2,500 seeds no whole answer went against the last command that had succeeded.
+`TestSeedsWithRivalPolicies` then emptied and put back control at random, amid failed commands and nodes that missed the news. In 2,500 seeds no whole answer went against the last command that had succeeded.
 The history checker deletes a tenant and undoes that throughout its faults.
 
 ## Acks carry the rules

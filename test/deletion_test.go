@@ -172,8 +172,8 @@ func TestANameIsReopenedOnlyOnceNoNodeHasItsRows(t *testing.T) {
 	}
 }
 
-// Control loses every disk twice. Running nodes bear the rules out. After a power cut that also costs a node its disk, nothing does.
-func TestARebuildConfirmsTheRulesOrLeavesThatToTheOperator(t *testing.T) {
+// Control loses every disk twice. Running nodes bear the policies out. After a power cut that also costs a node its disk, nothing does.
+func TestARebuildConfirmsThePoliciesOrLeavesThatToTheOperator(t *testing.T) {
 	const gone, back = "gone", "back"
 	f := start(t, harness.Config{}, loadgen.Config{Series: 300, Tenants: 3})
 	stopLoad := f.d.Start(f.ctx, loadgen.Plan{Rate: 3000, Senders: 2}, 0)
@@ -207,7 +207,7 @@ func TestARebuildConfirmsTheRulesOrLeavesThatToTheOperator(t *testing.T) {
 		f.awaitStatus("the loss of control", func(s adminapi.Status) bool { return !s.Control.Up })
 	})
 	f.awaitStatus("the rebuild", func(s adminapi.Status) bool { return s.Control.Up && s.Converged && !s.Control.Rebuilding })
-	require.Contains(t, succeed(t, f.operator("tenants", "confirm")), "Every rule is confirmed")
+	require.Contains(t, succeed(t, f.operator("tenants", "confirm")), "Every policy is confirmed")
 	expect(gone, "query?query=m", "", http.StatusOK, `"result":[]`)
 	f.must(stopLoad())
 	require.Empty(t, f.d.Writes.Summarize(nil).FirstError)
@@ -223,7 +223,7 @@ func TestARebuildConfirmsTheRulesOrLeavesThatToTheOperator(t *testing.T) {
 			f.must(n.Start())
 		}
 	})
-	f.awaitStatus("the unconfirmed rules", func(s adminapi.Status) bool {
+	f.awaitStatus("the unconfirmed policies", func(s adminapi.Status) bool {
 		return s.Doubts > 0 && strings.Contains(strings.Join(s.Warnings, ""), "2 tenants is unconfirmed")
 	})
 	f.must(harness.Await(f.ctx, "the end of the doubts", time.Second, func(ctx context.Context) error {

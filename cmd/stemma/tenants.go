@@ -20,7 +20,7 @@ type tenantsCmd struct {
 	Delete    deleteTenantCmd    `cmd:"" help:"Hide a tenant's rows and refuse its writes. The rows are purged a day later."`
 	Reopen    reopenTenantCmd    `cmd:"" help:"Let the name of a purged tenant take new rows."`
 	Retention tenantRetentionCmd `cmd:"" help:"Keep tenants' rows for less time than the cluster's --retention."`
-	Confirm   confirmRulesCmd    `cmd:"" help:"Let the deletions and retentions that a rebuild of control left unconfirmed take effect."`
+	Confirm   confirmPoliciesCmd `cmd:"" help:"Let the deletions and retentions that a rebuild of control left unconfirmed take effect."`
 
 	RepeatPurge repeatPurgeCmd `cmd:"" help:"After a site is rolled back, purge a tenant or its deleted series as its backups record, which spares its later rows."`
 }
@@ -100,14 +100,14 @@ func (c *repeatPurgeCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
 	})
 }
 
-type confirmRulesCmd struct {
-	Names  []string `arg:"" name:"name" optional:"" help:"The tenants. The default is all whose rules are unconfirmed."`
+type confirmPoliciesCmd struct {
+	Names  []string `arg:"" name:"name" optional:"" help:"The tenants. The default is all whose policies are unconfirmed."`
 	DryRun bool     `help:"Only list what would be hidden and purged."`
 }
 
-func (c *confirmRulesCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
+func (c *confirmPoliciesCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
 	return tenants.call(func(client *adminapi.Client) (adminapi.Tenants, error) {
-		return client.ConfirmRules(ctx, c.Names, c.DryRun)
+		return client.ConfirmPolicies(ctx, c.Names, c.DryRun)
 	})
 }
 

@@ -48,10 +48,10 @@ type Config struct {
 	Table  *rows.SeriesTable
 	// Horizon returns the oldest day that takes rows.
 	Horizon func() extent.Day
-	// Tenant returns the rule that may narrow that for a tenant.
-	Tenant func(name string) *tenant.Rule
-	// RenewRule, if set, returns once that rule is new enough to judge a batch by.
-	RenewRule func(context.Context, *rows.Batch) error
+	// Tenant returns the policy that may narrow that for a tenant.
+	Tenant func(name string) *tenant.Policy
+	// RenewPolicy, if set, returns once that policy is new enough to judge a batch by.
+	RenewPolicy func(context.Context, *rows.Batch) error
 	// RenewDeletion, if set, returns once it is new enough to refuse all of a tenant's rows by.
 	RenewDeletion func(ctx context.Context, name string) error
 	// Now returns the time that rows may be at most ten minutes ahead of. With an error that is
@@ -172,7 +172,7 @@ func (cfg Config) withDefaults() Config {
 		cfg.Horizon = func() extent.Day { return 0 }
 	}
 	if cfg.Tenant == nil {
-		cfg.Tenant = tenant.Rules{}.Of
+		cfg.Tenant = tenant.Policies{}.Of
 	}
 	if cfg.Now == nil {
 		cfg.Now = func() (time.Time, error) { return time.Now(), nil }

@@ -38,30 +38,30 @@ func (s *server) checkBlocks(q *request) error {
 	return nil
 }
 
-// checkBatch judges rows that are about to be saved. By an old rule, they could outlast the tenant's purge.
+// checkBatch judges rows that are about to be saved. By an old policy, they could outlast the tenant's purge.
 func (s *server) checkBatch(q *request, batch *rows.Batch) error {
-	if s.RenewRule != nil {
-		if err := s.RenewRule(q.writeContext(), batch); err != nil {
+	if s.RenewPolicy != nil {
+		if err := s.RenewPolicy(q.writeContext(), batch); err != nil {
 			return unavailable("%v", err)
 		}
 	}
-	return cmp.Or(s.checkDeleted(q.writeContext(), q.lease.tenant), s.checkRule(q.lease.tenant, batch))
+	return cmp.Or(s.checkDeleted(q.writeContext(), q.lease.tenant), s.checkPolicy(q.lease.tenant, batch))
 }
 
-// checkRule fails a batch of which the tenant's rule now hides any row. It is also called once the batch is saved, since the members
-// that saved it may have brought a later rule. That takes a 503: a 4xx would say that no row is stored, and an undo shows them.
-func (s *server) checkRule(name string, batch *rows.Batch) error {
-	rule := s.Tenant(name)
-	if rule.DeletesAny(batch) {
+// checkPolicy fails a batch of which the tenant's policy now hides any row. It is also called once the batch is saved, since the members
+// that saved it may have brought a later policy. That takes a 503: a 4xx would say that no row is stored, and an undo shows them.
+func (s *server) checkPolicy(name string, batch *rows.Batch) error {
+	policy := s.Tenant(name)
+	if policy.DeletesAny(batch) {
 		return unavailable("a deletion of series covers some of the rows, and was made during the write or is unconfirmed; send it again")
 	}
-	if batch.Len() == 0 || rule.SureFrom() == math.MinInt64 {
+	if batch.Len() == 0 || policy.SureFrom() == math.MinInt64 {
 		return nil
 	}
 	switch oldest, _ := batch.Bounds(); {
-	case oldest < rule.From():
+	case oldest < policy.From():
 		return unavailable("the deletion or retention of tenant %q changed during the write, and hides some of its rows; send it again", name)
-	case oldest < rule.SureFrom():
+	case oldest < policy.SureFrom():
 		return unavailable("the deletion or retention of tenant %q is unconfirmed; see `stemma tenants confirm`", name)
 	}
 	return nil

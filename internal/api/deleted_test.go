@@ -13,14 +13,14 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
-func TestRowsAreSavedOnlyByARenewedRule(t *testing.T) {
-	var rule tenant.Rule
+func TestRowsAreSavedOnlyByARenewedPolicy(t *testing.T) {
+	var policy tenant.Policy
 	silence := errors.New("nobody answers")
 	f := newFront(api.Config{
-		Tenant: func(string) *tenant.Rule { return &rule },
-		RenewRule: func(context.Context, *rows.Batch) error {
+		Tenant: func(string) *tenant.Policy { return &policy },
+		RenewPolicy: func(context.Context, *rows.Batch) error {
 			if silence == nil {
-				rule.Deletion = &tenant.Deletion{Stage: tenant.Hurried}
+				policy.Deletion = &tenant.Deletion{Stage: tenant.Hurried}
 			}
 			return silence
 		},
@@ -31,24 +31,24 @@ func TestRowsAreSavedOnlyByARenewedRule(t *testing.T) {
 	require.Empty(t, f.saved)
 }
 
-// The members that save a write tell the node of any rule that it has missed.
+// The members that save a write tell the node of any policy that it has missed.
 func TestRowsAreJudgedAgainOnceTheyAreSaved(t *testing.T) {
 	for name, c := range map[string]struct {
-		later  tenant.Rule
+		later  tenant.Policy
 		status int
 		text   string
 	}{
-		"a deletion":                 {tenant.Rule{Deletion: &tenant.Deletion{Stage: tenant.InGrace}}, http.StatusServiceUnavailable, "send it again"},
-		"a reopening":                {tenant.Rule{Floor: now + 1}, http.StatusServiceUnavailable, "send it again"},
-		"an unconfirmed deletion":    {tenant.Rule{Unconfirmed: &tenant.Claim{Deletion: &tenant.Deletion{}}}, http.StatusServiceUnavailable, "unconfirmed"},
-		"a retention of older rows":  {tenant.Rule{Horizon: now}, http.StatusNoContent, ""},
-		"an unconfirmed one of them": {tenant.Rule{Unconfirmed: &tenant.Claim{Horizon: now}}, http.StatusNoContent, ""},
+		"a deletion":                 {tenant.Policy{Deletion: &tenant.Deletion{Stage: tenant.InGrace}}, http.StatusServiceUnavailable, "send it again"},
+		"a reopening":                {tenant.Policy{Floor: now + 1}, http.StatusServiceUnavailable, "send it again"},
+		"an unconfirmed deletion":    {tenant.Policy{Unconfirmed: &tenant.Unconfirmed{Deletion: &tenant.Deletion{}}}, http.StatusServiceUnavailable, "unconfirmed"},
+		"a retention of older rows":  {tenant.Policy{Horizon: now}, http.StatusNoContent, ""},
+		"an unconfirmed one of them": {tenant.Policy{Unconfirmed: &tenant.Unconfirmed{Horizon: now}}, http.StatusNoContent, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var rule tenant.Rule
-			f := newFront(api.Config{Tenant: func(string) *tenant.Rule { return &rule }})
+			var policy tenant.Policy
+			f := newFront(api.Config{Tenant: func(string) *tenant.Policy { return &policy }})
 			f.before = func(*rows.Batch) error {
-				rule = c.later
+				policy = c.later
 				return nil
 			}
 			requireReply(t, f.write(v1(t, one(now, "up"))), c.status, c.text)
@@ -57,13 +57,13 @@ func TestRowsAreJudgedAgainOnceTheyAreSaved(t *testing.T) {
 }
 
 func TestRowsAreRefusedOnlyByARenewedDeletion(t *testing.T) {
-	rule := tenant.Rule{Deletion: &tenant.Deletion{Stage: tenant.InGrace}}
+	policy := tenant.Policy{Deletion: &tenant.Deletion{Stage: tenant.InGrace}}
 	silence := errors.New("nobody answers")
 	f := newFront(api.Config{
-		Tenant: func(string) *tenant.Rule { return &rule },
+		Tenant: func(string) *tenant.Policy { return &policy },
 		RenewDeletion: func(context.Context, string) error {
 			if silence == nil {
-				rule.Deletion = nil
+				policy.Deletion = nil
 			}
 			return silence
 		},

@@ -219,7 +219,7 @@ func (s *server) saveAtRate(q *request, bad int) error {
 		return err
 	}
 	for {
-		q.collector.SetRules(s.rules(q))
+		q.collector.SetLimits(s.rowLimits(q))
 		count := q.collector.Len() + bad
 		wait := q.collector.Admit(q.Context(), count)
 		if wait == 0 || count == 0 {
@@ -258,6 +258,6 @@ func (r patientReader) Read(buf []byte) (int, error) {
 	if err == nil || errors.Is(err, io.EOF) {
 		r.q.setReadDeadline(time.Time{})
 	}
-	r.q.collector.SetRules(r.s.rules(r.q))
+	r.q.collector.SetLimits(r.s.rowLimits(r.q))
 	return n, cmp.Or(r.cpu.take(), err)
 }

@@ -36,12 +36,12 @@ func (r *Recorder) record(ctx context.Context, tenant string, samples promql.Vec
 	s := r.server
 	q := &request{Request: new(http.Request).WithContext(ctx), lease: lease{budget: s.memory, tenant: tenant}}
 	defer q.lease.release()
-	rules := s.rules(q)
-	rules.Quota.Relabelling = quota.Relabelling{} // a rule must find its series as it has written them
+	rowLimits := s.rowLimits(q)
+	rowLimits.Quota.Relabelling = quota.Relabelling{} // a rule must find its series as it has written them
 	if !limited {
-		q.quota, rules.Quota = limits.Quota{}, limits.Quota{}
+		q.quota, rowLimits.Quota = limits.Quota{}, limits.Quota{}
 	}
-	q.collector = parse.NewCollector(s.Table, rules)
+	q.collector = parse.NewCollector(s.Table, rowLimits)
 	defer q.collector.Close()
 	err := q.collector.Samples(samples)
 	if err == nil {

@@ -24,10 +24,10 @@ func deleting(blocks bool) tenant.SeriesDeletions {
 }
 
 func TestOnlyTheRowsThatADeletionBlocksAreRejected(t *testing.T) {
-	var rule tenant.Rule
-	f := newFront(api.Config{Tenant: func(string) *tenant.Rule { return &rule }})
+	var policy tenant.Policy
+	f := newFront(api.Config{Tenant: func(string) *tenant.Policy { return &policy }})
 	requireReply(t, f.write(v1(t, one(now, "bad", "email", "known"))), http.StatusNoContent) // so that the table has it
-	rule.Series, f.saved = deleting(true), nil
+	policy.Series, f.saved = deleting(true), nil
 	several := one(now-11, "bad")
 	several.Samples = append(several.Samples, prompb.Sample{Timestamp: now - 10, Value: 1}, prompb.Sample{Timestamp: now + 1, Value: 1})
 	reply := f.write(v1(t, one(now, "bad", "email", "known"), several, one(now, "bad", "email", "new"), one(now, "good")))
@@ -37,12 +37,12 @@ func TestOnlyTheRowsThatADeletionBlocksAreRejected(t *testing.T) {
 }
 
 func TestRowsAreBlockedOnlyByARenewedDeletion(t *testing.T) {
-	rule, silence := tenant.Rule{Series: deleting(true)}, errors.New("nobody answers")
+	policy, silence := tenant.Policy{Series: deleting(true)}, errors.New("nobody answers")
 	f := newFront(api.Config{
-		Tenant: func(string) *tenant.Rule { return &rule },
+		Tenant: func(string) *tenant.Policy { return &policy },
 		RenewDeletion: func(context.Context, string) error {
 			if silence == nil {
-				rule.Series = nil
+				policy.Series = nil
 			}
 			return silence
 		},
@@ -55,15 +55,15 @@ func TestRowsAreBlockedOnlyByARenewedDeletion(t *testing.T) {
 }
 
 func TestACoveredRowIsAcknowledgedOnlyIfItIsExempt(t *testing.T) {
-	for status, later := range map[int]tenant.Rule{
-		http.StatusNoContent:          {Unconfirmed: &tenant.Claim{Series: deleting(false)}},
-		http.StatusServiceUnavailable: {Unconfirmed: &tenant.Claim{Series: deleting(true)}},
+	for status, later := range map[int]tenant.Policy{
+		http.StatusNoContent:          {Unconfirmed: &tenant.Unconfirmed{Series: deleting(false)}},
+		http.StatusServiceUnavailable: {Unconfirmed: &tenant.Unconfirmed{Series: deleting(true)}},
 	} {
-		var rule tenant.Rule
+		var policy tenant.Policy
 		var exempt bool
-		f := newFront(api.Config{Tenant: func(string) *tenant.Rule { return &rule }})
+		f := newFront(api.Config{Tenant: func(string) *tenant.Policy { return &policy }})
 		f.before = func(b *rows.Batch) error {
-			rule, exempt = later, rows.IsExempt(b.Extra(0), 7) && b.Extra(1) == ""
+			policy, exempt = later, rows.IsExempt(b.Extra(0), 7) && b.Extra(1) == ""
 			return nil
 		}
 		body := v1(t, one(now, "bad"), one(now, "good"))

@@ -154,19 +154,19 @@ func (q *request) despiteShortage(step func() error) error {
 
 // beginParsing gives the request its collector.
 func (s *server) beginParsing(q *request) {
-	q.collector = parse.NewCollector(s.Table, s.rules(q))
+	q.collector = parse.NewCollector(s.Table, s.rowLimits(q))
 	q.collector.SetExtraLabels(q.extraLabels)
 }
 
-// rules renews the request's quota and returns what its rows are held to now.
-func (s *server) rules(q *request) parse.Rules {
+// rowLimits renews the request's quota and returns what its rows are held to now.
+func (s *server) rowLimits(q *request) parse.Limits {
 	q.quota = s.Limits.Quota(q.lease.tenant, time.Now())
 	q.quota.Confined = q.filtered
 	now, doubt := s.Now()
 	if doubt != nil {
 		doubt = unavailable("%v", doubt)
 	}
-	rules := parse.Rules{
+	rowLimits := parse.Limits{
 		Tenant:    q.lease.tenant,
 		MinTime:   max(s.Horizon().Start(), s.Tenant(q.lease.tenant).From()),
 		MaxTime:   now.Add(parse.MaxAhead).UnixMilli(),
@@ -175,15 +175,15 @@ func (s *server) rules(q *request) parse.Rules {
 		Reserve:   q.reserve,
 	}
 	if rule := s.Tenant(q.lease.tenant); rule.HeldBackByDeletion() {
-		rules.Reopened = rule.From() == rules.MinTime
+		rowLimits.Reopened = rule.From() == rowLimits.MinTime
 	}
 	if blocking := s.Tenant(q.lease.tenant).Blocking(); len(blocking) > 0 {
-		rules.Blocking = &tenant.Sieve{Scopes: blocking}
+		rowLimits.Blocking = &tenant.Sieve{Scopes: blocking}
 	}
 	if s.Memos != nil {
-		rules.WantsMetadata = s.Memos.Wants
+		rowLimits.WantsMetadata = s.Memos.Wants
 	}
-	return rules
+	return rowLimits
 }
 
 // writeBody serves a protocol whose requests are read whole. A tenant that is over
@@ -254,7 +254,7 @@ func (s *server) save(q *request) error {
 		q.quota.ReturnRows(q.Context(), batch.Len()-saved)
 		return unavailable("the rows may not be saved, and can safely be sent again: %v", err)
 	}
-	if err := s.checkRule(q.lease.tenant, batch); err != nil {
+	if err := s.checkPolicy(q.lease.tenant, batch); err != nil {
 		return err
 	}
 	q.samples += batch.Len() - histograms

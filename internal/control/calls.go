@@ -73,7 +73,7 @@ func (t *term) update(s *state, records []*quorum.Record, since quorum.Epoch) *w
 // updateFor is update for a start that has been admitted, and may have to be told of a rebuild.
 func (t *term) updateFor(id wire.Identity, s *state, records []*quorum.Record) *wire.Update {
 	u := t.update(s, records, id.Seen)
-	u.Seal, u.Tenants = s.newSeal(id.Node), s.rulesFor(id)
+	u.Seal, u.Tenants = s.newSeal(id.Node), s.policiesFor(id)
 	u.Tenure, u.Orders = s.tenureFor(), s.ordersAfter(id.Ordered)
 	return u
 }
@@ -299,7 +299,7 @@ func (t *term) lookup(ctx context.Context, req *wire.LookupRequest) (*wire.Updat
 	if req.TakesRoutes {
 		u.Records, u.Routes = nil, records
 	}
-	u.Tenants, u.Tenure = s.rulesFor(req.Identity), s.tenureFor()
+	u.Tenants, u.Tenure = s.policiesFor(req.Identity), s.tenureFor()
 	if err := s.admit(req.Identity); err == nil {
 		u.Seal = s.newSeal(req.Node) // or the records might fence the very start that they seat
 	} else if !req.Formed && errors.Is(err, wire.ErrSuperseded) {
@@ -317,7 +317,7 @@ func (t *term) propose(ctx context.Context, p *wire.Proposal) (*wire.Update, err
 			return err
 		}
 		for _, c := range p.Changes {
-			// Queries learn of a tenant's new rule from two members, so nobody is seated without it. The reply brings it.
+			// Queries learn of a tenant's new policy from two members, so nobody is seated without it. The reply brings it.
 			if c.Kind != wire.FinishMove || p.TenantsVersion >= d.TenantsVersion {
 				d.change(p.Node, c)
 			}
@@ -360,7 +360,7 @@ func (t *term) testify(_ context.Context, testimony *wire.Testimony) (*wire.Empt
 		if t.testimonies == nil {
 			t.testimonies, t.firstTestimony, t.inbox = testimonies{}, t.Runtime.Uptime(), newInbox()
 		}
-		if err := t.testimonies.completeRules(testimony); err != nil {
+		if err := t.testimonies.completePolicies(testimony); err != nil {
 			return nil, err
 		}
 		first := t.testimonies[testimony.Node] == nil

@@ -55,7 +55,7 @@ func encodeEntry(format byte, key string, v any) Entry {
 
 func versionOf(e Entry) byte { return e.Value[len(valueMagic)] }
 
-// decodeEntry returns a *head, a *nodeEntry, a *quorum.Record, a *quorum.Shelf or a *tenant.Rule.
+// decodeEntry returns a *head, a *nodeEntry, a *quorum.Record, a *quorum.Shelf or a *tenant.Policy.
 func decodeEntry(e Entry) (any, error) {
 	end := len(e.Value) - checksumBytes
 	switch {
@@ -77,7 +77,7 @@ func decodeEntry(e Entry) (any, error) {
 	case strings.HasPrefix(e.Key, shelfPrefix):
 		v = new(quorum.Shelf)
 	case strings.HasPrefix(e.Key, tenantPrefix):
-		v = new(tenant.Rule)
+		v = new(tenant.Policy)
 	default:
 		return nil, errors.New("unknown key")
 	}
@@ -126,7 +126,7 @@ func decodeState(entries []Entry) (*state, error) {
 			table = append(table, v)
 		case *quorum.Shelf:
 			s.shelves = append(s.shelves, v)
-		case *tenant.Rule:
+		case *tenant.Policy:
 			s.tenants.List = append(s.tenants.List, v)
 		}
 	}

@@ -81,14 +81,14 @@ func (ts testimonies) showOutdatedCluster(s *state) bool {
 		slices.ContainsFunc(witnesses, func(w *wire.Testimony) bool { return w.Formed && !w.Build.WorksAt(compat.Newest) })
 }
 
-// raiseOutdated brings stored records to the oldest version. The tenants' rules get their History once they are confirmed.
+// raiseOutdated brings stored records to the oldest version. The tenants' policies get their History once they are confirmed.
 func (d *draft) raiseOutdated() {
 	if d.isOutdated() {
 		d.raise(compat.Oldest)
 	}
-	// A deletion that was undone before that has a version which could hide later rules that only an absent node has.
+	// A deletion that was undone before that has a version which could hide later policies that only an absent node has.
 	if d.UndoneAfter != nil && !d.tenants.Stamped() {
-		var undone []*tenant.Rule
+		var undone []*tenant.Policy
 		for _, r := range d.tenants.List {
 			if r.Version > *d.UndoneAfter {
 				undone = append(undone, r.Clone())
@@ -96,7 +96,7 @@ func (d *draft) raiseOutdated() {
 			}
 		}
 		d.tenants.Version = *d.UndoneAfter
-		d.putRules(undone)
+		d.putPolicies(undone)
 		d.makeFirm()
 	}
 	d.UndoneAfter = nil

@@ -38,7 +38,7 @@ func (d *draft) uphold(ts testimonies) {
 	d.Rebuilding = false
 	for _, t := range ts.ahead(&d.state) {
 		d.editNode(t.Node).Ahead = t.Seen
-		d.heedRules(t.Tenants)
+		d.heedPolicies(t.Tenants)
 		cause := fmt.Sprintf("the disk of %s has seen more than control and the other nodes remember", t.Node)
 		for _, r := range slices.Clone(d.table) {
 			if !r.Involves(t.Node) && len(quorum.Table(t.Records).Overlapping(r.Keys)) == 0 {

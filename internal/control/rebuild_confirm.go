@@ -19,7 +19,7 @@ func (s *state) lacks(ref quorum.Ref) bool {
 // outdatedBy reports whether a node's seal has outlived something that the state lacks.
 // The node's disk has then gone back in time along with control.
 func (s *state) outdatedBy(seal *quorum.Seal) bool {
-	return seal.Rules > s.TenantsVersion || slices.ContainsFunc(seal.Shards, s.lacks)
+	return seal.Policies > s.TenantsVersion || slices.ContainsFunc(seal.Shards, s.lacks)
 }
 
 // confirms reports whether the nodes have ruled out that a record of s is an old one,
@@ -133,9 +133,9 @@ func (d *draft) editForStart(old *quorum.Record, change func(*quorum.Record)) {
 	}
 }
 
-// checkRules fails, for now, unless half the shards cannot be old ones. Two members of most shards have stored
-// each change of the tenants' rules that an operator was told of, so one of those is then among the heard.
-func (d *draft) checkRules() error {
+// checkPolicies fails, for now, unless half the shards cannot be old ones. Two members of most shards have stored
+// each change of the tenants' policies that an operator was told of, so one of those is then among the heard.
+func (d *draft) checkPolicies() error {
 	var missing []quorum.NodeID
 	var shards int
 	for _, r := range d.table {

@@ -38,12 +38,12 @@ type head struct {
 	// Open is the first day that is not closed, and Shelved the highest version of any shelf.
 	Open    extent.Day   `cbor:"11,keyasint,omitempty"`
 	Shelved quorum.Epoch `cbor:"12,keyasint,omitempty"`
-	// TenantsVersion and TenantsBase are those of the table of tenants' rules.
+	// TenantsVersion and TenantsBase are those of the table of tenants' policies.
 	TenantsVersion quorum.Epoch `cbor:"30,keyasint,omitempty"`
 	TenantsBase    quorum.Epoch `cbor:"31,keyasint,omitempty"`
 	// TenantsHistory is its History.
 	TenantsHistory tenant.History `cbor:"34,keyasint,omitzero"`
-	// Waited counts the time for which most machines have confirmed the time, while any tenant had a rule.
+	// Waited counts the time for which most machines have confirmed the time, while any tenant had a policy.
 	Waited time.Duration `cbor:"32,keyasint,omitempty"`
 	// Tenure is the current one, and Inherited the epoch at which it began or was last rebuilt.
 	Tenure    wire.Tenure  `cbor:"13,keyasint,omitzero"`
@@ -61,7 +61,7 @@ type head struct {
 	// OrderLog is the Log of the Orders, and Throttled their version when the throttle was last set.
 	OrderLog  wire.OrderLog `cbor:"18,keyasint,omitempty"`
 	Throttled quorum.Epoch  `cbor:"19,keyasint,omitempty"`
-	// UndoneAfter is only read. Before cluster version 7 it was the version of the rules before an early undo.
+	// UndoneAfter is only read. Before cluster version 7 it was the version of the policies before an early undo.
 	UndoneAfter *quorum.Epoch `cbor:"33,keyasint,omitempty"`
 	// Lifted is the epoch at which marks of a restore were last lifted or abandoned.
 	Lifted quorum.Epoch `cbor:"63,keyasint,omitempty"`
@@ -143,7 +143,7 @@ type state struct {
 	table quorum.Table
 	// shelves tile the keys, from soon after that.
 	shelves quorum.Shelves
-	tenants tenant.Rules
+	tenants tenant.Policies
 	// involving lists the records that involve each node, in key order.
 	involving map[quorum.NodeID][]*quorum.Record
 }

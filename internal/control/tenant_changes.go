@@ -14,45 +14,45 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
-// An operator's changes to tenants' rules. What time does to them is in tenant_floors.go.
+// An operator's changes to tenants' policies. What time does to them is in tenant_floors.go.
 
-// maxTenantRules bounds the table, which every node holds and stores whole.
-const maxTenantRules = 100_000
+// maxTenantPolicies bounds the table, which every node holds and stores whole.
+const maxTenantPolicies = 100_000
 
 func (t *term) changeTenants(ctx context.Context, c *wire.TenantChange) (*wire.TenantsChanged, error) {
-	var rules []*tenant.Rule
+	var policies []*tenant.Policy
 	s, err := t.amend(ctx, func(d *draft) error {
 		if len(d.table) == 0 {
 			return wire.ErrBehind // it may have lost its data, and not have noticed yet
 		}
-		unheard := d.checkRules()
+		unheard := d.checkPolicies()
 		if unheard != nil && c.Action != wire.UndoDeletion && c.Action != wire.UndoSeries {
 			return unheard
 		}
 		for _, name := range c.Names {
-			rule := d.tenants.Of(name).Clone()
-			if !c.DryRun && max(rule.Version, d.TenantsBase) > c.Basis {
-				if !c.HoldsIn(rule) {
-					return wire.ErrRuleChanged
+			policy := d.tenants.Of(name).Clone()
+			if !c.DryRun && max(policy.Version, d.TenantsBase) > c.Basis {
+				if !c.HoldsIn(policy) {
+					return wire.ErrPolicyChanged
 				}
-			} else if err := t.act(d, c, rule); err != nil {
+			} else if err := t.act(d, c, policy); err != nil {
 				return err
 			}
-			if answerClaim(c, rule) {
-				if err := t.checkNoRivalPurges(d, rule); err != nil {
+			if decideUnconfirmed(c, policy) {
+				if err := t.checkNoRivalPurges(d, policy); err != nil {
 					return err
 				}
 			}
-			rule.By = tenant.Unstamped
-			rules = append(rules, rule)
+			policy.By = tenant.Unstamped
+			policies = append(policies, policy)
 		}
-		if added := len(slices.DeleteFunc(slices.Clone(rules), isStored)); len(d.tenants.List)+added > maxTenantRules {
-			return fmt.Errorf("%w: at most %d tenants can have a retention of their own, or have been deleted", wire.ErrRefused, maxTenantRules)
+		if added := len(slices.DeleteFunc(slices.Clone(policies), isStored)); len(d.tenants.List)+added > maxTenantPolicies {
+			return fmt.Errorf("%w: at most %d tenants can have a retention of their own, or have been deleted", wire.ErrRefused, maxTenantPolicies)
 		}
 		if c.DryRun {
 			return nil
 		}
-		if d.putRules(rules); unheard != nil {
+		if d.putPolicies(policies); unheard != nil {
 			d.makeFirm() // the nodes that have stored it may be on old disks
 		}
 		return nil
@@ -60,13 +60,13 @@ func (t *term) changeTenants(ctx context.Context, c *wire.TenantChange) (*wire.T
 	if err != nil {
 		return nil, err
 	}
-	return &wire.TenantsChanged{Rules: rules, Version: s.tenants.Version, Generation: s.Generation, Grace: t.PurgeAfter}, nil
+	return &wire.TenantsChanged{Policies: policies, Version: s.tenants.Version, Generation: s.Generation, Grace: t.PurgeAfter}, nil
 }
 
-func isStored(r *tenant.Rule) bool { return r.Version != 0 }
+func isStored(r *tenant.Policy) bool { return r.Version != 0 }
 
-// act changes a copy of a rule. The caller holds t.mu.
-func (t *term) act(d *draft, c *wire.TenantChange, r *tenant.Rule) error {
+// act changes a copy of a policy. The caller holds t.mu.
+func (t *term) act(d *draft, c *wire.TenantChange, r *tenant.Policy) error {
 	switch c.Action {
 	case wire.DeleteTenant, wire.DeleteTenantNow:
 		if r.Deletion == nil {
@@ -108,7 +108,7 @@ func (t *term) act(d *draft, c *wire.TenantChange, r *tenant.Rule) error {
 		}
 		r.Retention = c.Retention
 		r.MoveHorizon(r.HorizonAt(t.expiryTime(d)), t.waited(d))
-	case wire.ConfirmRule:
+	case wire.ConfirmPolicy:
 		r.Confirm(t.waited(d))
 	case wire.DeleteSeries, wire.UndoSeries, wire.PurgeSeries:
 		return t.actOnSeries(d, c, r)
@@ -118,13 +118,13 @@ func (t *term) act(d *draft, c *wire.TenantChange, r *tenant.Rule) error {
 	return nil
 }
 
-// answerClaim takes from an unconfirmed rule the part of its claim that an action has decided.
+// decideUnconfirmed takes from an unconfirmed policy the part that an action has decided.
 // It reports whether that spares rows which a rival had given up.
-func answerClaim(c *wire.TenantChange, r *tenant.Rule) (spares bool) {
+func decideUnconfirmed(c *wire.TenantChange, r *tenant.Policy) (spares bool) {
 	if r.Unconfirmed == nil {
 		return false
 	}
-	claimed, left := *r.Unconfirmed, *r.Unconfirmed
+	unconfirmed, left := *r.Unconfirmed, *r.Unconfirmed
 	switch c.Action {
 	case wire.UndoDeletion:
 		left.Deletion = nil
@@ -132,29 +132,29 @@ func answerClaim(c *wire.TenantChange, r *tenant.Rule) (spares bool) {
 		left.Retention, left.Horizon = 0, 0
 	case wire.UndoSeries:
 		left.Series = left.Series.Without(func(s tenant.SeriesDeletion) bool { return slices.Contains(c.IDs, s.ID) })
-		spares = slices.ContainsFunc(c.IDs, func(id tenant.DeletionID) bool { return claimed.Series.Find(id).Stage == tenant.GivenUp })
-	default: // the rule only hides more
+		spares = slices.ContainsFunc(c.IDs, func(id tenant.DeletionID) bool { return unconfirmed.Series.Find(id).Stage == tenant.GivenUp })
+	default: // the policy only hides more
 	}
-	if left.Deletion == nil && (claimed.Deletion != nil || c.Action == wire.SetTenantRetention) && left.Floor > r.Floor {
+	if left.Deletion == nil && (unconfirmed.Deletion != nil || c.Action == wire.SetTenantRetention) && left.Floor > r.Floor {
 		left.Floor, spares = 0, true
 	}
 	r.Unconfirmed = nil
-	r.Claim(left)
+	r.AddUnconfirmed(left)
 	return spares
 }
 
-// putRules gives rules, which the draft then owns, a new version. Every node is told.
-func (d *draft) putRules(rules []*tenant.Rule) {
+// putPolicies gives policies, which the draft then owns, a new version. Every node is told.
+func (d *draft) putPolicies(policies []*tenant.Policy) {
 	d.TenantsVersion = d.nextEpoch()
 	d.tenants = d.tenants.StampedBy(d.Tenure.ID, d.TenantsVersion)
 	d.TenantsHistory = d.tenants.History
-	for _, r := range rules {
+	for _, r := range policies {
 		if r.By = r.Commanded(); r.By == tenant.Unstamped {
 			r.By = d.tenants.Stamp()
 		}
 		r.Version, d.writes[tenantPrefix+r.Name] = d.TenantsVersion, r
 	}
-	d.tenants = d.tenants.With(d.TenantsVersion, rules)
+	d.tenants = d.tenants.With(d.TenantsVersion, policies)
 	for _, id := range d.ids {
 		d.told[id] = true
 	}
@@ -167,13 +167,13 @@ func (t *term) tenantSpread(_ context.Context, c *wire.TenantsChanged) (*wire.Te
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	stored := s.storesRules(c.Version)
-	unheard := func(r *tenant.Rule) bool {
+	stored := s.storesPolicies(c.Version)
+	unheard := func(r *tenant.Policy) bool {
 		shards := s.table.Overlapping(rows.TenantRange(r.Name))
 		return t.shardsWithTwo(shards, stored) < len(shards)
 	}
 	return &wire.TenantSpread{
-		Safe: t.survivesRebuild(s, stored) && !slices.ContainsFunc(c.Rules, unheard),
+		Safe: t.survivesRebuild(s, stored) && !slices.ContainsFunc(c.Policies, unheard),
 		Everywhere: !slices.ContainsFunc(s.ids, func(id quorum.NodeID) bool {
 			p := t.presence(id)
 			return p.live(t.Runtime.Uptime()) && p.beat != nil && !stored(p.beat)

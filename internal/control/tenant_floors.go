@@ -31,7 +31,7 @@ func (t *term) expiryTime(d *draft) int64 {
 
 // endGrace gives up a deleted tenant's rows: all that any node can have taken so far. The line is a time,
 // and not "everything", so that a node with old news cannot erase the rows of a name that was reopened.
-func (d *draft) endGrace(r *tenant.Rule, stage tenant.Stage) error {
+func (d *draft) endGrace(r *tenant.Policy, stage tenant.Stage) error {
 	if d.latest == undated {
 		return errNoTime
 	}
@@ -41,15 +41,15 @@ func (d *draft) endGrace(r *tenant.Rule, stage tenant.Stage) error {
 	return nil
 }
 
-// repeatPurge gives a rule the floors of a deletion that control has lost, and reopens it.
-func (d *draft) repeatPurge(r *tenant.Rule, floor, annexFloor int64) error {
+// repeatPurge gives a policy the floors of a deletion that control has lost, and reopens it.
+func (d *draft) repeatPurge(r *tenant.Policy, floor, annexFloor int64) error {
 	switch {
 	case d.latest == undated:
 		return errNoTime
 	case floor <= 0 || floor > d.lastRowTime()+2*calendar.Tolerance.Milliseconds() || annexFloor > extent.LastingTime(floor+time.Hour.Milliseconds()):
 		return fmt.Errorf("%w: no deletion can have purged up to that time yet", wire.ErrRefused)
 	case r.Unconfirmed != nil:
-		return fmt.Errorf("%w: the rule of tenant %q is unconfirmed; see `stemma tenants confirm --dry-run`", wire.ErrRefused, r.Name)
+		return fmt.Errorf("%w: the policy of tenant %q is unconfirmed; see `stemma tenants confirm --dry-run`", wire.ErrRefused, r.Name)
 	case r.Floor > floor:
 		return fmt.Errorf("%w: the rows of tenant %q are already purged up to a later time", wire.ErrRefused, r.Name)
 	}
@@ -62,15 +62,15 @@ func (d *draft) repeatPurge(r *tenant.Rule, floor, annexFloor int64) error {
 // keepTenants moves the lines that are due. Its caller must then
 // start t.confirmedFor again. The caller holds t.mu.
 func (t *term) keepTenants(d *draft) {
-	if d.checkRules() != nil {
+	if d.checkPolicies() != nil {
 		return // and no time counts while an operator could not stop it
 	}
-	if t.settleRules(d); len(d.tenants.List) == 0 {
+	if t.settlePolicies(d); len(d.tenants.List) == 0 {
 		return
 	}
 	d.Waited = t.waited(d)
 	now, ripe, stored := t.expiryTime(d), d.Waited-t.PurgeAfter, t.floorsStored(&d.state)
-	var changed []*tenant.Rule
+	var changed []*tenant.Policy
 	var purges bool
 	for _, old := range d.tenants.List {
 		horizon, floor := old.HorizonAt(now), old.HiddenSince(ripe)
@@ -92,42 +92,42 @@ func (t *term) keepTenants(d *draft) {
 		changed = append(changed, r)
 	}
 	if len(changed) > 0 {
-		d.putRules(changed)
+		d.putPolicies(changed)
 	}
 	if purges {
 		d.makeFirm()
 	}
 }
 
-func awaitsPurge(r *tenant.Rule) bool {
+func awaitsPurge(r *tenant.Policy) bool {
 	return r.Purged < r.Floor || r.AnnexPurged < r.AnnexFloor || r.Series.Any(tenant.GivenUp)
 }
 
-// floorsStored returns a test of whether a rule has a purge or an undo that waits for nodes to store it, and need wait no longer. The caller holds t.mu.
-func (t *term) floorsStored(s *state) func(*tenant.Rule) bool {
-	answers := map[quorum.Epoch]bool{} // thousands of rules may share a version
-	return func(r *tenant.Rule) bool {
+// floorsStored returns a test of whether a policy has a purge or an undo that waits for nodes to store it, and need wait no longer. The caller holds t.mu.
+func (t *term) floorsStored(s *state) func(*tenant.Policy) bool {
+	answers := map[quorum.Epoch]bool{} // thousands of policies may share a version
+	return func(r *tenant.Policy) bool {
 		if r.Unconfirmed != nil || !awaitsPurge(r) && len(r.Undoing) == 0 {
 			return false
 		}
 		if _, asked := answers[r.Version]; !asked {
-			answers[r.Version] = t.survivesRebuild(s, s.storesRules(r.Version))
+			answers[r.Version] = t.survivesRebuild(s, s.storesPolicies(r.Version))
 		}
 		return answers[r.Version]
 	}
 }
 
-// tenantsDue reports whether a purge, or the settling of the rules, need wait no longer. The caller holds t.mu.
+// tenantsDue reports whether a purge, or the settling of the policies, need wait no longer. The caller holds t.mu.
 func (t *term) tenantsDue(s *state) bool {
 	if stamp, settle := t.settlingDue(s); stamp || settle {
-		return (&draft{state: *s, term: t}).checkRules() == nil
+		return (&draft{state: *s, term: t}).checkPolicies() == nil
 	}
 	return slices.ContainsFunc(s.tenants.List, t.floorsStored(s))
 }
 
-// completeRules gives a testimony its table of rules, from another witness of its tenure if it can.
+// completePolicies gives a testimony its table of policies, from another witness of its tenure if it can.
 // Every node has the table, and it may be large, so a node sends it only when asked.
-func (ts testimonies) completeRules(t *wire.Testimony) error {
+func (ts testimonies) completePolicies(t *wire.Testimony) error {
 	if t.TenantsVersion == 0 || t.Tenants != nil {
 		return nil
 	}
@@ -137,23 +137,23 @@ func (ts testimonies) completeRules(t *wire.Testimony) error {
 			return nil
 		}
 	}
-	return wire.ErrRulesWanted
+	return wire.ErrPoliciesWanted
 }
 
-// recoverTenants gives a rebuilt control the newest table of rules, whole: it has every change that an operator was
+// recoverTenants gives a rebuilt control the newest table of policies, whole: it has every change that an operator was
 // told of or a node acted on. Its new version overrules whatever a silent node remembers. Hidden rows wait again.
-func (d *draft) recoverTenants(newest tenant.Rules) {
+func (d *draft) recoverTenants(newest tenant.Policies) {
 	for _, r := range d.tenants.List {
 		d.writes[tenantPrefix+r.Name] = nil
 	}
-	var rules []*tenant.Rule
+	var policies []*tenant.Policy
 	for _, r := range newest.List {
 		r = r.Clone()
 		r.WaitAgain(d.Waited)
-		rules = append(rules, r)
+		policies = append(policies, r)
 	}
 	d.tenants = newest.Mark()
-	if d.putRules(rules); newest.History.Firm == tenant.Unstamped {
+	if d.putPolicies(policies); newest.History.Firm == tenant.Unstamped {
 		d.makeFirm()
 	}
 	d.TenantsBase, d.tenants.Base = d.TenantsVersion, d.TenantsVersion

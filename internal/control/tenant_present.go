@@ -21,7 +21,7 @@ func (t *term) presentTenants(ctx context.Context, since *quorum.Epoch) (**tenan
 	}
 	news := s.tenants.After(*since)
 	if news == nil && s.tenants.Stamped() { // the asker can tell from this whether its table is of another branch
-		news = &tenant.News{Rules: s.tenants.Mark(), Since: s.tenants.Version}
+		news = &tenant.News{Policies: s.tenants.Mark(), Since: s.tenants.Version}
 	}
 	return &news, nil
 }

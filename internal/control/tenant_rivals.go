@@ -9,24 +9,24 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
-// Control machines that were replaced or put back can go on changing the tenants' rules. A node whose table
+// Control machines that were replaced or put back can go on changing the tenants' policies. A node whose table
 // control's does not cover therefore has control rebuilt, and the rebuild joins all tables (rule 17).
 
-// lacksRules reports whether a node's table has anything that the state's lacks.
-func (s *state) lacksRules(id wire.Identity) bool {
+// lacksPolicies reports whether a node's table has anything that the state's lacks.
+func (s *state) lacksPolicies(id wire.Identity) bool {
 	return id.TenantsVersion > s.TenantsVersion || !s.tenants.Covers(id.TenantsStamp())
 }
 
-// rulesFor returns the rules that a node lacks.
-func (s *state) rulesFor(id wire.Identity) *tenant.News {
+// policiesFor returns the policies that a node lacks.
+func (s *state) policiesFor(id wire.Identity) *tenant.News {
 	if !s.tenants.Stamped() && id.Tenure.ID != s.tenureFor().ID {
-		return s.tenants.After(0) // another tenure may have given its version to other rules
+		return s.tenants.After(0) // another tenure may have given its version to other policies
 	}
 	return s.tenants.For(id.TenantsStamp())
 }
 
-// storesRules returns a test of whether a heartbeat is from a node that has stored the state's rules up to a version.
-func (s *state) storesRules(version quorum.Epoch) func(*wire.Heartbeat) bool {
+// storesPolicies returns a test of whether a heartbeat is from a node that has stored the state's policies up to a version.
+func (s *state) storesPolicies(version quorum.Epoch) func(*wire.Heartbeat) bool {
 	return func(hb *wire.Heartbeat) bool {
 		return hb.TenantsStored >= version && hb.TenantsStoredBy == s.TenantsHistory.Writer
 	}
@@ -41,17 +41,17 @@ func (t *term) settlingDue(s *state) (stamp, settle bool) {
 		return s.TenantsVersion > 0 || slices.ContainsFunc(s.ids, overhears), false
 	}
 	unsettled := h.Settled.Tenure != s.Tenure.ID || h.Settled.Version < s.TenantsBase
-	return false, unsettled && s.TenantsVersion > 0 && t.survivesRebuild(s, s.storesRules(s.TenantsVersion))
+	return false, unsettled && s.TenantsVersion > 0 && t.survivesRebuild(s, s.storesPolicies(s.TenantsVersion))
 }
 
-// settleRules takes that step. The caller holds t.mu, and has passed checkRules.
-func (t *term) settleRules(d *draft) {
+// settlePolicies takes that step. The caller holds t.mu, and has passed checkPolicies.
+func (t *term) settlePolicies(d *draft) {
 	stamp, settle := t.settlingDue(&d.state)
 	if settle {
 		d.tenants.History.Settled = d.tenants.Stamp()
 	}
 	if stamp || settle {
-		d.putRules(nil)
+		d.putPolicies(nil)
 	}
 }
 
@@ -61,13 +61,13 @@ func (d *draft) makeFirm() {
 	d.TenantsHistory = d.tenants.History
 }
 
-// newestRules returns the table that a rebuild is to have. The caller has yet to change the state.
-func (s *state) newestRules(ts testimonies, v verdict) tenant.Rules {
+// newestPolicies returns the table that a rebuild is to have. The caller has yet to change the state.
+func (s *state) newestPolicies(ts testimonies, v verdict) tenant.Policies {
 	tables := tablesOf(ts.witnesses())
 	own := s.tenants.WithdrawUnseenPurges(tables)
 	tables = append(tables, own)
 	joined := tenant.Join(tables...)
-	if !slices.ContainsFunc(tables, tenant.Rules.Stamped) {
+	if !slices.ContainsFunc(tables, tenant.Policies.Stamped) {
 		current := slices.DeleteFunc(ts.witnesses(), func(w *wire.Testimony) bool { return !w.Current() })
 		joined = joined.Disputed(append(tablesOf(current), own), true).Disputed(tables, false)
 	}
@@ -81,8 +81,8 @@ func (s *state) newestRules(ts testimonies, v verdict) tenant.Rules {
 }
 
 // tablesOf returns the witnesses' tables, each once.
-func tablesOf(witnesses []*wire.Testimony) (tables []tenant.Rules) {
-	seen := map[*tenant.Rules]bool{nil: true}
+func tablesOf(witnesses []*wire.Testimony) (tables []tenant.Policies) {
+	seen := map[*tenant.Policies]bool{nil: true}
 	for _, w := range witnesses {
 		if !seen[w.Tenants] {
 			tables, seen[w.Tenants] = append(tables, *w.Tenants), true
@@ -105,23 +105,23 @@ func (ts testimonies) recallEveryCommand(v verdict) bool {
 	return 2*recalled >= len(v.table)
 }
 
-// heedRules takes from the rules of a disk that is alone ahead, which may be nil, what keeps rows. What more they hide is unconfirmed.
-func (d *draft) heedRules(rules *tenant.Rules) {
-	if rules != nil && !d.tenants.Covers(*rules) {
-		changed := d.tenants.ChangesToKeepRows(*rules)
+// heedPolicies takes from the policies of a disk that is alone ahead, which may be nil, what keeps rows. What more they hide is unconfirmed.
+func (d *draft) heedPolicies(policies *tenant.Policies) {
+	if policies != nil && !d.tenants.Covers(*policies) {
+		changed := d.tenants.ChangesToKeepRows(*policies)
 		for _, r := range changed {
 			r.WaitAgain(d.Waited)
 		}
-		d.putRules(changed)
+		d.putPolicies(changed)
 	}
 }
 
-// checkNoRivalPurges fails while a node could still take a rival's purge of rows that an unconfirmed rule has yet to give up.
-// One that has stored that rule takes no table without it. The caller holds t.mu.
-func (t *term) checkNoRivalPurges(d *draft, r *tenant.Rule) error {
+// checkNoRivalPurges fails while a node could still take a rival's purge of rows that an unconfirmed policy has yet to give up.
+// One that has stored that policy takes no table without it. The caller holds t.mu.
+func (t *term) checkNoRivalPurges(d *draft, r *tenant.Policy) error {
 	unheard := slices.DeleteFunc(slices.Clone(d.ids), func(id quorum.NodeID) bool {
 		hb := t.presence(id).beat
-		return d.nodes[id].Node.Forgotten || d.drained(id) || (hb != nil && d.storesRules(r.Version)(hb))
+		return d.nodes[id].Node.Forgotten || d.drained(id) || (hb != nil && d.storesPolicies(r.Version)(hb))
 	})
 	if len(unheard) == 0 {
 		return nil

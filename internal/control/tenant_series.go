@@ -17,7 +17,7 @@ import (
 const maxClusterSeriesBytes = 4 << 20
 
 // actOnSeries is act for the actions on deletions of series.
-func (t *term) actOnSeries(d *draft, c *wire.TenantChange, r *tenant.Rule) error {
+func (t *term) actOnSeries(d *draft, c *wire.TenantChange, r *tenant.Policy) error {
 	if err := d.version().Require(compat.V8, "deleting series"); err != nil {
 		return fmt.Errorf("%w: %w", wire.ErrRefused, err)
 	}
@@ -41,9 +41,9 @@ func (t *term) actOnSeries(d *draft, c *wire.TenantChange, r *tenant.Rule) error
 	return nil
 }
 
-// addSeries gives a rule a deletion. A rehearsal cuts its end to the latest time that a row can have by now. The change itself
+// addSeries gives a policy a deletion. A rehearsal cuts its end to the latest time that a row can have by now. The change itself
 // cuts nothing: two controls may both be given it, and one id must mean the same rows in both.
-func (t *term) addSeries(d *draft, c *wire.TenantChange, r *tenant.Rule, scope *tenant.Scope) error {
+func (t *term) addSeries(d *draft, c *wire.TenantChange, r *tenant.Policy, scope *tenant.Scope) error {
 	switch {
 	case !scope.Valid():
 		return fmt.Errorf("%w: the deletion is malformed", wire.ErrRefused)
@@ -74,8 +74,8 @@ func (t *term) addSeries(d *draft, c *wire.TenantChange, r *tenant.Rule, scope *
 	return nil
 }
 
-// keptSeries returns a rule's deletions after the steps that are due, and whether there are any. stored says that enough nodes have the rule.
-func (d *draft) keptSeries(r *tenant.Rule, ripe time.Duration, stored bool) (_ tenant.SeriesDeletions, changed bool) {
+// keptSeries returns a policy's deletions after the steps that are due, and whether there are any. stored says that enough nodes have the policy.
+func (d *draft) keptSeries(r *tenant.Policy, ripe time.Duration, stored bool) (_ tenant.SeriesDeletions, changed bool) {
 	kept := r.Series.Advanced(tenant.Purged, func(s tenant.SeriesDeletion) bool { return s.Stage == tenant.GivenUp && stored })
 	kept = kept.Advanced(tenant.GivenUp, func(s tenant.SeriesDeletion) bool { return s.Stage == tenant.Hidden && s.Since <= ripe })
 	kept = kept.Without(func(s tenant.SeriesDeletion) bool { return s.MaxTime < max(r.Purged, d.PurgeLine.Start()) })

@@ -360,11 +360,11 @@ func (u *upkeep) tryRebuild(ctx context.Context) {
 			u.testimonies = nil
 			u.Log.Warn("kept control's records, since no more than one disk contradicts them; that node's shards are in doubt")
 		default:
-			rules := d.newestRules(ts, v)
+			policies := d.newestPolicies(ts, v)
 			d.rebuild(ts, v, u.Runtime.Uint64())
 			u.testimonies = nil
 			u.recoverCalendar(d, ts.witnesses())
-			d.recoverTenants(rules)
+			d.recoverTenants(policies)
 			u.Log.Warn("rebuilt control from the nodes", "witnesses", len(ts), "nodes", len(d.ids), "shards", len(d.table))
 		}
 		return nil

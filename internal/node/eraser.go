@@ -35,18 +35,18 @@ type eraser struct {
 	cleared map[tenant.Purge]bool
 	// searched has the purges as of its last search of the log.
 	searched tenant.Purges
-	// remembered returns the rules that the last start had stored.
-	remembered func() tenant.Rules
+	// remembered returns the policies that the last start had stored.
+	remembered func() tenant.Policies
 	// forgetResults empties the cache of results, which has labels.
 	forgetResults func()
 }
 
-// run makes a pass when the rules or the store have changed, and so costs an idle node nothing.
+// run makes a pass when the policies or the store have changed, and so costs an idle node nothing.
 func (e *eraser) run(ctx context.Context) {
 	var backoff sched.Backoff
 	for ctx.Err() == nil {
-		told, grown, rules := e.view.TenantsChanged(), e.store.Changes(), e.view.ToldTenants()
-		purges := rules.Purges()
+		told, grown, policies := e.view.TenantsChanged(), e.store.Changes(), e.view.ToldTenants()
+		purges := policies.Purges()
 		if len(purges) == 0 {
 			e.rt.Wait(ctx, told, sched.Forever)
 			continue
@@ -54,15 +54,15 @@ func (e *eraser) run(ctx context.Context) {
 		if slices.ContainsFunc(purges, func(p tenant.Purge) bool { return p.Series != nil && !e.searched.Has(p) }) {
 			e.forgetResults()
 		}
-		e.clearLogOfOpen(ctx, rules, purges, nil) // first, since a pass over the parts may take long
+		e.clearLogOfOpen(ctx, policies, purges, nil) // first, since a pass over the parts may take long
 		found, err := e.parts.Erase(ctx, purges)
 		rest := eraseRest
-		e.clearLogOfOpen(ctx, rules, purges, found)
+		e.clearLogOfOpen(ctx, policies, purges, found)
 		for _, p := range purges {
-			if e.logHasRows(rules, p, found) {
+			if e.logHasRows(policies, p, found) {
 				e.store.DropLog()
 			}
-			if e.hurried(rules, p) {
+			if e.hurried(policies, p) {
 				rest = hurriedRest
 			}
 		}
@@ -74,14 +74,14 @@ func (e *eraser) run(ctx context.Context) {
 		backoff = 0
 		sched.Sleep(ctx, e.rt, hurriedRest)
 		e.rt.Wait(ctx, told, rest-hurriedRest)
-		e.rt.Wait(ctx, grown, sched.Forever) // storing new rules counts too
+		e.rt.Wait(ctx, grown, sched.Forever) // storing new policies counts too
 	}
 }
 
 // hurried reports whether a purge is that of a deletion which has lately skipped its grace. The name may have been
 // reopened since: a retention's purges are never so recent.
-func (e *eraser) hurried(rules tenant.Rules, p tenant.Purge) bool {
-	deletion := rules.Of(p.Tenant).Deletion
+func (e *eraser) hurried(policies tenant.Policies, p tenant.Purge) bool {
+	deletion := policies.Of(p.Tenant).Deletion
 	lately := e.view.Clock.Committed().Add(-hurriedFor).UnixMilli()
 	if rows.IsAnnex(p.Tenant) {
 		lately = extent.LastingTime(lately)
@@ -91,11 +91,11 @@ func (e *eraser) hurried(rules tenant.Rules, p tenant.Purge) bool {
 
 // logHasRows reports whether the log may have rows of a purge that should not wait for it to age: those
 // of a deleted tenant in a head, and for a hurried deletion any. Rows just found in a part may have come through it.
-func (e *eraser) logHasRows(rules tenant.Rules, p tenant.Purge, found tenant.Purges) bool {
-	if rules.Of(p.Tenant).DeletedForGood() && slices.Contains(e.store.UnflushedTenants(p.Keys()), p.Tenant) {
+func (e *eraser) logHasRows(policies tenant.Policies, p tenant.Purge, found tenant.Purges) bool {
+	if policies.Of(p.Tenant).DeletedForGood() && slices.Contains(e.store.UnflushedTenants(p.Keys()), p.Tenant) {
 		return true
 	}
-	if !e.hurried(rules, p) {
+	if !e.hurried(policies, p) {
 		return false
 	}
 	first := !e.cleared[p]
@@ -105,11 +105,11 @@ func (e *eraser) logHasRows(rules tenant.Rules, p tenant.Purge, found tenant.Pur
 
 // clearLogOfOpen searches the log for the purges of the tenants that take new rows, whose heads therefore prove nothing, and drops it if it has any.
 // The segments that cannot be searched count only for a deletion of series that is news to this disk, or every start would lose them.
-func (e *eraser) clearLogOfOpen(ctx context.Context, rules tenant.Rules, purges, found tenant.Purges) {
+func (e *eraser) clearLogOfOpen(ctx context.Context, policies tenant.Policies, purges, found tenant.Purges) {
 	var fresh, news tenant.Purges
 	for _, p := range purges {
 		switch searched := e.searched.Has(p); {
-		case rules.Of(p.Tenant).DeletedForGood() || searched && !slices.Contains(found, p):
+		case policies.Of(p.Tenant).DeletedForGood() || searched && !slices.Contains(found, p):
 		case !searched && p.Series != nil && e.remembered().Of(p.Tenant).Series.Find(p.Series.ID).Stage != tenant.Purged:
 			news = append(news, p)
 		default:

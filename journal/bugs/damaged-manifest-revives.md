@@ -5,4 +5,4 @@
 - **Cause.** The search for the newest deletions passed over damaged manifests.
 - **Fix.** It fails instead, and the restore names `--include-deleted`. A partial backup may have come through a node that was cut off, so its deletions give way to an earlier backup's of a later version.
 - **Cost.** Until the next backup, a restore into another cluster needs that flag.
-- **Test.** `TestAnUnreadManifestStopsOnlyWhatNeedsIt`, `TestAPartialBackupWithOldRulesRevivesNobody`.
+- **Test.** `TestAnUnreadManifestStopsOnlyWhatNeedsIt`, `TestAPartialBackupWithOldPoliciesRevivesNobody`.

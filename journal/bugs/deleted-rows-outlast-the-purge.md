@@ -10,4 +10,4 @@
 - **Later.** Rows past the line that an earlier release took or restored stay until `delete --now` is repeated, and a `reopen` made them readable. It is now refused until every node has searched and found none,
   so a node that is down delays it (`TestANameIsNotReopenedOverRowsThatAreLaterThanItsPurge`). A restore leaves out the tenants that its target has deleted.
 - **Follow-up.** Two former members that came back together confirmed each other's old rules. A member that knows a later record now gives that, and its members are asked.
-- **Tests.** `TestTwoFormerMembersDoNotConfirmEachOthersOldRules`, `TestANodeThatMissedADeletionTakesNoRowPastItsPurge`, `TestRowsAheadOfTheClockAreTakenWithControlAndAMemberDown`, `TestRowsAreSavedOnlyByARenewedRule` and `TestUsageWarnsOfADeletedTenantsRowsPastItsPurge`.
+- **Tests.** `TestTwoFormerMembersDoNotConfirmEachOthersOldPolicies`, `TestANodeThatMissedADeletionTakesNoRowPastItsPurge`, `TestRowsAheadOfTheClockAreTakenWithControlAndAMemberDown`, `TestRowsAreSavedOnlyByARenewedPolicy` and `TestUsageWarnsOfADeletedTenantsRowsPastItsPurge`.

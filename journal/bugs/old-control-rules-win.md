@@ -18,7 +18,7 @@ It also showed with no replaced machine, when control was put back to a copy fro
 
 **Second fix.** From cluster version 7 [each table names those that led to it](../rival-rules.md), and a rule on which two branches disagree is unconfirmed. That page has the costs.
 
-**Tests.** `TestAFailedCommandToReplacedControlMachinesTakesBackNoOther`, `TestACommandOutlivesItsControlAndARivalsChangeOfTheSameRule`, `TestARebuildThatOneNodeHeardOfTakesBackNoLaterUndo`,
-`TestANodeWithARivalsRulesAnswersByTheCommandThatSucceeded` and `TestAJoinKeepsEveryCommandThatSucceededOrLeavesItUnconfirmed`.
+**Tests.** `TestAFailedCommandToReplacedControlMachinesTakesBackNoOther`, `TestACommandOutlivesItsControlAndARivalsChangeOfTheSamePolicy`, `TestARebuildThatOneNodeHeardOfTakesBackNoLaterUndo`,
+`TestANodeWithARivalsPoliciesAnswersByTheCommandThatSucceeded` and `TestAJoinKeepsEveryCommandThatSucceededOrLeavesItUnconfirmed`.
 
 **Also covers** `old-copy-rules-win`.

@@ -7,5 +7,5 @@
   Control commits a transaction before it answers, so a deposed controller cannot. Otherwise the shard is only a gap, whose text says why.
 - **Cost:** availability. A node that reaches neither control nor a quorum gives a partial answer with no rows, as when two zones of three are down.
   It cannot tell that from being cut off while a deletion succeeds. Such an answer takes up to 3 s longer. A backup still takes what the node holds.
-- **Tests:** `TestAPartialAnswerHasNoRowOfADeletedTenant`, `TestAPartialAnswerGoesByTheRulesThatControlHasNow` and `TestAPartialAnswerGoesByARuleThatItHearsOfLate`.
+- **Tests:** `TestAPartialAnswerHasNoRowOfADeletedTenant`, `TestAPartialAnswerGoesByThePoliciesThatControlHasNow` and `TestAPartialAnswerGoesByAPolicyThatItHearsOfLate`.
 - **Weighed and dropped:** a lease from control ends in the same empty answer, and makes each deletion wait it out. Having a deletion wait for every node lets one dead node block it.

@@ -36,5 +36,5 @@ Each was read again in the present code.
 | `owner/places.go` | Fixed: [salvage-foreign-bucket](salvage-foreign-bucket.md), [empty-bucket-ready](empty-bucket-ready.md) |
 | `admin/holes.go`, `admin.go`, `tenants.go` | Fixed: [starting-node-says-no-holes](starting-node-says-no-holes.md), [undo-unknown-tenant](undo-unknown-tenant.md). A node that has not registered gives a 503 for an id that it does not know |
 | `admin/census.go` | Fixed: [ok-to-stop-with-control-silent](ok-to-stop-with-control-silent.md). Each node also reports its own failure |
-| `query/rules.go`, `needs.go`, `backup/serve.go` | Fixed: [stale-cuts](stale-cuts.md), [horizon-moves](horizon-moves.md) |
+| `query/policies.go`, `needs.go`, `backup/serve.go` | Fixed: [stale-cuts](stale-cuts.md), [horizon-moves](horizon-moves.md) |
 | `part/reader.go`, `vitals/disk.go`, `etcd/member.go` | Fixed: [hung-part-stalls-merges](hung-part-stalls-merges.md), [hung-bucket-disk-unnoticed](hung-bucket-disk-unnoticed.md), [hung-control-disk-blocks-rejoining](hung-control-disk-blocks-rejoining.md) |

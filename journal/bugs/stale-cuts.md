@@ -5,4 +5,4 @@
 - **Cause.** The cuts were that node's own, from before the copy.
 - **Fix.** They are taken after the copy, from a poll of every shard. A backup whose rules no quorum confirms within 30 s is partial.
 - **Cost.** One more poll of every shard.
-- **Test.** `TestABackupRecordsTheRulesThatTheMembersHave`.
+- **Test.** `TestABackupRecordsThePoliciesThatTheMembersHave`.

@@ -5,4 +5,4 @@
   And `delete --now` of a tenant with an unconfirmed retention failed after 15 s, with the advice to repeat it, which could never help.
 - **Fix.** The list and the undo's reply give the time before which rows stay gone. `delete --now` names `tenants confirm` at once.
 - **Not chosen.** Refusing that undo. If the command that was lost is a reopening, only the undo keeps the rows that were saved after it.
-- **Test.** `TestTheUndoOfAnUnconfirmedDeletionSaysWhatIsPurgedAlready` and `TestADeletionAtOnceNamesTheUnconfirmedRuleThatHoldsUpItsPurge`.
+- **Test.** `TestTheUndoOfAnUnconfirmedDeletionSaysWhatIsPurgedAlready` and `TestADeletionAtOnceNamesTheUnconfirmedPolicyThatHoldsUpItsPurge`.

@@ -5,6 +5,6 @@
 - **Cause:** every change of the rules waited for half the shards to be confirmed, and the count of the grace did not.
 - **Fix:** that count stands still too, and the error names the missing nodes.
 - **Later:** the undo [no longer waits](undo-waits-for-an-absent-node.md).
-- **Test:** `TestNoGracePassesWhileTheRulesCannotChange`.
+- **Test:** `TestNoGracePassesWhileThePoliciesCannotChange`.
 - **Attempt that failed:** letting an undo go by two members without seals. With old copies of control's disks and of one of theirs, its new version hid
-  a later undo for another tenant, whose rows would then be purged: `TestRule15AnUndoUnderAnOldControlDiscardsNoOtherTenantsRule`.
+  a later undo for another tenant, whose rows would then be purged: `TestRule15AnUndoUnderAnOldControlDiscardsNoOtherTenantsPolicy`.

@@ -11,4 +11,4 @@ control's disks were old, whatever the undo's own version. A rebuild then takes 
 
 **Cost.** One entry written for each absent node.
 
-**Tests.** `TestADeletionIsUndoneAfterAPowerCutWhileANodeStaysAway` again ends with no operator. `TestRule15AnUndoUnderAnOldControlDiscardsNoOtherTenantsRule` now requires that both undos hold.
+**Tests.** `TestADeletionIsUndoneAfterAPowerCutWhileANodeStaysAway` again ends with no operator. `TestRule15AnUndoUnderAnOldControlDiscardsNoOtherTenantsPolicy` now requires that both undos hold.

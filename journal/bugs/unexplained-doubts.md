@@ -13,7 +13,7 @@ which backup was used each time, the pauses (0.5 s to a minute), and restarts be
 
 ## Reproduced (open)
 
-`TestSeedsWithRivalRules` empties and restores control about ten times while nodes miss its news. It restarts no node, so any doubt in it is needless. Of seeds 1 to 199, 163 and 172 end with one.
+`TestSeedsWithRivalPolicies` empties and restores control about ten times while nodes miss its news. It restarts no node, so any doubt in it is needless. Of seeds 1 to 199, 163 and 172 end with one.
 
 - **Cause,** from the doubts' texts and the code: a rebuild marks a node that it does not hear, or whose start it cannot place before the copy came back (`testimonies.unchecked`). Two marks on a shard are a doubt. In both runs, control was restored and rebuilt without one of three nodes at least twice. Each such rebuild marks the absent node, and the mark stays in the records while that node is silent, so a later rebuild without another node adds the second.
 - **Not fixed:** those marks are what notices an old disk that an old control has admitted, so a wrong exception gives short answers. None was tried. It is not enough that the marked node proves to be the very process which the restored copy knows: that copy may itself be of an old control that admitted an old disk. The mark would have to name the tenure that it suspects.

@@ -49,13 +49,13 @@ func (a *admission) truncate(rows int) {
 
 // hold takes the table's place for the pending series that it lacks.
 func (c *Collector) hold(labels [][]byte, series []*rows.Handle) {
-	a, row, mayMerge := &c.admission, len(c.batch.Series), c.rules.Quota.MayMerge()
+	a, row, mayMerge := &c.admission, len(c.batch.Series), c.limits.Quota.MayMerge()
 	for i, encoded := range labels {
 		if encoded == nil {
 			continue
 		}
 		if series[i] == nil {
-			series[i] = rows.NewSeries(c.rules.Tenant, string(encoded)).Handle()
+			series[i] = rows.NewSeries(c.limits.Tenant, string(encoded)).Handle()
 			a.held = append(a.held, heldSeries{row, c.pending.rows[i]})
 		}
 		if mayMerge {
@@ -74,13 +74,13 @@ func (c *Collector) hold(labels [][]byte, series []*rows.Handle) {
 func (c *Collector) Admit(ctx context.Context, count int) (wait time.Duration) {
 	a := &c.admission
 	a.keys, a.firstRows, a.origins = a.keys[:0], a.firstRows[:0], a.origins[:0]
-	if c.rules.Quota.CountsSeries() {
+	if c.limits.Quota.CountsSeries() {
 		c.listActive()
 	}
 	for _, s := range a.sources {
 		a.origins = quota.AppendOrigin(a.origins, c.batch.Series[s.firstRow].Key, s.sentAs)
 	}
-	verdict := c.rules.Quota.Admit(ctx, count, a.keys, a.origins)
+	verdict := c.limits.Quota.Admit(ctx, count, a.keys, a.origins)
 	if verdict.OverRate {
 		return verdict.Wait
 	}
@@ -104,7 +104,7 @@ func (c *Collector) Admit(ctx context.Context, count int) (wait time.Duration) {
 
 // listActive lists the series with a recent row. A backfill must not use up the room of those that are live.
 func (c *Collector) listActive() {
-	a, since := &c.admission, c.rules.activeSince()
+	a, since := &c.admission, c.limits.activeSince()
 	var last *rows.Handle
 	for row, s := range c.batch.Series {
 		if s == last {
@@ -124,9 +124,9 @@ func (c *Collector) refuseSeries(first int, byMetric bool, top []quota.MetricCou
 	}
 	reason, why := TooManySeries, func() string { return c.explainActiveSeries(top) }
 	if byMetric {
-		reason, why = refuse(TooManyOfMetric, "a new series is over the limit max_global_series_per_metric=%d", c.rules.Quota.SeriesPerMetric)
+		reason, why = refuse(TooManyOfMetric, "a new series is over the limit max_global_series_per_metric=%d", c.limits.Quota.SeriesPerMetric)
 	}
-	c.refuseRows(first, end, c.rules.activeSince(), reason, why)
+	c.refuseRows(first, end, c.limits.activeSince(), reason, why)
 }
 
 // refuseRows takes their one series from those of some rows that still have it, from a time on.
@@ -196,7 +196,7 @@ func (c *Collector) dropRefused() {
 
 func (c *Collector) explainActiveSeries(top []quota.MetricCount) string {
 	const shown = 3
-	over := fmt.Sprintf("a new series is over the limit active_series=%d", c.rules.Quota.ActiveSeries)
+	over := fmt.Sprintf("a new series is over the limit active_series=%d", c.limits.Quota.ActiveSeries)
 	if len(top) == 0 {
 		return over
 	}

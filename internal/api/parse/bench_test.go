@@ -69,9 +69,9 @@ func BenchmarkRowPath(b *testing.B) {
 					require.NoError(b, err)
 					watch.lap("snappy")
 
-					rules := anyTime
-					rules.Tenant = tenants[i]
-					collector := parse.NewCollector(table, rules)
+					rowLimits := anyTime
+					rowLimits.Tenant = tenants[i]
+					collector := parse.NewCollector(table, rowLimits)
 					require.NoError(b, collector.RemoteWrite1(request))
 					batch, _ := collector.Batch()
 					watch.lap("parse")

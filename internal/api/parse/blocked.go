@@ -13,7 +13,7 @@ import (
 // A row that a deletion blocks is rejected before its series enters the table or counts against a limit.
 
 // unblockedFrom returns the earliest time from which no row is blocked.
-func (r *Rules) unblockedFrom() int64 {
+func (r *Limits) unblockedFrom() int64 {
 	from := r.MinTime
 	if r.Blocking != nil {
 		for _, d := range r.Blocking.Scopes {
@@ -30,13 +30,13 @@ func (c *Collector) BlockedBy() tenant.Scopes { return c.blockedBy }
 func (c *Collector) rejectBlocked(labels [][]byte, series []*rows.Handle) {
 	b, p := &c.batch, &c.pending
 	from, to := len(b.Series), len(b.Series)
-	if c.rules.Blocking == nil || from == b.Len() || slices.Min(b.Times[from:]) >= c.rules.unblockedFrom() {
+	if c.limits.Blocking == nil || from == b.Len() || slices.Min(b.Times[from:]) >= c.limits.unblockedFrom() {
 		return
 	}
 	for i, encoded := range labels {
 		var selecting tenant.Scopes
 		if encoded != nil {
-			selecting = c.rules.Blocking.Selecting(fields.View(encoded))
+			selecting = c.limits.Blocking.Selecting(fields.View(encoded))
 		}
 		for end := from + p.rows[i]; from < end; from++ {
 			t := b.Times[from]

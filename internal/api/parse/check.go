@@ -15,8 +15,8 @@ func (c *Collector) check(encoded string, isNew bool, from origin) (reason Reaso
 	if isNew {
 		reason, why = checkLabels(encoded)
 	}
-	if why == nil && c.rules.Quota.LabelLimits != (quota.LabelLimits{}) {
-		reason, why = checkLabelLimits(encoded, c.rules.Quota.LabelLimits)
+	if why == nil && c.limits.Quota.LabelLimits != (quota.LabelLimits{}) {
+		reason, why = checkLabelLimits(encoded, c.limits.Quota.LabelLimits)
 	}
 	if why == nil && len(c.extraLabels) > 0 {
 		reason, why = c.checkOrigin(encoded, from)

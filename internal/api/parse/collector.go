@@ -43,8 +43,8 @@ const (
 	maxPooledItems = 1 << 16
 )
 
-// Rules is what a request's rows are held to.
-type Rules struct {
+// Limits is what a request's rows are held to.
+type Limits struct {
 	Tenant string
 	// MinTime and MaxTime are the first and last accepted millisecond.
 	MinTime, MaxTime int64
@@ -63,12 +63,12 @@ type Rules struct {
 }
 
 // checkEverySeries reports whether even the series that the table knows may be refused or changed.
-func (r *Rules) checkEverySeries() bool {
+func (r *Limits) checkEverySeries() bool {
 	return r.Quota.LabelLimits != quota.LabelLimits{} || r.Quota.Relabels()
 }
 
 // activeSince returns the time of the oldest row that makes its series count as active.
-func (r *Rules) activeSince() int64 { return r.MaxTime - (MaxAhead + limits.ActiveFor).Milliseconds() }
+func (r *Limits) activeSince() int64 { return r.MaxTime - (MaxAhead + limits.ActiveFor).Milliseconds() }
 
 // Collector gathers the rows of one request. A parser starts a series, adds
 // its rows, and at the end calls finish.
@@ -77,8 +77,8 @@ func (r *Rules) activeSince() int64 { return r.MaxTime - (MaxAhead + limits.Acti
 // interned if new. Only series with a good row are, so rejected input leaves
 // nothing behind.
 type Collector struct {
-	table *rows.SeriesTable
-	rules Rules
+	table  *rows.SeriesTable
+	limits Limits
 	// extraLabels are set on every series.
 	extraLabels []labels.Label
 	relabelled  relabelled
@@ -114,9 +114,9 @@ var collectors = sync.Pool{New: func() any { return new(Collector) }}
 
 // NewCollector returns an empty collector that interns series in table.
 // Calling Close afterwards lets its buffers be used again.
-func NewCollector(table *rows.SeriesTable, rules Rules) *Collector {
+func NewCollector(table *rows.SeriesTable, rowLimits Limits) *Collector {
 	c := collectors.Get().(*Collector)
-	c.table, c.rules = table, rules
+	c.table, c.limits = table, rowLimits
 	return c
 }
 
@@ -132,8 +132,8 @@ func (c *Collector) Close() {
 	collectors.Put(c)
 }
 
-// SetRules replaces the rules. A long import calls it as time passes.
-func (c *Collector) SetRules(rules Rules) { c.rules = rules }
+// SetLimits replaces the limits. A long import calls it as time passes.
+func (c *Collector) SetLimits(rowLimits Limits) { c.limits = rowLimits }
 
 // Len returns the number of good rows.
 func (c *Collector) Len() int { return c.batch.Len() }
@@ -174,7 +174,7 @@ func (c *Collector) Rejects() Rejects { return c.rejects }
 
 // add adds one row of the current series, or rejects it.
 func (c *Collector) add(t int64, value uint64, extra string) {
-	if t < c.rules.MinTime || t > c.rules.MaxTime {
+	if t < c.limits.MinTime || t > c.limits.MaxTime {
 		c.rejectTime(t)
 		return
 	}
@@ -229,14 +229,14 @@ func (c *Collector) histogramFits(size int) bool {
 }
 
 func (c *Collector) rejectTime(t int64) {
-	if t > c.rules.MaxTime && c.rules.TimeDoubt != nil {
-		c.err = c.rules.TimeDoubt
+	if t > c.limits.MaxTime && c.limits.TimeDoubt != nil {
+		c.err = c.limits.TimeDoubt
 		return
 	}
-	reason, bound, text := TooOld, c.rules.MinTime, "before the retention horizon"
-	if t > c.rules.MaxTime {
-		reason, bound, text = TooNew, c.rules.MaxTime, "past the limit of 10 minutes ahead"
-	} else if c.rules.Reopened {
+	reason, bound, text := TooOld, c.limits.MinTime, "before the retention horizon"
+	if t > c.limits.MaxTime {
+		reason, bound, text = TooNew, c.limits.MaxTime, "past the limit of 10 minutes ahead"
+	} else if c.limits.Reopened {
 		text = "before the first time that this tenant takes since it was deleted and reopened"
 	}
 	c.rejectRow(reason, func() string {
@@ -254,8 +254,8 @@ func (c *Collector) charge(bytes int) {
 }
 
 func (c *Collector) reserve() {
-	if c.err == nil && c.rules.Reserve != nil {
-		c.err = c.rules.Reserve(int64(c.unreserved))
+	if c.err == nil && c.limits.Reserve != nil {
+		c.err = c.limits.Reserve(int64(c.unreserved))
 	}
 	c.unreserved = 0
 }

@@ -105,7 +105,7 @@ func FuzzOTLP(f *testing.F) {
 	f.Add(protobuf, false)
 	f.Fuzz(func(t *testing.T, body []byte, isJSON bool) {
 		checkParser(t, func(c *parse.Collector, body []byte) error {
-			c.SetRules(parse.Rules{Tenant: "a", MaxTime: 3_600_000})
+			c.SetLimits(parse.Limits{Tenant: "a", MaxTime: 3_600_000})
 			return c.OTLP(context.Background(), body, isJSON)
 		}, body)
 	})

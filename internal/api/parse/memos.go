@@ -54,13 +54,13 @@ type memos struct {
 func (c *Collector) Memos() memo.Batch { return c.memos.Batch }
 
 func (c *Collector) addMetadata(m memo.Metadata) {
-	if c.rules.WantsMetadata == nil || m == c.memos.last {
+	if c.limits.WantsMetadata == nil || m == c.memos.last {
 		return
 	}
 	if c.memos.last = m; len(m.Help) > maxMemoTextBytes {
 		m.Help = strings.ToValidUTF8(m.Help[:maxMemoTextBytes], "")
 	}
-	if m.Metric == "" || max(len(m.Metric), len(m.Unit)) > maxMemoTextBytes || !c.rules.WantsMetadata(c.rules.Tenant, m) || c.memos.noted[m] {
+	if m.Metric == "" || max(len(m.Metric), len(m.Unit)) > maxMemoTextBytes || !c.limits.WantsMetadata(c.limits.Tenant, m) || c.memos.noted[m] {
 		return
 	}
 	m.Metric, m.Help, m.Unit = strings.Clone(m.Metric), strings.Clone(m.Help), strings.Clone(m.Unit)
@@ -137,10 +137,10 @@ func (c *Collector) currentLabels() string { return fields.View(c.pending.labels
 // addExemplar adds one to the current series, whose labels must be canonical by now.
 func (c *Collector) addExemplar(own []labels.Label, t int64, value float64) {
 	series := c.currentLabels()
-	if c.rules.Quota.Relabels() {
+	if c.limits.Quota.Relabels() {
 		series = fields.View(c.relabel(c.pending.labels[c.pending.count-1]))
 	}
-	if _, why := checkLabels(series); why != nil || t < c.rules.MinTime || t > c.rules.MaxTime || runesOf(own) > exemplar.ExemplarMaxLabelSetLength {
+	if _, why := checkLabels(series); why != nil || t < c.limits.MinTime || t > c.limits.MaxTime || runesOf(own) > exemplar.ExemplarMaxLabelSetLength {
 		return
 	}
 	slices.SortFunc(own, func(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) })

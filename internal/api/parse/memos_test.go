@@ -57,10 +57,10 @@ func TestAnOTLPExemplarKeepsTheLabelsThatFit(t *testing.T) {
 }
 
 func TestANativeHistogramsMetadataHasItsWholeName(t *testing.T) {
-	rules := anyTime
-	rules.WantsMetadata = func(string, memo.Metadata) bool { return true }
+	rowLimits := anyTime
+	rowLimits.WantsMetadata = func(string, memo.Metadata) bool { return true }
 	kind := writev2.Metadata{Type: writev2.Metadata_METRIC_TYPE_HISTOGRAM}
-	c := parse.NewCollector(rows.NewSeriesTable(0), rules)
+	c := parse.NewCollector(rows.NewSeriesTable(0), rowLimits)
 	defer c.Close()
 	require.NoError(t, c.RemoteWrite2(marshal(t, &writev2.Request{Symbols: []string{"", "__name__", "retry_count", "classic_count"}, Timeseries: []writev2.TimeSeries{
 		{LabelsRefs: []uint32{1, 2}, Metadata: kind, Histograms: []writev2.Histogram{writev2.FromIntHistogram(0, 1, tsdbutil.GenerateTestHistogram(1))}},

@@ -53,7 +53,7 @@ func BenchmarkOTLP(b *testing.B) {
 
 	table, total := rows.NewSeriesTable(0), 0
 	for b.Loop() {
-		c := parse.NewCollector(table, parse.Rules{Tenant: "a", MaxTime: math.MaxInt64})
+		c := parse.NewCollector(table, parse.Limits{Tenant: "a", MaxTime: math.MaxInt64})
 		require.NoError(b, c.OTLP(b.Context(), body, false))
 		total += c.Len()
 		c.Close()

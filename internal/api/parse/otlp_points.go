@@ -113,7 +113,7 @@ func (t *translator) beginPoint(name string, p point) bool {
 	}
 	t.markOwnLabels()
 	at := millis(p)
-	if at < t.rules.MinTime || at > t.rules.MaxTime {
+	if at < t.limits.MinTime || at > t.limits.MaxTime {
 		t.startPointSeries(name, labels.Label{})
 		t.rejectTime(at)
 		t.countRejected()

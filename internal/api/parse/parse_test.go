@@ -17,7 +17,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
 )
 
-var anyTime = parse.Rules{Tenant: "a", MinTime: math.MinInt64, MaxTime: math.MaxInt64}
+var anyTime = parse.Limits{Tenant: "a", MinTime: math.MinInt64, MaxTime: math.MaxInt64}
 
 type parser func(*parse.Collector, []byte) error
 

@@ -33,7 +33,7 @@ func (c *Collector) relabelPending() {
 			continue
 		}
 		if c.relabelledBy == nil {
-			c.relabelledBy = new(c.rules.Quota)
+			c.relabelledBy = new(c.limits.Quota)
 		}
 	}
 }
@@ -47,7 +47,7 @@ func (c *Collector) relabel(sent []byte) []byte {
 		c.builder = labels.NewBuilder(labels.EmptyLabels())
 	}
 	c.builder.Reset(rows.DecodeLabels(fields.View(sent)))
-	if !c.rules.Quota.Apply(c.builder) {
+	if !c.limits.Quota.Apply(c.builder) {
 		return nil
 	}
 	start := len(c.pending.arena)

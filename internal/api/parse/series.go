@@ -90,7 +90,7 @@ func (c *Collector) settle() {
 			labels[i] = nil
 		}
 	}
-	if c.rules.Quota.Relabels() {
+	if c.limits.Quota.Relabels() {
 		c.relabelPending()
 	}
 	var unsought [rows.ChunkSeries][]byte
@@ -100,7 +100,7 @@ func (c *Collector) settle() {
 		}
 	}
 	series := &p.found
-	c.table.LookupAll(c.rules.Tenant, unsought[:p.count], series[:])
+	c.table.LookupAll(c.limits.Tenant, unsought[:p.count], series[:])
 
 	var unchecked [rows.ChunkSeries]bool
 	rewritten := false
@@ -111,10 +111,10 @@ func (c *Collector) settle() {
 		}
 	}
 	if rewritten {
-		c.table.LookupAll(c.rules.Tenant, labels, series[:])
+		c.table.LookupAll(c.limits.Tenant, labels, series[:])
 	}
 
-	limited := c.rules.checkEverySeries() || len(c.extraLabels) > 0
+	limited := c.limits.checkEverySeries() || len(c.extraLabels) > 0
 	for i, encoded := range labels {
 		if encoded == nil || series[i] != nil && !limited {
 			continue
@@ -132,7 +132,7 @@ func (c *Collector) settle() {
 	c.chargeDays(labels)
 	switch {
 	case c.err != nil:
-	case c.rules.Quota.CountsSeries() || c.rules.Quota.MayMerge():
+	case c.limits.Quota.CountsSeries() || c.limits.Quota.MayMerge():
 		c.hold(labels, series[:])
 	default:
 		c.enter(labels, series[:], slices.ContainsFunc(p.rows[:p.count], func(n int) bool { return n > 1 }))
@@ -144,9 +144,9 @@ func (c *Collector) settle() {
 // enter fills in the series that the table lacked.
 func (c *Collector) enter(labels [][]byte, series []*rows.Handle, manyRows bool) {
 	if manyRows { // a series without a Ref would be spelled out again for each of its rows
-		c.table.InternAll(c.rules.Tenant, labels, series)
+		c.table.InternAll(c.limits.Tenant, labels, series)
 	} else {
-		c.table.AdmitAll(c.rules.Tenant, labels, series)
+		c.table.AdmitAll(c.limits.Tenant, labels, series)
 	}
 }
 

@@ -30,11 +30,11 @@ type usualChunk struct {
 
 // takeUsual fills the chunk from the front of a request, and returns how many series it took.
 func (c *Collector) takeUsual(request *message) (n int) {
-	u, rules := &c.usual, &c.rules
-	if rules.checkEverySeries() || len(c.extraLabels) > 0 {
+	u, rowLimits := &c.usual, &c.limits
+	if rowLimits.checkEverySeries() || len(c.extraLabels) > 0 {
 		return 0
 	}
-	rest, minTime := request.rest, rules.unblockedFrom()
+	rest, minTime := request.rest, rowLimits.unblockedFrom()
 	for ; n < rows.ChunkSeries && len(rest) > 3 && uint64(rest[0]) == v1Series; n++ {
 		start, size := 2, int(rest[1])
 		if size >= 0x80 {
@@ -47,7 +47,7 @@ func (c *Collector) takeUsual(request *message) (n int) {
 		series := rest[start : start+size]
 		labels, sample := cutLastSample(series)
 		t, value, ok := usualSample(sample)
-		if !ok || t < minTime || t > rules.MaxTime {
+		if !ok || t < minTime || t > rowLimits.MaxTime {
 			break
 		}
 		u.whole[n], u.labels[n], u.times[n], u.values[n] = series, labels, t, value
@@ -62,7 +62,7 @@ func (c *Collector) takeUsual(request *message) (n int) {
 func (c *Collector) addUsual(n int) int {
 	u := &c.usual
 	var found [rows.ChunkSeries]*rows.Handle
-	c.table.LookupAll(c.rules.Tenant, u.labels[:n], found[:])
+	c.table.LookupAll(c.limits.Tenant, u.labels[:n], found[:])
 	if !slices.Contains(found[:n], nil) {
 		c.settle()
 		c.batch.Series = append(c.batch.Series, found[:n]...)

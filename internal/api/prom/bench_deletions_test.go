@@ -23,7 +23,7 @@ func BenchmarkDeletions(b *testing.B) {
 		{"none"}, {"metrics", `other_%d`}, {"values", `{pod="gone-%d"}`}, {"redacted", `{pod="gone-%d"}`},
 		{"expressions", `{pod=~".*gone-%d.*"}`}, {"times", loadgen.WideMetric + `{absent!="%d"}`},
 	} {
-		rule := &tenant.Rule{Name: "t"}
+		policy := &tenant.Policy{Name: "t"}
 		for i := 0; i < tenant.MaxSeriesDeletions && kind[1] != ""; i++ {
 			scope := &tenant.Scope{ID: tenant.DeletionID(i + 1), MaxTime: math.MaxInt64}
 			switch kind[0] {
@@ -36,10 +36,10 @@ func BenchmarkDeletions(b *testing.B) {
 			selectors, err := engine.Parser.ParseMetricSelectors([]string{fmt.Sprintf(kind[1], i)})
 			require.NoError(b, err)
 			require.NoError(b, scope.Select(selectors))
-			rule.Series = rule.Series.With(tenant.SeriesDeletion{Scope: scope, Stage: tenant.Hidden})
+			policy.Series = policy.Series.With(tenant.SeriesDeletion{Scope: scope, Stage: tenant.Hidden})
 		}
 		for _, n := range cluster.Nodes {
-			n.SetRules(tenant.Rules{List: []*tenant.Rule{rule}})
+			n.SetPolicies(tenant.Policies{List: []*tenant.Policy{policy}})
 		}
 		for _, q := range [][2]string{
 			{"one", fmt.Sprintf(`query?time=%d&query=%s{pod=%q,handler=%q,code=%q}`, end, loadgen.WideMetric, first.Get("pod"), first.Get("handler"), first.Get("code"))},

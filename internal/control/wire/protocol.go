@@ -41,7 +41,7 @@ var (
 	// Leave records a clean stop, to which the next start's disk is held (rule 9).
 	Leave = rpc.NewMethod[Farewell, Empty]("control.leave", ErrBehind, ErrSuperseded)
 	// Testify hands control what a node remembers, so that it can be rebuilt.
-	Testify = rpc.NewMethod[Testimony, Empty]("control.testify", ErrRulesWanted)
+	Testify = rpc.NewMethod[Testimony, Empty]("control.testify", ErrPoliciesWanted)
 )
 
 // Empty is a message with no fields.
@@ -62,7 +62,7 @@ type Identity struct {
 	Addr string
 	// Cluster is 0 if the start has seen no records, or only those of a release without identities.
 	Cluster quorum.ClusterID
-	// TenantsVersion and TenantsHistory are those of the tenants' rules that control has told the start.
+	// TenantsVersion and TenantsHistory are those of the tenants' policies that control has told the start.
 	TenantsVersion quorum.Epoch   `cbor:",omitempty"`
 	TenantsHistory tenant.History `cbor:",omitzero"`
 	// Ordered is the version of the Orders that it has, and OrderedBy their Writer.
@@ -126,7 +126,7 @@ type Registration struct {
 	UnlabelledParts bool
 	// Home stands for the machine, and the data directory's path on it.
 	Home uint64
-	// Shards names the records and hints that the disk remembers, and TenantsVersion its rules.
+	// Shards names the records and hints that the disk remembers, and TenantsVersion its policies.
 	Shards         []quorum.Ref
 	TenantsVersion quorum.Epoch
 	TenantsHistory tenant.History `cbor:",omitzero"`
@@ -190,13 +190,13 @@ type Heartbeat struct {
 	Refilling bool `cbor:",omitempty"`
 	// NewestShelf is the highest version that the node has seen of any shelf.
 	NewestShelf quorum.Epoch
-	// TenantsStored is the version of the tenants' rules that the node would remember after a restart.
+	// TenantsStored is the version of the tenants' policies that the node would remember after a restart.
 	TenantsStored quorum.Epoch `cbor:",omitempty"`
 	// VersionStored is the same for the cluster version.
 	VersionStored compat.Version `cbor:",omitempty"`
 	// OrdersStored is the same for the Orders.
 	OrdersStored quorum.Epoch `cbor:",omitempty"`
-	// TenantsStoredBy is the tenure that made those rules. OverhearsTenants says that peers have told the node of others.
+	// TenantsStoredBy is the tenure that made those policies. OverhearsTenants says that peers have told the node of others.
 	TenantsStoredBy  uint64 `cbor:",omitempty"`
 	OverhearsTenants bool   `cbor:",omitempty"`
 	// EraStored is the Era of the tenure that it would follow after a restart. Shards is no older than that.
@@ -282,7 +282,7 @@ type Update struct {
 	Active string `cbor:",omitempty"`
 	// Orders is nil if the node has the latest, and in the answer to a Lookup.
 	Orders *Orders `cbor:",omitempty"`
-	// Tenants is nil if the node has the latest rules.
+	// Tenants is nil if the node has the latest policies.
 	Tenants *tenant.News `cbor:",omitempty"`
 }
 
@@ -364,8 +364,8 @@ type Testimony struct {
 	// Shelves are those that involve the node. Its disk keeps them apart from the rest, which changes more often.
 	Shelves Shelves `cbor:",omitempty"`
 	Open    extent.Day
-	// Tenants is nil unless control has asked for it with ErrRulesWanted. The disk keeps it apart too.
-	Tenants *tenant.Rules `cbor:",omitempty"`
+	// Tenants is nil unless control has asked for it with ErrPoliciesWanted. The disk keeps it apart too.
+	Tenants *tenant.Policies `cbor:",omitempty"`
 }
 
 // Shards names the records and the hints.

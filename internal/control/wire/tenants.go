@@ -10,25 +10,25 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
-// SetTenants has the Identity name a table of rules.
-func (id *Identity) SetTenants(rules tenant.Rules) {
-	id.TenantsVersion, id.TenantsHistory = rules.Version, rules.History
+// SetTenants has the Identity name a table of policies.
+func (id *Identity) SetTenants(policies tenant.Policies) {
+	id.TenantsVersion, id.TenantsHistory = policies.Version, policies.History
 }
 
-// TenantsStamp returns the version and the history of the start's rules, without the rules.
-func (id *Identity) TenantsStamp() tenant.Rules {
-	return tenant.Rules{Version: id.TenantsVersion, History: id.TenantsHistory}
+// TenantsStamp returns the version and the history of the start's policies, without the policies.
+func (id *Identity) TenantsStamp() tenant.Policies {
+	return tenant.Policies{Version: id.TenantsVersion, History: id.TenantsHistory}
 }
 
-// ErrRulesWanted has a witness repeat its testimony, this time with the tenants' rules in it.
-var ErrRulesWanted = errors.New("control lacks the witness's rules for tenants")
+// ErrPoliciesWanted has a witness repeat its testimony, this time with the tenants' policies in it.
+var ErrPoliciesWanted = errors.New("control lacks the witness's rules for tenants")
 
-// ErrRuleChanged refuses a change to a rule that is newer than the change's Basis.
-var ErrRuleChanged = errors.New("the tenant's rule has changed meanwhile")
+// ErrPolicyChanged refuses a change to a policy that is newer than the change's Basis.
+var ErrPolicyChanged = errors.New("the tenant's rule has changed meanwhile")
 
 var (
-	// ChangeTenants changes the rules of some tenants, all or none. It may be repeated.
-	ChangeTenants = rpc.NewMethod[TenantChange, TenantsChanged]("control.tenants.change", ErrRefused, ErrRuleChanged)
+	// ChangeTenants changes the policies of some tenants, all or none. It may be repeated.
+	ChangeTenants = rpc.NewMethod[TenantChange, TenantsChanged]("control.tenants.change", ErrRefused, ErrPolicyChanged)
 	// GetTenantSpread says how far a change has spread among the nodes.
 	GetTenantSpread = rpc.NewMethod[TenantsChanged, TenantSpread]("control.tenants.spread")
 )
@@ -48,8 +48,8 @@ const (
 	ReopenTenant
 	// SetTenantRetention gives it a retention of its own, or with 0 the cluster's.
 	SetTenantRetention
-	// ConfirmRule has an unconfirmed rule hide all that it may.
-	ConfirmRule
+	// ConfirmPolicy has an unconfirmed policy hide all that it may.
+	ConfirmPolicy
 	// RepeatPurge is DeleteTenantNow and ReopenTenant, with the floors that those once had. It also gives up its Series, under their old ids.
 	RepeatPurge
 	// DeleteSeries hides the rows of the change's Series. They are purged after the grace.
@@ -70,16 +70,16 @@ type TenantChange struct {
 	// Series and IDs are the deletions of series that the action is on.
 	Series tenant.Scopes       `cbor:",omitempty"`
 	IDs    []tenant.DeletionID `cbor:",omitempty"`
-	// DryRun only says what the rules would be.
+	// DryRun only says what the policies would be.
 	DryRun bool
 	// Basis is the Version of a dry run, or the Epoch of an Overview. Without it, a request
 	// that was delayed or repeated could overturn what an operator did afterwards.
 	Basis quorum.Epoch
 }
 
-// TenantsChanged has the rules after a change, and names the table that has them.
+// TenantsChanged has the policies after a change, and names the table that has them.
 type TenantsChanged struct {
-	Rules      []*tenant.Rule
+	Policies   []*tenant.Policy `cbor:"Rules"`
 	Version    quorum.Epoch
 	Generation uint64
 	// Grace is how long rows stay hidden before they are purged.
@@ -97,12 +97,12 @@ type TenantSpread struct {
 }
 
 // RepeatsFloor reports whether a RepeatPurge is about the whole tenant, and not only about its Series.
-func (c *TenantChange) RepeatsFloor(r *tenant.Rule) bool {
+func (c *TenantChange) RepeatsFloor(r *tenant.Policy) bool {
 	return len(c.Series) == 0 || c.Floor > r.Floor || c.Floor == r.Floor && r.DeletedForGood()
 }
 
-// HoldsIn reports whether a rule is already as the change would have it, as when a request arrives twice.
-func (c *TenantChange) HoldsIn(r *tenant.Rule) bool {
+// HoldsIn reports whether a policy is already as the change would have it, as when a request arrives twice.
+func (c *TenantChange) HoldsIn(r *tenant.Policy) bool {
 	holds := false
 	switch c.Action {
 	case DeleteTenant:
@@ -113,7 +113,7 @@ func (c *TenantChange) HoldsIn(r *tenant.Rule) bool {
 		holds = r.Deletion == nil
 	case SetTenantRetention:
 		holds = r.Retention == c.Retention
-	case ConfirmRule:
+	case ConfirmPolicy:
 		holds = true
 	case RepeatPurge:
 		holds = (!c.RepeatsFloor(r) || r.Deletion == nil && r.Floor == c.Floor) &&
@@ -128,5 +128,5 @@ func (c *TenantChange) HoldsIn(r *tenant.Rule) bool {
 	return holds && r.Unconfirmed == nil
 }
 
-// PresentTenants returns the tenants' rules that are newer than a version, if any. They include every change made before the call.
+// PresentTenants returns the tenants' policies that are newer than a version, if any. They include every change made before the call.
 var PresentTenants = rpc.NewMethod[quorum.Epoch, *tenant.News]("control.tenants.present")

@@ -19,10 +19,10 @@ type Seal struct {
 	Generation uint64  `cbor:"1,keyasint"`
 	Start      uint64  `cbor:"2,keyasint"`
 	Proofs     []Proof `cbor:"3,keyasint"`
-	// Shards names the records that the start has stored, and Rules its version of the
-	// tenants' rules. A control that lacks any of them has gone back in time, and takes no seal.
-	Shards []Ref `cbor:"4,keyasint,omitempty"`
-	Rules  Epoch `cbor:"5,keyasint,omitempty"`
+	// Shards names the records that the start has stored, and Policies its version of the
+	// tenants' policies. A control that lacks any of them has gone back in time, and takes no seal.
+	Shards   []Ref `cbor:"4,keyasint,omitempty"`
+	Policies Epoch `cbor:"5,keyasint,omitempty"`
 	// Mount and Anchor identify the data disk's mounting and its files. Only the node compares them.
 	Mount  uint64 `cbor:"6,keyasint,omitempty"`
 	Anchor uint64 `cbor:"7,keyasint,omitempty"`

@@ -4,11 +4,11 @@ import "slices"
 
 // Branches is the tables that a node has heard of and that none of the others covers. There is one, unless controls are
 // rivals. They are kept apart: once joined, a command that failed could no longer be overruled with its branch.
-type Branches []Rules
+type Branches []Policies
 
 // With returns the branches after hearing of a table.
-func (bs Branches) With(t Rules) Branches {
-	if slices.ContainsFunc(bs, func(b Rules) bool { return b.Covers(t) && !t.Covers(b) }) {
+func (bs Branches) With(t Policies) Branches {
+	if slices.ContainsFunc(bs, func(b Policies) bool { return b.Covers(t) && !t.Covers(b) }) {
 		return bs
 	}
 	return append(slices.DeleteFunc(slices.Clone(bs), t.Covers), t)
@@ -19,7 +19,7 @@ func (bs Branches) Overhear(n *News) Branches {
 	if n == nil {
 		return bs
 	}
-	tables := append([]Rules{Rules{}.Take(n)}, n.Rivals...)
+	tables := append([]Policies{Policies{}.Take(n)}, n.Rivals...)
 	for _, b := range bs {
 		tables = append(tables, b.Take(n))
 	}
@@ -31,8 +31,8 @@ func (bs Branches) Overhear(n *News) Branches {
 	return bs
 }
 
-// Rules returns the table to go by, on a node that control has told another or the same.
-func (bs Branches) Rules(told Rules) Rules {
+// Policies returns the table to go by, on a node that control has told another or the same.
+func (bs Branches) Policies(told Policies) Policies {
 	switch {
 	case len(bs) == 0:
 		return told
@@ -43,7 +43,7 @@ func (bs Branches) Rules(told Rules) Rules {
 }
 
 // For returns what the holder of a table lacks, or nil.
-func (bs Branches) For(asker Rules) (news *News) {
+func (bs Branches) For(asker Policies) (news *News) {
 	for _, b := range bs {
 		if news == nil {
 			news = b.For(asker)

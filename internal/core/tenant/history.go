@@ -7,7 +7,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
-// Control machines that were replaced or put back can change the rules beside their successors, so a version does not
+// Control machines that were replaced or put back can change the policies beside their successors, so a version does not
 // say which of two tables is later. Each table therefore names the tables that led to it, in a version vector (rule 17).
 
 // keptStamps is how many tenures a History names. What is older than all of them is taken to have led to it.
@@ -37,15 +37,15 @@ type History struct {
 }
 
 // Stamped reports whether the table has a History. An empty table may lack one, as does one that was stored before cluster version 7.
-func (rs Rules) Stamped() bool { return len(rs.History.Stamps) > 0 }
+func (rs Policies) Stamped() bool { return len(rs.History.Stamps) > 0 }
 
 // Stamp names the table.
-func (rs Rules) Stamp() Stamp { return Stamp{Tenure: rs.History.Writer, Version: rs.Version} }
+func (rs Policies) Stamp() Stamp { return Stamp{Tenure: rs.History.Writer, Version: rs.Version} }
 
-// Mark returns the table without its rules, which is all that it takes to compare it with another.
-func (rs Rules) Mark() Rules { return Rules{Version: rs.Version, History: rs.History} }
+// Mark returns the table without its policies, which is all that it takes to compare it with another.
+func (rs Policies) Mark() Policies { return Policies{Version: rs.Version, History: rs.History} }
 
-func (rs Rules) stamps() []Stamp {
+func (rs Policies) stamps() []Stamp {
 	if rs.Stamped() || rs.Version == 0 {
 		return rs.History.Stamps
 	}
@@ -53,7 +53,7 @@ func (rs Rules) stamps() []Stamp {
 }
 
 // Has reports whether a table led to this one, or is this one. Every table has the zero Stamp.
-func (rs Rules) Has(s Stamp) bool {
+func (rs Policies) Has(s Stamp) bool {
 	own := rs.stamps()
 	if s.Version == 0 || (len(own) >= keptStamps && s.Version < own[0].Version) {
 		return true
@@ -61,12 +61,12 @@ func (rs Rules) Has(s Stamp) bool {
 	return slices.ContainsFunc(own, func(o Stamp) bool { return o.Tenure == s.Tenure && o.Version >= s.Version })
 }
 
-func (rs Rules) descendsFrom(o Rules) bool {
+func (rs Policies) descendsFrom(o Policies) bool {
 	return !slices.ContainsFunc(o.stamps(), func(s Stamp) bool { return !rs.Has(s) })
 }
 
 // Covers reports whether nothing is lost if this table takes the place of o: it descends from o, or o is of a branch that it has overruled.
-func (rs Rules) Covers(o Rules) bool {
+func (rs Policies) Covers(o Policies) bool {
 	own, other := rs.History, o.History
 	if own.Withdrawn.Version != 0 && own.Withdrawn == other.Firm {
 		return false
@@ -75,7 +75,7 @@ func (rs Rules) Covers(o Rules) bool {
 }
 
 // StampedBy returns the table as a tenure's own, at a new version.
-func (rs Rules) StampedBy(tenure uint64, version quorum.Epoch) Rules {
+func (rs Policies) StampedBy(tenure uint64, version quorum.Epoch) Policies {
 	rs.History.Stamps = latestStamps(rs.stamps(), []Stamp{{Tenure: tenure, Version: version}})
 	rs.History.Writer, rs.Version = tenure, version
 	return rs

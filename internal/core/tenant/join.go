@@ -10,42 +10,42 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
-// Where two branches of the rules disagree and nothing shows which an operator meant, the rule keeps
-// the rows, and what the other branch would hide becomes its Claim. Queries over those rows are refused.
+// Where two branches of the policies disagree and nothing shows which an operator meant, the policy keeps
+// the rows, and what the other branch would hide is left Unconfirmed. Queries over those rows are refused.
 
-// Unstamped takes the place of a rule's last command, from a join until control stamps the result. No table has it.
+// Unstamped takes the place of a policy's last command, from a join until control stamps the result. No table has it.
 var Unstamped = Stamp{Version: math.MaxInt64}
 
-// Claim is what a rule would hide besides, if an operator confirmed it.
-type Claim struct {
+// Unconfirmed is what a policy would hide besides, if an operator confirmed it.
+type Unconfirmed struct {
 	Deletion *Deletion `cbor:"1,keyasint,omitempty" json:"deletion,omitempty"`
-	// Retention is shorter than the rule's, or 0. It would hide the rows before Horizon.
+	// Retention is shorter than the policy's, or 0. It would hide the rows before Horizon.
 	Retention time.Duration `cbor:"2,keyasint,omitempty" json:"retention,omitempty"`
 	Horizon   int64         `cbor:"3,keyasint,omitempty" json:"horizon,omitempty"`
-	// Floor is above the rule's, or 0. The rival that raised it may be purging on nodes that still follow it.
+	// Floor is above the policy's, or 0. The rival that raised it may be purging on nodes that still follow it.
 	Floor int64 `cbor:"4,keyasint,omitempty" json:"floor,omitempty"`
-	// Series has the deletions that the rule lacks, or has at an earlier stage. None is Purged.
+	// Series has the deletions that the policy lacks, or has at an earlier stage. None is Purged.
 	Series SeriesDeletions `cbor:"5,keyasint,omitempty" json:"series,omitempty"`
 }
 
-// SureFrom returns the earliest time at which rows can be read and written whether or not the rule is confirmed.
-func (r *Rule) SureFrom() int64 {
+// SureFrom returns the earliest time at which rows can be read and written whether or not the policy is confirmed.
+func (r *Policy) SureFrom() int64 {
 	if c := r.Unconfirmed; c != nil {
-		return max(r.From(), (&Rule{Deletion: c.Deletion, Horizon: c.Horizon, Floor: c.Floor}).From())
+		return max(r.From(), (&Policy{Deletion: c.Deletion, Horizon: c.Horizon, Floor: c.Floor}).From())
 	}
 	return r.From()
 }
 
-// Commanded names the table in which an operator last changed the rule.
-func (r *Rule) Commanded() Stamp {
+// Commanded names the table in which an operator last changed the policy.
+func (r *Policy) Commanded() Stamp {
 	if r.By == (Stamp{}) {
 		return Stamp{Version: r.Version}
 	}
 	return r.By
 }
 
-// Unconfirmed returns the names of the tenants whose rules have a Claim.
-func (rs Rules) Unconfirmed() (names []string) {
+// Unconfirmed returns the names of the tenants whose policies are unconfirmed.
+func (rs Policies) Unconfirmed() (names []string) {
 	for _, r := range rs.List {
 		if r.Unconfirmed != nil {
 			names = append(names, r.Name)
@@ -56,12 +56,12 @@ func (rs Rules) Unconfirmed() (names []string) {
 
 // Join returns a table that descends from all the given ones. It has each tenant's last
 // command, on whichever branch that was given, unless the branch was overruled.
-func Join(tables ...Rules) (joined Rules) {
+func Join(tables ...Policies) (joined Policies) {
 	var stamps []Stamp
 	var version quorum.Epoch
 	for i, t := range tables {
 		stamps, version = latestStamps(stamps, t.stamps()), max(version, t.Version)
-		outdates := func(o Rules) bool { return o.Covers(t) && !t.Covers(o) }
+		outdates := func(o Policies) bool { return o.Covers(t) && !t.Covers(o) }
 		switch {
 		case slices.ContainsFunc(tables[i+1:], outdates), joined.Covers(t):
 		case t.Covers(joined):
@@ -70,7 +70,7 @@ func Join(tables ...Rules) (joined Rules) {
 			joined = joined.joinBranch(t, true)
 		}
 	}
-	if slices.ContainsFunc(tables, func(t Rules) bool { return t.History.Firm == joined.History.Withdrawn }) {
+	if slices.ContainsFunc(tables, func(t Policies) bool { return t.History.Firm == joined.History.Withdrawn }) {
 		joined.History.Withdrawn = Stamp{}
 	}
 	joined.Version, joined.History.Stamps, joined.History.Writer = version, stamps, 0
@@ -78,17 +78,17 @@ func Join(tables ...Rules) (joined Rules) {
 }
 
 // Disputed returns the join of tables that have no History. Their versions do not show which commands succeeded,
-// so where they differ the rule keeps the rows, and what any of them would hide is unconfirmed.
+// so where they differ the policy keeps the rows, and what any of them would hide is unconfirmed.
 // The purges of a table hold only if they are trusted, and no rebuild has overruled it.
-func (rs Rules) Disputed(tables []Rules, trusted bool) Rules {
+func (rs Policies) Disputed(tables []Policies, trusted bool) Policies {
 	for _, t := range tables {
 		if t.Version == 0 {
 			continue
 		}
-		var changed []*Rule
+		var changed []*Policy
 		for _, r := range rs.With(rs.Version, t.List).List {
 			if ours, theirs := rs.Of(r.Name), t.Of(r.Name); !reflect.DeepEqual(ours, theirs) {
-				changed = append(changed, ours.lesser(theirs, trusted && t.Version >= rs.Base).claiming(ours, theirs))
+				changed = append(changed, ours.lesser(theirs, trusted && t.Version >= rs.Base).leavingUnconfirmed(ours, theirs))
 			}
 		}
 		rs = rs.With(rs.Version, changed)
@@ -98,14 +98,14 @@ func (rs Rules) Disputed(tables []Rules, trusted bool) Rules {
 
 // WithdrawUnseenPurges returns control's own table as it goes into a rebuild with those of the nodes. A purge that none of those has is
 // withdrawn if there is another branch: it may rest on reports from nodes which have since left, and seen the deletion undone.
-func (rs Rules) WithdrawUnseenPurges(witnesses []Rules) Rules {
-	if !slices.ContainsFunc(witnesses, func(w Rules) bool { return !rs.Covers(w) }) {
+func (rs Policies) WithdrawUnseenPurges(witnesses []Policies) Policies {
+	if !slices.ContainsFunc(witnesses, func(w Policies) bool { return !rs.Covers(w) }) {
 		return rs
 	}
-	var changed []*Rule
+	var changed []*Policy
 	for _, own := range rs.List {
 		var purged, annexPurged int64
-		var all []*Rule
+		var all []*Policy
 		for _, w := range witnesses {
 			theirs := w.Of(own.Name)
 			purged, annexPurged, all = max(purged, theirs.Purged), max(annexPurged, theirs.AnnexPurged), append(all, theirs)
@@ -122,17 +122,17 @@ func (rs Rules) WithdrawUnseenPurges(witnesses []Rules) Rules {
 	return rs.With(rs.Version, changed)
 }
 
-// ChangesToKeepRows returns the rules that change if the word of another table is enough to keep rows, but not to hide any.
-func (rs Rules) ChangesToKeepRows(o Rules) []*Rule {
+// ChangesToKeepRows returns the policies that change if the word of another table is enough to keep rows, but not to hide any.
+func (rs Policies) ChangesToKeepRows(o Policies) []*Policy {
 	if rs.Covers(o) {
 		return nil
 	}
-	return slices.DeleteFunc(rs.joinBranch(o, false).List, func(r *Rule) bool { return r.By != Unstamped })
+	return slices.DeleteFunc(rs.joinBranch(o, false).List, func(r *Policy) bool { return r.By != Unstamped })
 }
 
-// joinBranch joins two tables rule by rule.
-func (rs Rules) joinBranch(o Rules, trusted bool) Rules {
-	var changed []*Rule
+// joinBranch joins two tables policy by policy.
+func (rs Policies) joinBranch(o Policies, trusted bool) Policies {
+	var changed []*Policy
 	for _, theirs := range o.List {
 		ours := rs.Of(theirs.Name)
 		weKnow, theyKnow := rs.Has(theirs.Commanded()), o.Has(ours.Commanded())
@@ -150,7 +150,7 @@ func (rs Rules) joinBranch(o Rules, trusted bool) Rules {
 		case theyKnow && !weKnow && theirs.givesUp(ours):
 			changed = append(changed, theirs)
 		default:
-			changed = append(changed, ours.lesser(theirs, trusted).claiming(ours, theirs))
+			changed = append(changed, ours.lesser(theirs, trusted).leavingUnconfirmed(ours, theirs))
 		}
 	}
 	joined := rs.With(max(rs.Version, o.Version), changed)
@@ -167,27 +167,27 @@ func (rs Rules) joinBranch(o Rules, trusted bool) Rules {
 	return joined
 }
 
-// givesUp reports whether the rule has given up, and purged, all the rows that o has.
-func (r *Rule) givesUp(o *Rule) bool {
+// givesUp reports whether the policy has given up, and purged, all the rows that o has.
+func (r *Policy) givesUp(o *Policy) bool {
 	return r.Floor >= o.Floor && r.Purged >= o.Purged && r.AnnexFloor >= o.AnnexFloor && r.AnnexPurged >= o.AnnexPurged && r.givesUpSeries(o)
 }
 
-// WithUnconfirmed returns the rule after a later one that is believed where it keeps rows. What more it hides is unconfirmed.
-func (r *Rule) WithUnconfirmed(later *Rule) *Rule {
-	return r.lesser(later, false).claiming(later)
+// WithUnconfirmed returns the policy after a later one that is believed where it keeps rows. What more it hides is unconfirmed.
+func (r *Policy) WithUnconfirmed(later *Policy) *Policy {
+	return r.lesser(later, false).leavingUnconfirmed(later)
 }
 
-// Suspended returns the rule with all that it hides unconfirmed, but for the rows that are purged.
-func (r *Rule) Suspended() *Rule { return r.lesser(&Rule{}, false).claiming(r) }
+// Suspended returns the policy with all that it hides unconfirmed, but for the rows that are purged.
+func (r *Policy) Suspended() *Policy { return r.lesser(&Policy{}, false).leavingUnconfirmed(r) }
 
-// lesser returns a rule that hides only what both hide, and what is purged. The purges of o count only if it is trusted.
-func (r *Rule) lesser(o *Rule, trusted bool) *Rule {
+// lesser returns a policy that hides only what both hide, and what is purged. The purges of o count only if it is trusted.
+func (r *Policy) lesser(o *Policy, trusted bool) *Policy {
 	purging := r
 	if trusted {
 		purging = o
 	}
 	purged, annexPurged := max(r.Purged, purging.Purged), max(r.AnnexPurged, purging.AnnexPurged)
-	l := &Rule{
+	l := &Policy{
 		Name: r.Name, Version: max(r.Version, o.Version), By: Unstamped,
 		Floor: max(min(r.Floor, o.Floor), purged), Purged: purged,
 		AnnexFloor: max(min(r.AnnexFloor, o.AnnexFloor), annexPurged), AnnexPurged: annexPurged,
@@ -205,7 +205,7 @@ func (r *Rule) lesser(o *Rule, trusted bool) *Rule {
 		return l
 	}
 	l.Deletion = &Deletion{Stage: InGrace, Reason: r.Deletion.Reason, At: r.Deletion.At}
-	for _, side := range []*Rule{r, o} {
+	for _, side := range []*Policy{r, o} {
 		if side.DeletedForGood() && side.Floor <= l.Floor {
 			l.Deletion = new(*side.Deletion)
 		}
@@ -213,20 +213,20 @@ func (r *Rule) lesser(o *Rule, trusted bool) *Rule {
 	return l
 }
 
-// claiming gives the rule, as its Claim, whatever more the others hide or claim.
-func (r *Rule) claiming(others ...*Rule) *Rule {
+// leavingUnconfirmed leaves unconfirmed in the policy whatever more the others hide, or would hide.
+func (r *Policy) leavingUnconfirmed(others ...*Policy) *Policy {
 	for _, o := range others {
-		r.Claim(Claim{o.Deletion, o.Retention, o.Horizon, o.Floor, o.Series})
+		r.AddUnconfirmed(Unconfirmed{o.Deletion, o.Retention, o.Horizon, o.Floor, o.Series})
 		if o.Unconfirmed != nil {
-			r.Claim(*o.Unconfirmed)
+			r.AddUnconfirmed(*o.Unconfirmed)
 		}
 	}
 	return r
 }
 
-// Claim adds to the rule's Claim whatever c hides besides.
-func (r *Rule) Claim(c Claim) {
-	var own Claim
+// AddUnconfirmed leaves unconfirmed whatever c hides beyond the policy.
+func (r *Policy) AddUnconfirmed(c Unconfirmed) {
+	var own Unconfirmed
 	if r.Unconfirmed != nil {
 		own = *r.Unconfirmed
 	}
@@ -255,8 +255,8 @@ func (d *Deletion) exceeds(o *Deletion) bool {
 	return d != nil && (o == nil || (o.Stage == InGrace && d.Stage != InGrace))
 }
 
-// Confirm makes the rule's Claim part of it. What that hides begins its wait, but for the rows below its floor.
-func (r *Rule) Confirm(waited time.Duration) {
+// Confirm makes what is unconfirmed part of the policy. What that hides begins its wait, but for the rows below its floor.
+func (r *Policy) Confirm(waited time.Duration) {
 	c := r.Unconfirmed
 	if c == nil {
 		return

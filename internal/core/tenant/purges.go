@@ -81,8 +81,8 @@ func (p Purge) Reaches(day extent.Day) bool {
 // Purges is sorted by key. The methods that take a series try each purge, so narrow a long list first with ByTenant.
 type Purges []Purge
 
-// Purges returns what the rules have nodes erase.
-func (rs Rules) Purges() (purges Purges) {
+// Purges returns what the policies have nodes erase.
+func (rs Policies) Purges() (purges Purges) {
 	for r := range rs.WithAnnexes() {
 		// Never past the floor, so that one damaged value erases nothing that clients can see.
 		if before := min(r.Purged, r.Floor); before > 0 {

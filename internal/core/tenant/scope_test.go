@@ -101,14 +101,14 @@ func TestASieveFindsWhatEachMatcherWould(t *testing.T) {
 
 func TestAnExemptRowIsSparedAndReadAsItWasSent(t *testing.T) {
 	older, newer := scopeOf(t, 9, "m"), scopeOf(t, 2, `{v="a"}`)
-	rule := tenant.Rule{Series: tenant.SeriesDeletions{}.With(tenant.SeriesDeletion{Scope: older, Stage: tenant.Hidden})}
+	policy := tenant.Policy{Series: tenant.SeriesDeletions{}.With(tenant.SeriesDeletion{Scope: older, Stage: tenant.Hidden})}
 	series := rows.NewSeries("acme", rows.EncodeLabels(labels.FromStrings(rows.MetricName, "m", "v", "a")))
 	for _, extra := range []rows.Extra{{}, {Start: 5}, {Start: 5, Histogram: &histogram.Histogram{Schema: 3, Count: 1, ZeroCount: 1}}} {
 		sent, batch := rows.EncodeExtra(extra), rows.NewBatch(1)
 		batch.Add(series, 7, 1, sent)
-		require.True(t, rule.DeletesAny(batch))
-		rule.Exempt(batch)
-		require.False(t, rule.DeletesAny(batch))
+		require.True(t, policy.DeletesAny(batch))
+		policy.Exempt(batch)
+		require.False(t, policy.DeletesAny(batch))
 		require.True(t, newer.Takes(7, batch.Extra(0)))
 		decoded, err := rows.DecodeExtra(batch.Extra(0))
 		require.NoError(t, err)
@@ -128,15 +128,15 @@ func TestAnExemptRowIsSparedAndReadAsItWasSent(t *testing.T) {
 }
 
 func TestAJoinKeepsEveryPurgeAndLeavesWhatOneBranchDeletesUnconfirmed(t *testing.T) {
-	branch := func(tenure uint64, stages ...tenant.SeriesStage) tenant.Rules {
-		table, rule := tenant.Rules{}.StampedBy(tenure, 5), &tenant.Rule{Name: "acme", Version: 5}
+	branch := func(tenure uint64, stages ...tenant.SeriesStage) tenant.Policies {
+		table, policy := tenant.Policies{}.StampedBy(tenure, 5), &tenant.Policy{Name: "acme", Version: 5}
 		for i, stage := range stages {
 			if stage != 0 {
-				rule.Series = rule.Series.With(tenant.SeriesDeletion{Scope: scopeOf(t, tenant.DeletionID(i+1), "m"), Stage: stage})
+				policy.Series = policy.Series.With(tenant.SeriesDeletion{Scope: scopeOf(t, tenant.DeletionID(i+1), "m"), Stage: stage})
 			}
 		}
-		rule.By = table.Stamp()
-		return table.With(5, []*tenant.Rule{rule})
+		policy.By = table.Stamp()
+		return table.With(5, []*tenant.Policy{policy})
 	}
 	stagesOf := func(list tenant.SeriesDeletions) (stages []tenant.SeriesStage) {
 		for id := range tenant.DeletionID(5) {
@@ -146,13 +146,13 @@ func TestAJoinKeepsEveryPurgeAndLeavesWhatOneBranchDeletesUnconfirmed(t *testing
 	}
 	const hidden, givenUp, purged = tenant.Hidden, tenant.GivenUp, tenant.Purged
 	a, b := branch(1, hidden, hidden, purged, 0, givenUp), branch(2, hidden, 0, 0, givenUp, hidden)
-	for _, joined := range []tenant.Rules{tenant.Join(a, b), tenant.Join(b, a)} {
-		rule := joined.Of("acme").Clone()
-		require.Equal(t, []tenant.SeriesStage{hidden, 0, purged, 0, hidden}, stagesOf(rule.Series))
-		require.Len(t, rule.Scopes(nil), 5, "writes are exempt from them all")
-		require.Equal(t, []tenant.SeriesStage{0, 0, purged, 0, 0}, stagesOf(rule.Suspended().Series))
-		rule.Confirm(0)
-		require.Equal(t, []tenant.SeriesStage{hidden, hidden, purged, givenUp, givenUp}, stagesOf(rule.Series))
+	for _, joined := range []tenant.Policies{tenant.Join(a, b), tenant.Join(b, a)} {
+		policy := joined.Of("acme").Clone()
+		require.Equal(t, []tenant.SeriesStage{hidden, 0, purged, 0, hidden}, stagesOf(policy.Series))
+		require.Len(t, policy.Scopes(nil), 5, "writes are exempt from them all")
+		require.Equal(t, []tenant.SeriesStage{0, 0, purged, 0, 0}, stagesOf(policy.Suspended().Series))
+		policy.Confirm(0)
+		require.Equal(t, []tenant.SeriesStage{hidden, hidden, purged, givenUp, givenUp}, stagesOf(policy.Series))
 	}
-	require.Empty(t, a.WithdrawUnseenPurges([]tenant.Rules{b}).Purges(), "no witness has that purge")
+	require.Empty(t, a.WithdrawUnseenPurges([]tenant.Policies{b}).Purges(), "no witness has that purge")
 }

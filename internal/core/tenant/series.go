@@ -14,11 +14,11 @@ const (
 	MaxSeriesDeletions = 100
 	// MaxSeriesBytes bounds their selectors. A query may carry them all.
 	MaxSeriesBytes = 256 << 10
-	// keptUndone is how many undone deletions a rule remembers.
+	// keptUndone is how many undone deletions a policy remembers.
 	keptUndone = 16
 )
 
-// SeriesDeletion hides some of a tenant's rows. A rule keeps it until all its times are purged in any case.
+// SeriesDeletion hides some of a tenant's rows. A policy keeps it until all its times are purged in any case.
 type SeriesDeletion struct {
 	*Scope `cbor:"1,keyasint" json:"scope"`
 	Stage  SeriesStage `cbor:"2,keyasint" json:"stage"`
@@ -101,8 +101,8 @@ func (ds SeriesDeletions) Bytes() (n int) {
 	return n
 }
 
-// AllSeries returns the rule's deletions of series as they would be if it were confirmed.
-func (r *Rule) AllSeries() SeriesDeletions {
+// AllSeries returns the policy's deletions of series as they would be if it were confirmed.
+func (r *Policy) AllSeries() SeriesDeletions {
 	all := r.Series
 	if r.Unconfirmed != nil {
 		for _, d := range r.Unconfirmed.Series {
@@ -113,7 +113,7 @@ func (r *Rule) AllSeries() SeriesDeletions {
 }
 
 // Scopes returns those of AllSeries that pass a test, or with nil of all.
-func (r *Rule) Scopes(test func(SeriesDeletion) bool) (some Scopes) {
+func (r *Policy) Scopes(test func(SeriesDeletion) bool) (some Scopes) {
 	for _, d := range r.AllSeries() {
 		if test == nil || test(d) {
 			some = append(some, d.Scope)
@@ -123,7 +123,7 @@ func (r *Rule) Scopes(test func(SeriesDeletion) bool) (some Scopes) {
 }
 
 // mayApply returns the deletions that apply or may yet do so again, and that pass a test or are being undone.
-func (r *Rule) mayApply(test func(SeriesDeletion) bool) Scopes {
+func (r *Policy) mayApply(test func(SeriesDeletion) bool) Scopes {
 	some := r.Scopes(test)
 	for _, d := range r.Undoing {
 		if r.AllSeries().Find(d.ID).Stage == 0 {
@@ -133,16 +133,16 @@ func (r *Rule) mayApply(test func(SeriesDeletion) bool) Scopes {
 	return some
 }
 
-// Confirms reports whether the rule hides a deletion's rows without waiting for an operator's word.
-func (r *Rule) Confirms(id DeletionID) bool { return r.Series.Find(id).Stage != 0 }
+// Confirms reports whether the policy hides a deletion's rows without waiting for an operator's word.
+func (r *Policy) Confirms(id DeletionID) bool { return r.Series.Find(id).Stage != 0 }
 
 // Blocking returns the deletions for which rows are rejected.
-func (r *Rule) Blocking() Scopes {
+func (r *Policy) Blocking() Scopes {
 	return r.Scopes(func(d SeriesDeletion) bool { return d.Blocks && r.Confirms(d.ID) })
 }
 
-// SeriesPurges returns the rule's deletions of series that have reached a stage.
-func (r *Rule) SeriesPurges(stage SeriesStage) (purges Purges) {
+// SeriesPurges returns the policy's deletions of series that have reached a stage.
+func (r *Policy) SeriesPurges(stage SeriesStage) (purges Purges) {
 	for _, d := range r.Series {
 		if d.Stage >= stage {
 			purges = append(purges, PurgeOf(r.Name, d.Scope))
@@ -152,7 +152,7 @@ func (r *Rule) SeriesPurges(stage SeriesStage) (purges Purges) {
 }
 
 // UndoSeries ends a deletion that is not given up.
-func (r *Rule) UndoSeries(id DeletionID) {
+func (r *Policy) UndoSeries(id DeletionID) {
 	if d := r.AllSeries().Find(id); d.Stage != 0 {
 		r.Undoing = r.Undoing.With(d)
 	}
@@ -160,15 +160,15 @@ func (r *Rule) UndoSeries(id DeletionID) {
 	r.noteUndone(id)
 }
 
-func (r *Rule) noteUndone(id DeletionID) {
+func (r *Policy) noteUndone(id DeletionID) {
 	if !slices.Contains(r.UndoneSeries, id) {
 		all := append(slices.Clone(r.UndoneSeries), id)
 		r.UndoneSeries = all[max(len(all)-keptUndone, 0):]
 	}
 }
 
-// givesUpSeries reports whether the rule has come as far as o with each deletion that o has given up.
-func (r *Rule) givesUpSeries(o *Rule) bool {
+// givesUpSeries reports whether the policy has come as far as o with each deletion that o has given up.
+func (r *Policy) givesUpSeries(o *Policy) bool {
 	return !slices.ContainsFunc(o.Series, func(d SeriesDeletion) bool { return d.Stage > max(r.Series.Find(d.ID).Stage, Hidden) })
 }
 
@@ -192,11 +192,11 @@ func (ds SeriesDeletions) withAll(stage SeriesStage, others SeriesDeletions) Ser
 	return ds
 }
 
-// unwitnessed returns the list with each purge taken back that none of some rules has, and reports whether there was any.
-func (ds SeriesDeletions) unwitnessed(witnesses []*Rule) (_ SeriesDeletions, changed bool) {
+// unwitnessed returns the list with each purge taken back that none of some policies has, and reports whether there was any.
+func (ds SeriesDeletions) unwitnessed(witnesses []*Policy) (_ SeriesDeletions, changed bool) {
 	ds = slices.Clone(ds)
 	for i, d := range ds {
-		if d.Stage == Purged && !slices.ContainsFunc(witnesses, func(w *Rule) bool { return w.Series.Find(d.ID).Stage == Purged }) {
+		if d.Stage == Purged && !slices.ContainsFunc(witnesses, func(w *Policy) bool { return w.Series.Find(d.ID).Stage == Purged }) {
 			ds[i].Stage, changed = GivenUp, true
 		}
 	}

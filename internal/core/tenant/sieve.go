@@ -207,7 +207,7 @@ func (ss Scopes) eachCovered(batch *rows.Batch) iter.Seq2[int, Scopes] {
 
 // Exempt has the rows of a batch of the tenant's, which have no exemptions yet, name the deletions that cover them and do not block.
 // It must come before the rows get a write's id, since one id means the same bytes everywhere.
-func (r *Rule) Exempt(batch *rows.Batch) {
+func (r *Policy) Exempt(batch *rows.Batch) {
 	var ids, lastIDs []uint64
 	var sent, exempt string
 	for row, covering := range r.mayApply(func(d SeriesDeletion) bool { return !d.Blocks }).eachCovered(batch) {
@@ -228,7 +228,7 @@ func (r *Rule) Exempt(batch *rows.Batch) {
 
 // DeletesAny reports whether a deletion of series that applies, or may yet, takes any row of a batch of the tenant's.
 // Such a batch must not be acknowledged.
-func (r *Rule) DeletesAny(batch *rows.Batch) bool {
+func (r *Policy) DeletesAny(batch *rows.Batch) bool {
 	for row, covering := range r.mayApply(nil).eachCovered(batch) {
 		if slices.ContainsFunc(covering, func(s *Scope) bool { return s.Takes(batch.Times[row], batch.Extra(row)) }) {
 			return true

@@ -119,7 +119,7 @@ func (s *story) subjects(random *rand.Rand) []subject {
 }
 
 func (s *story) abandonAtRandom(random *rand.Rand) {
-	s.NoError(s.SetRetention(sim.Doomed, 0)) // so that it has a rule
+	s.NoError(s.SetRetention(sim.Doomed, 0)) // so that it has a policy
 	for range 8 {
 		for _, about := range s.subjects(random) {
 			var late []func() error

@@ -17,7 +17,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// These stories are of reads and backups through nodes with old news of the horizon, the rules or the owners.
+// These stories are of reads and backups through nodes with old news of the horizon, the policies or the owners.
 
 // interrupted is a cluster in which something happens before a backup's first survey.
 type interrupted struct {
@@ -103,7 +103,7 @@ func TestABackupThatHearsLateOfALongerRetentionReachesBack(t *testing.T) {
 	}, nodes(9), oneControl, patientControl)
 }
 
-func TestABackupRecordsTheRulesThatTheMembersHave(t *testing.T) {
+func TestABackupRecordsThePoliciesThatTheMembersHave(t *testing.T) {
 	playTenants(t, func(s *story) {
 		deaf := s.outsiders()[0]
 		s.deafen(deaf)

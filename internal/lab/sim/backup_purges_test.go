@@ -21,7 +21,7 @@ import (
 func TestABackupNamesAPurgeOfWhichNoMemberHasHeard(t *testing.T) {
 	playTenants(t, func(s *story) {
 		via := s.outsiders()[0]
-		rule := func(h *sim.Host) (floor, purged bool) {
+		policy := func(h *sim.Host) (floor, purged bool) {
 			r := h.Node.View.Tenant(sim.Doomed)
 			return r.Floor > 0, r.Purged > 0
 		}
@@ -29,18 +29,18 @@ func TestABackupNamesAPurgeOfWhichNoMemberHasHeard(t *testing.T) {
 		made := s.backUpAcross(s.a, func() {
 			// The members tell control that they have stored the floor, and hear nothing more. The other node is cut off once it has.
 			s.drop(func(p simnet.Packet) bool {
-				if _, purged := rule(via); purged && p.From == via.Addr {
+				if _, purged := policy(via); purged && p.From == via.Addr {
 					return true
 				}
 				return slices.ContainsFunc([]*sim.Host{s.a, s.b, s.c}, func(h *sim.Host) bool {
-					floor, _ := rule(h)
+					floor, _ := policy(h)
 					return floor && p.To == h.Addr && p.Reply && (strings.HasPrefix(p.Method, "control.") || p.Method == "member.tenants")
 				})
 			})
 			wait = s.Go(func() { s.NoError(s.DeleteTenant(deleteNow)) })
-			s.Await("one node purges", func() bool { _, purged := rule(via); return purged })
+			s.Await("one node purges", func() bool { _, purged := policy(via); return purged })
 		})
-		_, purged := rule(s.a)
+		_, purged := policy(s.a)
 		s.False(purged)
 		s.True(slices.ContainsFunc(made.Gaps, func(g place.Gap) bool { return g.Keys == rows.TenantRange(sim.Doomed) }), "it claims rows that a node has erased")
 		s.heal()
@@ -177,7 +177,7 @@ func TestALookNamesThePurgeThatAHolderDidNot(t *testing.T) {
 	})
 }
 
-func TestABackupKeepsWhatAnUnconfirmedRuleHidesAndIsPartial(t *testing.T) {
+func TestABackupKeepsWhatAnUnconfirmedPolicyHidesAndIsPartial(t *testing.T) {
 	playTenants(t, func(s *story) {
 		at := s.NewPlace()
 		s.NoError(s.DeleteTenant(hide))

@@ -200,7 +200,7 @@ func (c *Cluster) acceptLosses(via *Host) {
 	}
 }
 
-// explains reports whether the rules raise a doubt for what has happened to the very nodes that it names.
+// explains reports whether the policies raise a doubt for what has happened to the very nodes that it names.
 func (c *Cluster) explains(doubt adminapi.Doubt) bool {
 	var named hostSet
 	for number := range c.machines {
@@ -330,7 +330,7 @@ func (c *Cluster) settleSince(began time.Duration) {
 	if c.World.Chance(0.2) {
 		c.verify()
 	}
-	c.decideRules()
+	c.decidePolicies()
 	c.CloseHarm()
 	for _, h := range slices.Clone(c.Hosts) {
 		sent := c.randomRows()

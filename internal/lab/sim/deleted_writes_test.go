@@ -19,7 +19,7 @@ func (s *story) wouldTake(via *sim.Host, ahead time.Duration) (takes bool, err e
 	err = via.Do(func(ctx context.Context, n *node.Node) error {
 		batch := rows.NewBatch(1)
 		batch.Add(rows.NewSeries(sim.Doomed, s.Series[0].Labels), s.World.Now().Add(ahead).UnixMilli(), 1, "")
-		err := n.View.RenewRule(ctx, batch)
+		err := n.View.RenewPolicy(ctx, batch)
 		takes = err == nil && n.View.Tenant(sim.Doomed).Deletion == nil
 		return err
 	})
@@ -75,7 +75,7 @@ func TestUsageWarnsOfADeletedTenantsRowsPastItsPurge(t *testing.T) {
 	})
 }
 
-func TestTwoFormerMembersDoNotConfirmEachOthersOldRules(t *testing.T) {
+func TestTwoFormerMembersDoNotConfirmEachOthersOldPolicies(t *testing.T) {
 	playTenants(t, func(s *story) {
 		key, away := rows.NewSeries(sim.Doomed, s.Series[0].Labels).Key, map[string]bool{}
 		lift := s.drop(func(p simnet.Packet) bool { return away[p.From] != away[p.To] })
@@ -96,7 +96,7 @@ func TestTwoFormerMembersDoNotConfirmEachOthersOldRules(t *testing.T) {
 	}, nodes(6))
 }
 
-// learnsByWriting requires a node that has missed the doomed tenant's rule to have it once it has saved rows.
+// learnsByWriting requires a node that has missed the doomed tenant's policy to have it once it has saved rows.
 // The HTTP front judges them by it before it replies.
 func (s *story) learnsByWriting(via *sim.Host) {
 	now := s.World.Now().UnixMilli()
@@ -115,7 +115,7 @@ func TestANodeThatMissedAReopeningTakesNoRowThatIsHidden(t *testing.T) {
 	}, nodes(4), patientControl)
 }
 
-func TestAWriteBringsTheRuleThatItsCoordinatorHasMissedToo(t *testing.T) {
+func TestAWriteBringsThePolicyThatItsCoordinatorHasMissedToo(t *testing.T) {
 	playTenants(t, func(s *story) {
 		away := s.outsiders()[0]
 		s.deafen(away)
@@ -128,7 +128,7 @@ func TestAWriteBringsTheRuleThatItsCoordinatorHasMissedToo(t *testing.T) {
 	}, nodes(9), patientControl)
 }
 
-func TestAWriteBringsTheRuleThroughARelay(t *testing.T) {
+func TestAWriteBringsThePolicyThroughARelay(t *testing.T) {
 	play(t, func(s *story) {
 		s.spread()
 		router := s.Hosts[slices.IndexFunc(s.Hosts, func(h *sim.Host) bool { return h != s.a })]

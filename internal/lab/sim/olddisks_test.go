@@ -447,7 +447,7 @@ func TestADeletionIsUndoneAfterAPowerCutWhileANodeStaysAway(t *testing.T) {
 	}, purgeInAMinute)
 }
 
-func TestRule15AnUndoUnderAnOldControlDiscardsNoOtherTenantsRule(t *testing.T) {
+func TestRule15AnUndoUnderAnOldControlDiscardsNoOtherTenantsPolicy(t *testing.T) {
 	for name, sealed := range map[string]bool{"the absent node has its seal": true, "it has none": false} {
 		t.Run(name, func(t *testing.T) {
 			playTenants(t, func(s *story) {
@@ -479,7 +479,7 @@ func TestRule15AnUndoUnderAnOldControlDiscardsNoOtherTenantsRule(t *testing.T) {
 	}
 }
 
-func TestNoGracePassesWhileTheRulesCannotChange(t *testing.T) {
+func TestNoGracePassesWhileThePoliciesCannotChange(t *testing.T) {
 	playTenants(t, func(s *story) {
 		s.NoError(s.DeleteTenant(hide))
 		s.cutPower()

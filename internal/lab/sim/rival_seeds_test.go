@@ -17,7 +17,7 @@ import (
 
 // Control is emptied and put back at random, while nodes miss its news and commands fail. A whole answer
 // must go by the last command for its tenant that succeeded, or by one that failed after it.
-func TestSeedsWithRivalRules(t *testing.T) {
+func TestSeedsWithRivalPolicies(t *testing.T) {
 	count := *seedCount
 	if count == steadySeeds {
 		count /= 10
@@ -73,7 +73,7 @@ func (r *rivalry) run() {
 		r.Equal(r.a.Node.View.ToldTenants(), h.Node.View.Tenants(), "the nodes disagree for good")
 	}
 	for _, name := range rivalTenants {
-		r.NoError(r.SetRetention(name, 0)) // so that it has a rule
+		r.NoError(r.SetRetention(name, 0)) // so that it has a policy
 		r.NoError(r.DeleteTenant(adminapi.DeleteRequest{Name: name, Undo: true}))
 	}
 }

@@ -109,9 +109,9 @@ func (c *Cluster) admit(n *node.Node, sent []*Row) (stored []*Row) {
 	for _, r := range sent {
 		r = r.asSent
 		r.lastSent = c.World.Elapsed()
-		if rule := n.View.Tenant(r.series.Tenant); len(r.fate.deletions) > 0 {
+		if policy := n.View.Tenant(r.series.Tenant); len(r.fate.deletions) > 0 {
 			batch := r.batch()
-			if rule.Exempt(batch); rule.DeletesAny(batch) {
+			if policy.Exempt(batch); policy.DeletesAny(batch) {
 				continue
 			}
 			form := c.ledger.enter(r.series, sampleAt(&batch.Samples, 0))

@@ -18,7 +18,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
-// These stories are of how a tenant's rule reaches nodes, and outlives control's data.
+// These stories are of how a tenant's policy reaches nodes, and outlives control's data.
 
 func TestANodeWithOldNewsNeitherShowsHiddenRowsNorHidesOthers(t *testing.T) {
 	playTenants(t, func(s *story) {
@@ -41,7 +41,7 @@ func TestANodeWithOldNewsNeitherShowsHiddenRowsNorHidesOthers(t *testing.T) {
 	}, nodes(4), patientControl)
 }
 
-func TestAPartialAnswerAdmitsTheTimesThatAnOldRuleHides(t *testing.T) {
+func TestAPartialAnswerAdmitsTheTimesThatAnOldPolicyHides(t *testing.T) {
 	playTenants(t, func(s *story) {
 		s.NoError(s.DeleteTenant(hide))
 		s.deafen(s.a)
@@ -70,7 +70,7 @@ func TestAPartialAnswerHasNoRowOfADeletedTenant(t *testing.T) {
 	}, patientControl)
 }
 
-func TestAPartialAnswerGoesByTheRulesThatControlHasNow(t *testing.T) {
+func TestAPartialAnswerGoesByThePoliciesThatControlHasNow(t *testing.T) {
 	playTenants(t, func(s *story) {
 		s.drop(calls(s.a, "member.tenants", "query."))
 		s.drop(func(p simnet.Packet) bool {
@@ -84,7 +84,7 @@ func TestAPartialAnswerGoesByTheRulesThatControlHasNow(t *testing.T) {
 }
 
 // The asker's own shard has no quorum, and the other shards' polls answer after that.
-func TestAPartialAnswerGoesByARuleThatItHearsOfLate(t *testing.T) {
+func TestAPartialAnswerGoesByAPolicyThatItHearsOfLate(t *testing.T) {
 	playTenants(t, func(s *story) {
 		keys := extent.Range{First: slices.MinFunc(s.Series, rows.Compare).Key, Last: slices.MaxFunc(s.Series, rows.Compare).Key}
 		s.Await("the series are in several shards", func() bool {
@@ -112,7 +112,7 @@ func TestAPartialAnswerGoesByARuleThatItHearsOfLate(t *testing.T) {
 		}
 		first := count(asker)
 		s.Positive(first)
-		s.Equal(count(asker), first, "the old rule hid some rows")
+		s.Equal(count(asker), first, "the old policy hid some rows")
 	}, nodes(4), patientControl, restless)
 }
 
@@ -140,7 +140,7 @@ func TestANodeThatWaitsForControlHidesADeletedTenant(t *testing.T) {
 }
 
 // Otherwise two members that have just started could answer a poll, and neither know of a deletion.
-func TestAStartKnowsTheRulesBeforeItsFirstHeartbeat(t *testing.T) {
+func TestAStartKnowsThePoliciesBeforeItsFirstHeartbeat(t *testing.T) {
 	playTenants(t, func(s *story) {
 		s.NoError(s.DeleteTenant(hide))
 		s.a.Stop()
@@ -151,7 +151,7 @@ func TestAStartKnowsTheRulesBeforeItsFirstHeartbeat(t *testing.T) {
 }
 
 // The joiner's request for its seat is on its way while the deletion is made.
-func TestNobodyTakesASeatWithoutTheTenantsRules(t *testing.T) {
+func TestNobodyTakesASeatWithoutTheTenantsPolicies(t *testing.T) {
 	playTenants(t, func(s *story) {
 		joiner, asked := s.outsiders()[0], false
 		proposal := calls(joiner, "control.propose")
@@ -261,7 +261,7 @@ func TestADelayedDeletionDoesNotOverturnItsUndo(t *testing.T) {
 		s.ErrorIs(s.a.Do(func(ctx context.Context, n *node.Node) error {
 			_, err := member.CallControl(ctx, n.Session, wire.ChangeTenants, &basis)
 			return err
-		}), wire.ErrRuleChanged)
+		}), wire.ErrPolicyChanged)
 		s.whole(s.Hosts...)
 	})
 }

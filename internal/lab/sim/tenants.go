@@ -98,7 +98,7 @@ func (c *Cluster) Order(tenant string, command func(context.Context, *admin.Admi
 		reply, err = command(ctx, n.Admin)
 		return err
 	})
-	c.note("tenant's rule changed", tenant, reply.Message, err)
+	c.note("tenant's policy changed", tenant, reply.Message, err)
 	done := &f.orders[len(f.orders)-1]
 	if done.ended = c.World.Elapsed(); err != nil {
 		done.line, f.purgeable = before, wasPurgeable
@@ -163,14 +163,14 @@ func (s *storm) meddle() {
 	}
 }
 
-// decideRules does what an operator would about an unconfirmed rule, which only the loss of control's data explains.
-func (c *Cluster) decideRules() {
+// decidePolicies does what an operator would about an unconfirmed policy, which only the loss of control's data explains.
+func (c *Cluster) decidePolicies() {
 	for _, name := range c.Hosts[0].Node.View.Tenants().Unconfirmed() {
 		if !c.harm.controlLost {
-			c.Failf("the rule of %s is unconfirmed, though control has lost nothing", name)
+			c.Failf("the policy of %s is unconfirmed, though control has lost nothing", name)
 		}
 		command := func(ctx context.Context, a *admin.Admin) (adminapi.Tenants, error) {
-			return a.ConfirmRules(ctx, []string{name}, false)
+			return a.ConfirmPolicies(ctx, []string{name}, false)
 		}
 		if len(c.ledger.fateOf(name).deletions) > 0 {
 			c.decideSeries(name)
@@ -180,7 +180,7 @@ func (c *Cluster) decideRules() {
 			}
 		}
 		if err := c.Order(name, command); err != nil {
-			c.Failf("decide the rule of %s: %w", name, err)
+			c.Failf("decide the policy of %s: %w", name, err)
 		}
 	}
 }

@@ -90,7 +90,7 @@ func (s *story) verifiedVia(via *sim.Host) (result adminapi.Verification) {
 	return result
 }
 
-// deafen keeps every word of tenants' rules from a host, but for the answers to its own queries.
+// deafen keeps every word of tenants' policies from a host, but for the answers to its own queries.
 func (s *story) deafen(h *sim.Host) (lift func()) {
 	fromControl, fromPeers := s.keepFromControl(h), s.drop(calls(h, "member.tenants"))
 	return func() {

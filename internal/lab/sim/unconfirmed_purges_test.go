@@ -25,7 +25,7 @@ func TestTheUndoOfAnUnconfirmedDeletionSaysWhatIsPurgedAlready(t *testing.T) {
 	}, patientControl)
 }
 
-func TestADeletionAtOnceNamesTheUnconfirmedRuleThatHoldsUpItsPurge(t *testing.T) {
+func TestADeletionAtOnceNamesTheUnconfirmedPolicyThatHoldsUpItsPurge(t *testing.T) {
 	playTenants(t, func(s *story) {
 		s.NoError(s.SetRetention(sim.Doomed, 10*oneDay))
 		s.loseControlAndADisk()

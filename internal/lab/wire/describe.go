@@ -76,10 +76,11 @@ func describe(dir string) (*schema, error) {
 // splitFrom gives the package that each of these was split from. Their types keep its name, by which releases know them.
 var splitFrom = map[string]string{"wire": "control", "adminapi": "admin", "census": "admin", "groups": "ruler", "lease": "ruler"}
 
-// formerNames gives types that have been renamed the names by which releases know them.
+// formerNames gives types and constants that have been renamed the names by which releases know them.
 var formerNames = strings.NewReplacer(
 	"ruler.Claims", "ruler.claims", "ruler.Progress", "ruler.progress", "ruler.Wait", "ruler.catchUp", "ruler.Pledge", "ruler.pledge", "ruler.Pledging", "ruler.pledging",
-	"sealfile.storedSeal", "mirror.storedSeal",
+	"sealfile.storedSeal", "mirror.storedSeal", "tenant.Policies", "tenant.Rules", "tenant.Policy", "tenant.Rule", "tenant.Unconfirmed", "tenant.Claim",
+	"control.ConfirmPolicy", "control.ConfirmRule",
 )
 
 func packageName(p *types.Package) string { return cmp.Or(splitFrom[p.Name()], p.Name()) }
@@ -193,7 +194,7 @@ func (s *schema) addConstants(t *types.Named) {
 	if pkg := t.Obj().Pkg(); strings.Contains(pkg.Path(), "/internal/") {
 		for _, name := range pkg.Scope().Names() {
 			if c, ok := pkg.Scope().Lookup(name).(*types.Const); ok && c.Type() == t {
-				s.Constants[qualified(c)] = c.Val().String()
+				s.Constants[formerNames.Replace(qualified(c))] = c.Val().String()
 			}
 		}
 	}

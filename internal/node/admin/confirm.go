@@ -15,40 +15,40 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
 )
 
-// A rebuild of control leaves a rule unconfirmed if it cannot tell what an operator last ordered for that tenant.
+// A rebuild of control leaves a policy unconfirmed if it cannot tell what an operator last ordered for that tenant.
 
-// ConfirmRules lets the unconfirmed rules of the named tenants, or with no names of all, hide and purge what they claim.
-func (a *Admin) ConfirmRules(ctx context.Context, names []string, dryRun bool) (adminapi.Tenants, error) {
+// ConfirmPolicies lets the unconfirmed policies of the named tenants, or with no names of all, hide and purge all that they would.
+func (a *Admin) ConfirmPolicies(ctx context.Context, names []string, dryRun bool) (adminapi.Tenants, error) {
 	if err := cmp.Or(checkTenantNames(names), a.cfg.View.Unready()); err != nil {
 		return adminapi.Tenants{}, err
 	}
-	rules, err := a.presentRules(ctx)
+	policies, err := a.presentPolicies(ctx)
 	if err != nil {
 		return adminapi.Tenants{}, err
 	}
-	if i := slices.IndexFunc(names, func(name string) bool { return rules.Of(name).Version == 0 }); i >= 0 {
-		return adminapi.Tenants{}, adminapi.Refuse(http.StatusNotFound, "no tenant named %q has a rule; names are case-sensitive", names[i])
+	if i := slices.IndexFunc(names, func(name string) bool { return policies.Of(name).Version == 0 }); i >= 0 {
+		return adminapi.Tenants{}, adminapi.Refuse(http.StatusNotFound, "no tenant named %q has a policy; names are case-sensitive", names[i])
 	}
 	if len(names) == 0 {
-		names = rules.Unconfirmed()
+		names = policies.Unconfirmed()
 	}
-	var claims []string
+	var effects []string
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		if claim := describeClaim(rules.Of(name)); claim != "" {
-			claims = append(claims, fmt.Sprintf("\n  %s: %s", name, adminapi.Printable(claim)))
+		if effect := describeUnconfirmed(policies.Of(name)); effect != "" {
+			effects = append(effects, fmt.Sprintf("\n  %s: %s", name, adminapi.Printable(effect)))
 		}
 	}
 	if len(names) == 0 {
-		return adminapi.Tenants{Message: "Every rule is confirmed.", Tenants: []adminapi.Tenant{}, Uncounted: []string{}}, nil
+		return adminapi.Tenants{Message: "Every policy is confirmed.", Tenants: []adminapi.Tenant{}, Uncounted: []string{}}, nil
 	}
-	// A rule that is confirmed already goes too, since an earlier attempt may have failed before enough nodes had it.
-	reply, err := a.changeTenants(ctx, wire.TenantChange{Action: wire.ConfirmRule, Names: names, DryRun: dryRun})
-	reply.Message += strings.Join(claims, "")
+	// A policy that is confirmed already goes too, since an earlier attempt may have failed before enough nodes had it.
+	reply, err := a.changeTenants(ctx, wire.TenantChange{Action: wire.ConfirmPolicy, Names: names, DryRun: dryRun})
+	reply.Message += strings.Join(effects, "")
 	return reply, err
 }
 
-// describeClaim says what confirming a rule would do, or returns "" if it has no claim.
-func describeClaim(r *tenant.Rule) string {
+// describeUnconfirmed says what confirming a policy would do, or returns "" if it is confirmed.
+func describeUnconfirmed(r *tenant.Policy) string {
 	c := r.Unconfirmed
 	if c == nil {
 		return ""
@@ -73,9 +73,9 @@ func describeClaim(r *tenant.Rule) string {
 	return strings.Join(parts, ", and ")
 }
 
-// unconfirmedRules is status's warning of them.
-func unconfirmedRules(rules tenant.Rules) []string {
-	names := rules.Unconfirmed()
+// unconfirmedPolicies is status's warning of them.
+func unconfirmedPolicies(policies tenant.Policies) []string {
+	names := policies.Unconfirmed()
 	if len(names) == 0 {
 		return nil
 	}

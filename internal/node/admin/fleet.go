@@ -90,7 +90,7 @@ func tell[Req, Reply any](ctx context.Context, a *Admin, m rpc.Method[Req, Reply
 	switch {
 	case errors.Is(err, wire.ErrRefused):
 		return nil, adminapi.Refuse(http.StatusConflict, "%v", err)
-	case errors.Is(err, wire.ErrLate), errors.Is(err, wire.ErrRuleChanged):
+	case errors.Is(err, wire.ErrLate), errors.Is(err, wire.ErrPolicyChanged):
 		return nil, adminapi.ErrOvertaken
 	case err != nil:
 		return nil, fmt.Errorf("control did not confirm the change, which is safe to repeat: %w", err)

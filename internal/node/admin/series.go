@@ -101,7 +101,7 @@ func (a *Admin) DeleteSeries(ctx context.Context, req adminapi.SeriesRequest) (t
 	if err != nil {
 		return 0, err
 	}
-	change.Series, change.DryRun = tenant.Scopes{would.Rules[0].Series.Find(scope.ID).Scope}, false // with its end cut
+	change.Series, change.DryRun = tenant.Scopes{would.Policies[0].Series.Find(scope.ID).Scope}, false // with its end cut
 	changed, err := a.tellWhileAwaited(ctx, change)
 	if refusal, ok := errors.AsType[*adminapi.Error](err); ok && refusal.Code == http.StatusConflict {
 		return 0, err
@@ -128,7 +128,7 @@ func (a *Admin) tellWhileAwaited(ctx context.Context, change wire.TenantChange) 
 			return changed, err
 		}
 		if rt.Uptime()-began > spreadTimeout || !sched.Sleep(ctx, rt, spreadPoll) {
-			return nil, errors.New("the tenant's rule keeps changing; repeat the call")
+			return nil, errors.New("the tenant's policy keeps changing; repeat the call")
 		}
 	}
 }
@@ -138,28 +138,28 @@ func (a *Admin) CleanSeries(ctx context.Context, name string) error {
 	if err := cmp.Or(checkTenantNames([]string{name}), a.cfg.View.Unready()); err != nil {
 		return err
 	}
-	rules, err := a.presentRules(ctx)
+	policies, err := a.presentPolicies(ctx)
 	if err != nil {
 		return err
 	}
-	rule := a.cfg.View.Tenant(name)
+	policy := a.cfg.View.Tenant(name)
 	change := wire.TenantChange{Action: wire.PurgeSeries, Names: []string{name}}
-	for _, d := range rules.Of(name).AllSeries() {
+	for _, d := range policies.Of(name).AllSeries() {
 		change.IDs = append(change.IDs, d.ID)
 	}
 	switch {
 	case len(change.IDs) == 0:
 		audit.Unchanged(ctx)
 		return nil
-	case rule.Unconfirmed != nil:
-		return adminapi.Refuse(http.StatusConflict, "no rows of tenant %q are purged while its rule is unconfirmed; see `stemma tenants confirm --dry-run`", name)
+	case policy.Unconfirmed != nil:
+		return adminapi.Refuse(http.StatusConflict, "no rows of tenant %q are purged while its policy is unconfirmed; see `stemma tenants confirm --dry-run`", name)
 	}
 	changed, err := a.tellWhileAwaited(ctx, change)
 	if err != nil {
 		return err
 	}
 	a.cfg.Log.Warn("ended the grace of deleted series", "tenant", name, "deletions", change.IDs)
-	purges := slices.DeleteFunc(changed.Rules[0].SeriesPurges(tenant.GivenUp), func(p tenant.Purge) bool { return !slices.Contains(change.IDs, p.Series.ID) })
+	purges := slices.DeleteFunc(changed.Policies[0].SeriesPurges(tenant.GivenUp), func(p tenant.Purge) bool { return !slices.Contains(change.IDs, p.Series.ID) })
 	if err := a.awaitSeriesPurge(ctx, name, change.IDs); err != nil {
 		return err
 	}
@@ -177,7 +177,7 @@ func (a *Admin) CleanSeries(ctx context.Context, name string) error {
 
 // awaitSeriesPurge is awaitPurge for some deletions of series that are given up.
 func (a *Admin) awaitSeriesPurge(ctx context.Context, name string, ids []tenant.DeletionID) error {
-	return a.awaitRule(ctx, name, func(r *tenant.Rule) bool {
+	return a.awaitPolicy(ctx, name, func(r *tenant.Policy) bool {
 		return !slices.ContainsFunc(ids, func(id tenant.DeletionID) bool { return r.AllSeries().Find(id).Stage == tenant.GivenUp })
 	})
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/audit"
 )
 
-func describeSeries(r *tenant.Rule, d tenant.SeriesDeletion) adminapi.SeriesDeletion {
+func describeSeries(r *tenant.Policy, d tenant.SeriesDeletion) adminapi.SeriesDeletion {
 	within := func(ms int64) (t time.Time) {
 		if at := adminapi.TimeAt(ms); ms >= 0 && at.Year() < 2300 {
 			t = at
@@ -35,11 +35,11 @@ func describeSeries(r *tenant.Rule, d tenant.SeriesDeletion) adminapi.SeriesDele
 // SeriesDeletions returns the deletions of series of one tenant, or with no name of all.
 func (a *Admin) SeriesDeletions(ctx context.Context, name string) (adminapi.SeriesDeletions, error) {
 	list := adminapi.SeriesDeletions{Deletions: []adminapi.SeriesDeletion{}}
-	rules, err := a.readyRules(ctx)
+	policies, err := a.readyPolicies(ctx)
 	if err != nil {
 		return list, err
 	}
-	for _, r := range rules.All() {
+	for _, r := range policies.All() {
 		if name != "" && r.Name != name {
 			continue
 		}
@@ -54,21 +54,21 @@ func (a *Admin) SeriesDeletions(ctx context.Context, name string) (adminapi.Seri
 	return list, nil
 }
 
-// readyRules is presentRules on a node that has joined its cluster.
-func (a *Admin) readyRules(ctx context.Context) (tenant.Rules, error) {
+// readyPolicies is presentPolicies on a node that has joined its cluster.
+func (a *Admin) readyPolicies(ctx context.Context) (tenant.Policies, error) {
 	if err := a.cfg.View.Unready(); err != nil {
-		return tenant.Rules{}, err
+		return tenant.Policies{}, err
 	}
-	return a.presentRules(ctx)
+	return a.presentPolicies(ctx)
 }
 
-// ruleWith returns the rule that has a deletion of series, or has lately undone it.
-func (a *Admin) ruleWith(ctx context.Context, id tenant.DeletionID) (*tenant.Rule, error) {
-	rules, err := a.readyRules(ctx)
+// policyWith returns the policy that has a deletion of series, or has lately undone it.
+func (a *Admin) policyWith(ctx context.Context, id tenant.DeletionID) (*tenant.Policy, error) {
+	policies, err := a.readyPolicies(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for _, r := range rules.All() {
+	for _, r := range policies.All() {
 		if r.AllSeries().Find(id).Stage != 0 || slices.Contains(r.UndoneSeries, id) {
 			return r, nil
 		}
@@ -79,23 +79,23 @@ func (a *Admin) ruleWith(ctx context.Context, id tenant.DeletionID) (*tenant.Rul
 // ShowSeriesDeletion describes a deletion. If it is purged, every node searches for what is left of it.
 func (a *Admin) ShowSeriesDeletion(ctx context.Context, id tenant.DeletionID) (adminapi.SeriesDeletions, error) {
 	shown := adminapi.SeriesDeletions{Deletions: []adminapi.SeriesDeletion{}}
-	rule, err := a.ruleWith(ctx, id)
+	policy, err := a.policyWith(ctx, id)
 	if err != nil {
 		return shown, err
 	}
-	d := rule.AllSeries().Find(id)
+	d := policy.AllSeries().Find(id)
 	if d.Stage == 0 {
 		shown.Message = fmt.Sprintf("The deletion %v was undone.", id)
 		return shown, nil
 	}
-	shown.Deletions = append(shown.Deletions, describeSeries(rule, d))
+	shown.Deletions = append(shown.Deletions, describeSeries(policy, d))
 	switch shown.Deletions[0].State {
 	case "hidden":
 		shown.Message = "Its rows are hidden and still stored. `stemma series undo` brings them back."
 	case "unconfirmed":
 		shown.Message = "Its rows are still stored, and queries of them may be refused. Undo it, or run `stemma tenants confirm`."
 	default:
-		silent, left := a.Usage.SearchSeries(ctx, tenant.Purges{tenant.PurgeOf(rule.Name, d.Scope)})
+		silent, left := a.Usage.SearchSeries(ctx, tenant.Purges{tenant.PurgeOf(policy.Name, d.Scope)})
 		if shown.Left, shown.Message = slices.Concat(silent, left), "Its rows are not shown to be erased yet:"; len(shown.Left) == 0 {
 			shown.Deletions[0].State, shown.Message = "erased", "No node has any of its rows. Backups from before the purge keep them until they expire."
 		}
@@ -105,10 +105,10 @@ func (a *Admin) ShowSeriesDeletion(ctx context.Context, id tenant.DeletionID) (a
 
 // UndoSeries brings back the rows of a deletion during its grace.
 func (a *Admin) UndoSeries(ctx context.Context, id tenant.DeletionID) (adminapi.SeriesDeletions, error) {
-	rule, err := a.ruleWith(ctx, id)
+	policy, err := a.policyWith(ctx, id)
 	if err == nil {
-		audit.Note(ctx, "tenant", rule.Name)
-		_, err = a.openTenant(ctx, wire.TenantChange{Action: wire.UndoSeries, Names: []string{rule.Name}, IDs: []tenant.DeletionID{id}})
+		audit.Note(ctx, "tenant", policy.Name)
+		_, err = a.openTenant(ctx, wire.TenantChange{Action: wire.UndoSeries, Names: []string{policy.Name}, IDs: []tenant.DeletionID{id}})
 	}
 	return adminapi.SeriesDeletions{
 		Message:   fmt.Sprintf("The deletion %v is undone. Its rows are back, unless another deletion covers them, and rows that were sent since stay.", id),

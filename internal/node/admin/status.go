@@ -30,7 +30,7 @@ func (a *Admin) Status(ctx context.Context) adminapi.Status {
 	s.Waiting = c.waits(&s, a.cfg.Runtime.Now())
 	c.addOutlook(&s, a.cfg.Runtime.Now())
 	s.Warnings = append(s.Warnings, certificateWarnings(s.Nodes, a.cfg.Runtime.Now())...)
-	s.Warnings = append(s.Warnings, unconfirmedRules(a.cfg.View.Tenants())...)
+	s.Warnings = append(s.Warnings, unconfirmedPolicies(a.cfg.View.Tenants())...)
 	s.Retention = describeRetention(calendar)
 	s.Warnings = append(s.Warnings, timeWarnings(calendar, now, doubt)...)
 	return s

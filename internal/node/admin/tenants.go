@@ -28,8 +28,8 @@ const (
 	searchEvery, erasePatience = 2 * time.Second, 45 * time.Second
 )
 
-func describeTenant(r *tenant.Rule) adminapi.Tenant {
-	t := adminapi.Tenant{Name: r.Name, State: "active", Unconfirmed: describeClaim(r)}
+func describeTenant(r *tenant.Policy) adminapi.Tenant {
+	t := adminapi.Tenant{Name: r.Name, State: "active", Unconfirmed: describeUnconfirmed(r)}
 	if r.Retention != 0 {
 		t.Retention = adminapi.FormatPeriod(r.Retention)
 	}
@@ -47,22 +47,22 @@ func describeTenant(r *tenant.Rule) adminapi.Tenant {
 	return t
 }
 
-// Tenants returns the usage and the rules of the named tenants, or with no names of all.
+// Tenants returns the usage and the policies of the named tenants, or with no names of all.
 func (a *Admin) Tenants(ctx context.Context, names ...string) (adminapi.Tenants, error) {
 	if err := cmp.Or(checkTenantNames(names), a.cfg.View.Unready()); err != nil {
 		return adminapi.Tenants{}, err
 	}
-	rules := a.cfg.View.Tenants()
-	totals, uncounted := a.Usage.Count(ctx, rules, names...)
+	policies := a.cfg.View.Tenants()
+	totals, uncounted := a.Usage.Count(ctx, policies, names...)
 	if len(names) == 0 {
 		names = slices.Collect(maps.Keys(totals))
-		for _, r := range rules.All() {
+		for _, r := range policies.All() {
 			names = append(names, r.Name)
 		}
 	}
 	list := adminapi.Tenants{Tenants: []adminapi.Tenant{}, Uncounted: phrase.Shortened(uncounted)}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		if used, hasRows := totals[name]; hasRows || rules.Of(name).Version != 0 {
+		if used, hasRows := totals[name]; hasRows || policies.Of(name).Version != 0 {
 			t := describeTenant(a.cfg.View.Tenant(name))
 			t.Usage = &used
 			list.Tenants = append(list.Tenants, t)
@@ -123,7 +123,7 @@ func (a *Admin) ReopenTenant(ctx context.Context, name string) (adminapi.Tenants
 	return a.endDeletion(ctx, wire.TenantChange{Action: wire.ReopenTenant, Names: []string{name}})
 }
 
-// endDeletion is changeTenants for one that has a rule, as it still has when the command is repeated. A misspelt name has none.
+// endDeletion is changeTenants for one that has a policy, as it still has when the command is repeated. A misspelt name has none.
 func (a *Admin) endDeletion(ctx context.Context, change wire.TenantChange) (adminapi.Tenants, error) {
 	if err := checkTenantNames(change.Names); err != nil {
 		return adminapi.Tenants{}, err
@@ -133,7 +133,7 @@ func (a *Admin) endDeletion(ctx context.Context, change wire.TenantChange) (admi
 	would, err := a.tellChange(ctx, rehearsal)
 	if err != nil {
 		return adminapi.Tenants{}, err
-	} else if would.Rules[0].Version == 0 {
+	} else if would.Policies[0].Version == 0 {
 		return adminapi.Tenants{}, cmp.Or(a.forestallDeletion(ctx, change),
 			adminapi.Refuse(http.StatusNotFound, "no tenant named %q has been deleted; names are case-sensitive", change.Names[0]))
 	}
@@ -145,7 +145,7 @@ func (a *Admin) endDeletion(ctx context.Context, change wire.TenantChange) (admi
 	return a.openTenant(ctx, change)
 }
 
-// forestallDeletion stores the undo of a tenant that has rows and no rule. Its deletion may still be on its way.
+// forestallDeletion stores the undo of a tenant that has rows and no policy. Its deletion may still be on its way.
 func (a *Admin) forestallDeletion(ctx context.Context, change wire.TenantChange) error {
 	if change.Action != wire.UndoDeletion || change.DryRun {
 		return nil
@@ -169,13 +169,13 @@ func (a *Admin) openTenant(ctx context.Context, change wire.TenantChange) (admin
 // awaitErased fails unless every node has searched for a deleted tenant's rows, and found none. Any that are later than its
 // purge would be shown once the name is reopened, and any others would no longer be looked for.
 func (a *Admin) awaitErased(ctx context.Context, name string) error {
-	rules, err := a.presentRules(ctx)
-	if err != nil || !rules.Of(name).DeletedForGood() {
+	policies, err := a.presentPolicies(ctx)
+	if err != nil || !policies.Of(name).DeletedForGood() {
 		return err
 	}
 	rt := a.cfg.Runtime
 	for began := rt.Uptime(); ; {
-		silent, left := a.Usage.Search(ctx, rules, name)
+		silent, left := a.Usage.Search(ctx, policies, name)
 		if left = append(silent, left...); len(left) == 0 {
 			return nil
 		}
@@ -186,11 +186,11 @@ func (a *Admin) awaitErased(ctx context.Context, name string) error {
 	}
 }
 
-// presentRules returns the rules after asking control for any that this node lacks.
-func (a *Admin) presentRules(ctx context.Context) (tenant.Rules, error) {
+// presentPolicies returns the policies after asking control for any that this node lacks.
+func (a *Admin) presentPolicies(ctx context.Context) (tenant.Policies, error) {
 	news, err := a.cfg.Session.PresentTenants(ctx, a.cfg.View.Tenants())
 	if err != nil {
-		return tenant.Rules{}, fmt.Errorf("ask control for the tenants' rules: %w", err)
+		return tenant.Policies{}, fmt.Errorf("ask control for the tenants' policies: %w", err)
 	}
 	a.cfg.View.OverhearTenants(news)
 	return a.cfg.View.Tenants(), nil
@@ -215,17 +215,17 @@ func (a *Admin) changeTenants(ctx context.Context, change wire.TenantChange) (ad
 		return adminapi.Tenants{}, err
 	}
 	reply := adminapi.Tenants{Message: outcomeOf(change, changed), Uncounted: []string{}}
-	if slices.ContainsFunc(changed.Rules, func(r *tenant.Rule) bool { return r.Unconfirmed != nil }) {
-		reply.Message += " Part of the rule is still unconfirmed; see `stemma tenants confirm --dry-run`."
+	if slices.ContainsFunc(changed.Policies, func(r *tenant.Policy) bool { return r.Unconfirmed != nil }) {
+		reply.Message += " Part of the policy is still unconfirmed; see `stemma tenants confirm --dry-run`."
 	}
-	for _, r := range changed.Rules {
+	for _, r := range changed.Policies {
 		reply.Tenants = append(reply.Tenants, describeTenant(r))
 	}
 	if change.DryRun {
 		reply.Message = "Dry run, so nothing has changed. Otherwise: " + reply.Message
 		return reply, nil
 	}
-	a.cfg.Log.Warn("changed the rules of tenants", "result", reply.Message, "reason", change.Reason)
+	a.cfg.Log.Warn("changed the policies of tenants", "result", reply.Message, "reason", change.Reason)
 	if err = a.awaitSpread(ctx, changed); err == nil && (change.Action == wire.DeleteTenantNow || change.Action == wire.RepeatPurge) {
 		err = a.awaitPurge(ctx, changed)
 	}
@@ -234,19 +234,19 @@ func (a *Admin) changeTenants(ctx context.Context, change wire.TenantChange) (ad
 
 // awaitPurge waits until control has purged up to a deletion's floor, and every query hears of that. A backup then copies none of the rows.
 func (a *Admin) awaitPurge(ctx context.Context, changed *wire.TenantsChanged) error {
-	rule := changed.Rules[0]
-	if rule.Unconfirmed != nil {
-		return adminapi.Refuse(http.StatusConflict, "tenant %q is deleted for good, but none of its rows is purged while part of its rule is unconfirmed; "+
-			"run `stemma tenants confirm` for it", rule.Name)
+	policy := changed.Policies[0]
+	if policy.Unconfirmed != nil {
+		return adminapi.Refuse(http.StatusConflict, "tenant %q is deleted for good, but none of its rows is purged while part of its policy is unconfirmed; "+
+			"run `stemma tenants confirm` for it", policy.Name)
 	}
-	return a.awaitRule(ctx, rule.Name, func(r *tenant.Rule) bool { return r.Purged >= rule.Floor && !r.Series.Any(tenant.GivenUp) })
+	return a.awaitPolicy(ctx, policy.Name, func(r *tenant.Policy) bool { return r.Purged >= policy.Floor && !r.Series.Any(tenant.GivenUp) })
 }
 
-// awaitRule waits until control's rule of a tenant shows a purge, and every query hears of that.
-func (a *Admin) awaitRule(ctx context.Context, name string, purged func(*tenant.Rule) bool) error {
+// awaitPolicy waits until control's policy of a tenant shows a purge, and every query hears of that.
+func (a *Admin) awaitPolicy(ctx context.Context, name string, purged func(*tenant.Policy) bool) error {
 	rt, look := a.cfg.Runtime, wire.TenantChange{Action: wire.DeleteTenant, Names: []string{name}, DryRun: true}
 	for began := rt.Uptime(); sched.Sleep(ctx, rt, spreadPoll); {
-		if now, err := a.tellChange(ctx, look); err == nil && purged(now.Rules[0]) {
+		if now, err := a.tellChange(ctx, look); err == nil && purged(now.Policies[0]) {
 			return a.awaitSpread(ctx, now)
 		} else if rt.Uptime()-began > spreadTimeout {
 			return errors.New("the deletion can no longer be undone, but control has yet to purge its rows; see `stemma status`, and repeat the command")
@@ -287,11 +287,11 @@ func (a *Admin) awaitSpread(ctx context.Context, changed *wire.TenantsChanged) e
 
 // outcomeOf says what a change has done.
 func outcomeOf(change wire.TenantChange, changed *wire.TenantsChanged) string {
-	r, grace := changed.Rules[0], adminapi.FormatPeriod(changed.Grace)
-	who := phrase.Choose(len(changed.Rules) == 1, r.Name, phrase.Count(len(changed.Rules), "tenant"))
+	r, grace := changed.Policies[0], adminapi.FormatPeriod(changed.Grace)
+	who := phrase.Choose(len(changed.Policies) == 1, r.Name, phrase.Count(len(changed.Policies), "tenant"))
 	switch {
-	case change.Action == wire.ConfirmRule:
-		return fmt.Sprintf("Confirmed the rules of %s. Rows that they hide are purged after %s, or at once if that had begun.", who, grace)
+	case change.Action == wire.ConfirmPolicy:
+		return fmt.Sprintf("Confirmed the policies of %s. Rows that they hide are purged after %s, or at once if that had begun.", who, grace)
 	case change.Action == wire.SetTenantRetention && r.Retention == 0:
 		return fmt.Sprintf("The cluster's retention applies to %s. Rows that were hidden and not purged are back.", who)
 	case change.Action == wire.SetTenantRetention:

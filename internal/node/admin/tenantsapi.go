@@ -28,7 +28,7 @@ func (a *Admin) routeTenants(mux *http.ServeMux) {
 	routeCommand(mux, "tenants/delete", a.prepareControl, a.postDeleteTenant)
 	routeCommand(mux, "tenants/reopen", a.prepareControl, a.postReopenTenant)
 	routeCommand(mux, "tenants/repeat-purge", a.prepareControl, a.postRepeatPurge)
-	routeCommand(mux, "tenants/confirm", a.prepareControl, a.postConfirmRules)
+	routeCommand(mux, "tenants/confirm", a.prepareControl, a.postConfirmPolicies)
 	routeCommand(mux, "tenants/retention", a.prepareControl, a.postRetention)
 	a.routeSeries(mux)
 }
@@ -80,12 +80,12 @@ func (a *Admin) postReopenTenant(ctx context.Context, f *form) (any, error) {
 	return a.ReopenTenant(ctx, name)
 }
 
-func (a *Admin) postConfirmRules(ctx context.Context, f *form) (any, error) {
+func (a *Admin) postConfirmPolicies(ctx context.Context, f *form) (any, error) {
 	dryRun := optional(f, "dry_run", strconv.ParseBool)
 	if f.err != nil {
 		return nil, f.err
 	}
-	return a.ConfirmRules(ctx, f.tenants(), dryRun)
+	return a.ConfirmPolicies(ctx, f.tenants(), dryRun)
 }
 
 func (a *Admin) postRetention(ctx context.Context, f *form) (any, error) {

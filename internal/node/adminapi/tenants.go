@@ -39,7 +39,7 @@ type Tenants struct {
 	Uncounted []string `json:"uncounted"`
 }
 
-// Tenant is one that has rows, or a rule of its own.
+// Tenant is one that has rows, or a policy of its own.
 type Tenant struct {
 	Name string `json:"name"`
 	// Usage is nil in the reply to a change other than a deletion.
@@ -55,7 +55,7 @@ type Tenant struct {
 	Reason       string    `json:"reason,omitempty"`
 	// Reopened says that RowsFrom is the end of a deletion, and not of a retention.
 	Reopened bool `json:"reopened,omitempty"`
-	// Unconfirmed says what more the rule may hide. Queries and writes of those rows get a 503 until an operator decides.
+	// Unconfirmed says what more the policy may hide. Queries and writes of those rows get a 503 until an operator decides.
 	Unconfirmed string `json:"unconfirmed,omitempty"`
 }
 
@@ -68,7 +68,7 @@ type DeleteRequest struct {
 // ClustersRetention stands for a tenant's retention of 0.
 const ClustersRetention = "default"
 
-// Tenants returns the usage and the rules of the named tenants, or with no names of all.
+// Tenants returns the usage and the policies of the named tenants, or with no names of all.
 func (c *Client) Tenants(ctx context.Context, names ...string) (Tenants, error) {
 	return getByNames(ctx, c, "tenants", names, func(all *Tenants, more Tenants) {
 		all.Tenants, all.Uncounted = append(all.Tenants, more.Tenants...), append(all.Uncounted, more.Uncounted...)
@@ -111,8 +111,8 @@ func (c *Client) ReopenTenant(ctx context.Context, name string) (Tenants, error)
 	return command[Tenants](ctx, c, "tenants/reopen", url.Values{"tenant": {name}})
 }
 
-// ConfirmRules confirms the unconfirmed rules of the named tenants, or with no names of all.
-func (c *Client) ConfirmRules(ctx context.Context, names []string, dryRun bool) (Tenants, error) {
+// ConfirmPolicies confirms the unconfirmed policies of the named tenants, or with no names of all.
+func (c *Client) ConfirmPolicies(ctx context.Context, names []string, dryRun bool) (Tenants, error) {
 	form := url.Values{"dry_run": {strconv.FormatBool(dryRun)}}
 	if len(names) > 0 {
 		form.Set("tenant", strings.Join(names, ","))

@@ -64,9 +64,9 @@ type Outline struct {
 	Now                int64
 	InDoubt            bool
 	Horizon, PurgeLine extent.Day
-	// Cuts are from the version Rules of the tenants' rules.
-	Cuts  []place.Cut
-	Rules quorum.Epoch
+	// Cuts are from the version Policies of the tenants' policies.
+	Cuts     []place.Cut
+	Policies quorum.Epoch `cbor:"Rules"`
 	// Purges are the rows that nodes erase. Some may not have yet.
 	Purges []place.Cut
 	// Coming are the purges that are decided, and not yet among those. A node that has heard more may have begun them.
@@ -78,7 +78,7 @@ type Outline struct {
 	// Closed has the tenants that are deleted for good, each with the time from which a reopening would take rows.
 	Closed    []place.Cut
 	Deletions place.Deletions
-	// Exemptions says that rows may name a deletion of series that they came after. A restore can bring such rows with no rule.
+	// Exemptions says that rows may name a deletion of series that they came after. A restore can bring such rows with no policy.
 	Exemptions bool `cbor:",omitempty"`
 	// Tenure is that of control which the node follows. A site that is put back begins another.
 	Tenure uint64

@@ -135,7 +135,7 @@ func create(ctx context.Context, from Cluster, to place.Place, learnt *lessons, 
 			ended = append(ended, quorum.Ending{Gaps: draft.ID().Gaps(), From: extent.MinDay})
 		}
 		noteEnded(ctx, from, outline, ended)
-		if summary, err := draft.Finish(ctx, gaps, last.Cuts, last.Rules); !errors.Is(err, place.ErrOvertaken) {
+		if summary, err := draft.Finish(ctx, gaps, last.Cuts, last.Policies); !errors.Is(err, place.ErrOvertaken) {
 			summary.Unerased = c.unread
 			return summary, err
 		}

@@ -73,9 +73,9 @@ func TestAPurgeThatWasRolledBackEndsNoMark(t *testing.T) {
 
 // rollBackADeletion backs up a deletion of acme, and then takes it back.
 func (c *cluster) rollBackADeletion() (id string) {
-	c.outline.Rules, c.outline.Cuts = 2, acmeDeleted
+	c.outline.Policies, c.outline.Cuts = 2, acmeDeleted
 	id = c.mustBackUp()
-	c.outline.Rules, c.outline.Cuts, c.outline.Tenure = 1, nil, 2
+	c.outline.Policies, c.outline.Cuts, c.outline.Tenure = 1, nil, 2
 	return id
 }
 

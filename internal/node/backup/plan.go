@@ -240,7 +240,7 @@ func (r *restoration) leaveOutReopened(ctx context.Context) {
 }
 
 // findReopened returns the tenants that the cluster has deleted for good, and of which the files have rows from after that.
-// The backup's rules do not tell: it may have been made since the site was put back.
+// The backup's policies do not tell: it may have been made since the site was put back.
 func (r *restoration) findReopened(ctx context.Context) (tenants []string) {
 	floors, first := make(map[string]int64, len(r.target.Closed)), int64(math.MaxInt64)
 	for _, c := range r.target.Closed {

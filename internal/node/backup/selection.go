@@ -55,7 +55,7 @@ func newSelection(req Request, day extent.Day, sameCluster bool, cuts []place.Cu
 	s.cuts, s.salts = tenant.ByTenant{}, map[uint64]uint64{}
 	description := fmt.Appendf(nil, "%q %d %d", s.tenant, s.minTime, s.maxTime)
 	// Release 0.3.0 recorded the cuts of one node, from before its copy. A partial backup's may be old too.
-	unsure := req.IncludeDeleted && (of.Rules == 0 || place.IsPartial(of.Gaps))
+	unsure := req.IncludeDeleted && (of.Policies == 0 || place.IsPartial(of.Gaps))
 	unchecked := func(f place.File) bool { return f.Day == day && f.Unchecked() }
 	if !sameCluster && (unsure || slices.ContainsFunc(of.Files, unchecked)) {
 		description = fmt.Appendf(description, " %s", of.ID)

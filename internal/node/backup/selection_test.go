@@ -31,8 +31,8 @@ func TestABackupThatMayHaveMissedADeletionSharesNoWriteIDs(t *testing.T) {
 	salt := func(of place.Manifest) uint64 {
 		return newSelection(Request{MinTime: math.MinInt64, MaxTime: math.MaxInt64, IncludeDeleted: true}, 20_000, false, nil, &of).salt
 	}
-	confirmed := salt(place.Manifest{ID: "1", Rules: 7})
-	require.Equal(t, confirmed, salt(place.Manifest{ID: "2", Rules: 8}))
+	confirmed := salt(place.Manifest{ID: "1", Policies: 7})
+	require.Equal(t, confirmed, salt(place.Manifest{ID: "2", Policies: 8}))
 	require.NotEqual(t, salt(place.Manifest{ID: "1"}), salt(place.Manifest{ID: "2"}), "of 0.3.0")
-	require.NotEqual(t, confirmed, salt(place.Manifest{ID: "2", Rules: 7, Gaps: []place.Gap{{}}}), "partial")
+	require.NotEqual(t, confirmed, salt(place.Manifest{ID: "2", Policies: 7, Gaps: []place.Gap{{}}}), "partial")
 }

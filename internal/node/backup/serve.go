@@ -86,7 +86,7 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 	}
 	now, doubt := view.Clock.Now()
 	outline := &Outline{Cluster: s.peers.Endpoint.Cluster(), Now: now.UnixMilli(), InDoubt: doubt != nil, Version: view.ClusterVersion()}
-	visible := query.Visible{Horizon: view.Horizon(), PurgeLine: view.PurgeLine(), Rules: view.Tenants()}
+	visible := query.Visible{Horizon: view.Horizon(), PurgeLine: view.PurgeLine(), Policies: view.Tenants()}
 	if req.Confirm {
 		var err error
 		if visible, err = s.reader.Visible(ctx); err != nil {
@@ -96,28 +96,28 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 		}
 	}
 	outline.AllPurges = visible.AllPurges
-	outline.Exemptions = outline.Version >= compat.V8 // the rules below may be newer than the view
-	outline.Horizon, outline.PurgeLine, outline.Rules = visible.Horizon, visible.PurgeLine, visible.Rules.Version
-	for rule := range visible.Rules.WithAnnexes() {
-		if rule.From() > math.MinInt64 {
-			outline.Cuts = append(outline.Cuts, place.Cut{Tenant: rule.Name, Before: rule.From()})
+	outline.Exemptions = outline.Version >= compat.V8 // the policies below may be newer than the view
+	outline.Horizon, outline.PurgeLine, outline.Policies = visible.Horizon, visible.PurgeLine, visible.Policies.Version
+	for policy := range visible.Policies.WithAnnexes() {
+		if policy.From() > math.MinInt64 {
+			outline.Cuts = append(outline.Cuts, place.Cut{Tenant: policy.Name, Before: policy.From()})
 		}
-		if rule.DeletedForGood() {
-			outline.Closed = append(outline.Closed, place.Cut{Tenant: rule.Name, Before: rule.Floor})
+		if policy.DeletedForGood() {
+			outline.Closed = append(outline.Closed, place.Cut{Tenant: policy.Name, Before: policy.Floor})
 		}
-		if rule.Floor > rule.Purged {
-			outline.Coming = append(outline.Coming, place.Cut{Tenant: rule.Name, Before: rule.Floor})
+		if policy.Floor > policy.Purged {
+			outline.Coming = append(outline.Coming, place.Cut{Tenant: policy.Name, Before: policy.Floor})
 		}
-		outline.Cuts = append(outline.Cuts, rule.SeriesPurges(tenant.Hidden)...)
-		for _, d := range rule.Series {
+		outline.Cuts = append(outline.Cuts, policy.SeriesPurges(tenant.Hidden)...)
+		for _, d := range policy.Series {
 			if d.Stage == tenant.GivenUp {
-				outline.Coming = append(outline.Coming, tenant.PurgeOf(rule.Name, d.Scope))
+				outline.Coming = append(outline.Coming, tenant.PurgeOf(policy.Name, d.Scope))
 			}
 		}
-		outline.Exemptions = outline.Exemptions || len(rule.AllSeries())+len(rule.UndoneSeries) > 0
+		outline.Exemptions = outline.Exemptions || len(policy.AllSeries())+len(policy.UndoneSeries) > 0
 	}
-	outline.Deletions, outline.Tenure = deletionsIn(visible.Rules), view.Tenure().ID
-	outline.Purges = visible.Rules.Purges()
+	outline.Deletions, outline.Tenure = deletionsIn(visible.Policies), view.Tenure().ID
+	outline.Purges = visible.Policies.Purges()
 	for _, n := range view.Roster() {
 		if !n.Forgotten {
 			outline.URLs = append(outline.URLs, n.URL)
@@ -159,9 +159,9 @@ func lostIn(table quorum.Table, own quorum.ClusterID) []place.Region {
 	return regions
 }
 
-func deletionsIn(rules tenant.Rules) place.Deletions {
+func deletionsIn(policies tenant.Policies) place.Deletions {
 	all := place.Deletions{}
-	for _, r := range rules.All() {
+	for _, r := range policies.All() {
 		if len(r.Reopenings) == 0 {
 			continue
 		}
@@ -310,8 +310,8 @@ func (s *Server) readOwn(ctx context.Context, need *query.Need, room, longBytes 
 // purgesIn returns the decided purges that reach a need's keys and day.
 func (s *Server) purgesIn(need *query.Need) (purges []place.Cut) {
 	keys := need.Extent.Hull()
-	for rule := range s.peers.View.Tenants().WithAnnexes() {
-		for _, cut := range append(rule.SeriesPurges(tenant.GivenUp), place.Cut{Tenant: rule.Name, Before: rule.KeptFrom()}) {
+	for policy := range s.peers.View.Tenants().WithAnnexes() {
+		for _, cut := range append(policy.SeriesPurges(tenant.GivenUp), place.Cut{Tenant: policy.Name, Before: policy.KeptFrom()}) {
 			if cut.Reaches(need.Day) && keys.Overlaps(cut.Keys()) {
 				purges = append(purges, cut)
 			}

@@ -174,7 +174,7 @@ func (c *site) acceptLoss(loss quorum.Loss) {
 func (c *site) Outline(_ context.Context, req *backup.Inquiry) (*backup.Outline, error) {
 	o := &backup.Outline{
 		Cluster: c.id, Now: c.rt.Now().UnixMilli(), Horizon: c.horizon, PurgeLine: c.purgeLine, Tenure: c.tenure,
-		Cuts: c.purges(), Purges: c.purges(), Rules: 1, Shards: []extent.Range{c.table[0].Keys, c.table[1].Keys},
+		Cuts: c.purges(), Purges: c.purges(), Policies: 1, Shards: []extent.Range{c.table[0].Keys, c.table[1].Keys},
 	}
 	if len(c.floors) > 0 {
 		o.Deletions = place.Deletions{"acme": append([]int64{0}, c.floors...)}

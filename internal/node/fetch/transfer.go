@@ -49,8 +49,8 @@ type (
 	blocksRequest struct {
 		Reads   []read
 		Urgency Urgency
-		// Tenants is the Mark of the asker's rules for tenants.
-		Tenants *tenant.Rules `cbor:",omitempty"`
+		// Tenants is the Mark of the asker's policies for tenants.
+		Tenants *tenant.Policies `cbor:",omitempty"`
 		// AsStored asks for bytes that the source has not verified, with the footers of whole parts.
 		AsStored bool `cbor:",omitempty"`
 	}
@@ -75,7 +75,7 @@ type (
 		Results     []result // one for each read
 		// Files, unless it is empty, has for each read that is answered with a whole file the id in its footer, and 0 for the others.
 		Files []lineage.PartID `cbor:",omitempty"`
-		// Tenants has the rules that the asker lacks, if any. A purge may have erased
+		// Tenants has the policies that the asker lacks, if any. A purge may have erased
 		// rows of these blocks, and whoever holds them must be able to tell a backup so.
 		Tenants *tenant.News `cbor:",omitempty"`
 	}
@@ -113,14 +113,14 @@ type (
 	parcelRequest struct {
 		Order   store.ParcelOrder
 		Urgency Urgency
-		// Rules is the Mark of the asker's rules for tenants.
-		Rules tenant.Rules
+		// Policies is the Mark of the asker's policies for tenants.
+		Policies tenant.Policies `cbor:"Rules"`
 	}
 	// parcelReply's payload is the Bytes of a segment.Parcel.
 	parcelReply struct {
 		rpc.Payload `cbor:"-"`
 		Tenants     []string `cbor:",omitempty"`
-		// News has the rules that the asker lacks, if any.
+		// News has the policies that the asker lacks, if any.
 		News *tenant.News `cbor:",omitempty"`
 		// Computing is that of the Parcel.
 		Computing time.Duration `cbor:",omitempty"`

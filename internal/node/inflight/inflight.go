@@ -128,8 +128,8 @@ func (r *Run) End() {
 func (s *Service) lifeOf(tenants string) (life int64, shown bool) {
 	shown = true
 	for name := range strings.SplitSeq(tenants, tenant.Separator) {
-		rule := s.peers.View.Tenant(name)
-		life, shown = life+rule.AnnexFloor, shown && rule.From() != math.MaxInt64
+		policy := s.peers.View.Tenant(name)
+		life, shown = life+policy.AnnexFloor, shown && policy.From() != math.MaxInt64
 	}
 	return life, shown
 }

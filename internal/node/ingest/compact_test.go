@@ -45,7 +45,7 @@ func eachField(v reflect.Value, depth int, check func()) {
 
 // A field that is added to a message must be coded, or make the message unusual.
 func TestACompactMessageLosesNoField(t *testing.T) {
-	for _, msg := range []rpc.Compact{&shipment{Tenants: new(tenant.Rules)}, new(receipt)} {
+	for _, msg := range []rpc.Compact{&shipment{Tenants: new(tenant.Policies)}, new(receipt)} {
 		require.True(t, msg.IsUsual())
 		blank := func() rpc.Compact { return reflect.New(reflect.TypeOf(msg).Elem()).Interface().(rpc.Compact) }
 		eachField(reflect.ValueOf(msg).Elem(), 0, func() {

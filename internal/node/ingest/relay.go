@@ -45,8 +45,8 @@ type relayRequest struct {
 	Rows       int    `cbor:"2,keyasint"`
 	LabelBytes int    `cbor:"3,keyasint"`
 	// Lines and Tenants are as in a shipment.
-	Lines   calendar.Lines `cbor:"20,keyasint"`
-	Tenants *tenant.Rules  `cbor:"21,keyasint,omitempty"`
+	Lines   calendar.Lines   `cbor:"20,keyasint"`
+	Tenants *tenant.Policies `cbor:"21,keyasint,omitempty"`
 }
 
 // relay saves the rows of one span through a relay, or by itself if none of the three takes them on.

@@ -50,7 +50,7 @@ func (r *Router) Write(ctx context.Context, batch *rows.Batch) error {
 	})
 }
 
-// AwaitStart waits until the node has learnt the shards, and with them the time and the tenants' rules.
+// AwaitStart waits until the node has learnt the shards, and with them the time and the tenants' policies.
 // It does so only in the node's first seconds: one that cannot join sends its clients elsewhere.
 func (r *Router) AwaitStart(ctx context.Context) {
 	for len(r.view.Table()) == 0 && r.rt.Uptime() < r.born+joinGrace {

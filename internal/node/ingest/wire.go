@@ -36,8 +36,8 @@ type shipment struct {
 	Line string `cbor:"6,keyasint,omitempty"`
 	// Lines are the sender's, by which a write may be of a day that the receiver still hides.
 	Lines calendar.Lines `cbor:"20,keyasint"`
-	// Tenants is the Mark of the sender's rules for tenants.
-	Tenants *tenant.Rules `cbor:"21,keyasint,omitempty"`
+	// Tenants is the Mark of the sender's policies for tenants.
+	Tenants *tenant.Policies `cbor:"21,keyasint,omitempty"`
 }
 
 // item is one write of a shipment.
@@ -59,15 +59,15 @@ type reshaped struct {
 // receipt lists the items that failed. All others are committed, or saved if forwarded.
 type receipt struct {
 	Failures []failure `cbor:"1,keyasint,omitempty"`
-	// Tenants has the rules that the sender lacks, if any. Two members have stored any command that succeeded, so one of
+	// Tenants has the policies that the sender lacks, if any. Two members have stored any command that succeeded, so one of
 	// the two that saved a write has it. Each hop takes this before it reports the write saved, and so passes it on.
 	Tenants *tenant.News `cbor:"2,keyasint,omitempty"`
 	// Crowded says that the coordinator is bundling the pieces of the shipment's Line.
 	Crowded bool `cbor:"3,keyasint,omitempty"`
 }
 
-// tenantNews returns the rules that a sender lacks.
-func (t *transit) tenantNews(theirs *tenant.Rules) *tenant.News {
+// tenantNews returns the policies that a sender lacks.
+func (t *transit) tenantNews(theirs *tenant.Policies) *tenant.News {
 	if theirs == nil {
 		return nil
 	}

@@ -18,32 +18,32 @@ import (
 )
 
 // A purge erases a deleted tenant's rows up to 11 minutes past its own time. A node that was paused or cut off would go on
-// taking later ones, which nothing erases. So it takes a row only as far ahead of the moment for which it knows the rules.
+// taking later ones, which nothing erases. So it takes a row only as far ahead of the moment for which it knows the policies.
 
-// ruleReach is how far ahead that is: the ten minutes that any row may be, and half of the purge's margin.
-const ruleReach = 10*time.Minute + 30*time.Second
+// policyReach is how far ahead that is: the ten minutes that any row may be, and half of the purge's margin.
+const policyReach = 10*time.Minute + 30*time.Second
 
 // DeletionLease is how long a node goes on saying that a tenant is deleted, from the moment for which it knows that.
 // A command that ends a deletion outwaits it.
 const DeletionLease = 2 * time.Second
 
-var errOldRules = errors.New("this node has heard neither from control nor from two members, so the tenant may have been deleted or brought back")
+var errOldPolicies = errors.New("this node has heard neither from control nor from two members, so the tenant may have been deleted or brought back")
 
-// tellShardRules asks a member for the tenants' rules, and for the records of a shard, that are newer than the asker's.
-var tellShardRules = rpc.NewMethod[ruleQuestion, ruleAnswer]("member.tenants.shard")
+// tellShardPolicies asks a member for the tenants' policies, and for the records of a shard, that are newer than the asker's.
+var tellShardPolicies = rpc.NewMethod[policyQuestion, policyAnswer]("member.tenants.shard")
 
-type ruleQuestion struct {
+type policyQuestion struct {
 	Shard   quorum.Ref     `cbor:"1,keyasint"`
 	Tenants quorum.Epoch   `cbor:"2,keyasint"`
 	History tenant.History `cbor:"3,keyasint,omitzero"`
 }
 
-type ruleAnswer struct {
+type policyAnswer struct {
 	Tenants *tenant.News     `cbor:"1,keyasint,omitempty"`
 	Later   []*quorum.Record `cbor:"2,keyasint,omitempty"`
 }
 
-// memberWord has, for each shard, the uptime at which two members were last asked for the rules, and answered.
+// memberWord has, for each shard, the uptime at which two members were last asked for the policies, and answered.
 type memberWord struct {
 	mu    sync.Mutex
 	asked map[extent.Range]time.Duration
@@ -61,28 +61,28 @@ func (w *memberWord) note(shard extent.Range, asked time.Duration) {
 	if w.asked == nil {
 		w.asked = map[extent.Range]time.Duration{}
 	}
-	maps.DeleteFunc(w.asked, func(_ extent.Range, at time.Duration) bool { return asked-at > ruleReach })
+	maps.DeleteFunc(w.asked, func(_ extent.Range, at time.Duration) bool { return asked-at > policyReach })
 	w.asked[shard] = max(w.asked[shard], asked)
 }
 
-// RenewRule returns once Tenant is new enough to judge a batch of one tenant's rows by: any deletion that it misses will purge them.
-func (v *View) RenewRule(ctx context.Context, batch *rows.Batch) error {
+// RenewPolicy returns once Tenant is new enough to judge a batch of one tenant's rows by: any deletion that it misses will purge them.
+func (v *View) RenewPolicy(ctx context.Context, batch *rows.Batch) error {
 	if batch.Len() == 0 {
 		return nil
 	}
 	now, _ := v.Clock.Now() // a time that is in doubt has passed, which only asks sooner
 	_, newest := batch.Bounds()
-	return v.renewRules(ctx, batch.Series[0].Key, func(age time.Duration) bool { return newest < now.Add(ruleReach-age).UnixMilli() })
+	return v.renewPolicies(ctx, batch.Series[0].Key, func(age time.Duration) bool { return newest < now.Add(policyReach-age).UnixMilli() })
 }
 
 // RenewDeletion returns once Tenant is new enough to refuse a tenant's rows for good: it has any undo or reopening that has succeeded.
 func (v *View) RenewDeletion(ctx context.Context, name string) error {
-	return v.renewRules(ctx, rows.TenantRange(name).First, func(age time.Duration) bool { return age < DeletionLease })
+	return v.renewPolicies(ctx, rows.TenantRange(name).First, func(age time.Duration) bool { return age < DeletionLease })
 }
 
-// renewRules asks the members of a key's shard for the rules, unless the last word from them or from control is recent.
-// Two of those have stored any change to the rule of the key's tenant.
-func (v *View) renewRules(ctx context.Context, key extent.Key, recent func(age time.Duration) bool) error {
+// renewPolicies asks the members of a key's shard for the policies, unless the last word from them or from control is recent.
+// Two of those have stored any change to the policy of the key's tenant.
+func (v *View) renewPolicies(ctx context.Context, key extent.Key, recent func(age time.Duration) bool) error {
 	uptime := v.rt.Uptime()
 	if recent(uptime - v.Clock.lastAsked()) {
 		return nil
@@ -96,7 +96,7 @@ func (v *View) renewRules(ctx context.Context, key extent.Key, recent func(age t
 			return nil
 		case rec.Ref() == tried:
 			v.Refresh()
-			return errOldRules
+			return errOldPolicies
 		case v.askMembers(ctx, rec):
 			v.tenancy.members.note(rec.Keys, uptime)
 			return nil
@@ -105,16 +105,16 @@ func (v *View) renewRules(ctx context.Context, key extent.Key, recent func(age t
 	}
 }
 
-// askMembers takes the rules of a shard's members, and reports whether two answered that know of no later record.
+// askMembers takes the policies of a shard's members, and reports whether two answered that know of no later record.
 // If one does, this node takes that: former members have not been told of deletions.
 func (v *View) askMembers(ctx context.Context, rec *quorum.Record) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var answers atomic.Int64
 	members, own := rec.Voters(), v.Tenants()
-	question := &ruleQuestion{rec.Ref(), own.Version, own.History}
+	question := &policyQuestion{rec.Ref(), own.Version, own.History}
 	_ = sched.Each(v.rt, len(members), len(members), func(i int) error {
-		answer, err := tellShardRules.Call(ctx, v.endpoint, v.Addr(members[i]), question)
+		answer, err := tellShardPolicies.Call(ctx, v.endpoint, v.Addr(members[i]), question)
 		if err != nil || slices.Contains(answer.Later, nil) {
 			return nil
 		}
@@ -128,7 +128,7 @@ func (v *View) askMembers(ctx context.Context, rec *quorum.Record) bool {
 	return answers.Load() >= 2
 }
 
-func (v *View) serveShardRules(_ context.Context, q *ruleQuestion) (*ruleAnswer, error) {
+func (v *View) serveShardPolicies(_ context.Context, q *policyQuestion) (*policyAnswer, error) {
 	later := slices.DeleteFunc(slices.Clone(v.Shards(q.Shard.Keys)), func(r *quorum.Record) bool { return r.Epoch <= q.Shard.Epoch })
-	return &ruleAnswer{v.TenantNews(tenant.Rules{Version: q.Tenants, History: q.History}), later}, nil
+	return &policyAnswer{v.TenantNews(tenant.Policies{Version: q.Tenants, History: q.History}), later}, nil
 }

@@ -31,7 +31,7 @@ func (c *Clock) overhear(heard *calendar.Calendar) {
 	}
 }
 
-// overhear asks peers for their calendar, their tenants' rules, their routes and control's addresses, for as long as control does not answer.
+// overhear asks peers for their calendar, their tenants' policies, their routes and control's addresses, for as long as control does not answer.
 func (s *Session) overhear(ctx context.Context) {
 	for last := s.answers.Load(); sched.Sleep(ctx, s.rt, hearsayAfter); {
 		if answers := s.answers.Load(); answers != last {

@@ -67,7 +67,7 @@ func (s *Session) beatOnce(ctx context.Context, calls *beatCalls) error {
 	changed := s.View.Changed()
 	room, answered := roomOf(s.Store.Stats()), s.View.testimonies()
 	report, amiss := s.Vitals.Report()
-	era, rules := s.eraStored.Load(), s.View.storedTenants()
+	era, policies := s.eraStored.Load(), s.View.storedTenants()
 	shards, shelves, copying := s.Reports(s.heavy)
 	wait := beatWait
 	if amiss || s.heavy.MovingShelfBytes > 0 {
@@ -83,7 +83,7 @@ func (s *Session) beatOnce(ctx context.Context, calls *beatCalls) error {
 		Machine: s.Self.Machine, Role: s.Self.Role,
 		VersionStored: compat.Version(s.versionStored.Load()),
 		EraStored:     era, Health: report, VerdictsHeard: s.verdictsHeard, OrdersStored: quorum.Epoch(s.ordersStored.Load()),
-		TenantsStored: rules.Version, TenantsStoredBy: rules.Tenure, OverhearsTenants: s.View.overhearsTenants(),
+		TenantsStored: policies.Version, TenantsStoredBy: policies.Tenure, OverhearsTenants: s.View.overhearsTenants(),
 	}
 	var (
 		update *wire.Update

@@ -97,7 +97,7 @@ func (s *Session) testimony() *wire.Testimony {
 		t.Commits = 0 // the count on a disk is as old as the disk
 		t.EraFrom = wire.EraFrom(t.Tenure, t.Records)
 		seal := s.Store.Boot().Seal
-		t.Sealed = seal != nil && !s.Store.Boot().Adrift && seal.Rules <= t.TenantsVersion && slices.Equal(seal.Shards, t.Shards())
+		t.Sealed = seal != nil && !s.Store.Boot().Adrift && seal.Policies <= t.TenantsVersion && slices.Equal(seal.Shards, t.Shards())
 		return &t
 	}
 	t := &wire.Testimony{Identity: s.identity(), Disk: s.disk, Home: s.Home, Calendar: s.View.Clock.Calendar()}

@@ -96,7 +96,7 @@ func (v *View) serveLend(context.Context, *wire.Empty) (*wire.Update, error) {
 	history := v.History()
 	u := &wire.Update{
 		Records: wire.Records(v.Table()), Nodes: v.Nodes(), Shelves: wire.Shelves(history.Shelves), Open: history.Open,
-		Time: wire.TimeNews{Calendar: v.Clock.Calendar()}, Tenants: v.TenantNews(tenant.Rules{}),
+		Time: wire.TimeNews{Calendar: v.Clock.Calendar()}, Tenants: v.TenantNews(tenant.Policies{}),
 	}
 	if now, doubt := v.Clock.Present(); doubt == nil {
 		u.Time.Now = now.UnixMilli()

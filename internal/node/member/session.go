@@ -110,7 +110,7 @@ type Session struct {
 	eraStored atomic.Uint64
 	// remembered is what the disk held of control's state at the start.
 	remembered        wire.Testimony
-	rememberedTenants tenant.Rules
+	rememberedTenants tenant.Policies
 	// routed is the epoch up to which the records of all shards have been read.
 	routed atomic.Uint64
 }
@@ -139,7 +139,7 @@ func (s *Session) Join(ctx context.Context) error {
 	s.View.endpoint.RaiseVersion(boot.ClusterVersion)
 	s.recall(boot.Meta)
 	s.remembered.Shelves = s.recallShelves(boot.Shelves)
-	s.recallTenants(boot.TenantRules)
+	s.recallTenants(boot.TenantPolicies)
 	req := &wire.Registration{
 		Node: s.Self, Seen: s.remembered.Seen, Formed: s.remembered.Formed, Forgetful: s.remembered.Forgetful,
 		Disk: boot.Disk, NewDisk: s.disk, Commits: boot.Commits, Damaged: boot.Damaged, Digest: boot.Digest, Seal: boot.Seal,
@@ -282,14 +282,14 @@ func (s *Session) noteTold(u *wire.Update) {
 }
 
 func (s *Session) identity() wire.Identity {
-	seal, orders, rules := s.View.sealed(), s.View.Orders(), s.View.ToldTenants()
+	seal, orders, policies := s.View.sealed(), s.View.Orders(), s.View.ToldTenants()
 	seen := quorum.Epoch(s.seen.Load()) // before the tenure, which is followed before its epochs are seen
 	tenure := *s.tenure.Load()
 	return wire.Identity{
 		Node: s.Self.ID, Start: seal.Start, Generation: seal.Generation, Seen: seen, Told: seen, ToldBy: s.toldBy.Load(), Tenure: tenure,
 		Nonce: s.nonce, Addr: s.Self.Addr, Formed: len(s.View.Table()) > 0, Forgetful: s.View.forgetful(),
 		Cluster: s.View.endpoint.Cluster(), Ordered: orders.Version, OrderedBy: orders.Writer(),
-		TenantsVersion: rules.Version, TenantsHistory: rules.History,
+		TenantsVersion: policies.Version, TenantsHistory: policies.History,
 		Kept: s.View.Clock.Calendar().Kept(), EraFrom: wire.EraFrom(tenure, s.View.Mine()),
 		Build: s.View.endpoint.Build, ClusterVersion: s.View.ClusterVersion(),
 	}

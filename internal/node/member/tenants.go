@@ -19,16 +19,16 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// tellTenants asks a node for the tenants' rules that are newer than a version.
+// tellTenants asks a node for the tenants' policies that are newer than a version.
 var tellTenants = rpc.NewMethod[quorum.Epoch, *tenant.News]("member.tenants")
 
-// tenancy is a View's knowledge of the tenants' rules.
+// tenancy is a View's knowledge of the tenants' policies.
 type tenancy struct {
 	// told is what control has said. Only that erases rows, or is stored.
-	told atomic.Pointer[tenant.Rules]
+	told atomic.Pointer[tenant.Policies]
 	// heard may be ahead of told, by the word of peers. newest follows from it, and decides what clients can read and write.
 	heard  atomic.Pointer[tenant.Branches]
-	newest atomic.Pointer[tenant.Rules]
+	newest atomic.Pointer[tenant.Policies]
 	// mu is held to change any of them.
 	mu      sync.Mutex
 	changed sched.Broadcast
@@ -37,35 +37,35 @@ type tenancy struct {
 	members memberWord
 }
 
-func rulesIn(p *atomic.Pointer[tenant.Rules]) tenant.Rules {
-	if rules := p.Load(); rules != nil {
-		return *rules
+func policiesIn(p *atomic.Pointer[tenant.Policies]) tenant.Policies {
+	if policies := p.Load(); policies != nil {
+		return *policies
 	}
-	return tenant.Rules{}
+	return tenant.Policies{}
 }
 
-// Tenants returns the newest rules that the node has heard, from control or a peer.
-func (v *View) Tenants() tenant.Rules { return rulesIn(&v.tenancy.newest) }
+// Tenants returns the newest policies that the node has heard, from control or a peer.
+func (v *View) Tenants() tenant.Policies { return policiesIn(&v.tenancy.newest) }
 
-// Tenant returns one of those rules, or one that hides nothing. What only
+// Tenant returns one of those policies, or one that hides nothing. What only
 // the peers of another tenure than the node's have said to be hidden is unconfirmed.
-func (v *View) Tenant(name string) *tenant.Rule {
+func (v *View) Tenant(name string) *tenant.Policy {
 	told, newest := v.ToldTenants(), v.Tenants()
-	rule := newest.Of(name)
-	if told.Has(rule.Commanded()) {
-		return rule
+	policy := newest.Of(name)
+	if told.Has(policy.Commanded()) {
+		return policy
 	}
 	v.mu.RLock()
 	followed := cmp.Or(v.tenure.ID, told.History.Writer) // a borrowed view follows none
 	v.mu.RUnlock()
 	if newest.History.Writer == followed {
-		return rule
+		return policy
 	}
-	return told.Of(name).WithUnconfirmed(rule)
+	return told.Of(name).WithUnconfirmed(policy)
 }
 
-// ToldTenants returns the rules that control has told the node.
-func (v *View) ToldTenants() tenant.Rules { return rulesIn(&v.tenancy.told) }
+// ToldTenants returns the policies that control has told the node.
+func (v *View) ToldTenants() tenant.Policies { return policiesIn(&v.tenancy.told) }
 
 // TenantsChanged returns a channel that is closed when ToldTenants next changes.
 func (v *View) TenantsChanged() <-chan struct{} { return v.tenancy.changed.Next() }
@@ -88,13 +88,13 @@ func (t *tenancy) branches() tenant.Branches {
 }
 
 // note takes up what has been heard. The caller holds t.mu.
-func (t *tenancy) note(heard tenant.Branches, told tenant.Rules) {
+func (t *tenancy) note(heard tenant.Branches, told tenant.Policies) {
 	t.heard.Store(&heard)
-	t.newest.Store(new(heard.Rules(told)))
+	t.newest.Store(new(heard.Policies(told)))
 }
 
-// TenantNews returns the rules that the holder of another table lacks, or nil.
-func (v *View) TenantNews(asker tenant.Rules) *tenant.News {
+// TenantNews returns the policies that the holder of another table lacks, or nil.
+func (v *View) TenantNews(asker tenant.Policies) *tenant.News {
 	return v.tenancy.branches().For(asker)
 }
 
@@ -114,12 +114,12 @@ func (v *View) hearTenants(news *tenant.News) {
 
 func (v *View) serveTenants(_ context.Context, since *quorum.Epoch) (**tenant.News, error) {
 	if len(v.tenancy.branches()) > 1 {
-		return new(v.TenantNews(tenant.Rules{})), nil
+		return new(v.TenantNews(tenant.Policies{})), nil
 	}
 	return new(v.Tenants().After(*since)), nil
 }
 
-// askForTenants takes the newer rules of the peer at an address, if it answers.
+// askForTenants takes the newer policies of the peer at an address, if it answers.
 func (v *View) askForTenants(ctx context.Context, addr string) {
 	if news, err := tellTenants.Call(ctx, v.endpoint, addr, new(v.Tenants().Version)); err == nil {
 		v.OverhearTenants(*news)
@@ -127,42 +127,42 @@ func (v *View) askForTenants(ctx context.Context, addr string) {
 }
 
 // Tenants is View.Tenants.
-func (r *Routes) Tenants() tenant.Rules { return r.view().Tenants() }
+func (r *Routes) Tenants() tenant.Policies { return r.view().Tenants() }
 
 // Tenant is View.Tenant.
-func (r *Routes) Tenant(name string) *tenant.Rule { return r.view().Tenant(name) }
+func (r *Routes) Tenant(name string) *tenant.Policy { return r.view().Tenant(name) }
 
 // TenantNews is View.TenantNews.
-func (r *Routes) TenantNews(asker tenant.Rules) *tenant.News { return r.view().TenantNews(asker) }
+func (r *Routes) TenantNews(asker tenant.Policies) *tenant.News { return r.view().TenantNews(asker) }
 
 // OverhearTenants is View.OverhearTenants.
 func (r *Routes) OverhearTenants(news *tenant.News) { r.view().OverhearTenants(news) }
 
-// rememberTenants keeps the rules on the node's disk, so that control can be rebuilt from them.
+// rememberTenants keeps the policies on the node's disk, so that control can be rebuilt from them.
 func (s *Session) rememberTenants(ctx context.Context) {
 	v, onDisk := s.View, s.rememberedTenants
 	for ctx.Err() == nil {
-		changed, rules := v.TenantsChanged(), v.ToldTenants()
-		if !reflect.DeepEqual(rules, onDisk) {
-			encoded, err := cbor.Marshal(rules)
+		changed, policies := v.TenantsChanged(), v.ToldTenants()
+		if !reflect.DeepEqual(policies, onDisk) {
+			encoded, err := cbor.Marshal(policies)
 			if err == nil {
-				err = s.persevere(ctx, "store the tenants' rules", func() error { return s.storeTenants(ctx, encoded) })
+				err = s.persevere(ctx, "store the tenants' policies", func() error { return s.storeTenants(ctx, encoded) })
 			}
 			if err != nil {
 				return // the node is stopping
 			}
 		}
-		if s.persevere(ctx, "update the seal", func() error { return s.Store.SealRules(rules.Version) }) != nil {
+		if s.persevere(ctx, "update the seal", func() error { return s.Store.SealPolicies(policies.Version) }) != nil {
 			return
 		}
-		onDisk = rules
-		s.reportTenants(rules.Stamp())
+		onDisk = policies
+		s.reportTenants(policies.Stamp())
 		s.rt.Wait(ctx, changed, sched.Forever)
 	}
 }
 
 func (s *Session) storeTenants(ctx context.Context, encoded []byte) error {
-	err := s.Store.SetTenantRules(ctx, encoded)
+	err := s.Store.SetTenantPolicies(ctx, encoded)
 	if disk.Full(err) { // memory must do, or full disks would keep off every deletion
 		s.reportTenants(s.View.ToldTenants().Stamp())
 	}
@@ -184,41 +184,41 @@ func (v *View) storedTenants() tenant.Stamp {
 	return tenant.Stamp{}
 }
 
-// overhearsTenants reports whether peers have told the node of rules that control has not.
+// overhearsTenants reports whether peers have told the node of policies that control has not.
 func (v *View) overhearsTenants() bool { return !v.ToldTenants().Covers(v.Tenants()) }
 
-// RememberedTenants returns the rules that an earlier start stored.
-func (s *Session) RememberedTenants() tenant.Rules { return s.rememberedTenants }
+// RememberedTenants returns the policies that an earlier start stored.
+func (s *Session) RememberedTenants() tenant.Policies { return s.rememberedTenants }
 
-// recallTenants reads the rules that an earlier start stored. They are only evidence: of
+// recallTenants reads the policies that an earlier start stored. They are only evidence: of
 // history that control must not lack, and for its rebuild.
 func (s *Session) recallTenants(encoded []byte) {
-	var rules tenant.Rules
-	s.remembered.SetTenants(rules)
+	var policies tenant.Policies
+	s.remembered.SetTenants(policies)
 	if len(encoded) == 0 {
 		return
 	}
-	if err := cbor.Unmarshal(encoded, &rules); err != nil || slices.Contains(rules.List, nil) {
-		s.Log.Warn("ignoring the stored rules of tenants", "error", err)
+	if err := cbor.Unmarshal(encoded, &policies); err != nil || slices.Contains(policies.List, nil) {
+		s.Log.Warn("ignoring the stored policies of tenants", "error", err)
 		return
 	}
-	s.rememberedTenants = rules
-	s.remembered.SetTenants(rules)
-	s.remembered.Seen = max(s.remembered.Seen, rules.Version)
+	s.rememberedTenants = policies
+	s.remembered.SetTenants(policies)
+	s.remembered.Seen = max(s.remembered.Seen, policies.Version)
 }
 
 // testifyAt gives the control process at an address this node's testimony.
 // Failures need no handling: it is repeated with the call that asked for it.
 func (s *Session) testifyAt(ctx context.Context, addr string) {
 	t := s.testify()
-	rules := s.rememberedTenants
+	policies := s.rememberedTenants
 	if t.Start > 0 {
-		rules = s.View.ToldTenants()
+		policies = s.View.ToldTenants()
 	}
-	t.SetTenants(rules)
-	t.Seen = max(t.Seen, rules.Version)
-	if _, err := wire.Testify.Call(ctx, s.View.endpoint, addr, t); errors.Is(err, wire.ErrRulesWanted) {
-		t.Tenants = &rules
+	t.SetTenants(policies)
+	t.Seen = max(t.Seen, policies.Version)
+	if _, err := wire.Testify.Call(ctx, s.View.endpoint, addr, t); errors.Is(err, wire.ErrPoliciesWanted) {
+		t.Tenants = &policies
 		_, _ = wire.Testify.Call(ctx, s.View.endpoint, addr, t)
 	}
 }

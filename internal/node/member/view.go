@@ -93,7 +93,7 @@ func NewView(rt sched.Runtime, endpoint *rpc.Endpoint) *View {
 	tellCalendar.Handle(endpoint, v.Clock.serveCalendar)
 	tellRecords.Handle(endpoint, v.serveRecords)
 	tellTenants.Handle(endpoint, v.serveTenants)
-	tellShardRules.Handle(endpoint, v.serveShardRules)
+	tellShardPolicies.Handle(endpoint, v.serveShardPolicies)
 	return v
 }
 

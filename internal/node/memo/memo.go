@@ -71,7 +71,7 @@ func (e Exemplar) compare(o Exemplar) int {
 type Batch struct {
 	Metadata  []Metadata `cbor:"1,keyasint,omitempty"`
 	Exemplars []Exemplar `cbor:"2,keyasint,omitempty"`
-	// Undone is that of the tenant's rule when they were received.
+	// Undone is that of the tenant's policy when they were received.
 	Undone *quorum.Epoch `cbor:"3,keyasint,omitempty"`
 }
 
@@ -124,8 +124,8 @@ type Config struct {
 	ask.Peers
 	// Holders returns the nodes that keep a tenant's.
 	Holders func(tenant string) []quorum.NodeID
-	// AskControl returns what a table lacks of the present rules, or nil.
-	AskControl func(context.Context, tenant.Rules) (*tenant.News, error)
+	// AskControl returns what a table lacks of the present policies, or nil.
+	AskControl func(context.Context, tenant.Policies) (*tenant.News, error)
 	// MemoryBytes bounds what the node keeps.
 	MemoryBytes int64
 	Memory      *memory.Pool
@@ -151,19 +151,19 @@ func New(cfg Config) *Service {
 	cfg.Memory.Count("memos", s.store.maxBytes, s.store.bytes.Load)
 	keepMethod.Handle(cfg.Endpoint, func(_ context.Context, batches *map[string]*Batch) (*struct{}, error) {
 		for tenant, b := range *batches {
-			if rule := cfg.View.Tenant(tenant); rule.Deletion == nil && !b.precedes(rule.Undone) {
-				s.store.add(tenant, &Batch{b.Metadata, slices.DeleteFunc(b.Exemplars, deletedBy(rule.Scopes(nil))), cmp.Or(b.Undone, &rule.Undone)}, s.now())
+			if policy := cfg.View.Tenant(tenant); policy.Deletion == nil && !b.precedes(policy.Undone) {
+				s.store.add(tenant, &Batch{b.Metadata, slices.DeleteFunc(b.Exemplars, deletedBy(policy.Scopes(nil))), cmp.Or(b.Undone, &policy.Undone)}, s.now())
 			}
 		}
 		return &struct{}{}, nil
 	})
 	findMethod.Handle(cfg.Endpoint, func(_ context.Context, q *Query) (*found, error) {
-		rule := cfg.View.Tenant(q.Tenant)
-		f := s.store.find(q, max(q.MinTime, rule.SureFrom()))
-		if f.Batch.Undone == nil || f.Batch.precedes(rule.Undone) {
-			f = &found{Batch: Batch{Undone: &rule.Undone}}
+		policy := cfg.View.Tenant(q.Tenant)
+		f := s.store.find(q, max(q.MinTime, policy.SureFrom()))
+		if f.Batch.Undone == nil || f.Batch.precedes(policy.Undone) {
+			f = &found{Batch: Batch{Undone: &policy.Undone}}
 		}
-		f.Deleted, f.Series = rule.Deletion != nil, rule.Scopes(nil).During(q.MinTime, q.MaxTime)
+		f.Deleted, f.Series = policy.Deletion != nil, policy.Scopes(nil).During(q.MinTime, q.MaxTime)
 		return f, nil
 	})
 	return s
@@ -181,9 +181,9 @@ func (s *Service) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		s.cfg.Runtime.Wait(ctx, s.cfg.View.TenantsChanged(), time.Minute)
 		for _, tenant := range s.store.names() {
-			rule := s.cfg.View.Tenant(tenant)
-			s.store.add(tenant, &Batch{Undone: &rule.Undone}, 0)
-			s.store.expire(tenant, rule.From(), s.now(), deletedBy(rule.Scopes(nil)))
+			policy := s.cfg.View.Tenant(tenant)
+			s.store.add(tenant, &Batch{Undone: &policy.Undone}, 0)
+			s.store.expire(tenant, policy.From(), s.now(), deletedBy(policy.Scopes(nil)))
 		}
 	}
 	tasks.Wait()
@@ -222,11 +222,11 @@ func (s *Service) Find(ctx context.Context, q Query) (all Batch, warnings []stri
 	case 0:
 		return all, nil, errors.New("none of the nodes that keep the tenant's metadata and exemplars answered")
 	case 1:
-		rule, err := s.presentRule(ctx, q.Tenant)
-		if err != nil || rule.Deletion != nil || rule.Undone > undone || rule.KeptFrom() > q.MinTime {
+		policy, err := s.presentPolicy(ctx, q.Tenant)
+		if err != nil || policy.Deletion != nil || policy.Undone > undone || policy.KeptFrom() > q.MinTime {
 			return Batch{}, nil, err
 		}
-		deleted = append(deleted, rule.Scopes(nil)...)
+		deleted = append(deleted, policy.Scopes(nil)...)
 		warnings = append(warnings, fmt.Sprintf("some may be missing, since %v did not answer", silent))
 	}
 	if cut {
@@ -238,8 +238,8 @@ func (s *Service) Find(ctx context.Context, q Query) (all Batch, warnings []stri
 	return Batch{Metadata: slices.Compact(all.Metadata), Exemplars: slices.Compact(all.Exemplars)}, warnings, nil
 }
 
-// presentRule asks control for a tenant's rule. A lone holder need not have heard of a deletion.
-func (s *Service) presentRule(ctx context.Context, name string) (*tenant.Rule, error) {
+// presentPolicy asks control for a tenant's policy. A lone holder need not have heard of a deletion.
+func (s *Service) presentPolicy(ctx context.Context, name string) (*tenant.Policy, error) {
 	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	own := s.cfg.View.Tenants()

@@ -27,7 +27,7 @@ func TestALeadInIsNeverAHiddenRow(t *testing.T) {
 		}
 		require.Equal(t, []int64{noon - 1000, noon + 1000}, times())
 		for _, n := range s.Nodes {
-			n.SetRules(tenants.Rules{Version: 1, List: []*tenants.Rule{{Name: tenant, Floor: noon}}})
+			n.SetPolicies(tenants.Policies{Version: 1, List: []*tenants.Policy{{Name: tenant, Floor: noon}}})
 		}
 		require.Equal(t, []int64{noon + 1000}, times())
 	})

@@ -26,11 +26,11 @@ func (r *Reader) lines() (horizon, purgeLine extent.Day) {
 
 // checkKept fails if this node may have erased some of a selection's rows.
 func (r *Reader) checkKept(sel *scan.Selection) error {
-	rule := r.cfg.View.Tenants().Of(sel.Tenant)
+	policy := r.cfg.View.Tenants().Of(sel.Tenant)
 	unnamed := func(d tenant.SeriesDeletion) bool {
 		return d.Stage >= tenant.GivenUp && sel.Deleted.Find(d.ID) == nil && d.During(sel.MinTime, sel.MaxTime) && sel.Meets(d.Scope, sel.Keys())
 	}
-	if sel.MinTime < rule.KeptFrom() || slices.ContainsFunc(rule.Series, unnamed) {
+	if sel.MinTime < policy.KeptFrom() || slices.ContainsFunc(policy.Series, unnamed) {
 		return errPurged
 	}
 	return nil
@@ -50,8 +50,8 @@ func (r *Reader) useOwnScopes(sel *scan.Selection) {
 // Visible is which rows the cluster shows.
 type Visible struct {
 	Horizon, PurgeLine extent.Day
-	Rules              tenant.Rules
-	// Unconfirmed has the shards of which two proven members did not answer, or all if a rule is unconfirmed.
+	Policies           tenant.Policies `cbor:"Rules"`
+	// Unconfirmed has the shards of which two proven members did not answer, or all if a policy is unconfirmed.
 	// If there are any, the rest may be old.
 	Unconfirmed Gaps
 	// AllPurges says that two members of most shards answered. No node begins a purge before two of most shards have stored it.
@@ -67,14 +67,14 @@ func (r *Reader) Visible(ctx context.Context) (Visible, error) {
 	err := q.cover(ctx, extent.Ranges{extent.All})
 	allPurges := 2*(len(q.gaps.List)+q.gaps.Omitted) < len(r.cfg.View.Shards(extent.All))
 	horizon, purgeLine := r.lines()
-	rules := r.cfg.View.Tenants()
-	if slices.ContainsFunc(rules.All(), func(rule *tenant.Rule) bool { return r.cfg.View.Tenant(rule.Name).Unconfirmed != nil }) {
+	policies := r.cfg.View.Tenants()
+	if slices.ContainsFunc(policies.All(), func(policy *tenant.Policy) bool { return r.cfg.View.Tenant(policy.Name).Unconfirmed != nil }) {
 		q.gaps.add(q.blindGap(extent.All, causeUnconfirmed, nil))
 	}
-	return Visible{horizon, purgeLine, rules, q.gaps, allPurges}, err
+	return Visible{horizon, purgeLine, policies, q.gaps, allPurges}, err
 }
 
-// confirm only polls the members, for their lines and rules.
+// confirm only polls the members, for their lines and policies.
 func (s *shardRead) confirm(ctx context.Context) error {
 	s.prepare(s.rec.Voters(), false)
 	s.poll.ask(ctx, true)

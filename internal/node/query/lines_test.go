@@ -58,10 +58,10 @@ func TestAReadFailsIfItsFirstDayIsPurged(t *testing.T) {
 }
 
 func TestAReadFailsIfItsTenantIsPurged(t *testing.T) {
-	purged := tenants.Rules{Version: 1, List: []*tenants.Rule{{Name: tenant, Floor: noon, Purged: noon}}}
+	purged := tenants.Policies{Version: 1, List: []*tenants.Policy{{Name: tenant, Floor: noon, Purged: noon}}}
 	for _, told := range []int{0, 3} { // a holder, or the node that asks
 		playTwoDays(t, func(s *story) {
-			_, err := s.streamAcross(func() { s.Nodes[told].SetRules(purged) })
+			_, err := s.streamAcross(func() { s.Nodes[told].SetPolicies(purged) })
 			require.ErrorContains(t, err, "rows were purged during the query")
 		})
 	}
@@ -74,7 +74,7 @@ func TestTheSelectionsOfOneReadSeeTheSameRows(t *testing.T) {
 			func() {},
 			func() { s.SetHorizon(today) },
 			func() {
-				s.d.SetRules(tenants.Rules{Version: 1, List: []*tenants.Rule{{Name: tenant, Deletion: &tenants.Deletion{Stage: tenants.InGrace}}}})
+				s.d.SetPolicies(tenants.Policies{Version: 1, List: []*tenants.Policy{{Name: tenant, Deletion: &tenants.Deletion{Stage: tenants.InGrace}}}})
 			},
 		} {
 			change()

@@ -44,9 +44,9 @@ type View interface {
 	Horizon() extent.Day
 	Lines() calendar.Lines
 	OverhearLines(calendar.Lines)
-	Tenants() tenant.Rules
-	Tenant(name string) *tenant.Rule
-	TenantNews(asker tenant.Rules) *tenant.News
+	Tenants() tenant.Policies
+	Tenant(name string) *tenant.Policy
+	TenantNews(asker tenant.Policies) *tenant.News
 	OverhearTenants(*tenant.News)
 	History() quorum.History
 	AdoptHistory(open extent.Day, shelves ...*quorum.Shelf)
@@ -61,8 +61,8 @@ type Config struct {
 	Store    *store.Store
 	Index    *labelindex.Index
 	Metrics  prometheus.Registerer
-	// AskControl returns what a table lacks of the tenants' rules as they are at present.
-	AskControl func(ctx context.Context, own tenant.Rules) (*tenant.News, error)
+	// AskControl returns what a table lacks of the tenants' policies as they are at present.
+	AskControl func(ctx context.Context, own tenant.Policies) (*tenant.News, error)
 	// Strain, if set, reports whether the node refuses writes for want of processors, and whether it is late with them.
 	Strain func() (refusing, late bool)
 	// PageBytes lowers the limit on an encoded page, so that a test can reach it.

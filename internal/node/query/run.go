@@ -30,14 +30,14 @@ type run struct {
 	sight              sight
 	shared             *sharedSight
 	askedFrom, askedTo int64
-	// toldUnconfirmed says that the rows which an unconfirmed rule hides are among the gaps.
+	// toldUnconfirmed says that the rows which an unconfirmed policy hides are among the gaps.
 	toldUnconfirmed atomic.Bool
 	// hidden says that no row is seen, so that the members are only polled.
 	hidden bool
 
-	mu        sync.Mutex
-	gaps      Gaps
-	ruleCheck ruleCheck
+	mu          sync.Mutex
+	gaps        Gaps
+	policyCheck policyCheck
 }
 
 // cover reads keys from the shards that have them according to this node's records.
@@ -91,7 +91,7 @@ func (q *run) refuses(gap Gap) bool { return !gap.Accepted && !q.req.Partial }
 // accept charges for a page, leaves its room, and delivers it.
 func (q *run) accept(p *scan.Page, room *pace.Place) error {
 	defer room.Leave()
-	if err := cmp.Or(q.failure.Err(), q.checkRule(true)); err != nil {
+	if err := cmp.Or(q.failure.Err(), q.checkPolicy(true)); err != nil {
 		return err
 	}
 	if err := q.checkConfirmed(); err != nil {

@@ -159,8 +159,8 @@ func (s *shardRead) vouch(ctx context.Context) error {
 		s.shared.note(newsHeard)
 	} else {
 		unproven, want = []Gap{s.unvouchedGap(heard)}, heard.held()
-		if s.req.Partial && !s.hasPresentRules(ctx) {
-			unproven[0].Cause += causeRulesUnknown
+		if s.req.Partial && !s.hasPresentPolicies(ctx) {
+			unproven[0].Cause += causePoliciesUnknown
 			return cmp.Or(ctx.Err(), s.report(append(s.recordedGaps(heard), unproven...)...))
 		}
 	}

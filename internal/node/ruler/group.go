@@ -242,7 +242,7 @@ func (g *group) prepare(ctx context.Context) error {
 	if g.confirmed == listed && g.recalled {
 		return nil
 	}
-	return g.inLoadingPlace(ctx, func(ctx context.Context) error { return g.read(query.ByKnownRules(ctx), listed) })
+	return g.inLoadingPlace(ctx, func(ctx context.Context) error { return g.read(query.ByKnownPolicies(ctx), listed) })
 }
 
 func (g *group) inLoadingPlace(ctx context.Context, f func(context.Context) error) error {

@@ -56,9 +56,9 @@ func (c *Counter) serveRemnants(ctx context.Context, req *[]sought) (*[]store.Re
 
 // Search has every node that is not forgotten look for the rows of a tenant that is deleted for good.
 // It says which nodes are silent, and where the others may have rows left.
-func (c *Counter) Search(ctx context.Context, rules tenant.Rules, name string) (silent, left []string) {
+func (c *Counter) Search(ctx context.Context, policies tenant.Policies, name string) (silent, left []string) {
 	running, silent := c.rollCall(ctx, "no answer from")
-	return silent, c.remnants(ctx, running, rules, []string{name})
+	return silent, c.remnants(ctx, running, policies, []string{name})
 }
 
 // SearchSeries is Search for the rows of some of one tenant's deletions of series.
@@ -73,9 +73,9 @@ func (c *Counter) SearchSeries(ctx context.Context, deletions tenant.Purges) (si
 
 // remnants says where rows may be left of the tenants that are deleted for good, or of those of them that are named.
 // It looks past the purge's line too, where a restore or an earlier release may have put some.
-func (c *Counter) remnants(ctx context.Context, nodes []quorum.NodeID, rules tenant.Rules, names []string) []string {
+func (c *Counter) remnants(ctx context.Context, nodes []quorum.NodeID, policies tenant.Policies, names []string) []string {
 	var purges []sought
-	for r := range rules.WithAnnexes() {
+	for r := range policies.WithAnnexes() {
 		if r.DeletedForGood() && (len(names) == 0 || slices.Contains(names, rows.OwnerOf(r.Name))) {
 			purges = append(purges, sought{Tenant: r.Name, Keys: rows.TenantRange(r.Name), Before: math.MaxInt64})
 		}

@@ -118,7 +118,7 @@ func (c *Counter) giveWay() { c.budget.Yield(pace.OneCopy) }
 
 // Count returns the usage of the named tenants and any that share their keys, or with no names that of all.
 // It also says what it could not count.
-func (c *Counter) Count(ctx context.Context, rules tenant.Rules, names ...string) (totals Totals, missing []string) {
+func (c *Counter) Count(ctx context.Context, policies tenant.Policies, names ...string) (totals Totals, missing []string) {
 	keys := extent.Ranges{extent.All}
 	if len(names) > 0 {
 		ranges := make([]extent.Range, len(names))
@@ -136,7 +136,7 @@ func (c *Counter) Count(ctx context.Context, rules tenant.Rules, names ...string
 			totals.add(name, u)
 		}
 	}
-	return totals, append(missing, c.remnants(ctx, running, rules, names)...)
+	return totals, append(missing, c.remnants(ctx, running, policies, names)...)
 }
 
 // Levels returns every tenant's active series and stored bytes, and whether that is all of them.

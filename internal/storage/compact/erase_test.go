@@ -19,7 +19,7 @@ func BenchmarkErase(b *testing.B) {
 	const series, steps = 50_000, 120
 	all := parttest.Workload(series, 0, steps)
 	line := all[0].Times[steps/2]
-	purges := tenant.Rules{List: []*tenant.Rule{{Name: all[0].Tenant, Floor: line, Purged: line}}}.Purges()
+	purges := tenant.Policies{List: []*tenant.Policy{{Name: all[0].Tenant, Floor: line, Purged: line}}}.Purges()
 	for range b.N {
 		b.StopTimer()
 		n := &node{t: b, ctx: b.Context(), rt: sched.Real, disk: simdisk.New(1)}

@@ -41,8 +41,8 @@ type BuilderConfig struct {
 	Closed func(extent.Day) bool
 	// Peers, if set, returns the other nodes that own some of those, the best first.
 	Peers func(extent.Day) []Peer
-	// Tenants, if set, returns the rules by which rows are purged.
-	Tenants func() tenant.Rules
+	// Tenants, if set, returns the policies by which rows are purged.
+	Tenants func() tenant.Policies
 	// Unread, if set, reports whether queries are meant to read the open days of some keys on other nodes.
 	Unread func(extent.Range) bool
 	// Healing reports whether the node is fetching rows. It must not block.

@@ -17,7 +17,7 @@ import (
 // One rule keeps purged labels off the disk: no section may list a tenant and begin before the line of its purge. It asks only what
 // a file says, not who wrote it or when. So it holds for a peer's files too, and every file is judged again after a start.
 
-// purging is the purges of one version of the tenants' rules.
+// purging is the purges of one version of the tenants' policies.
 type purging struct {
 	version quorum.Epoch
 	purges  tenant.Purges
@@ -28,8 +28,8 @@ func (b *Builder) discardPurged(ctx context.Context) {
 	if b.cfg.Tenants == nil {
 		return
 	}
-	if rules := b.cfg.Tenants(); rules.Version != b.purging.version {
-		b.purging = purging{rules.Version, rules.Purges()}
+	if policies := b.cfg.Tenants(); policies.Version != b.purging.version {
+		b.purging = purging{policies.Version, policies.Purges()}
 	}
 	if len(b.purging.purges) == 0 {
 		return

@@ -106,7 +106,7 @@ func TestAnUnreadManifestStopsOnlyWhatNeedsIt(t *testing.T) {
 	}
 }
 
-func TestAPartialBackupWithOldRulesRevivesNobody(t *testing.T) {
+func TestAPartialBackupWithOldPoliciesRevivesNobody(t *testing.T) {
 	x := newTester(t)
 	cuts := []Cut{{Tenant: "gone", Before: math.MaxInt64}}
 	_, err := x.begin().Finish(x.ctx, nil, cuts, 9)
@@ -288,9 +288,9 @@ func TestTheCutsOfASiteThatWasPutBackOverruleHigherVersions(t *testing.T) {
 }
 
 // finishAsAnEarlierRelease writes a manifest that has only the keys of release 0.5.0.
-func (x *tester) finishAsAnEarlierRelease(d *Draft, cuts []Cut, rules quorum.Epoch) {
+func (x *tester) finishAsAnEarlierRelease(d *Draft, cuts []Cut, policies quorum.Epoch) {
 	d.manifest.PurgeLine, d.manifest.Follows = nil, nil
-	_, err := d.Finish(x.ctx, nil, cuts, rules)
+	_, err := d.Finish(x.ctx, nil, cuts, policies)
 	x.NoError(err)
 }
 

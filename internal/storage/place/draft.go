@@ -300,13 +300,13 @@ func RootClaim(id lineage.PartID, writes extent.Extent, from string) lineage.Cla
 // NoteConfirmed records whether the members have vouched for the cuts that the draft is finished with.
 func (d *Draft) NoteConfirmed(confirmed bool) { d.manifest.Confirmed = confirmed }
 
-// Finish makes the backup one that can be restored. The cuts are from some version of the tenants' rules.
-func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum.Epoch) (Summary, error) {
+// Finish makes the backup one that can be restored. The cuts are from some version of the tenants' policies.
+func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, policies quorum.Epoch) (Summary, error) {
 	if err := d.untold.Err(); err != nil && len(gaps) == 0 {
 		return Summary{}, err
 	}
 	p, m := d.place, &d.manifest
-	m.Gaps, m.Rules, m.Files = gaps, rules, append(withoutRedundant(m.Files), d.unread...)
+	m.Gaps, m.Policies, m.Files = gaps, policies, append(withoutRedundant(m.Files), d.unread...)
 	m.Purges, m.Cuts = d.purges.list(), slices.Concat(cuts, d.inherited(cuts))
 	m.Ended = d.endings()
 	m.Forgotten = slices.Concat(d.handedOn(), m.stranded(d.faulty))

@@ -49,8 +49,8 @@ type Manifest struct {
 	// Files are sorted by day. Any of days before Horizon are an earlier backup's, and need not be all of their day.
 	Files []File `json:"files" cbor:"6,keyasint"`
 	Cuts  []Cut  `json:"cuts" cbor:"7,keyasint"`
-	// Rules is the version of the tenants' rules that the cuts are from, if it is known.
-	Rules quorum.Epoch `json:"rules,omitempty" cbor:"8,keyasint,omitempty"`
+	// Policies is the version of the tenants' policies that the cuts are from, if it is known.
+	Policies quorum.Epoch `json:"rules,omitempty" cbor:"8,keyasint,omitempty"`
 	// PurgeLine, if it is known, is the first day that a longer retention could bring back.
 	PurgeLine *extent.Day `json:"purge_line,omitempty" cbor:"9,keyasint,omitempty"`
 	// Follows has the backups that had finished when this one began.

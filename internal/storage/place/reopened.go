@@ -19,7 +19,7 @@ import (
 // What tells this from a second deletion is that the cluster never reopened the tenant at the first one's floor.
 // Release 0.7.0 and earlier did not record that, so the rows are kept after their second deletions too.
 
-// Deletions has, for each tenant, its rule's Reopenings, and then its floor if it is deleted for good.
+// Deletions has, for each tenant, its policy's Reopenings, and then its floor if it is deleted for good.
 type Deletions map[string][]int64
 
 // last returns the floor at which a tenant with a purge was last deleted for good, if it ever was.

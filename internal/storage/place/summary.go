@@ -207,11 +207,11 @@ func (p Place) LatestCuts(ctx context.Context) (*Manifest, error) {
 			return nil, err
 		}
 		// One that began earlier may have ended later.
-		if newest == nil || m.Rules > newest.Rules {
+		if newest == nil || m.Policies > newest.Policies {
 			newest = m
 		}
 		if IsPartial(m.Gaps) && !m.Confirmed {
-			continue // it may have come through a node that was cut off, and had old rules
+			continue // it may have come through a node that was cut off, and had old policies
 		}
 		if m.PurgeLine == nil { // release 0.5.0 and earlier did not say which they follow, and took that to be all
 			break

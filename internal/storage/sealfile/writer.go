@@ -112,9 +112,9 @@ func (w *Writer) SetShards(shards []quorum.Ref) error {
 	return w.update([][]byte{encodeSeal(w.seal)})
 }
 
-// SetRules replaces the version of the tenants' rules.
-func (w *Writer) SetRules(version quorum.Epoch) error {
-	w.seal.Rules = version
+// SetPolicies replaces the version of the tenants' policies.
+func (w *Writer) SetPolicies(version quorum.Epoch) error {
+	w.seal.Policies = version
 	return w.update([][]byte{encodeSeal(w.seal)})
 }
 

@@ -39,8 +39,8 @@ type Boot struct {
 	Adrift bool
 	// ClusterVersion is the one that the index records, or 0 if there is no index.
 	ClusterVersion compat.Version
-	// Meta, Shelves and TenantRules are what SetMeta, SetShelves and SetTenantRules last stored.
-	Meta, Shelves, TenantRules []byte
+	// Meta, Shelves and TenantPolicies are what SetMeta, SetShelves and SetTenantPolicies last stored.
+	Meta, Shelves, TenantPolicies []byte
 }
 
 // found is what Open has read and Begin will act on.
@@ -101,7 +101,7 @@ func open(ctx context.Context, cfg Config, contradictory bool) (*Store, error) {
 		s.partsReserve.countIn(s.found.objects)
 	}
 	s.boot.Disk, s.boot.Commits, s.boot.Digest, s.boot.Meta = s.disk, s.Commits(), s.digest(), s.meta
-	s.boot.Shelves, s.boot.TenantRules = s.shelves, s.tenantRules
+	s.boot.Shelves, s.boot.TenantPolicies = s.shelves, s.tenantPolicies
 	s.boot.Adrift = s.adrift(s.boot.Seal)
 	s.metrics = newMetrics(s)
 	return s, nil

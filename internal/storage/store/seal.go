@@ -14,8 +14,8 @@ func (s *Store) SealStart(generation, start uint64) error {
 	return s.sealFile.SetStart(generation, start)
 }
 
-// SealRules records in the seal which version of the tenants' rules the node has stored.
-func (s *Store) SealRules(version quorum.Epoch) error {
+// SealPolicies records in the seal which version of the tenants' policies the node has stored.
+func (s *Store) SealPolicies(version quorum.Epoch) error {
 	defer hold(s.sealing)()
-	return s.sealFile.SetRules(version)
+	return s.sealFile.SetPolicies(version)
 }

@@ -99,19 +99,19 @@ type Store struct {
 	state state
 	days  []*day // sorted
 	// The fields of the index other than days.
-	disk        uint64
-	meta        []byte
-	shelves     []byte
-	tenantRules []byte
-	lodged      []byte
-	horizon     extent.Day
-	scrubbed    int64
-	scrubStep   uint64
-	distrusted  *extent.Day // nil only while Open reads
-	listed      index.Log
-	unread      []uint64
-	short       []uint64
-	editCount   uint64
+	disk           uint64
+	meta           []byte
+	shelves        []byte
+	tenantPolicies []byte
+	lodged         []byte
+	horizon        extent.Day
+	scrubbed       int64
+	scrubStep      uint64
+	distrusted     *extent.Day // nil only while Open reads
+	listed         index.Log
+	unread         []uint64
+	short          []uint64
+	editCount      uint64
 	// losses and mishaps are what Losses and Mishaps return.
 	losses, mishaps uint64
 

@@ -11,12 +11,12 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 )
 
-// SetTenantRules is SetMeta for a third value, which seldom changes and may be large.
-func (s *Store) SetTenantRules(_ context.Context, rules []byte) error {
+// SetTenantPolicies is SetMeta for a third value, which seldom changes and may be large.
+func (s *Store) SetTenantPolicies(_ context.Context, policies []byte) error {
 	if !s.isRunning() {
 		return ErrClosed
 	}
-	return s.edit(&pendingEdit{Edit: &index.Edit{TenantRules: &rules}})
+	return s.edit(&pendingEdit{Edit: &index.Edit{TenantPolicies: &policies}})
 }
 
 // MayHave reports whether the part's file may have a row of a tenant, without reading it.

@@ -40,12 +40,12 @@ const (
 // seriesTable uses of a table only its stamps.
 type seriesTable struct {
 	table
-	// claimed is a later stage that a rival has. undoing says that the first deletion's undo may not be stored yet.
-	stage, claimed [2]int8
-	undoing        bool
+	// unconfirmed is a later stage that a rival has. undoing says that the first deletion's undo may not be stored yet.
+	stage, unconfirmed [2]int8
+	undoing            bool
 }
 
-func (t seriesTable) isUnconfirmed() bool { return t.claimed != [2]int8{} }
+func (t seriesTable) isUnconfirmed() bool { return t.unconfirmed != [2]int8{} }
 
 // givesUp reports whether t has come as far as o with each deletion that o has brought to a stage.
 func (t seriesTable) givesUp(o seriesTable, from int8) bool {
@@ -53,7 +53,7 @@ func (t seriesTable) givesUp(o seriesTable, from int8) bool {
 }
 
 func (t seriesTable) covers(o seriesTable) bool {
-	return t.givesUp(o, purged) && ruleModel{}.covers(t.table, o.table)
+	return t.givesUp(o, purged) && policyModel{}.covers(t.table, o.table)
 }
 
 func (m seriesModel) join(t, o seriesTable, next stamp) seriesTable {
@@ -72,11 +72,11 @@ func (m seriesModel) join(t, o seriesTable, next stamp) seriesTable {
 	default:
 		joined.by, joined.undoing = next, t.undoing || o.undoing
 		for i := range joined.stage {
-			furthest := max(t.stage[i], o.stage[i], t.claimed[i], o.claimed[i])
-			if joined.stage[i], joined.claimed[i] = min(t.stage[i], o.stage[i]), absent; furthest == purged {
+			furthest := max(t.stage[i], o.stage[i], t.unconfirmed[i], o.unconfirmed[i])
+			if joined.stage[i], joined.unconfirmed[i] = min(t.stage[i], o.stage[i]), absent; furthest == purged {
 				joined.stage[i] = purged
 			} else if furthest > joined.stage[i] {
-				joined.claimed[i] = furthest
+				joined.unconfirmed[i] = furthest
 			}
 		}
 	}
@@ -152,8 +152,8 @@ func (s seriesState) judge(t seriesTable) search.Outcome {
 // writeSteps acknowledges the new row, given the table of the two that have saved it.
 func (m seriesModel) writeSteps(s seriesState, t seriesTable, step search.Step, to search.Visit[seriesState]) {
 	var known search.Set
-	known.Put(0, max(t.stage[0], t.claimed[0]) != absent || t.undoing)
-	known.Put(1, max(t.stage[1], t.claimed[1]) != absent)
+	known.Put(0, max(t.stage[0], t.unconfirmed[0]) != absent || t.undoing)
+	known.Put(1, max(t.stage[1], t.unconfirmed[1]) != absent)
 	s.owed = search.Of(0)
 	s.owed.Put(1, s.commands[deletion].succeeded)
 	for s.exempt = range s.owed + 1 { // any other exemption could only spare it
@@ -180,8 +180,8 @@ func (m seriesModel) changeSteps(s seriesState, c int8, to search.Visit[seriesSt
 			to(search.Step{Format: format, A: c}, after)
 		}
 	}
-	if t := own; t.stage[0] <= hidden && (t.claimed[0] < givenUp || s.stored[c] == members) {
-		t.stage[0], t.claimed[0], t.undoing = absent, absent, m.without != undoExempts
+	if t := own; t.stage[0] <= hidden && (t.unconfirmed[0] < givenUp || s.stored[c] == members) {
+		t.stage[0], t.unconfirmed[0], t.undoing = absent, absent, m.without != undoExempts
 		order(undo, "control %d undoes deletion 0", t)
 	}
 	made := own

@@ -36,7 +36,7 @@ func Checks() []search.Check {
 		checks = append(checks, search.Needs(name, model{without: clause}, clause, search.ShortAnswer))
 	}
 	const start = "two controls, of which the new one marks a start"
-	return append(slices.Concat(checks, ruleChecks(), seriesChecks()),
+	return append(slices.Concat(checks, policyChecks(), seriesChecks()),
 		search.Holds(start, model{marks: true}, search.WholeAnswer, search.Doubted),
 		search.Needs(start, model{marks: true, without: bothFirst}, bothFirst, search.ShortAnswer))
 }

@@ -25,7 +25,7 @@ var backupBugs = []bug{
 	{"backup: it keeps a horizon that was old", "TestABackupThatHearsLateOfALongerRetentionReachesBack", []edit{
 		{"node/backup/create.go", " && c.outline.Horizon <= last.Horizon", ""},
 	}},
-	{"backup: the cuts are from before the copy", "TestABackupRecordsTheRulesThatTheMembersHave", []edit{
+	{"backup: the cuts are from before the copy", "TestABackupRecordsThePoliciesThatTheMembersHave", []edit{
 		{"node/backup/create.go", "gaps, last.Cuts,", "gaps, outline.Cuts,"},
 	}},
 	{"backup: the command's clock dates it", "TestABackupIsDatedByTheClustersTime", []edit{
@@ -50,7 +50,7 @@ var backupBugs = []bug{
 	{"backup: a superseded history expires at once", "TestABackupOfASiteThatWasPutBackBeginsAHistory", []edit{
 		{"storage/place/expire.go", "if !policy.Superseded &&", "if policy.Superseded &&"},
 	}},
-	{"backup: it is whole beside an unconfirmed rule", "TestABackupKeepsWhatAnUnconfirmedRuleHidesAndIsPartial", []edit{
+	{"backup: it is whole beside an unconfirmed policy", "TestABackupKeepsWhatAnUnconfirmedPolicyHidesAndIsPartial", []edit{
 		{"node/query/lines.go", "q.gaps.add(q.blindGap(extent.All, causeUnconfirmed, nil))", ""},
 	}},
 	{"retention: a write does not tell of a reopened day", "TestARowOfAReopenedDayIsReadAtOnce", []edit{

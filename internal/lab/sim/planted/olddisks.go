@@ -14,8 +14,8 @@ var oldDiskBugs = []bug{
 	{"rule 15: only the fleet's epoch is compared", "TestRule15AnOldControlIsFoundOutAfterItsEpochHasCaughtUp", []edit{
 		{"control/rebuild_confirm.go", "return r.Epoch < ref.Epoch", "return false"},
 	}},
-	{"rule 15: the rules' version is not compared", "TestRule15AnOldControlDoesNotBringBackADeletion", []edit{
-		{"control/register.go", "s.lacksRules(id) || ", ""},
+	{"rule 15: the policies' version is not compared", "TestRule15AnOldControlDoesNotBringBackADeletion", []edit{
+		{"control/register.go", "s.lacksPolicies(id) || ", ""},
 	}},
 	{"rule 15: an unconfirmed record is marked", "TestRule15AnOldRecordGetsNoMarkUntilItsMembersAreHeard", []edit{
 		{"control/register.go", "d.checkCompared(records...)", "d.checkCompared()"},
@@ -51,8 +51,8 @@ var oldDiskBugs = []bug{
 	{"each start after a rebuild changes its records", "TestIntactNodesStartWithoutAThirdLongAfterARebuild", []edit{
 		{"control/register.go", "old.rebuilt() && old.Disk == 0", "old.rebuilt()"},
 	}},
-	{"a grace passes while the rules cannot change", "TestNoGracePassesWhileTheRulesCannotChange", []edit{
-		{"control/tenant_floors.go", "if d.checkRules() != nil {", "if d.Waited, t.confirmedFor = t.waited(d), 0; d.checkRules() != nil {"},
+	{"a grace passes while the policies cannot change", "TestNoGracePassesWhileThePoliciesCannotChange", []edit{
+		{"control/tenant_floors.go", "if d.checkPolicies() != nil {", "if d.Waited, t.confirmedFor = t.waited(d), 0; d.checkPolicies() != nil {"},
 	}},
 	{"rule 15: a member need not remember its shard", "TestRule15MembersThatHaveLeftAShardWithNoCommandSinceDoNotVouchForIt", []edit{
 		{"control/doubts.go", "reg.Formed && !remembered", "false && !remembered"},

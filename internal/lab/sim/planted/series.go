@@ -8,7 +8,7 @@ var seriesBugs = []bug{
 		{"node/admin/series.go", "max(a.cfg.Runtime.Uint64(), 1)", "len(req.Selectors)"},
 	}},
 	{"series, D2: a saved row is not looked at again", "api.TestACoveredRowIsAcknowledgedOnlyIfItIsExempt", []edit{
-		{"api/write.go", "if err := s.checkRule(q.lease.tenant, batch); err != nil {", "if err := error(nil); err != nil {"},
+		{"api/write.go", "if err := s.checkPolicy(q.lease.tenant, batch); err != nil {", "if err := error(nil); err != nil {"},
 	}},
 	{"series, D2: a row without its exemption is acknowledged", "TestANodeThatMissedADeletionOfSeriesNeitherShowsNorLosesRows", []edit{
 		{"core/tenant/sieve.go", "return s.Takes(batch.Times[row], batch.Extra(row))", "return s.Blocks && row >= 0"},

@@ -46,7 +46,7 @@ var tenantBugs = []bug{
 		{"node/eraser.go", "return len(remnants) > 0", "return len(remnants) < 0"},
 	}},
 	{"tenants: a misspelt name is undeleted", "TestAMisspeltTenantIsRefused", []edit{
-		{"node/admin/tenants.go", "would.Rules[0].Version == 0", "would == nil"},
+		{"node/admin/tenants.go", "would.Policies[0].Version == 0", "would == nil"},
 	}},
 	{"tenants: rows in a log count as gone", "TestUsageWarnsOfADeletedTenantInALog", []edit{
 		{"node/usage/remnants.go", "(stored, logged, ", "(stored, logged[:0], "},
@@ -60,55 +60,55 @@ var tenantBugs = []bug{
 	{"tenants: label files stay", "TestDeletingNowClearsPartsLogsAndLabelFilesInAMinute", []edit{
 		{"storage/labelindex/builder.go", "	b.discardPurged(ctx)\n", ""},
 	}},
-	{"tenants: a node erases only when a rule changes", "TestRowsThatAreFetchedAfterAPurgeAreErasedAgain", []edit{
+	{"tenants: a node erases only when a policy changes", "TestRowsThatAreFetchedAfterAPurgeAreErasedAgain", []edit{
 		{"node/eraser.go", "e.rt.Wait(ctx, grown, sched.Forever)", "_ = grown\ne.rt.Wait(ctx, told, sched.Forever)"},
 	}},
-	{"tenants: a start is not told the rules", "TestAStartKnowsTheRulesBeforeItsFirstHeartbeat", []edit{
+	{"tenants: a start is not told the policies", "TestAStartKnowsThePoliciesBeforeItsFirstHeartbeat", []edit{
 		{"control/calls.go", "	update.Tenants = s.tenants.After(0)\n", ""},
 	}},
 	{"tenants: verify expects purged rows", "TestRowsThatAreFetchedAfterAPurgeAreErasedAgain", []edit{
 		{"node/verify/purged.go", "purges.Drop(&kept[i].Samples)", ""},
 	}},
-	{"tenants: a poll brings no rules", "TestANodeWithOldNewsNeitherShowsHiddenRowsNorHidesOthers", []edit{
+	{"tenants: a poll brings no policies", "TestANodeWithOldNewsNeitherShowsHiddenRowsNorHidesOthers", []edit{
 		{"node/query/poll.go", "p.cfg.View.OverhearTenants(reply.Tenants)", ""},
 	}},
 	{"tenants: a query of hidden rows asks nobody", "TestANodeWithOldNewsNeitherShowsHiddenRowsNorHidesOthers", []edit{
-		{"node/query/rules.go", "	err := q.cover(ctx, sel.Keys())\n",
+		{"node/query/policies.go", "	err := q.cover(ctx, sel.Keys())\n",
 			"	if q.hidden {\nreturn Gaps{}, nil\n}\n	err := q.cover(ctx, sel.Keys())\n"},
 	}},
-	{"tenants: a gap leaves out the hidden times", "TestAPartialAnswerAdmitsTheTimesThatAnOldRuleHides", []edit{
-		{"node/query/rules.go", "gap.MinTime = q.askedFrom", ""},
+	{"tenants: a gap leaves out the hidden times", "TestAPartialAnswerAdmitsTheTimesThatAnOldPolicyHides", []edit{
+		{"node/query/policies.go", "gap.MinTime = q.askedFrom", ""},
 	}},
-	{"tenants: a partial answer ignores a late rule", "TestAPartialAnswerGoesByARuleThatItHearsOfLate", []edit{
-		{"node/query/shard.go", "s.req.Partial && !s.hasPresentRules(ctx)", "false"},
+	{"tenants: a partial answer ignores a late policy", "TestAPartialAnswerGoesByAPolicyThatItHearsOfLate", []edit{
+		{"node/query/shard.go", "s.req.Partial && !s.hasPresentPolicies(ctx)", "false"},
 	}},
-	{"tenants: a partial answer ignores control's rules", "TestAPartialAnswerGoesByTheRulesThatControlHasNow", []edit{
-		{"node/query/unvouched.go", "q.cfg.View.OverhearTenants(rules)", "_ = rules"},
+	{"tenants: a partial answer ignores control's policies", "TestAPartialAnswerGoesByThePoliciesThatControlHasNow", []edit{
+		{"node/query/unvouched.go", "q.cfg.View.OverhearTenants(policies)", "_ = policies"},
 	}},
-	{"tenants: a node that is cut off from control keeps its rules", "TestANodeThatIsCutOffFromControlHearsOfTenantsFromItsPeers", []edit{
+	{"tenants: a node that is cut off from control keeps its policies", "TestANodeThatIsCutOffFromControlHearsOfTenantsFromItsPeers", []edit{
 		{"node/member/hearsay.go", "s.View.askForTenants(asking, addr)", ""},
 	}},
 	{"tenants: a peer's word erases rows", "TestANodeThatIsCutOffFromControlHearsOfTenantsFromItsPeers", []edit{
 		{"node/member/tenants.go", "v.OverhearTenants(*news)", "v.hearTenants(*news)"},
 	}},
-	{"tenants: a seat is taken without the rules", "TestNobodyTakesASeatWithoutTheTenantsRules", []edit{
+	{"tenants: a seat is taken without the policies", "TestNobodyTakesASeatWithoutTheTenantsPolicies", []edit{
 		{"control/calls.go", "c.Kind != wire.FinishMove || p.TenantsVersion >= d.TenantsVersion", "true"},
 	}},
-	{"tenants: a rebuild forgets the rules", "TestADeletionSurvivesTheLossOfControlsData", []edit{
-		{"control/upkeep.go", "d.newestRules(ts, v)", "d.tenants"},
+	{"tenants: a rebuild forgets the policies", "TestADeletionSurvivesTheLossOfControlsData", []edit{
+		{"control/upkeep.go", "d.newestPolicies(ts, v)", "d.tenants"},
 	}},
 	{"tenants: a rebuild keeps an old count of the grace", "TestADeletionSurvivesTheLossOfControlsData", []edit{
 		{"control/tenant_floors.go", "		r.WaitAgain(d.Waited)\n", ""},
 	}},
-	{"tenants: stored rules are no evidence against an old control", "TestADeletionSurvivesAnOldCopyOfControlAndARestartOfEveryNode", []edit{
-		{"node/member/tenants.go", "	s.remembered.Seen = max(s.remembered.Seen, rules.Version)\n", ""},
-		{"control/register.go", "s.lacksRules(id) || ", ""},
+	{"tenants: stored policies are no evidence against an old control", "TestADeletionSurvivesAnOldCopyOfControlAndARestartOfEveryNode", []edit{
+		{"node/member/tenants.go", "\ts.remembered.Seen = max(s.remembered.Seen, policies.Version)\n", ""},
+		{"control/register.go", "s.lacksPolicies(id) || ", ""},
 	}},
 	{"tenants: a purge does not wait for its floor to be stored", "TestANodeThatAloneHearsOfADeletionErasesNothing", []edit{
 		{"control/tenant_floors.go", "return answers[r.Version]", "return true"},
 	}},
 	{"tenants: a rebuild does not overrule a silent node", "TestANodeThatAloneHearsOfADeletionErasesNothing", []edit{
-		{"control/tenant_floors.go", "\td.tenants = newest.Mark()\n", "\tif len(rules) == 0 {\nreturn\n}\n\td.tenants = newest.Mark()\n"},
+		{"control/tenant_floors.go", "\td.tenants = newest.Mark()\n", "\tif len(policies) == 0 {\nreturn\n}\n\td.tenants = newest.Mark()\n"},
 	}},
 	{"tenants: a change is confirmed before its shard has it", "TestADeletionIsNotConfirmedWhileTwoMembersOfItsShardLackIt", []edit{
 		{"control/tenant_changes.go", "return t.shardsWithTwo(shards, stored) < len(shards)", "return len(shards) < 0"},
@@ -116,49 +116,49 @@ var tenantBugs = []bug{
 	{"tenants: a delayed change is applied", "TestADelayedDeletionDoesNotOverturnItsUndo", []edit{
 		{"control/tenant_changes.go", "if !c.DryRun && max(", "if false && max("},
 	}},
-	{"tenants: a full disk never reports a rule", "TestFullDisksDoNotHoldUpHidingATenant", []edit{
+	{"tenants: a full disk never reports a policy", "TestFullDisksDoNotHoldUpHidingATenant", []edit{
 		{"node/member/tenants.go", "if disk.Full(err) {", "if disk.Full(err) && false {"},
 	}},
 	{"tenants: days that were hidden later are purged with the first", "TestATenantsRetentionHidesFirstAndPurgesOnlyItsOldDays", []edit{
 		{"control/tenant_floors.go", "r.RaiseFloor(r.HiddenSince(ripe))", "if floor != 0 {\nr.RaiseFloor(r.Horizon)\n}"},
 	}},
 	{"tenants: a longer retention leaves its days waiting", "TestATenantsRetentionHidesFirstAndPurgesOnlyItsOldDays", []edit{
-		{"core/tenant/rule.go", "return w.Line >= line }); i >= 0 {", "return false }); i >= 0 {"},
+		{"core/tenant/policy.go", "return w.Line >= line }); i >= 0 {", "return false }); i >= 0 {"},
 	}},
 	{"tenants: an erase takes one row too many", "TestAReopenedNameKeepsItsNewRowsAndNoneOfTheOld", []edit{
 		{"storage/compact/erase.go", "\tvar hash uint64\n", "\tvar hash uint64\npurges = tenant.Purges{{Tenant: series.Tenant, Before: purges.Floor() + 1}}\n"},
 	}},
-	{"rule 17: the higher version wins a rebuild", "TestACommandOutlivesItsControlAndARivalsChangeOfTheSameRule", []edit{
-		{"control/tenant_rivals.go", "tenant.Join(tables...)", "slices.MaxFunc(tables, func(a, b tenant.Rules) int { return int(a.Version) - int(b.Version) })"},
+	{"rule 17: the higher version wins a rebuild", "TestACommandOutlivesItsControlAndARivalsChangeOfTheSamePolicy", []edit{
+		{"control/tenant_rivals.go", "tenant.Join(tables...)", "slices.MaxFunc(tables, func(a, b tenant.Policies) int { return int(a.Version) - int(b.Version) })"},
 	}},
-	{"rule 17: no table is settled", "TestACommandOutlivesItsControlAndARivalsChangeOfTheSameRule", []edit{
+	{"rule 17: no table is settled", "TestACommandOutlivesItsControlAndARivalsChangeOfTheSamePolicy", []edit{
 		{"control/tenant_rivals.go", "return false, unsettled &&", "return false, false && unsettled &&"},
 	}},
 	{"rule 17: an early undo is overruled", "TestTwoCommandsThatBothSucceededAreLeftToTheOperator", []edit{
 		{"control/tenant_changes.go", "d.makeFirm() //", "_ = d //"},
 	}},
-	{"rule 17: a rebuild confirms the rules without enough witnesses", "TestAnUnconfirmedDeletionRefusesQueriesAndPurgesNothing", []edit{
+	{"rule 17: a rebuild confirms the policies without enough witnesses", "TestAnUnconfirmedDeletionRefusesQueriesAndPurgesNothing", []edit{
 		{"control/tenant_rivals.go", "return 2*recalled >= len(v.table)", "return recalled >= 0"},
 	}},
-	{"rule 17: a power cut leaves the rules unconfirmed", "TestARebuildAfterAPowerCutConfirmsTheRulesByItself", []edit{
+	{"rule 17: a power cut leaves the policies unconfirmed", "TestARebuildAfterAPowerCutConfirmsThePoliciesByItself", []edit{
 		{"control/tenant_rivals.go", "!slices.ContainsFunc(r.Involved(), forgets)", "forgets == nil"},
 	}},
-	{"rule 17: an unconfirmed rule hides rows silently", "TestAnUnconfirmedRetentionRefusesOnlyTheDaysThatItHides", []edit{
-		{"node/query/rules.go", "if from < sure && from <= q.askedTo {", "if sure < from && from <= q.askedTo {"},
+	{"rule 17: an unconfirmed policy hides rows silently", "TestAnUnconfirmedRetentionRefusesOnlyTheDaysThatItHides", []edit{
+		{"node/query/policies.go", "if from < sure && from <= q.askedTo {", "if sure < from && from <= q.askedTo {"},
 	}},
-	{"rule 17: a poll compares only versions", "TestANodeWithARivalsRulesAnswersByTheCommandThatSucceeded", []edit{
-		{"node/query/poll.go", "r.cfg.View.TenantNews(tenant.Rules{Version: req.Tenants, History: req.History})", "r.cfg.View.Tenants().After(req.Tenants)"},
+	{"rule 17: a poll compares only versions", "TestANodeWithARivalsPoliciesAnswersByTheCommandThatSucceeded", []edit{
+		{"node/query/poll.go", "r.cfg.View.TenantNews(tenant.Policies{Version: req.Tenants, History: req.History})", "r.cfg.View.Tenants().After(req.Tenants)"},
 	}},
 	{"rule 17: another tenure's peer hides rows", "TestWhatOnlyAnotherTenuresPeerHidesIsRefused", []edit{
-		{"node/member/tenants.go", "return told.Of(name).WithUnconfirmed(rule)", "return rule"},
+		{"node/member/tenants.go", "return told.Of(name).WithUnconfirmed(policy)", "return policy"},
 	}},
-	{"tenants: a receipt brings no rules", "TestANodeThatMissedAReopeningTakesNoRowThatIsHidden", []edit{
+	{"tenants: a receipt brings no policies", "TestANodeThatMissedAReopeningTakesNoRowThatIsHidden", []edit{
 		{"node/ingest/link.go", "l.view.OverhearTenants(answer.Tenants)", ""},
 	}},
-	{"tenants: a peer's receipt brings no rules", "TestAWriteBringsTheRuleThatItsCoordinatorHasMissedToo", []edit{
+	{"tenants: a peer's receipt brings no policies", "TestAWriteBringsThePolicyThatItsCoordinatorHasMissedToo", []edit{
 		{"node/ingest/link.go", "l.view.OverhearTenants(answer.Tenants)", "if l.outdated == nil {\nl.view.OverhearTenants(answer.Tenants)\n}"},
 	}},
-	{"tenants: a relay brings no rules", "TestAWriteBringsTheRuleThroughARelay", []edit{
+	{"tenants: a relay brings no policies", "TestAWriteBringsThePolicyThroughARelay", []edit{
 		{"node/ingest/relay.go", "r.view.OverhearTenants(answer.Tenants)", "_ = answer"},
 	}},
 	{"tenants: an undo does not outwait the old word", "TestANodeThatMissedAnUndoRefusesNoRowForGood", []edit{

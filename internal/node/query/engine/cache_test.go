@@ -54,13 +54,13 @@ func TestCachedAnswersAreThoseOfTheRows(t *testing.T) {
 			start = start.Add(72 * time.Hour)
 		}
 		for round := range 12 {
-			switch pick(t, "event", "write", "move", "move", "rule", "horizon", "flush") {
+			switch pick(t, "event", "write", "move", "move", "policy", "horizon", "flush") {
 			case "move":
 				start = start.Add(time.Duration(rapid.IntRange(-2, 4).Draw(t, "steps")) * 2 * time.Hour)
-			case "rule":
-				rule := &tenant.Rule{Name: "t", Version: quorum.Epoch(round + 1), Horizon: rapid.Int64Range(0, 4).Draw(t, "hidden") * 50_000_000}
+			case "policy":
+				policy := &tenant.Policy{Name: "t", Version: quorum.Epoch(round + 1), Horizon: rapid.Int64Range(0, 4).Draw(t, "hidden") * 50_000_000}
 				for _, n := range cluster.Nodes {
-					n.SetRules(tenant.Rules{Version: rule.Version, List: []*tenant.Rule{rule}})
+					n.SetPolicies(tenant.Policies{Version: policy.Version, List: []*tenant.Policy{policy}})
 				}
 			case "horizon":
 				cluster.SetHorizon(extent.Day(rapid.IntRange(-1, 2).Draw(t, "horizon")))

@@ -83,7 +83,7 @@ type Node struct {
 	builder   *labelindex.Builder
 	closing   atomic.Bool
 	mu        sync.Mutex
-	rules     tenant.Rules
+	policies  tenant.Policies
 	table     quorum.Table
 	history   quorum.History
 	overheard calendar.Lines
@@ -126,7 +126,7 @@ func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 		n.Shares = pace.NewShares(rt, max(options.Workers, 1))
 		n.Reader = query.New(query.Config{
 			Runtime: rt, Endpoint: n.Endpoint, View: n, Store: n.Store, Index: index, Metrics: n.Metrics,
-			AskControl: func(context.Context, tenant.Rules) (*tenant.News, error) { return nil, nil },
+			AskControl: func(context.Context, tenant.Policies) (*tenant.News, error) { return nil, nil },
 			Strain:     func() (refusing, late bool) { return n.Swamped, false },
 			PageBytes:  options.PageBytes,
 			Limits:     scan.Limits{PageRows: options.PageRows, Workers: options.Workers, ScanBytes: options.ScanBytes, Shares: n.Shares},
@@ -300,23 +300,23 @@ func (n *Node) Adopt(records ...*quorum.Record) {
 }
 
 // Tenants implements query.View.
-func (n *Node) Tenants() tenant.Rules {
+func (n *Node) Tenants() tenant.Policies {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.rules
+	return n.policies
 }
 
 // Tenant implements query.View.
-func (n *Node) Tenant(name string) *tenant.Rule { return n.Tenants().Of(name) }
+func (n *Node) Tenant(name string) *tenant.Policy { return n.Tenants().Of(name) }
 
 // TenantNews implements query.View.
-func (n *Node) TenantNews(asker tenant.Rules) *tenant.News { return n.Tenants().For(asker) }
+func (n *Node) TenantNews(asker tenant.Policies) *tenant.News { return n.Tenants().For(asker) }
 
-// SetRules gives the node rules of its own, whatever its peers say.
-func (n *Node) SetRules(rules tenant.Rules) {
+// SetPolicies gives the node policies of its own, whatever its peers say.
+func (n *Node) SetPolicies(policies tenant.Policies) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.rules = rules
+	n.policies = policies
 }
 
 // SetHorizon sets the first day that can be read.

@@ -41,7 +41,7 @@ type Basis struct {
 	// Start and Steps are the plan's.
 	Start int64 `cbor:"1,keyasint"`
 	Steps int   `cbor:"2,keyasint"`
-	// From is the earliest of its times that the horizon and the tenant's rule allowed.
+	// From is the earliest of its times that the horizon and the tenant's policy allowed.
 	From int64 `cbor:"3,keyasint"`
 	// Covered is the writes of which it has every selected row.
 	Covered   extent.ByDay   `cbor:"4,keyasint"`

@@ -29,8 +29,8 @@ type Edit struct {
 	Shelves *[]byte `cbor:"9,keyasint,omitzero" json:"shelves,omitzero"`
 	// ScrubStep is the step of its turn with which the continuous scrub goes on.
 	ScrubStep *uint64 `cbor:"10,keyasint,omitzero" json:"scrub_step,omitzero"`
-	// TenantRules is opaque to the store too.
-	TenantRules *[]byte `cbor:"11,keyasint,omitzero" json:"tenant_rules,omitzero"`
+	// TenantPolicies is opaque to the store too.
+	TenantPolicies *[]byte `cbor:"11,keyasint,omitzero" json:"tenant_rules,omitzero"`
 	// Unread comes with Log. It numbers the segments that have left that list although some of their bytes could not be read.
 	Unread []uint64 `cbor:"12,keyasint,omitzero" json:"unread,omitzero"`
 	// Distrusted is the last day whose time bounds may be too narrow. An index of release 0.6.0 or earlier never has it.

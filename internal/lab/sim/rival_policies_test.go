@@ -31,7 +31,7 @@ func TestAFailedCommandToReplacedControlMachinesTakesBackNoOther(t *testing.T) {
 }
 
 // The new control has only inherited its command, or has it from the nodes alone.
-func TestACommandOutlivesItsControlAndARivalsChangeOfTheSameRule(t *testing.T) {
+func TestACommandOutlivesItsControlAndARivalsChangeOfTheSamePolicy(t *testing.T) {
 	for fate, end := range endsOfControl {
 		for name, c := range map[string]struct {
 			command adminapi.DeleteRequest
@@ -72,7 +72,7 @@ func (s *story) commandBesideOldMachines(command adminapi.DeleteRequest, beforeT
 	s.Sleep(time.Minute)
 	old := s.ReplaceTwoControls(true)
 	s.part(s.Control, s.Hosts...)
-	s.Sleep(10 * time.Second) // for the old machines to confirm the rules
+	s.Sleep(10 * time.Second) // for the old machines to confirm the policies
 	others := slices.DeleteFunc(slices.Clone(s.Hosts), func(h *sim.Host) bool { return h == s.c })
 	for _, h := range others {
 		s.link(h, s.Control.Members[0].Addr, s.Control.Members[1].Addr, s.Control.Members[2].Addr)
@@ -119,7 +119,7 @@ func TestAFailedCommandWithTheVersionOfAnUndoDoesNotTakeItBack(t *testing.T) {
 		for version, at := range versions {
 			t.Run(fate+version, func(t *testing.T) {
 				playTenants(t, func(s *story) {
-					s.undoBesideAFailedCommand(3, func() {}) // two versions go to settling the rules
+					s.undoBesideAFailedCommand(3, func() {}) // two versions go to settling the policies
 					s.Equal(s.a.Node.View.ToldTenants().Version, s.c.Node.View.ToldTenants().Version)
 					s.heal()
 					liftA, liftB := s.keepFromControl(s.a), s.keepFromControl(s.b)
@@ -154,7 +154,7 @@ func TestAFailedCommandThatPeersHaveOverheardHidesNoLaterOne(t *testing.T) {
 }
 
 // Before it reaches control again, c has only its polls to tell it that its higher version was overruled.
-func TestANodeWithARivalsRulesAnswersByTheCommandThatSucceeded(t *testing.T) {
+func TestANodeWithARivalsPoliciesAnswersByTheCommandThatSucceeded(t *testing.T) {
 	playTenants(t, func(s *story) {
 		s.undoBesideAFailedCommand(5, func() { s.deafen(s.c) })
 		s.NotNil(s.c.Node.View.ToldTenants().Of(sim.Doomed).Deletion)
@@ -225,7 +225,7 @@ func (s *story) loseControlAndADisk() {
 
 func (s *story) confirm(dryRun bool) (reply adminapi.Tenants) {
 	s.NoError(s.a.Do(func(ctx context.Context, n *node.Node) (err error) {
-		reply, err = n.Admin.ConfirmRules(ctx, nil, dryRun)
+		reply, err = n.Admin.ConfirmPolicies(ctx, nil, dryRun)
 		return err
 	}))
 	return reply
@@ -266,7 +266,7 @@ func TestAnUnconfirmedDeletionRefusesQueriesAndPurgesNothing(t *testing.T) {
 				s.ErrorContains(s.reopen(), "unconfirmed")
 				decide(s)
 				s.Empty(s.c.Node.View.Tenants().Unconfirmed())
-				s.Equal("Every rule is confirmed.", s.confirm(false).Message)
+				s.Equal("Every policy is confirmed.", s.confirm(false).Message)
 			}, purgeInAMinute, patientControl)
 		})
 	}
@@ -284,7 +284,7 @@ func TestAnUnconfirmedRetentionRefusesOnlyTheDaysThatItHides(t *testing.T) {
 	}, patientControl)
 }
 
-func TestARebuildAfterAPowerCutConfirmsTheRulesByItself(t *testing.T) {
+func TestARebuildAfterAPowerCutConfirmsThePoliciesByItself(t *testing.T) {
 	playTenants(t, func(s *story) {
 		s.NoError(s.DeleteTenant(hide))
 		s.cutPower()
@@ -341,14 +341,14 @@ func TestRowsThatWereGivenUpAreSparedOnlyOnceEveryNodeHasHeard(t *testing.T) {
 	}, patientControl)
 }
 
-func TestABackupIsToldOfAnUnconfirmedRuleAndCutsNoneOfItsRows(t *testing.T) {
+func TestABackupIsToldOfAnUnconfirmedPolicyAndCutsNoneOfItsRows(t *testing.T) {
 	playTenants(t, func(s *story) {
 		s.NoError(s.DeleteTenant(hide))
 		s.loseControlAndADisk()
 		s.NoError(s.b.Do(func(ctx context.Context, n *node.Node) error {
 			visible, err := n.Reader.Visible(ctx)
 			s.Contains(fmt.Sprint(visible.Unconfirmed.List), "stemma tenants confirm")
-			s.EqualValues(math.MinInt64, visible.Rules.Of(sim.Doomed).From())
+			s.EqualValues(math.MinInt64, visible.Policies.Of(sim.Doomed).From())
 			return err
 		}))
 	}, patientControl)

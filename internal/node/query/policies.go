@@ -14,31 +14,31 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 )
 
-// The horizon and a tenant's rule hide rows by their time, and this node's copy of either may be old: it would then show
-// rows that are deleted, or hide ones that are back. Control confirms a rule once two members of each of the tenant's shards
+// The horizon and a tenant's policy hide rows by their time, and this node's copy of either may be old: it would then show
+// rows that are deleted, or hide ones that are back. Control confirms a policy once two members of each of the tenant's shards
 // have it, and a write tells its members of the horizon that let it in, so every poll hears of both. A selection delivers
 // nothing until then, and begins again if it went by old ones. From there on it keeps them, or fails (lines.go).
 
-var errOldRule = errors.New("the retention, or a deletion, changed during the query")
+var errOldPolicy = errors.New("the retention, or a deletion, changed during the query")
 
 const causeUnconfirmed = "a tenant's deletion or retention is unconfirmed, since control was rebuilt or replaced; see `stemma tenants confirm`"
 
-// ruleAttempts is how often a selection begins, if its rule keeps changing.
-const ruleAttempts = 4
+// policyAttempts is how often a selection begins, if its policy keeps changing.
+const policyAttempts = 4
 
-// ruleCheck is how far a selection's check of its rule has come.
-type ruleCheck uint8
+// policyCheck is how far a selection's check of its policy has come.
+type policyCheck uint8
 
 const (
-	ruleUnchecked ruleCheck = iota
-	ruleStands
-	ruleOutdated
+	policyUnchecked policyCheck = iota
+	policyStands
+	policyOutdated
 )
 
 // sight is which of a tenant's rows a read sees.
 type sight struct {
 	horizon extent.Day
-	// from is the earliest time that the tenant's rule allows. The rows from unsureFrom up to it are hidden only if that is confirmed.
+	// from is the earliest time that the tenant's policy allows. The rows from unsureFrom up to it are hidden only if that is confirmed.
 	from, unsureFrom int64
 	// deleted has its deletions of series, and unsure those of them that are not confirmed.
 	deleted, unsure tenant.Scopes
@@ -47,7 +47,7 @@ type sight struct {
 // first returns the earliest time that is seen, of those from asked on.
 func (s sight) first(asked int64) int64 { return max(asked, s.horizon.Start(), s.from) }
 
-// firstUnsure is first if the rule is not confirmed.
+// firstUnsure is first if the policy is not confirmed.
 func (s sight) firstUnsure(asked int64) int64 { return max(asked, s.horizon.Start(), s.unsureFrom) }
 
 func (s sight) agrees(o sight, asked int64) bool {
@@ -57,21 +57,21 @@ func (s sight) agrees(o sight, asked int64) bool {
 
 func (r *Reader) sightOf(name string) sight {
 	horizon, _ := r.lines()
-	rule := r.cfg.View.Tenant(name)
-	unsure := func(d tenant.SeriesDeletion) bool { return !rule.Confirms(d.ID) }
-	return sight{horizon, rule.SureFrom(), rule.From(), rule.Scopes(nil), rule.Scopes(unsure)}
+	policy := r.cfg.View.Tenant(name)
+	unsure := func(d tenant.SeriesDeletion) bool { return !policy.Confirms(d.ID) }
+	return sight{horizon, policy.SureFrom(), policy.From(), policy.Scopes(nil), policy.Scopes(unsure)}
 }
 
 // sharedSight is that of all the selections of one read.
 type sharedSight struct {
 	mu    sync.Mutex
 	fixed *sight
-	news  ruleNews
+	news  policyNews
 }
 
 type sharedSightKey struct{}
 
-// AsOneRead returns a context whose selections, all of one tenant, keep the horizon and the rule that the first has confirmed.
+// AsOneRead returns a context whose selections, all of one tenant, keep the horizon and the policy that the first has confirmed.
 func AsOneRead(ctx context.Context) context.Context {
 	if ctx.Value(sharedSightKey{}) != nil {
 		return ctx
@@ -99,13 +99,13 @@ func (r *Reader) runVisible(ctx context.Context, req Request, sel *scan.Selectio
 	if sel.MinTime > sel.MaxTime || len(sel.Keys()) == 0 {
 		return Gaps{}, nil
 	}
-	for range ruleAttempts {
+	for range policyAttempts {
 		q := r.newRun(req, sel, shared, width, deliver)
 		if _, purgeLine := r.lines(); q.hidden && sel.MaxTime < purgeLine.Start() {
 			return Gaps{}, nil // nothing brings those days back
 		}
 		err := q.cover(ctx, sel.Keys())
-		if q.checkRule(err == nil) != nil {
+		if q.checkPolicy(err == nil) != nil {
 			continue
 		}
 		if err == nil {
@@ -117,11 +117,11 @@ func (r *Reader) runVisible(ctx context.Context, req Request, sel *scan.Selectio
 		return q.gaps, err
 	}
 	return Gaps{}, &GapError{Gaps{List: []Gap{{
-		Shard: sel.Keys().Hull(), MinTime: sel.MinTime, MaxTime: sel.MaxTime, Cause: errOldRule.Error(),
+		Shard: sel.Keys().Hull(), MinTime: sel.MinTime, MaxTime: sel.MaxTime, Cause: errOldPolicy.Error(),
 	}}}}
 }
 
-// checkConfirmed reports, once, the rows asked for that an unconfirmed rule hides.
+// checkConfirmed reports, once, the rows asked for that an unconfirmed policy hides.
 func (q *run) checkConfirmed() error {
 	var gaps []Gap
 	add := func(minT, maxT int64) {
@@ -149,14 +149,14 @@ func (q *run) checkEnd() error {
 	reopened := sight{horizon: present.horizon, from: q.sight.from}.first(q.askedFrom) < first
 	switch {
 	case reopened:
-		return q.report(q.blindGap(q.sel.Keys().Hull(), errOldRule.Error(), nil))
+		return q.report(q.blindGap(q.sel.Keys().Hull(), errOldPolicy.Error(), nil))
 	case !q.hidden && q.checkKept(q.sel) != nil:
 		return q.report(q.gap(q.sel.Keys().Hull(), errPurged.Error(), nil))
 	}
 	return nil
 }
 
-// blindGap is gap for keys of which no quorum has spoken. It includes the hidden times, since the rule may be old.
+// blindGap is gap for keys of which no quorum has spoken. It includes the hidden times, since the policy may be old.
 func (q *run) blindGap(keys extent.Range, cause string, waiting []quorum.NodeID) Gap {
 	gap := q.gap(keys, cause, waiting)
 	gap.MinTime = q.askedFrom
@@ -180,19 +180,19 @@ func (r *Reader) newRun(req Request, asked *scan.Selection, shared *sharedSight,
 	return q
 }
 
-// checkRule decides, once, whether the sight that the selection went by still stands. With polled set, members have been heard.
-func (q *run) checkRule(polled bool) error {
+// checkPolicy decides, once, whether the sight that the selection went by still stands. With polled set, members have been heard.
+func (q *run) checkPolicy(polled bool) error {
 	present := q.sightOf(q.req.Tenant)
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.ruleCheck == ruleUnchecked {
+	if q.policyCheck == policyUnchecked {
 		confirmed := polled && !q.gaps.refuseWhole()
-		if q.ruleCheck = ruleStands; !q.shared.or(present, confirmed).agrees(q.sight, q.askedFrom) {
-			q.ruleCheck = ruleOutdated
+		if q.policyCheck = policyStands; !q.shared.or(present, confirmed).agrees(q.sight, q.askedFrom) {
+			q.policyCheck = policyOutdated
 		}
 	}
-	if q.ruleCheck == ruleOutdated {
-		return errOldRule
+	if q.policyCheck == policyOutdated {
+		return errOldPolicy
 	}
 	return nil
 }

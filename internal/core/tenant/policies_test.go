@@ -14,15 +14,15 @@ import (
 // News may be late, lost, repeated or from before a rebuild. A node's table is still one that control has had.
 func TestATableIsAlwaysOneThatControlHasHad(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		tables := []tenant.Rules{{}}
-		var node tenant.Rules
+		tables := []tenant.Policies{{}}
+		var node tenant.Policies
 		for version := quorum.Epoch(1); version < 20; version++ {
 			last := tables[len(tables)-1]
 			if rapid.IntRange(0, 5).Draw(t, "rebuild") == 0 {
-				last = tenant.Rules{Base: version}
+				last = tenant.Policies{Base: version}
 			}
-			rule := &tenant.Rule{Name: fmt.Sprint(rapid.IntRange(0, 4).Draw(t, "name")), Version: version}
-			tables = append(tables, last.With(version, []*tenant.Rule{rule}))
+			policy := &tenant.Policy{Name: fmt.Sprint(rapid.IntRange(0, 4).Draw(t, "name")), Version: version}
+			tables = append(tables, last.With(version, []*tenant.Policy{policy}))
 
 			sender, asker := rapid.SampledFrom(tables).Draw(t, "sender"), rapid.SampledFrom(tables).Draw(t, "asker")
 			before := node.Version
@@ -36,8 +36,8 @@ func TestATableIsAlwaysOneThatControlHasHad(t *testing.T) {
 }
 
 func TestNothingIsPurgedPastTheFloor(t *testing.T) {
-	rules := tenant.Rules{}.With(1, []*tenant.Rule{{Name: "a", Floor: 5, Purged: 9}, {Name: "b", Floor: 5}})
-	purges := rules.Purges()
+	policies := tenant.Policies{}.With(1, []*tenant.Policy{{Name: "a", Floor: 5, Purged: 9}, {Name: "b", Floor: 5}})
+	purges := policies.Purges()
 	require.Len(t, purges, 1)
 	require.EqualValues(t, 5, purges[0].Before)
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
-// Rule says which of one tenant's rows are hidden, and which are purged. Control commits it, and it never changes
-// afterwards: a change makes a new Rule. Times are Unix milliseconds, and a line of 0 is no line.
-type Rule struct {
+// Policy says which of one tenant's rows are hidden, and which are purged. Control commits it, and it never changes
+// afterwards: a change makes a new Policy. Times are Unix milliseconds, and a line of 0 is no line.
+type Policy struct {
 	Name string `cbor:"1,keyasint" json:"name"`
 	// Version is the epoch of its last change.
 	Version quorum.Epoch `cbor:"2,keyasint" json:"version"`
@@ -28,15 +28,15 @@ type Rule struct {
 	Deletion *Deletion `cbor:"8,keyasint,omitempty" json:"deletion,omitempty"`
 	// By is what Commanded returns, once the table has a History.
 	By Stamp `cbor:"9,keyasint,omitzero" json:"by,omitzero"`
-	// Unconfirmed is set while an operator has yet to say whether the rule hides more. None of the tenant's rows is purged meanwhile.
-	Unconfirmed *Claim `cbor:"10,keyasint,omitempty" json:"unconfirmed,omitempty"`
+	// Unconfirmed is set while an operator has yet to say whether the policy hides more. None of the tenant's rows is purged meanwhile.
+	Unconfirmed *Unconfirmed `cbor:"10,keyasint,omitempty" json:"unconfirmed,omitempty"`
 	// AnnexFloor and AnnexPurged are Floor and Purged for the tenant's annex. Only a deletion raises them.
 	AnnexFloor  int64 `cbor:"30,keyasint,omitempty" json:"annex_floor,omitempty"`
 	AnnexPurged int64 `cbor:"31,keyasint,omitempty" json:"annex_purged,omitempty"`
-	// Undone is the Version that the rule had before its deletion was last undone. It tells a node that has missed both commands.
+	// Undone is the Version that the policy had before its deletion was last undone. It tells a node that has missed both commands.
 	Undone quorum.Epoch `cbor:"40,keyasint,omitempty" json:"undone,omitempty"`
 	// Reopenings begins with some earlier Floor, and then has each one at which a deletion for good has ended since.
-	// A rule that release 0.7.0 or earlier has stored has none.
+	// A policy that release 0.7.0 or earlier has stored has none.
 	Reopenings []int64 `cbor:"32,keyasint,omitempty" json:"reopenings,omitempty"`
 	// Series needs cluster version 8. UndoneSeries has the last few that were undone, so that the command can be repeated.
 	Series       SeriesDeletions `cbor:"50,keyasint,omitempty" json:"series,omitempty"`
@@ -73,8 +73,8 @@ const (
 	Hurried
 )
 
-// From returns the earliest time at which the rule lets rows be read and written.
-func (r *Rule) From() int64 {
+// From returns the earliest time at which the policy lets rows be read and written.
+func (r *Policy) From() int64 {
 	if r.Deletion != nil {
 		return math.MaxInt64
 	}
@@ -82,7 +82,7 @@ func (r *Rule) From() int64 {
 }
 
 // KeptFrom returns the earliest time at which no node may have erased a row.
-func (r *Rule) KeptFrom() int64 { return lineOrNone(r.Floor) }
+func (r *Policy) KeptFrom() int64 { return lineOrNone(r.Floor) }
 
 func lineOrNone(line int64) int64 {
 	if line == 0 {
@@ -92,10 +92,10 @@ func lineOrNone(line int64) int64 {
 }
 
 // DeletedForGood reports whether the tenant is deleted, and that cannot be undone.
-func (r *Rule) DeletedForGood() bool { return r.Deletion != nil && r.Deletion.Stage != InGrace }
+func (r *Policy) DeletedForGood() bool { return r.Deletion != nil && r.Deletion.Stage != InGrace }
 
 // Clone returns a copy that can be changed.
-func (r *Rule) Clone() *Rule {
+func (r *Policy) Clone() *Policy {
 	c := *r
 	c.Waiting, c.Series = slices.Clone(r.Waiting), slices.Clone(r.Series)
 	if r.Deletion != nil {
@@ -105,7 +105,7 @@ func (r *Rule) Clone() *Rule {
 }
 
 // HorizonAt returns the horizon that the retention asks for at a time.
-func (r *Rule) HorizonAt(now int64) int64 {
+func (r *Policy) HorizonAt(now int64) int64 {
 	if r.Retention == 0 {
 		return 0
 	}
@@ -113,7 +113,7 @@ func (r *Rule) HorizonAt(now int64) int64 {
 }
 
 // MoveHorizon sets the horizon. Rows that it hides begin their wait, and those that it shows again end theirs.
-func (r *Rule) MoveHorizon(line int64, waited time.Duration) {
+func (r *Policy) MoveHorizon(line int64, waited time.Duration) {
 	if line > max(r.Horizon, r.Floor) {
 		r.Waiting = append(r.Waiting, Wait{Line: line, Since: waited})
 	}
@@ -126,16 +126,16 @@ func (r *Rule) MoveHorizon(line int64, waited time.Duration) {
 }
 
 // RaiseFloor gives up for good the rows before a line.
-func (r *Rule) RaiseFloor(line int64) {
+func (r *Policy) RaiseFloor(line int64) {
 	r.Floor = max(r.Floor, line)
 	r.Waiting = slices.DeleteFunc(r.Waiting, func(w Wait) bool { return w.Line <= r.Floor })
 }
 
-// keptReopenings is how many a rule remembers.
+// keptReopenings is how many a policy remembers.
 const keptReopenings = 16
 
 // GiveUp raises the floor for a deletion.
-func (r *Rule) GiveUp(line int64) {
+func (r *Policy) GiveUp(line int64) {
 	if len(r.Reopenings) == 0 {
 		r.Reopenings = []int64{r.Floor}
 	}
@@ -143,13 +143,13 @@ func (r *Rule) GiveUp(line int64) {
 }
 
 // Reopen lets the tenant take rows from its floor on.
-func (r *Rule) Reopen() {
+func (r *Policy) Reopen() {
 	all := slices.Compact(append(slices.Clone(r.Reopenings), r.Floor))
 	r.Deletion, r.Reopenings = nil, all[max(len(all)-keptReopenings, 0):]
 }
 
 // HiddenSince returns the line before which the retention has hidden rows ever since a count of confirmed time.
-func (r *Rule) HiddenSince(waited time.Duration) (line int64) {
+func (r *Policy) HiddenSince(waited time.Duration) (line int64) {
 	for _, w := range r.Waiting {
 		if w.Since <= waited {
 			line = w.Line
@@ -159,7 +159,7 @@ func (r *Rule) HiddenSince(waited time.Duration) (line int64) {
 }
 
 // WaitAgain has all that is hidden begin its wait anew.
-func (r *Rule) WaitAgain(waited time.Duration) {
+func (r *Policy) WaitAgain(waited time.Duration) {
 	for i := range r.Waiting {
 		r.Waiting[i].Since = waited
 	}

@@ -2,35 +2,35 @@ package tenures
 
 import "github.com/corvane-telemetry/stemma/internal/lab/model/search"
 
-// The second model is of one tenant's rule, which is rule 17. The tenant begins deleted, and in its grace. Several
+// The second model is of one tenant's policy, which is rule 17. The tenant begins deleted, and in its grace. Several
 // controls run side by side, each from an old copy or from another's data, and any node may go to any of them. One
 // operator undoes the deletion, and another repeats it. A command that succeeded must stand unless the other came after it:
 // no query answers as if it had not been given, and no row is purged against it. Refusing the query is allowed.
 
 const (
-	byStamps   search.Clause = "17: tables are compared by their stamps, not by their versions"
-	comparedTo search.Clause = "17: a node takes only a table that covers its own"
-	settledBy  search.Clause = "17: a table overrules others only once two nodes have stored it"
-	unsureRule search.Clause = "17: a rule on which two branches disagree is unconfirmed"
-	everyNode  search.Clause = "17: a floor that a rival has raised is given up only once every node has the table that doubts it"
-	ownPurge   search.Clause = "17: a rebuild takes back a purge that only control has"
+	byStamps     search.Clause = "17: tables are compared by their stamps, not by their versions"
+	comparedTo   search.Clause = "17: a node takes only a table that covers its own"
+	settledBy    search.Clause = "17: a table overrules others only once two nodes have stored it"
+	unsurePolicy search.Clause = "17: a policy on which two branches disagree is unconfirmed"
+	everyNode    search.Clause = "17: a floor that a rival has raised is given up only once every node has the table that doubts it"
+	ownPurge     search.Clause = "17: a rebuild takes back a purge that only control has"
 
 	controls = 3
 )
 
-func ruleChecks() []search.Check {
-	const two, three = "two controls that change a tenant's rule", "three controls that change a tenant's rule"
+func policyChecks() []search.Check {
+	const two, three = "two controls that change a tenant's policy", "three controls that change a tenant's policy"
 	checks := []search.Check{
-		search.Holds(two, ruleModel{controls: 2, changes: 6}, search.WholeAnswer, search.Doubted, search.Released),
-		search.Holds(three, ruleModel{controls: 3, changes: 3}, search.WholeAnswer, search.Doubted, search.Released),
+		search.Holds(two, policyModel{controls: 2, changes: 6}, search.WholeAnswer, search.Doubted, search.Released),
+		search.Holds(three, policyModel{controls: 3, changes: 3}, search.WholeAnswer, search.Doubted, search.Released),
 	}
-	for _, clause := range []search.Clause{byStamps, comparedTo, settledBy, unsureRule, everyNode, ownPurge} {
-		checks = append(checks, search.Needs(two, ruleModel{controls: 2, changes: 6, without: clause}, clause, search.ShortAnswer))
+	for _, clause := range []search.Clause{byStamps, comparedTo, settledBy, unsurePolicy, everyNode, ownPurge} {
+		checks = append(checks, search.Needs(two, policyModel{controls: 2, changes: 6, without: clause}, clause, search.ShortAnswer))
 	}
 	return checks
 }
 
-type ruleModel struct {
+type policyModel struct {
 	// changes bounds the new tables that all controls make together.
 	controls, changes int8
 	without           search.Clause
@@ -43,7 +43,7 @@ type table struct {
 	made [controls]int8
 	// settled is a table that two nodes have stored.
 	settled stamp
-	// by is the rule's last command. unconfirmed says that a rival hides more, and rivalFloor that it may be purging.
+	// by is the policy's last command. unconfirmed says that a rival hides more, and rivalFloor that it may be purging.
 	by                                              stamp
 	deleted, floor, purged, unconfirmed, rivalFloor bool
 }
@@ -57,7 +57,7 @@ func (t table) version() (sum int8) {
 	return sum
 }
 
-func (m ruleModel) covers(t, o table) bool {
+func (m policyModel) covers(t, o table) bool {
 	if m.without == byStamps {
 		return t.version() >= o.version()
 	}
@@ -69,7 +69,7 @@ func (m ruleModel) covers(t, o table) bool {
 }
 
 // join returns what two tables say together. A dispute counts as a command that nobody else has seen, named by next.
-func (m ruleModel) join(t, o table, next stamp) table {
+func (m policyModel) join(t, o table, next stamp) table {
 	joined := t
 	switch ours, theirs := o.has(t.by), t.has(o.by); {
 	case m.covers(t, o):
@@ -80,7 +80,7 @@ func (m ruleModel) join(t, o table, next stamp) table {
 	case theirs && !ours && (t.floor || !o.floor):
 	case ours && !theirs && (o.floor || !t.floor):
 		joined, joined.settled = o, t.settled
-	case m.without == unsureRule:
+	case m.without == unsurePolicy:
 		joined.by, joined.deleted = next, t.deleted || o.deleted
 	default:
 		joined.by, joined.deleted, joined.floor = next, t.deleted && o.deleted, t.floor && o.floor
@@ -110,7 +110,7 @@ type command struct {
 	waits, succeeded, knew bool
 }
 
-type ruleState struct {
+type policyState struct {
 	atControl [controls]table
 	atNode    [3]table
 	running   search.Set
@@ -121,12 +121,12 @@ type ruleState struct {
 }
 
 // stands reports whether a command succeeded, and no other can have come after it.
-func (s ruleState) stands(kind int) bool {
+func (s policyState) stands(kind int) bool {
 	return s.commands[kind].succeeded && !s.commands[1-kind].knew
 }
 
 // alike reports whether nothing tells two nodes apart, so that the steps of one will do for both.
-func (s ruleState) alike(a, b int8) bool {
+func (s policyState) alike(a, b int8) bool {
 	same := s.atNode[a] == s.atNode[b]
 	for _, stored := range s.stored {
 		same = same && stored.Has(a) == stored.Has(b)
@@ -134,12 +134,12 @@ func (s ruleState) alike(a, b int8) bool {
 	return same
 }
 
-func (ruleModel) Start() ruleState {
+func (policyModel) Start() policyState {
 	first := table{deleted: true}
-	return ruleState{atControl: [controls]table{first, first, first}, atNode: [3]table{first, first, first}, running: search.Of(0)}
+	return policyState{atControl: [controls]table{first, first, first}, atNode: [3]table{first, first, first}, running: search.Of(0)}
 }
 
-func (m ruleModel) Steps(s ruleState, to search.Visit[ruleState]) {
+func (m policyModel) Steps(s policyState, to search.Visit[policyState]) {
 	for c := range s.running.All {
 		if s.changes < m.changes {
 			m.changeSteps(s, c, to)
@@ -169,14 +169,14 @@ func (m ruleModel) Steps(s ruleState, to search.Visit[ruleState]) {
 }
 
 // publish gives control c a new table.
-func (s ruleState) publish(c int8, t table) ruleState {
+func (s policyState) publish(c int8, t table) policyState {
 	t.made[c] = s.atControl[c].made[c] + 1
 	s.atControl[c], s.stored[c] = t, 0
 	s.changes++
 	return s
 }
 
-func (m ruleModel) changeSteps(s ruleState, c int8, to search.Visit[ruleState]) {
+func (m policyModel) changeSteps(s policyState, c int8, to search.Visit[policyState]) {
 	own := s.atControl[c]
 	next := stamp{c, own.made[c] + 1}
 	mayUndo := !own.floor && (!own.rivalFloor || s.stored[c] == members || m.without == everyNode)
@@ -217,7 +217,7 @@ func (m ruleModel) changeSteps(s ruleState, c int8, to search.Visit[ruleState]) 
 }
 
 // spreadSteps has a node store a table. A report of that which is late or lost only delays steps that are optional anyway.
-func (m ruleModel) spreadSteps(s ruleState, c int8, to search.Visit[ruleState]) {
+func (m policyModel) spreadSteps(s policyState, c int8, to search.Visit[policyState]) {
 	own := s.atControl[c]
 	for n := range int8(3) {
 		takes := m.covers(own, s.atNode[n]) || (m.without == comparedTo && own.version() > s.atNode[n].version())

@@ -44,7 +44,7 @@ func TestDrawnRulesStayRightInAlertmanagerThroughFaults(t *testing.T) {
 	if done {
 		return
 	}
-	groups := drawn.Draw(rand.New(rand.NewPCG(1, 0)), drawn.Place{Tenant: "acme", Namespace: "app"}, groupCount)
+	groups := drawn.Draw(rand.New(rand.NewPCG(1, 0)), drawn.Home{Tenant: "acme", Namespace: "app"}, groupCount)
 	alertmanager, told := runAlertmanager(t.Context(), t)
 	witness, posted := fakeAlertmanager(t) // the real one hides a start that moves
 	limits := filepath.Join(t.TempDir(), "limits.yml")

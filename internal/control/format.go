@@ -130,7 +130,7 @@ func decodeState(entries []Entry) (*state, error) {
 			s.tenants.List = append(s.tenants.List, v)
 		}
 	}
-	s.tenants.Version, s.tenants.Base, s.tenants.History = s.TenantsVersion, s.TenantsBase, s.TenantsHistory
+	s.tenants.Version, s.tenants.Base, s.tenants.Ancestry = s.TenantsVersion, s.TenantsBase, s.TenantsAncestry
 	if len(table) > 0 && !table.Complete() {
 		return nil, errors.New("control's records do not tile the keys")
 	}

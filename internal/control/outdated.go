@@ -81,7 +81,7 @@ func (ts testimonies) showOutdatedCluster(s *state) bool {
 		slices.ContainsFunc(witnesses, func(w *wire.Testimony) bool { return w.Formed && !w.Build.WorksAt(compat.Newest) })
 }
 
-// raiseOutdated brings stored records to the oldest version. The tenants' policies get their History once they are confirmed.
+// raiseOutdated brings stored records to the oldest version. The tenants' policies get their Ancestry once they are confirmed.
 func (d *draft) raiseOutdated() {
 	if d.isOutdated() {
 		d.raise(compat.Oldest)

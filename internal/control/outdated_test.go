@@ -12,7 +12,7 @@ import (
 
 var hidden, purged = &tenant.Deletion{Stage: tenant.InGrace}, &tenant.Deletion{Stage: tenant.Hurried}
 
-// policiesAt returns a table without a History, in which only acme has a policy.
+// policiesAt returns a table without an Ancestry, in which only acme has a policy.
 func policiesAt(version quorum.Epoch, acme tenant.Policy) tenant.Policies {
 	acme.Name = "acme"
 	return tenant.Policies{Version: version, List: []*tenant.Policy{&acme}}

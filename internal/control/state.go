@@ -41,8 +41,8 @@ type head struct {
 	// TenantsVersion and TenantsBase are those of the table of tenants' policies.
 	TenantsVersion quorum.Epoch `cbor:"30,keyasint,omitempty"`
 	TenantsBase    quorum.Epoch `cbor:"31,keyasint,omitempty"`
-	// TenantsHistory is its History.
-	TenantsHistory tenant.History `cbor:"34,keyasint,omitzero"`
+	// TenantsAncestry is its Ancestry.
+	TenantsAncestry tenant.Ancestry `cbor:"34,keyasint,omitzero"`
 	// Waited counts the time for which most machines have confirmed the time, while any tenant had a policy.
 	Waited time.Duration `cbor:"32,keyasint,omitempty"`
 	// Tenure is the current one, and Inherited the epoch at which it began or was last rebuilt.

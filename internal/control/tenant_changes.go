@@ -147,7 +147,7 @@ func decideUnconfirmed(c *wire.TenantChange, r *tenant.Policy) (spares bool) {
 func (d *draft) putPolicies(policies []*tenant.Policy) {
 	d.TenantsVersion = d.nextEpoch()
 	d.tenants = d.tenants.StampedBy(d.Tenure.ID, d.TenantsVersion)
-	d.TenantsHistory = d.tenants.History
+	d.TenantsAncestry = d.tenants.Ancestry
 	for _, r := range policies {
 		if r.By = r.Commanded(); r.By == tenant.Unstamped {
 			r.By = d.tenants.Stamp()

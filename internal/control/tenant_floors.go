@@ -153,7 +153,7 @@ func (d *draft) recoverTenants(newest tenant.Policies) {
 		policies = append(policies, r)
 	}
 	d.tenants = newest.Mark()
-	if d.putPolicies(policies); newest.History.Firm == tenant.Unstamped {
+	if d.putPolicies(policies); newest.Ancestry.Firm == tenant.Unstamped {
 		d.makeFirm()
 	}
 	d.TenantsBase, d.tenants.Base = d.TenantsVersion, d.TenantsVersion

@@ -28,14 +28,14 @@ func (s *state) policiesFor(id wire.Identity) *tenant.News {
 // storesPolicies returns a test of whether a heartbeat is from a node that has stored the state's policies up to a version.
 func (s *state) storesPolicies(version quorum.Epoch) func(*wire.Heartbeat) bool {
 	return func(hb *wire.Heartbeat) bool {
-		return hb.TenantsStored >= version && hb.TenantsStoredBy == s.TenantsHistory.Writer
+		return hb.TenantsStored >= version && hb.TenantsStoredBy == s.TenantsAncestry.Writer
 	}
 }
 
 // settlingDue returns the step, if any, that takes this tenure's table towards overruling all that it has not heard of.
 // The table gets the tenure's stamp, and once enough nodes have stored that it says so. The caller holds t.mu.
 func (t *term) settlingDue(s *state) (stamp, settle bool) {
-	h := s.TenantsHistory
+	h := s.TenantsAncestry
 	if h.Writer != s.Tenure.ID {
 		overhears := func(id quorum.NodeID) bool { return t.presence(id).beat != nil && t.presence(id).beat.OverhearsTenants }
 		return s.TenantsVersion > 0 || slices.ContainsFunc(s.ids, overhears), false
@@ -48,7 +48,7 @@ func (t *term) settlingDue(s *state) (stamp, settle bool) {
 func (t *term) settlePolicies(d *draft) {
 	stamp, settle := t.settlingDue(&d.state)
 	if settle {
-		d.tenants.History.Settled = d.tenants.Stamp()
+		d.tenants.Ancestry.Settled = d.tenants.Stamp()
 	}
 	if stamp || settle {
 		d.putPolicies(nil)
@@ -57,8 +57,8 @@ func (t *term) settlePolicies(d *draft) {
 
 // makeFirm has the last change outlive this tenure's branch, even if a rival overrules that.
 func (d *draft) makeFirm() {
-	d.tenants.History.Firm = d.tenants.Stamp()
-	d.TenantsHistory = d.tenants.History
+	d.tenants.Ancestry.Firm = d.tenants.Stamp()
+	d.TenantsAncestry = d.tenants.Ancestry
 }
 
 // newestPolicies returns the table that a rebuild is to have. The caller has yet to change the state.

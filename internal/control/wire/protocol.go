@@ -62,9 +62,9 @@ type Identity struct {
 	Addr string
 	// Cluster is 0 if the start has seen no records, or only those of a release without identities.
 	Cluster quorum.ClusterID
-	// TenantsVersion and TenantsHistory are those of the tenants' policies that control has told the start.
-	TenantsVersion quorum.Epoch   `cbor:",omitempty"`
-	TenantsHistory tenant.History `cbor:",omitzero"`
+	// TenantsVersion and TenantsAncestry are those of the tenants' policies that control has told the start.
+	TenantsVersion  quorum.Epoch    `cbor:",omitempty"`
+	TenantsAncestry tenant.Ancestry `cbor:"TenantsHistory,omitzero"`
 	// Ordered is the version of the Orders that it has, and OrderedBy their Writer.
 	Ordered   quorum.Epoch `cbor:",omitempty"`
 	OrderedBy uint64       `cbor:",omitempty"`
@@ -127,9 +127,9 @@ type Registration struct {
 	// Home stands for the machine, and the data directory's path on it.
 	Home uint64
 	// Shards names the records and hints that the disk remembers, and TenantsVersion its policies.
-	Shards         []quorum.Ref
-	TenantsVersion quorum.Epoch
-	TenantsHistory tenant.History `cbor:",omitzero"`
+	Shards          []quorum.Ref
+	TenantsVersion  quorum.Epoch
+	TenantsAncestry tenant.Ancestry `cbor:"TenantsHistory,omitzero"`
 	// Tenure is the one that the start before followed, and Ordered and OrderedBy name its Orders.
 	Tenure    Tenure
 	Ordered   quorum.Epoch
@@ -145,7 +145,7 @@ func (r *Registration) Identity() Identity {
 	return Identity{
 		Node: r.Node.ID, Seen: r.Seen, Formed: r.Formed, Addr: r.Node.Addr, Cluster: r.Cluster, Build: r.Build, ClusterVersion: r.ClusterVersion,
 		TenantsVersion: r.TenantsVersion, Tenure: r.Tenure, EraFrom: r.EraFrom, Ordered: r.Ordered, OrderedBy: r.OrderedBy, Kept: r.Kept,
-		TenantsHistory: r.TenantsHistory,
+		TenantsAncestry: r.TenantsAncestry,
 	}
 }
 

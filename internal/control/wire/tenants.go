@@ -12,12 +12,12 @@ import (
 
 // SetTenants has the Identity name a table of policies.
 func (id *Identity) SetTenants(policies tenant.Policies) {
-	id.TenantsVersion, id.TenantsHistory = policies.Version, policies.History
+	id.TenantsVersion, id.TenantsAncestry = policies.Version, policies.Ancestry
 }
 
-// TenantsStamp returns the version and the history of the start's policies, without the policies.
+// TenantsStamp returns the version and the ancestry of the start's policies, without the policies.
 func (id *Identity) TenantsStamp() tenant.Policies {
-	return tenant.Policies{Version: id.TenantsVersion, History: id.TenantsHistory}
+	return tenant.Policies{Version: id.TenantsVersion, Ancestry: id.TenantsAncestry}
 }
 
 // ErrPoliciesWanted has a witness repeat its testimony, this time with the tenants' policies in it.

@@ -70,14 +70,14 @@ func Join(tables ...Policies) (joined Policies) {
 			joined = joined.joinBranch(t, true)
 		}
 	}
-	if slices.ContainsFunc(tables, func(t Policies) bool { return t.History.Firm == joined.History.Withdrawn }) {
-		joined.History.Withdrawn = Stamp{}
+	if slices.ContainsFunc(tables, func(t Policies) bool { return t.Ancestry.Firm == joined.Ancestry.Withdrawn }) {
+		joined.Ancestry.Withdrawn = Stamp{}
 	}
-	joined.Version, joined.History.Stamps, joined.History.Writer = version, stamps, 0
+	joined.Version, joined.Ancestry.Stamps, joined.Ancestry.Writer = version, stamps, 0
 	return joined
 }
 
-// Disputed returns the join of tables that have no History. Their versions do not show which commands succeeded,
+// Disputed returns the join of tables that have no Ancestry. Their versions do not show which commands succeeded,
 // so where they differ the policy keeps the rows, and what any of them would hide is unconfirmed.
 // The purges of a table hold only if they are trusted, and no rebuild has overruled it.
 func (rs Policies) Disputed(tables []Policies, trusted bool) Policies {
@@ -117,7 +117,7 @@ func (rs Policies) WithdrawUnseenPurges(witnesses []Policies) Policies {
 		}
 	}
 	if len(changed) > 0 {
-		rs.History.Withdrawn, rs.History.Firm = rs.History.Firm, Unstamped
+		rs.Ancestry.Withdrawn, rs.Ancestry.Firm = rs.Ancestry.Firm, Unstamped
 	}
 	return rs.With(rs.Version, changed)
 }
@@ -154,13 +154,13 @@ func (rs Policies) joinBranch(o Policies, trusted bool) Policies {
 		}
 	}
 	joined := rs.With(max(rs.Version, o.Version), changed)
-	h := &joined.History
-	if h.Stamps = latestStamps(rs.stamps(), o.stamps()); !rs.Has(o.History.Settled) {
-		h.Settled = o.History.Settled
+	h := &joined.Ancestry
+	if h.Stamps = latestStamps(rs.stamps(), o.stamps()); !rs.Has(o.Ancestry.Settled) {
+		h.Settled = o.Ancestry.Settled
 	}
-	h.Withdrawn = cmp.Or(h.Withdrawn, o.History.Withdrawn)
-	if !rs.Has(o.History.Firm) {
-		if h.Firm = o.History.Firm; !o.Has(rs.History.Firm) {
+	h.Withdrawn = cmp.Or(h.Withdrawn, o.Ancestry.Withdrawn)
+	if !rs.Has(o.Ancestry.Firm) {
+		if h.Firm = o.Ancestry.Firm; !o.Has(rs.Ancestry.Firm) {
 			h.Firm = Unstamped // there is room for only one
 		}
 	}

@@ -37,14 +37,14 @@ func upkeep(rs tenant.Policies, purged int64) tenant.Policies {
 	r := rs.Of(acme).Clone()
 	r.Version, r.Deletion, r.Floor, r.Purged = rs.Version, forGood, 7, purged
 	if purged > 0 {
-		rs.History.Firm = rs.Stamp()
+		rs.Ancestry.Firm = rs.Stamp()
 	}
 	return rs.With(rs.Version, []*policy{r})
 }
 
 func settled(rs tenant.Policies) tenant.Policies {
-	rs.History.Settled = rs.Stamp()
-	return rs.StampedBy(rs.History.Writer, rs.Version+1)
+	rs.Ancestry.Settled = rs.Stamp()
+	return rs.StampedBy(rs.Ancestry.Writer, rs.Version+1)
 }
 
 func effect(r *policy) policy {
@@ -121,7 +121,7 @@ func TestAHistoryIsBounded(t *testing.T) {
 	for tenure := range uint64(100) {
 		rs = rs.StampedBy(10+tenure, rs.Version+1)
 	}
-	require.Len(t, rs.History.Stamps, 16)
+	require.Len(t, rs.Ancestry.Stamps, 16)
 	require.True(t, rs.Covers(forked))
 	require.False(t, forked.Covers(rs))
 }

@@ -15,8 +15,8 @@ type Policies struct {
 	Base quorum.Epoch `cbor:"2,keyasint,omitempty"`
 	// List is sorted by name.
 	List []*Policy `cbor:"3,keyasint,omitempty"`
-	// History is empty in a table that was stored before cluster version 7, until control stamps it.
-	History History `cbor:"5,keyasint,omitzero"`
+	// Ancestry is empty in a table that was stored before cluster version 7, until control stamps it.
+	Ancestry Ancestry `cbor:"5,keyasint,omitzero"`
 }
 
 // All returns the policies, sorted by name. The caller must not change them.
@@ -39,7 +39,7 @@ func (rs Policies) With(version quorum.Epoch, changed []*Policy) Policies {
 	list := slices.Concat(changed, rs.List)
 	slices.SortStableFunc(list, func(a, b *Policy) int { return strings.Compare(a.Name, b.Name) })
 	list = slices.CompactFunc(list, func(a, b *Policy) bool { return a.Name == b.Name })
-	return Policies{Version: version, Base: rs.Base, List: list, History: rs.History}
+	return Policies{Version: version, Base: rs.Base, List: list, Ancestry: rs.Ancestry}
 }
 
 // News brings a table up to date. Its List has the policies that changed after Since, which is 0 for all of them.
@@ -76,7 +76,7 @@ func (rs Policies) For(asker Policies) *News {
 
 // follows reports whether the versions of the table's policies say which of them o lacks.
 func (rs Policies) follows(o Policies) bool {
-	joined := o.Stamped() && o.History.Writer == 0
+	joined := o.Stamped() && o.Ancestry.Writer == 0
 	return rs.descendsFrom(o) && !joined
 }
 
@@ -90,6 +90,6 @@ func (rs Policies) Take(n *News) Policies {
 	case n.Version <= rs.Version || n.Since > rs.Version || !n.follows(rs):
 		return rs
 	}
-	rs.History = n.History
+	rs.Ancestry = n.Ancestry
 	return rs.With(n.Version, n.List)
 }

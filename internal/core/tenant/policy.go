@@ -26,7 +26,7 @@ type Policy struct {
 	// so many nodes have stored that, that a rebuilt control would hear of it.
 	Purged   int64     `cbor:"7,keyasint,omitempty" json:"purged,omitempty"`
 	Deletion *Deletion `cbor:"8,keyasint,omitempty" json:"deletion,omitempty"`
-	// By is what Commanded returns, once the table has a History.
+	// By is what Commanded returns, once the table has an Ancestry.
 	By Stamp `cbor:"9,keyasint,omitzero" json:"by,omitzero"`
 	// Unconfirmed is set while an operator has yet to say whether the policy hides more. None of the tenant's rows is purged meanwhile.
 	Unconfirmed *Unconfirmed `cbor:"10,keyasint,omitempty" json:"unconfirmed,omitempty"`

@@ -69,18 +69,18 @@ var drawnIntervals = []time.Duration{3 * time.Second, 4 * time.Second, 6 * time.
 // any group's. Each of those steps takes up to an interval and an offset.
 const ReadersWait = 2 * (12 + 3) * time.Second
 
-// Place is where groups are loaded, which decides when they are due.
-type Place struct{ Tenant, Namespace string }
+// Home is where groups are loaded, which decides when they are due.
+type Home struct{ Tenant, Namespace string }
 
 // phaseOf returns how many milliseconds past a multiple of its interval a group is due.
-func (p Place) phaseOf(group string, interval time.Duration) int64 {
+func (p Home) phaseOf(group string, interval time.Duration) int64 {
 	id := xxh3.HashString128(p.Tenant + "\x00" + p.Namespace + "\x00" + group).Bytes()
 	head := labels.FromStrings(rows.MetricName, fmt.Sprintf("group1:%x", id), "tenant", p.Tenant, "namespace", p.Namespace, "group", group)
 	return int64(rows.NewSeries(rows.AnnexOf(p.Tenant), rows.EncodeLabels(head)).Key.Lo % uint64(interval.Milliseconds()))
 }
 
 // InStep returns names of groups that are due at the same instants, as some of any few hundred are.
-func (p Place) InStep(n int, interval time.Duration) (names []string) {
+func (p Home) InStep(n int, interval time.Duration) (names []string) {
 	for i := 0; len(names) < n; i++ {
 		if name := fmt.Sprint("g", i); p.phaseOf(name, interval) == 300 {
 			names = append(names, name)
@@ -96,13 +96,13 @@ type Groups struct {
 	// The inputs begin at Begin, and cease to change after Changing. Both must be set before they are read.
 	Begin    time.Time
 	Changing time.Duration
-	place    Place
+	place    Home
 	// texts has each group's part of the file, by its name.
 	texts map[string]string
 }
 
 // Draw returns groups of which half are due at the same instants.
-func Draw(random *rand.Rand, place Place, n int) *Groups {
+func Draw(random *rand.Rand, place Home, n int) *Groups {
 	g := &Groups{place: place, texts: map[string]string{}}
 	var file strings.Builder
 	file.WriteString(drawnHeader)

@@ -142,7 +142,7 @@ func (q *queried) busyPods() {
 
 const queriedNamespace = "promql"
 
-var queriedPlace = drawn.Place{Tenant: sim.Ruled, Namespace: queriedNamespace}
+var queriedPlace = drawn.Home{Tenant: sim.Ruled, Namespace: queriedNamespace}
 
 func (q *queried) serving() *sim.Host { return q.Hosts[slices.IndexFunc(q.Hosts, (*sim.Host).Serving)] }
 

@@ -24,7 +24,7 @@ func (c *Cluster) Verify(via *Host) (result adminapi.Verification) {
 		return nil
 	})
 	if result.OK {
-		c.checkClaim(claim{what: "verify via " + via.Addr + " passes", before: asked, copies: quorum.Replicas})
+		c.checkAssurance(assurance{what: "verify via " + via.Addr + " passes", before: asked, copies: quorum.Replicas})
 	}
 	return result
 }
@@ -41,7 +41,7 @@ func (c *Cluster) OkToStop(via *Host, stopping ...*Host) (check adminapi.StopChe
 		return err
 	})
 	if check.OK {
-		c.checkClaim(claim{what: via.Addr + " says that it is ok to stop", before: asked, copies: quorum.Replicas - 1, going: setOf(stopping)})
+		c.checkAssurance(assurance{what: via.Addr + " says that it is ok to stop", before: asked, copies: quorum.Replicas - 1, going: setOf(stopping)})
 	}
 	return check
 }
@@ -51,7 +51,7 @@ func (c *Cluster) MayForget(via, h *Host) bool {
 	asked := c.World.Elapsed()
 	err := via.Do(func(ctx context.Context, n *node.Node) error { return n.Admin.CheckForget(ctx, h.ID) })
 	if err == nil {
-		c.checkClaim(claim{what: via.Addr + " would forget " + h.Addr, before: asked, copies: 1, going: h.bit()})
+		c.checkAssurance(assurance{what: via.Addr + " would forget " + h.Addr, before: asked, copies: 1, going: h.bit()})
 	}
 	return err == nil
 }
@@ -85,7 +85,7 @@ func (c *Cluster) checkHoles(asked time.Duration, via *Host, listed adminapi.Hol
 func (c *Cluster) checkDrained(asked time.Duration, status adminapi.Status) {
 	for _, n := range status.Nodes {
 		if h := c.Host(n.ID); h != nil && n.Draining && n.Drained() && status.Shards > 0 && c.harm.struck&h.bit() == 0 {
-			c.checkClaim(claim{what: h.Addr + " is said to be drained", before: asked, copies: quorum.Replicas - 1, going: h.bit()})
+			c.checkAssurance(assurance{what: h.Addr + " is said to be drained", before: asked, copies: quorum.Replicas - 1, going: h.bit()})
 		}
 	}
 }
@@ -99,11 +99,11 @@ func (c *Cluster) checkRefill(h *Host, started time.Duration, away []quorum.Node
 			excused |= 1 << number
 		}
 	}
-	c.checkClaim(claim{what: h.Addr + " is ready again", before: started + 1, copies: quorum.Replicas, excused: excused, holes: true})
+	c.checkAssurance(assurance{what: h.Addr + " is ready again", before: started + 1, copies: quorum.Replicas, excused: excused, holes: true})
 }
 
-// claim is a node's word that the rows saved before a time have so many copies.
-type claim struct {
+// assurance is a node's word that the rows saved before a time have so many copies.
+type assurance struct {
 	what   string
 	before time.Duration
 	copies int
@@ -120,8 +120,8 @@ func (r *Row) mayBeReadOn(h *Host) bool {
 	return !h.Serving() || h.holds(r) || (harm.failing|harm.struck)&h.bit() == 0
 }
 
-// checkClaim gives the benefit of the doubt to hosts that a fault may have struck unnoticed: all but those wiped before the claim's time.
-func (c *Cluster) checkClaim(cl claim) {
+// checkAssurance gives the benefit of the doubt to hosts that a fault may have struck unnoticed: all but those wiped before the assurance's time.
+func (c *Cluster) checkAssurance(cl assurance) {
 	c.Stats.Events["safety claimed"]++
 	copies, horizon, empty, table := c.audit(), c.horizon(), c.emptiedBefore(cl.before), c.Table()
 	for _, r := range c.ledger.rows {

@@ -78,9 +78,9 @@ var splitFrom = map[string]string{"wire": "control", "adminapi": "admin", "censu
 
 // formerNames gives types and constants that have been renamed the names by which releases know them.
 var formerNames = strings.NewReplacer(
-	"ruler.Claims", "ruler.claims", "ruler.Progress", "ruler.progress", "ruler.Wait", "ruler.catchUp", "ruler.Pledge", "ruler.pledge", "ruler.Pledging", "ruler.pledging",
+	"ruler.Bids", "ruler.claims", "ruler.bid", "ruler.claim", "ruler.Progress", "ruler.progress", "ruler.Wait", "ruler.catchUp", "ruler.Pledge", "ruler.pledge", "ruler.Pledging", "ruler.pledging",
 	"sealfile.storedSeal", "mirror.storedSeal", "tenant.Policies", "tenant.Rules", "tenant.Policy", "tenant.Rule", "tenant.Unconfirmed", "tenant.Claim",
-	"control.ConfirmPolicy", "control.ConfirmRule",
+	"tenant.Ancestry", "tenant.History", "control.ConfirmPolicy", "control.ConfirmRule",
 )
 
 func packageName(p *types.Package) string { return cmp.Or(splitFrom[p.Name()], p.Name()) }

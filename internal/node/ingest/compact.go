@@ -53,7 +53,7 @@ func (s *shipment) ReadCompact(c *fields.Cursor) {
 
 func appendMark(b []byte, mark *tenant.Policies) []byte {
 	stamp := func(s tenant.Stamp) { b = binary.AppendUvarint(binary.AppendUvarint(b, s.Tenure), uint64(s.Version)) }
-	h := &mark.History
+	h := &mark.Ancestry
 	for _, s := range [...]tenant.Stamp{mark.Stamp(), h.Settled, h.Firm, h.Withdrawn} {
 		stamp(s)
 	}
@@ -67,11 +67,11 @@ func appendMark(b []byte, mark *tenant.Policies) []byte {
 func readMark(c *fields.Cursor) *tenant.Policies {
 	stamp := func() tenant.Stamp { return tenant.Stamp{Tenure: c.Uvarint(), Version: quorum.Epoch(c.Uvarint())} }
 	own := stamp()
-	h := tenant.History{Writer: own.Tenure, Settled: stamp(), Firm: stamp(), Withdrawn: stamp()}
+	h := tenant.Ancestry{Writer: own.Tenure, Settled: stamp(), Firm: stamp(), Withdrawn: stamp()}
 	for n := c.Items(); n > 0 && !c.Failed; n-- {
 		h.Stamps = append(h.Stamps, stamp())
 	}
-	return &tenant.Policies{Version: own.Version, History: h}
+	return &tenant.Policies{Version: own.Version, Ancestry: h}
 }
 
 // IsUsual implements rpc.Compact.

@@ -33,9 +33,9 @@ var errOldPolicies = errors.New("this node has heard neither from control nor fr
 var tellShardPolicies = rpc.NewMethod[policyQuestion, policyAnswer]("member.tenants.shard")
 
 type policyQuestion struct {
-	Shard   quorum.Ref     `cbor:"1,keyasint"`
-	Tenants quorum.Epoch   `cbor:"2,keyasint"`
-	History tenant.History `cbor:"3,keyasint,omitzero"`
+	Shard    quorum.Ref      `cbor:"1,keyasint"`
+	Tenants  quorum.Epoch    `cbor:"2,keyasint"`
+	Ancestry tenant.Ancestry `cbor:"3,keyasint,omitzero"`
 }
 
 type policyAnswer struct {
@@ -112,7 +112,7 @@ func (v *View) askMembers(ctx context.Context, rec *quorum.Record) bool {
 	defer cancel()
 	var answers atomic.Int64
 	members, own := rec.Voters(), v.Tenants()
-	question := &policyQuestion{rec.Ref(), own.Version, own.History}
+	question := &policyQuestion{rec.Ref(), own.Version, own.Ancestry}
 	_ = sched.Each(v.rt, len(members), len(members), func(i int) error {
 		answer, err := tellShardPolicies.Call(ctx, v.endpoint, v.Addr(members[i]), question)
 		if err != nil || slices.Contains(answer.Later, nil) {
@@ -130,5 +130,5 @@ func (v *View) askMembers(ctx context.Context, rec *quorum.Record) bool {
 
 func (v *View) serveShardPolicies(_ context.Context, q *policyQuestion) (*policyAnswer, error) {
 	later := slices.DeleteFunc(slices.Clone(v.Shards(q.Shard.Keys)), func(r *quorum.Record) bool { return r.Epoch <= q.Shard.Epoch })
-	return &policyAnswer{v.TenantNews(tenant.Policies{Version: q.Tenants, History: q.History}), later}, nil
+	return &policyAnswer{v.TenantNews(tenant.Policies{Version: q.Tenants, Ancestry: q.Ancestry}), later}, nil
 }

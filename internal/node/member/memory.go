@@ -207,7 +207,7 @@ func (s *Session) remember(ctx context.Context) {
 		testimony := s.testimony()
 		meta, err := cbor.Marshal(s.memo(*testimony))
 		if err == nil { // acks wait for this too, so no row is saved in a place that has no identity
-			err = s.persevere(ctx, "label the disk and the bucket", func() error { return s.claim(ctx) })
+			err = s.persevere(ctx, "label the disk and the bucket", func() error { return s.takeOwnership(ctx) })
 		}
 		if err == nil {
 			err = s.persevere(ctx, "store the shard records", func() error { return s.storeMemo(ctx, meta, testimony.Calendar.Notice) })

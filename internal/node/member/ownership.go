@@ -39,9 +39,9 @@ func (s *Session) explain(err error) error {
 	return err
 }
 
-// claim labels the disk, the bucket and the seal with the cluster's identity, as far as that is known.
-func (s *Session) claim(ctx context.Context) error {
-	return s.Places.Claim(ctx, s.View.endpoint.Cluster(), s.disk)
+// takeOwnership labels the disk, the bucket and the seal with the cluster's identity, as far as that is known.
+func (s *Session) takeOwnership(ctx context.Context) error {
+	return s.Places.TakeOwnership(ctx, s.View.endpoint.Cluster(), s.disk)
 }
 
 // watchBucket stops a node whose bucket another disk has taken.

@@ -144,7 +144,7 @@ func (s *Session) Join(ctx context.Context) error {
 		Node: s.Self, Seen: s.remembered.Seen, Formed: s.remembered.Formed, Forgetful: s.remembered.Forgetful,
 		Disk: boot.Disk, NewDisk: s.disk, Commits: boot.Commits, Damaged: boot.Damaged, Digest: boot.Digest, Seal: boot.Seal,
 		Adrift: boot.Adrift, Home: s.Home,
-		Shards: s.remembered.Shards(), TenantsVersion: s.remembered.TenantsVersion, TenantsHistory: s.remembered.TenantsHistory,
+		Shards: s.remembered.Shards(), TenantsVersion: s.remembered.TenantsVersion, TenantsAncestry: s.remembered.TenantsAncestry,
 		Tenure: *s.tenure.Load(), Ordered: s.remembered.Ordered, OrderedBy: s.remembered.OrderedBy, Kept: s.remembered.Calendar.Kept(),
 		EraFrom: wire.EraFrom(*s.tenure.Load(), s.remembered.Records),
 		Build:   s.View.endpoint.Build, ClusterVersion: s.View.ClusterVersion(),
@@ -193,7 +193,7 @@ func (s *Session) Join(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := s.persevere(ctx, "label the disk and the bucket", func() error { return s.claim(ctx) }); err != nil {
+	if err := s.persevere(ctx, "label the disk and the bucket", func() error { return s.takeOwnership(ctx) }); err != nil {
 		return err
 	}
 	start := store.Start{Disk: req.NewDisk, Commits: registered.Commits, UseSeal: registered.UseSeal, Seal: registered.Seal}
@@ -289,7 +289,7 @@ func (s *Session) identity() wire.Identity {
 		Node: s.Self.ID, Start: seal.Start, Generation: seal.Generation, Seen: seen, Told: seen, ToldBy: s.toldBy.Load(), Tenure: tenure,
 		Nonce: s.nonce, Addr: s.Self.Addr, Formed: len(s.View.Table()) > 0, Forgetful: s.View.forgetful(),
 		Cluster: s.View.endpoint.Cluster(), Ordered: orders.Version, OrderedBy: orders.Writer(),
-		TenantsVersion: policies.Version, TenantsHistory: policies.History,
+		TenantsVersion: policies.Version, TenantsAncestry: policies.Ancestry,
 		Kept: s.View.Clock.Calendar().Kept(), EraFrom: wire.EraFrom(tenure, s.View.Mine()),
 		Build: s.View.endpoint.Build, ClusterVersion: s.View.ClusterVersion(),
 	}

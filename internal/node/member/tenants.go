@@ -56,9 +56,9 @@ func (v *View) Tenant(name string) *tenant.Policy {
 		return policy
 	}
 	v.mu.RLock()
-	followed := cmp.Or(v.tenure.ID, told.History.Writer) // a borrowed view follows none
+	followed := cmp.Or(v.tenure.ID, told.Ancestry.Writer) // a borrowed view follows none
 	v.mu.RUnlock()
-	if newest.History.Writer == followed {
+	if newest.Ancestry.Writer == followed {
 		return policy
 	}
 	return told.Of(name).WithUnconfirmed(policy)

@@ -38,13 +38,13 @@ const (
 	resendLook = 10 * time.Second
 )
 
-var offerMethod = rpc.NewMethod[lease.Claims, []offer]("ruler.offers")
+var offerMethod = rpc.NewMethod[lease.Bids, []offer]("ruler.offers")
 
 // offer says that a node evaluates its groups on some keys, from a time in Unix milliseconds on.
 type offer struct {
 	Keys extent.Range `cbor:"1,keyasint"`
 	From int64        `cbor:"2,keyasint"`
-	// Refused has the claims that the node does not vote for, in order. They come last, in an entry that offers nothing.
+	// Refused has the bids that the node does not vote for, in order. They come last, in an entry that offers nothing.
 	Refused []extent.Key `cbor:"3,keyasint,omitempty"`
 	// Abstains says that it has only just started, and votes for no other node either.
 	Abstains bool `cbor:"4,keyasint,omitempty"`
@@ -60,9 +60,9 @@ type peer struct {
 	met, heard time.Duration
 	offers     []offer
 	asking     bool
-	// told is the serial of the last claims that it was sent, and claimed says that there were any.
+	// told is the serial of the last bids that it was sent, and hasBids says that there were any.
 	told    uint64
-	claimed bool
+	hasBids bool
 }
 
 // role is what a member does for a shard's groups. The lowest prevails.
@@ -75,7 +75,7 @@ const (
 	silent
 )
 
-func (r *Ruler) serveOffer(ctx context.Context, asked *lease.Claims) (*[]offer, error) {
+func (r *Ruler) serveOffer(ctx context.Context, asked *lease.Bids) (*[]offer, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var offers []offer
@@ -340,7 +340,7 @@ func (r *Ruler) assign(ctx context.Context, now int64) (started []func()) {
 		g.deleted.Store(deleted[g])
 		if g.stop(); deleted[g] {
 			g.interrupt()
-		} else if g.lease.IsClaimed() {
+		} else if g.lease.HasBid() {
 			started = append(started, func() {
 				sched.Sleep(ctx, r.rt, finishWithin)
 				g.interrupt()
@@ -362,11 +362,11 @@ func (r *Ruler) allGroups() (all []*group) {
 	return all
 }
 
-// meetPeers keeps an entry for each partner and each doubted node, and returns those to ask: all at a tick, and else those that lack the latest claims.
+// meetPeers keeps an entry for each partner and each doubted node, and returns those to ask: all at a tick, and else those that lack the latest bids.
 // One that has ceased to be a partner is asked for as long as it may have votes to renew or to get back. The caller holds r.mu.
 func (r *Ruler) meetPeers(ticks bool, doubted []quorum.NodeID) (unasked []quorum.NodeID) {
 	peers := maps.Clone(r.peers)
-	maps.DeleteFunc(peers, func(_ quorum.NodeID, p *peer) bool { return !p.claimed })
+	maps.DeleteFunc(peers, func(_ quorum.NodeID, p *peer) bool { return !p.hasBids })
 	meet := func(nodes []quorum.NodeID) {
 		for _, n := range nodes {
 			if n != r.View.Self() && peers[n] == nil {
@@ -391,14 +391,14 @@ func (r *Ruler) meetPeers(ticks bool, doubted []quorum.NodeID) (unasked []quorum
 func (r *Ruler) askOffers(ctx context.Context, n quorum.NodeID, asked time.Duration) {
 	ctx, cancel := r.rt.WithTimeout(ctx, silenceLimit/2)
 	defer cancel()
-	claims, claimed := r.leases.ClaimsFor(n)
-	offers, err := offerMethod.Call(ctx, r.Endpoint, r.View.Addr(n), claims)
+	bids, sought := r.leases.BidsFor(n)
+	offers, err := offerMethod.Call(ctx, r.Endpoint, r.View.Addr(n), bids)
 	r.locked(func() {
 		p := r.peers[n]
 		if p == nil {
 			return
 		}
-		if p.asking, p.told, p.claimed = false, claims.Serial, len(claimed) > 0; p.told != r.leases.Serial() {
+		if p.asking, p.told, p.hasBids = false, bids.Serial, len(sought) > 0; p.told != r.leases.Serial() {
 			r.replan.Notify()
 		}
 		if err == nil {
@@ -407,7 +407,7 @@ func (r *Ruler) askOffers(ctx context.Context, n quorum.NodeID, asked time.Durat
 			if len(p.offers) > 0 {
 				last = p.offers[len(p.offers)-1]
 			}
-			r.leases.TakeVotes(claimed, last.Refused, last.Abstains, asked)
+			r.leases.TakeVotes(sought, last.Refused, last.Abstains, asked)
 		}
 	})
 }

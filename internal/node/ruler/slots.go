@@ -86,7 +86,7 @@ func (g *group) nextRetry() (first int64) {
 	return first
 }
 
-// noteProgress leaves the group's for its next claim, and for reports.
+// noteProgress leaves the group's for its next bid, and for reports.
 func (g *group) noteProgress() {
 	if !g.lease.IsHeld() {
 		return

@@ -7,7 +7,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 )
 
-// inspectBucket returns the bucket's label. If a remote bucket is away, a disk that has claimed it before presumes
+// inspectBucket returns the bucket's label. If a remote bucket is away, a disk that has owned it before presumes
 // that the label is still its own, so that the node can start. Nothing rests on that: each change reads the real one.
 func (p *Places) inspectBucket(ctx context.Context) (Label, error) {
 	if p.breaker != nil && p.disk.exists() && p.disk.Bucket == p.cfg.BucketPlace {

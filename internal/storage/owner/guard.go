@@ -13,7 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-var errUnclaimed = errors.New("the bucket has not been claimed")
+var errNotOwned = errors.New("the bucket has not been claimed")
 
 // Bucket returns the bucket as the store may use it: it is changed only while its label is this start's.
 // A machine that was replaced may run on, cut off from control but not from the bucket that its successor has taken.
@@ -41,7 +41,7 @@ func (g guarded) Delete(ctx context.Context, names ...string) error {
 // List looks at the label last, so that no part of a later holder is listed, and then adopted.
 func (g guarded) List(ctx context.Context) ([]disk.Entry, error) {
 	objects, err := g.Bucket.List(ctx)
-	if err == nil && g.places.claimed.Load() != nil {
+	if err == nil && g.places.labelled.Load() != nil {
 		err = g.places.confirm(ctx)
 	}
 	return slices.DeleteFunc(objects, func(e disk.Entry) bool { return strings.HasPrefix(e.Name, BucketFile) }), err
@@ -54,9 +54,9 @@ func (p *Places) confirm(ctx context.Context) error {
 	if loss := p.loss.Load(); loss != nil {
 		return *loss
 	}
-	own := p.claimed.Load()
+	own := p.labelled.Load()
 	if own == nil {
-		return errUnclaimed
+		return errNotOwned
 	}
 	current, err := p.read(ctx, p.cfg.Bucket, BucketFile)
 	switch {
@@ -74,7 +74,7 @@ func (p *Places) confirm(ctx context.Context) error {
 func (p *Places) restore(ctx context.Context) {
 	if p.writing.Acquire(ctx) == nil {
 		defer p.writing.Release()
-		if err := write(ctx, p.cfg.Bucket, BucketFile, *p.claimed.Load()); err != nil {
+		if err := write(ctx, p.cfg.Bucket, BucketFile, *p.labelled.Load()); err != nil {
 			p.cfg.Log.Warn("the bucket has lost its label", "err", err)
 		}
 	}

@@ -39,16 +39,16 @@ func (s site) open(dir, parts string) *owner.Places {
 	return p
 }
 
-func (s site) claim(cluster quorum.ClusterID, diskID uint64, dir, parts string) *owner.Places {
+func (s site) own(cluster quorum.ClusterID, diskID uint64, dir, parts string) *owner.Places {
 	p := s.open(dir, parts)
-	require.NoError(s, p.Claim(s.Context(), cluster, diskID))
+	require.NoError(s, p.TakeOwnership(s.Context(), cluster, diskID))
 	return p
 }
 
 func TestPlacesOfTwoOwnersAreRefused(t *testing.T) {
 	s := newSite(t)
-	s.claim(0xa, 1, "a", "a-parts")
-	s.claim(0xb, 2, "b", "b-parts")
+	s.own(0xa, 1, "a", "a-parts")
+	s.own(0xb, 2, "b", "b-parts")
 	for want, places := range map[string][4]string{
 		"the data directory belongs to node n0 of the cluster with the identity 000000000000000a, and this is node n1": {"n1", "a", "new", "new"},
 		"the bucket a-parts belongs to node n0":                                      {"n1", "new", "a-parts", "new"},
@@ -66,8 +66,8 @@ func TestPlacesOfTwoOwnersAreRefused(t *testing.T) {
 
 func TestADisplacedStartCannotChangeItsSuccessorsBucket(t *testing.T) {
 	s, ctx := newSite(t), t.Context()
-	displaced, frozen := s.claim(0xa, 1, "old", "parts"), s.open("frozen", "parts")
-	successor := s.claim(0xa, 2, "new", "parts")
+	displaced, frozen := s.own(0xa, 1, "old", "parts"), s.open("frozen", "parts")
+	successor := s.own(0xa, 2, "new", "parts")
 	s.Put("parts", "1.part", []byte{1})
 
 	require.ErrorIs(t, displaced.Bucket().Delete(ctx, "1.part"), owner.ErrStranger)
@@ -76,7 +76,7 @@ func TestADisplacedStartCannotChangeItsSuccessorsBucket(t *testing.T) {
 	_, err = displaced.Bucket().List(ctx)
 	require.ErrorIs(t, err, owner.ErrStranger)
 	require.ErrorIs(t, displaced.AwaitLoss(ctx), owner.ErrStranger)
-	require.ErrorIs(t, frozen.Claim(ctx, 0xa, 3), owner.ErrStranger, "it registered before the successor did")
+	require.ErrorIs(t, frozen.TakeOwnership(ctx, 0xa, 3), owner.ErrStranger, "it registered before the successor did")
 	require.Error(t, frozen.Bucket().Delete(ctx, "1.part"))
 
 	objects, err := successor.Bucket().List(ctx)
@@ -86,14 +86,14 @@ func TestADisplacedStartCannotChangeItsSuccessorsBucket(t *testing.T) {
 
 func TestOfTwoClustersThatFormOnOneBucketTheFirstLosesIt(t *testing.T) {
 	s := newSite(t)
-	first, second := s.claim(0, 1, "a", "parts"), s.claim(0, 2, "b", "parts")
-	require.ErrorIs(t, first.Claim(t.Context(), 0xa, 1), owner.ErrStranger)
-	require.NoError(t, second.Claim(t.Context(), 0xb, 2))
+	first, second := s.own(0, 1, "a", "parts"), s.own(0, 2, "b", "parts")
+	require.ErrorIs(t, first.TakeOwnership(t.Context(), 0xa, 1), owner.ErrStranger)
+	require.NoError(t, second.TakeOwnership(t.Context(), 0xb, 2))
 }
 
 func TestADamagedLabelIsWrittenAgain(t *testing.T) {
 	s := newSite(t)
-	p := s.claim(0xa, 1, "a", "parts")
+	p := s.own(0xa, 1, "a", "parts")
 	label := s.Bytes("parts", owner.BucketFile)
 	for offset := range label {
 		s.Flip("parts", owner.BucketFile, int64(offset))
@@ -104,7 +104,7 @@ func TestADamagedLabelIsWrittenAgain(t *testing.T) {
 
 func TestAnArchivedLabelIsWrittenAgain(t *testing.T) {
 	s, archived := newSite(t), true
-	s.claim(0xa, 1, "a", "parts")
+	s.own(0xa, 1, "a", "parts")
 	s.SetHook(func(op simdisk.Op) error {
 		archived = archived && (op.Dir != "parts" || op.Kind != simdisk.Write)
 		if archived && op.Kind == simdisk.Read && op.Name == owner.BucketFile {
@@ -112,13 +112,13 @@ func TestAnArchivedLabelIsWrittenAgain(t *testing.T) {
 		}
 		return nil
 	})
-	require.NoError(t, s.claim(0xa, 1, "a", "parts").Bucket().Delete(t.Context(), "1.part"))
+	require.NoError(t, s.own(0xa, 1, "a", "parts").Bucket().Delete(t.Context(), "1.part"))
 	require.False(t, archived)
 }
 
 func TestADiskKeepsToItsBucket(t *testing.T) {
 	s := newSite(t)
-	s.claim(0xa, 1, "a", "parts")
+	s.own(0xa, 1, "a", "parts")
 	listed := []disk.Entry{{Name: "1.part", Size: 1}, {Name: "2.part", Size: 1}}
 	check := func(dir, parts string) error {
 		_, err := s.open(dir, parts).CheckBucket(t.Context(), listed)
@@ -134,13 +134,13 @@ func TestADiskKeepsToItsBucket(t *testing.T) {
 	require.ErrorContains(t, check("a", "copy"), "lacks 1 of the 2")
 	s.Put("copy", "2.part", []byte{2})
 	require.NoError(t, check("a", "copy"))
-	s.claim(0xa, 1, "a", "copy")
+	s.own(0xa, 1, "a", "copy")
 	require.ErrorContains(t, check("a", "parts"), "keeps its parts in copy")
 }
 
 func TestACopyIsNotSaidToLackThePartsOfAPackThatWasNotAnsweredFor(t *testing.T) {
 	s, name, noAnswer := newSite(t), pack.ID(0xc0).Name(), errors.New("no answer")
-	s.claim(0xa, 1, "a", "parts")
+	s.own(0xa, 1, "a", "parts")
 	s.Put("copy", owner.BucketFile, s.Bytes("parts", owner.BucketFile))
 	s.Put("copy", name, []byte{1})
 	s.SetHook(func(op simdisk.Op) error {
@@ -173,11 +173,11 @@ func TestLabelsWithCorruptInodesAreReplaced(t *testing.T) {
 	s := newSite(t)
 	s.Put("a", owner.DiskFile+".upload", nil)
 	s.SpoilInode("a", owner.DiskFile+".upload", syscall.EUCLEAN)
-	s.claim(0xa, 1, "a", "a-parts")
+	s.own(0xa, 1, "a", "a-parts")
 	for spare := range 2 {
 		s.SpoilInode("a", disk.SpareName(owner.DiskFile, spare), syscall.EUCLEAN)
 		s.SpoilInode("a-parts", disk.SpareName(owner.BucketFile, spare), syscall.EBADMSG)
-		objects, err := s.claim(0xa, 1, "a", "a-parts").Bucket().List(t.Context())
+		objects, err := s.own(0xa, 1, "a", "a-parts").Bucket().List(t.Context())
 		require.NoError(t, err)
 		require.Empty(t, objects)
 		for _, places := range [][2]string{{"a", "new"}, {"new", "a-parts"}} {

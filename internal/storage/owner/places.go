@@ -41,8 +41,8 @@ type Places struct {
 	// writing orders changes of the labels. It guards the next three, which are the labels as last seen.
 	writing            *sched.Semaphore
 	disk, bucket, seal Label
-	// claimed is what this start has labelled the bucket with, or nil before it has.
-	claimed atomic.Pointer[Label]
+	// labelled is what this start has labelled the bucket with, or nil before it has.
+	labelled atomic.Pointer[Label]
 	// lost is closed, after loss is set, once the bucket is seen to be another's.
 	lost chan struct{}
 	loss atomic.Pointer[error]
@@ -152,18 +152,18 @@ func (p *Places) CheckBucket(ctx context.Context, listed []disk.Entry) (unlabell
 	return !p.bucket.exists() && slices.ContainsFunc(objects, isPart), err
 }
 
-// Claim labels the places, once control has given this start the node's id, and again when the
+// TakeOwnership labels the places, once control has given this start the node's id, and again when the
 // cluster forms. From then on the bucket's former holder can no longer change it.
-func (p *Places) Claim(ctx context.Context, cluster quorum.ClusterID, diskID uint64) error {
+func (p *Places) TakeOwnership(ctx context.Context, cluster quorum.ClusterID, diskID uint64) error {
 	if err := p.writing.Acquire(ctx); err != nil {
 		return err
 	}
 	defer p.writing.Release()
 	own := Label{Cluster: cluster, Node: p.cfg.Node, Disk: diskID}
-	if claimed := p.claimed.Load(); claimed != nil && *claimed == own {
+	if last := p.labelled.Load(); last != nil && *last == own {
 		return nil
 	}
-	if err := p.claimBucket(ctx, own); err != nil {
+	if err := p.labelBucket(ctx, own); err != nil {
 		return err
 	}
 	ofDisk := own
@@ -179,11 +179,11 @@ func (p *Places) Claim(ctx context.Context, cluster quorum.ClusterID, diskID uin
 			p.cfg.Log.Warn("could not label the seal", "err", err) // a node can do without a seal
 		}
 	}
-	p.claimed.Store(&own)
+	p.labelled.Store(&own)
 	return nil
 }
 
-func (p *Places) claimBucket(ctx context.Context, own Label) error {
+func (p *Places) labelBucket(ctx context.Context, own Label) error {
 	current, err := p.read(ctx, p.cfg.Bucket, BucketFile)
 	if errors.Is(err, bucket.ErrAway) && p.bucket == own {
 		current, err = own, nil // there is nothing to write, and confirm stops the node if it is wrong
@@ -191,11 +191,11 @@ func (p *Places) claimBucket(ctx context.Context, own Label) error {
 	if err != nil {
 		return err
 	}
-	// Another start has claimed it since this one looked, perhaps while this one was frozen.
+	// Another start has taken it since this one looked, perhaps while this one was frozen.
 	if current.exists() && current != p.bucket && !own.sameHolder(current) {
 		return p.lose(current)
 	}
-	if p.claimed.Load() == nil {
+	if p.labelled.Load() == nil {
 		if err := p.cfg.Bucket.DropUploads(); err != nil {
 			return err
 		}

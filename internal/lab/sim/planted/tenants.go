@@ -147,7 +147,7 @@ var tenantBugs = []bug{
 		{"node/query/policies.go", "if from < sure && from <= q.askedTo {", "if sure < from && from <= q.askedTo {"},
 	}},
 	{"rule 17: a poll compares only versions", "TestANodeWithARivalsPoliciesAnswersByTheCommandThatSucceeded", []edit{
-		{"node/query/poll.go", "r.cfg.View.TenantNews(tenant.Policies{Version: req.Tenants, History: req.History})", "r.cfg.View.Tenants().After(req.Tenants)"},
+		{"node/query/poll.go", "r.cfg.View.TenantNews(tenant.Policies{Version: req.Tenants, Ancestry: req.Ancestry})", "r.cfg.View.Tenants().After(req.Tenants)"},
 	}},
 	{"rule 17: another tenure's peer hides rows", "TestWhatOnlyAnotherTenuresPeerHidesIsRefused", []edit{
 		{"node/member/tenants.go", "return told.Of(name).WithUnconfirmed(policy)", "return policy"},

@@ -19,7 +19,7 @@ type Slot struct {
 	store *Store
 	addr  string
 	key   Key
-	// stopRenewing is set if the query has claimed the key.
+	// stopRenewing is set if the query has reserved the key.
 	stopRenewing context.CancelFunc
 }
 
@@ -42,7 +42,7 @@ func (s *Store) Open(ctx context.Context, addr string, key Key, start int64, mak
 			continue
 		case reply.Basis != nil:
 			slot.Result = Result{reply.Basis, reply.Bytes}
-		case reply.Claimed:
+		case reply.Reserved:
 			slot.renew(ctx)
 		case reply.Busy != 0 && !req.Large && (awaited == 0 || awaited == reply.Busy):
 			awaited = reply.Busy
@@ -62,13 +62,13 @@ func timeout(large bool) time.Duration {
 func (s *Slot) renew(ctx context.Context) {
 	ctx, s.stopRenewing = context.WithCancel(ctx)
 	s.store.rt.Go(func() {
-		for sched.Sleep(ctx, s.store.rt, claimTime/3) {
+		for sched.Sleep(ctx, s.store.rt, reservationTime/3) {
 			s.send(ctx, &putRequest{Key: s.key, Renew: true})
 		}
 	})
 }
 
-// Close ends any claim, and stores a newer result unless that has no Basis.
+// Close ends any reservation, and stores a newer result unless that has no Basis.
 func (s *Slot) Close(ctx context.Context, newer Result) {
 	if s.stopRenewing != nil {
 		s.stopRenewing()
@@ -84,5 +84,5 @@ func (s *Slot) Close(ctx context.Context, newer Result) {
 func (s *Slot) send(ctx context.Context, req *putRequest) {
 	ctx, cancel := s.store.rt.WithTimeout(context.WithoutCancel(ctx), timeout(len(req.Bytes) > smallBytes))
 	defer cancel()
-	_, _ = putMethod.Call(ctx, s.store.endpoint, s.addr, req) // a claim lapses, and a result is computed again
+	_, _ = putMethod.Call(ctx, s.store.endpoint, s.addr, req) // a reservation lapses, and a result is computed again
 }

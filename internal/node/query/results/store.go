@@ -24,8 +24,8 @@ const (
 	entryShare = 8
 	// smallBytes is the largest result that is sent to a node which has not made room for it.
 	smallBytes = 1 << 20
-	// A claim lapses after claimTime, unless it is renewed. One call waits claimWait for it to end.
-	claimTime, claimWait = time.Second, 100 * time.Millisecond
+	// A reservation lapses after reservationTime, unless it is renewed. One call waits reservationWait for it to end.
+	reservationTime, reservationWait = time.Second, 100 * time.Millisecond
 )
 
 var (
@@ -67,7 +67,7 @@ func (r Result) bytes() int64 {
 	return int64(size)
 }
 
-// getRequest asks for a result. If there is none, the caller claims the key, so that others wait while it computes.
+// getRequest asks for a result. If there is none, the caller reserves the key, so that others wait while it computes.
 type getRequest struct {
 	Key   Key  `cbor:"1,keyasint"`
 	Large bool `cbor:"2,keyasint,omitempty"`
@@ -78,14 +78,14 @@ type getRequest struct {
 type getReply struct {
 	rpc.Payload `cbor:"-"`
 	Basis       *Basis `cbor:"1,keyasint,omitempty"`
-	// Busy is the number of another's claim to the key. Large says that the result must be asked for as that.
+	// Busy is the number of another's reservation of the key. Large says that the result must be asked for as that.
 	Busy  uint64 `cbor:"2,keyasint,omitempty"`
 	Large bool   `cbor:"3,keyasint,omitempty"`
-	// Claimed says that the caller now has the claim.
-	Claimed bool `cbor:"4,keyasint,omitempty"`
+	// Reserved says that the caller now has the reservation.
+	Reserved bool `cbor:"4,keyasint,omitempty"`
 }
 
-// putRequest renews a claim, or ends it, with a result or without.
+// putRequest renews a reservation, or ends it, with a result or without.
 type putRequest struct {
 	rpc.Payload `cbor:"-"`
 	Key         Key    `cbor:"1,keyasint"`
@@ -102,12 +102,12 @@ type Store struct {
 	endpoint *rpc.Endpoint
 	kept     *lru.Cache[Key, Result]
 
-	mu      sync.Mutex
-	claims  map[Key]*claim
-	claimed uint64
+	mu           sync.Mutex
+	reservations map[Key]*reservation
+	reserved     uint64
 }
 
-type claim struct {
+type reservation struct {
 	number uint64
 	start  int64
 	lapses time.Duration // guarded by Store.mu
@@ -118,7 +118,7 @@ type claim struct {
 func New(rt sched.Runtime, endpoint *rpc.Endpoint, pool *memory.Pool, ceiling int64) *Store {
 	s := &Store{
 		MaxBytes: min(ceiling/entryShare, rpc.MaxMessageBytes/2),
-		rt:       rt, endpoint: endpoint, kept: lru.New[Key, Result](ceiling), claims: map[Key]*claim{},
+		rt:       rt, endpoint: endpoint, kept: lru.New[Key, Result](ceiling), reservations: map[Key]*reservation{},
 	}
 	pool.Cache("results", ceiling, s.kept.Bytes, s.kept.Resize)
 	getMethod.Handle(endpoint, s.serveGet)
@@ -136,24 +136,24 @@ func (s *Store) serveGet(ctx context.Context, req *getRequest) (*getReply, error
 	case found:
 		return &getReply{Payload: rpc.Payload{Bytes: result.Groups}, Basis: result.Basis}, nil
 	}
-	other := s.claim(req.Key, req.Start)
+	other := s.reserve(req.Key, req.Start)
 	if other == nil || other.start != req.Start {
-		return &getReply{Claimed: other == nil}, nil
+		return &getReply{Reserved: other == nil}, nil
 	}
-	s.rt.Wait(ctx, other.ended, claimWait)
+	s.rt.Wait(ctx, other.ended, reservationWait)
 	return &getReply{Busy: other.number}, nil
 }
 
-// claim returns another's claim to a key, or else makes one.
-func (s *Store) claim(key Key, start int64) *claim {
+// reserve returns another's reservation of a key, or else makes one.
+func (s *Store) reserve(key Key, start int64) *reservation {
 	now := s.rt.Uptime()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.claims, func(_ Key, c *claim) bool { return c.lapses <= now })
-	other := s.claims[key]
+	maps.DeleteFunc(s.reservations, func(_ Key, c *reservation) bool { return c.lapses <= now })
+	other := s.reservations[key]
 	if other == nil {
-		s.claimed++
-		s.claims[key] = &claim{s.claimed, start, now + claimTime, make(chan struct{})}
+		s.reserved++
+		s.reservations[key] = &reservation{s.reserved, start, now + reservationTime, make(chan struct{})}
 	}
 	return other
 }
@@ -166,10 +166,10 @@ func (s *Store) servePut(_ context.Context, req *putRequest) (*struct{}, error) 
 	now := s.rt.Uptime()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c := s.claims[req.Key]; c != nil && req.Renew {
-		c.lapses = now + claimTime
+	if c := s.reservations[req.Key]; c != nil && req.Renew {
+		c.lapses = now + reservationTime
 	} else if c != nil {
-		delete(s.claims, req.Key)
+		delete(s.reservations, req.Key)
 		close(c.ended)
 	}
 	return &struct{}{}, nil

@@ -1,7 +1,7 @@
 // Package lease keeps the members of a shard from giving a rule group's slot two answers.
 //
 // Members that cannot hear each other may each take a group for their own, and rows that arrive between their queries would make their answers
-// differ. So a node evaluates a group only under a lease: its own vote and a partner's. A member votes for one node at a time. Claims travel
+// differ. So a node evaluates a group only under a lease: its own vote and a partner's. A member votes for one node at a time. Bids travel
 // with each question for offers, and a node gives up a lease by leaving the group out of the next. They also carry the group's progress to its next
 // evaluator (progress.go). A write may outlast its lease, which pledges allow for (pledge.go). The package makes no calls: the ruler carries its messages.
 package lease
@@ -22,14 +22,14 @@ import (
 // term is how long a vote lasts. A node gives none for that long after its start, since it has forgotten those that it gave before.
 const term = 5 * time.Second
 
-// Claims are all the groups that a node asks one partner for. Of one Run of a node, the highest Serial counts.
-type Claims struct {
-	Run    uint64  `cbor:"1,keyasint,omitempty"`
-	Serial uint64  `cbor:"2,keyasint,omitempty"`
-	Groups []claim `cbor:"3,keyasint,omitempty"`
+// Bids are all the groups that a node asks one partner for. Of one Run of a node, the highest Serial counts.
+type Bids struct {
+	Run    uint64 `cbor:"1,keyasint,omitempty"`
+	Serial uint64 `cbor:"2,keyasint,omitempty"`
+	Groups []bid  `cbor:"3,keyasint,omitempty"`
 }
 
-type claim struct {
+type bid struct {
 	Key      extent.Key `cbor:"1,keyasint"`
 	Progress Progress   `cbor:"2,keyasint"`
 }
@@ -47,7 +47,7 @@ type Table struct {
 	// run tells this start of the node from others, and began is its uptime.
 	run   uint64
 	began time.Duration
-	// changed is notified when the node's claims do, and voted when a vote may have come or gone.
+	// changed is notified when the node's bids do, and voted when a vote may have come or gone.
 	changed sched.Signal
 	voted   sched.Broadcast
 
@@ -62,7 +62,7 @@ type Table struct {
 	seats []seat
 }
 
-// NewTable returns that of a node which has just started. It notifies a signal whenever partners have new claims to hear.
+// NewTable returns that of a node which has just started. It notifies a signal whenever partners have new bids to hear.
 func NewTable(rt sched.Runtime, changed sched.Signal) *Table {
 	return &Table{
 		rt: rt, run: rt.Uint64(), began: rt.Uptime(), changed: changed,
@@ -85,7 +85,7 @@ func (t *Table) isFree(key extent.Key) bool {
 // Abstains reports whether the node has only just started, and so votes for none.
 func (t *Table) Abstains() bool { return t.rt.Uptime()-t.began < term }
 
-// Serial returns that of the node's present claims.
+// Serial returns that of the node's present bids.
 func (t *Table) Serial() uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -93,7 +93,7 @@ func (t *Table) Serial() uint64 {
 }
 
 // Vote replaces a partner's votes, and returns the groups that it does not get.
-func (t *Table) Vote(n quorum.NodeID, asked *Claims) (refused []extent.Key) {
+func (t *Table) Vote(n quorum.NodeID, asked *Bids) (refused []extent.Key) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	old, given := t.given[n], &votes{asked.Run, asked.Serial, map[extent.Key]bool{}, t.rt.Uptime()}
@@ -115,28 +115,28 @@ func (t *Table) Vote(n quorum.NodeID, asked *Claims) (refused []extent.Key) {
 	return refused
 }
 
-// ClaimsFor returns what to ask of a partner, and the leases of those claims.
-func (t *Table) ClaimsFor(n quorum.NodeID) (_ *Claims, claimed []*Lease) {
+// BidsFor returns what to ask of a partner, and the leases of those bids.
+func (t *Table) BidsFor(n quorum.NodeID) (_ *Bids, sought []*Lease) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, l := range t.own {
 		if slices.Contains(l.voters, n) {
-			claimed = append(claimed, l)
+			sought = append(sought, l)
 		}
 	}
-	slices.SortFunc(claimed, func(a, b *Lease) int { return a.key.Compare(b.key) })
-	asked := &Claims{Run: t.run, Serial: t.serial}
-	for _, l := range claimed {
-		asked.Groups = append(asked.Groups, claim{l.key, t.progress[l.key].Progress})
+	slices.SortFunc(sought, func(a, b *Lease) int { return a.key.Compare(b.key) })
+	asked := &Bids{Run: t.run, Serial: t.serial}
+	for _, l := range sought {
+		asked.Groups = append(asked.Groups, bid{l.key, t.progress[l.key].Progress})
 	}
-	return asked, claimed
+	return asked, sought
 }
 
-// TakeVotes notes a partner's answer to claims that were made at some uptime: the groups that it refuses, in order, and whether it abstains.
-func (t *Table) TakeVotes(claimed []*Lease, refused []extent.Key, abstains bool, asked time.Duration) {
+// TakeVotes notes a partner's answer to bids that were made at some uptime: the groups that it refuses, in order, and whether it abstains.
+func (t *Table) TakeVotes(sought []*Lease, refused []extent.Key, abstains bool, asked time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, l := range claimed {
+	for _, l := range sought {
 		if _, found := slices.BinarySearchFunc(refused, l.key, extent.Key.Compare); found && !abstains {
 			l.outvoted = asked + term
 		} else if !found && t.own[l.key] == l {
@@ -174,7 +174,7 @@ type Lease struct {
 	renewed time.Duration
 }
 
-// On returns a lease on a group, which has yet to be claimed.
+// On returns a lease on a group, which has yet to be bid for.
 func (t *Table) On(key extent.Key) *Lease { return &Lease{t: t, key: key} }
 
 // SetVoters names the members of the group's shard.
@@ -191,17 +191,17 @@ func (l *Lease) Voters() []quorum.NodeID {
 	return slices.Clone(l.voters)
 }
 
-// Await claims the group, and reports whether the node has the lease within some time.
+// Await bids for the group, and reports whether the node has the lease within some time.
 func (l *Lease) Await(ctx context.Context, within time.Duration) bool {
-	if l.claim() {
+	if l.bid() {
 		return true
 	}
 	ctx, cancel := l.t.rt.WithTimeout(ctx, within)
 	defer cancel()
-	return l.t.voted.Until(ctx, l.t.rt, l.claim) == nil
+	return l.t.voted.Until(ctx, l.t.rt, l.bid) == nil
 }
 
-func (l *Lease) claim() (leased bool) {
+func (l *Lease) bid() (leased bool) {
 	t := l.t
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -229,8 +229,8 @@ func (l *Lease) Release() {
 	}
 }
 
-// IsClaimed reports whether the node votes for itself.
-func (l *Lease) IsClaimed() bool {
+// HasBid reports whether the node votes for itself.
+func (l *Lease) HasBid() bool {
 	l.t.mu.Lock()
 	defer l.t.mu.Unlock()
 	return l.t.own[l.key] == l

@@ -63,7 +63,7 @@ func (l *Lease) Progress() Progress {
 	return l.t.progress[l.key].Progress
 }
 
-// SetProgress leaves the group's for its next claim.
+// SetProgress leaves the group's for its next bid.
 func (l *Lease) SetProgress(p Progress) {
 	l.t.mu.Lock()
 	defer l.t.mu.Unlock()

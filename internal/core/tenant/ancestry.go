@@ -10,7 +10,7 @@ import (
 // Control machines that were replaced or put back can change the policies beside their successors, so a version does not
 // say which of two tables is later. Each table therefore names the tables that led to it, in a version vector (rule 17).
 
-// keptStamps is how many tenures a History names. What is older than all of them is taken to have led to it.
+// keptStamps is how many tenures an Ancestry names. What is older than all of them is taken to have led to it.
 const keptStamps = 16
 
 // Stamp names one table by the tenure of control that made it, and its version.
@@ -21,8 +21,8 @@ type Stamp struct {
 	Version quorum.Epoch `json:"version"`
 }
 
-// History says where a table comes from.
-type History struct {
+// Ancestry says where a table comes from.
+type Ancestry struct {
 	// Writer is the tenure that made the table. It is 0 for one that a node has joined from two.
 	Writer uint64 `cbor:"1,keyasint,omitempty"`
 	// Stamps has each tenure's last table that led to this one, or is this one, in the order of their versions.
@@ -36,18 +36,18 @@ type History struct {
 	Withdrawn Stamp `cbor:"5,keyasint,omitzero"`
 }
 
-// Stamped reports whether the table has a History. An empty table may lack one, as does one that was stored before cluster version 7.
-func (rs Policies) Stamped() bool { return len(rs.History.Stamps) > 0 }
+// Stamped reports whether the table has an Ancestry. An empty table may lack one, as does one that was stored before cluster version 7.
+func (rs Policies) Stamped() bool { return len(rs.Ancestry.Stamps) > 0 }
 
 // Stamp names the table.
-func (rs Policies) Stamp() Stamp { return Stamp{Tenure: rs.History.Writer, Version: rs.Version} }
+func (rs Policies) Stamp() Stamp { return Stamp{Tenure: rs.Ancestry.Writer, Version: rs.Version} }
 
 // Mark returns the table without its policies, which is all that it takes to compare it with another.
-func (rs Policies) Mark() Policies { return Policies{Version: rs.Version, History: rs.History} }
+func (rs Policies) Mark() Policies { return Policies{Version: rs.Version, Ancestry: rs.Ancestry} }
 
 func (rs Policies) stamps() []Stamp {
 	if rs.Stamped() || rs.Version == 0 {
-		return rs.History.Stamps
+		return rs.Ancestry.Stamps
 	}
 	return []Stamp{rs.Stamp()}
 }
@@ -67,7 +67,7 @@ func (rs Policies) descendsFrom(o Policies) bool {
 
 // Covers reports whether nothing is lost if this table takes the place of o: it descends from o, or o is of a branch that it has overruled.
 func (rs Policies) Covers(o Policies) bool {
-	own, other := rs.History, o.History
+	own, other := rs.Ancestry, o.Ancestry
 	if own.Withdrawn.Version != 0 && own.Withdrawn == other.Firm {
 		return false
 	}
@@ -76,12 +76,12 @@ func (rs Policies) Covers(o Policies) bool {
 
 // StampedBy returns the table as a tenure's own, at a new version.
 func (rs Policies) StampedBy(tenure uint64, version quorum.Epoch) Policies {
-	rs.History.Stamps = latestStamps(rs.stamps(), []Stamp{{Tenure: tenure, Version: version}})
-	rs.History.Writer, rs.Version = tenure, version
+	rs.Ancestry.Stamps = latestStamps(rs.stamps(), []Stamp{{Tenure: tenure, Version: version}})
+	rs.Ancestry.Writer, rs.Version = tenure, version
 	return rs
 }
 
-// latestStamps returns the latest of each tenure, of as many as a History keeps.
+// latestStamps returns the latest of each tenure, of as many as an Ancestry keeps.
 func latestStamps(a, b []Stamp) (latest []Stamp) {
 	all := slices.Concat(a, b)
 	slices.SortFunc(all, func(a, b Stamp) int {

@@ -43,6 +43,8 @@ type (
 		File   labelfile.ID `cbor:"2,keyasint"`
 		Offset int64        `cbor:"3,keyasint"`
 		Size   int          `cbor:"4,keyasint"`
+		// Awaited says that queries wait for the file.
+		Awaited bool `cbor:"5,keyasint,omitempty"`
 	}
 	labelBytes struct {
 		rpc.Payload `cbor:"-"`
@@ -77,7 +79,11 @@ func (n *Node) openLabels(cfg Config, log *slog.Logger) (keyBytes int64) {
 			return nil, errLabelRead
 		}
 		reply := &labelBytes{rpc.Payload{Bytes: rpc.NewBuffer(req.Size), Recycle: true}}
-		return reply, n.labels.Read(n.Budget.For(ctx, pace.Balance), req.Day, req.File, reply.Bytes, req.Offset)
+		class := pace.Balance
+		if req.Awaited {
+			class = pace.Blocking
+		}
+		return reply, n.labels.Read(n.Budget.For(ctx, class), req.Day, req.File, reply.Bytes, req.Offset)
 	})
 	return max(2*eighth, 1)
 }
@@ -147,7 +153,8 @@ func (p *labelPeer) Offer(ctx context.Context, want extent.Extent) ([]labelindex
 
 func (p *labelPeer) Read(ctx context.Context, id labelfile.ID, into []byte, offset int64) error {
 	for piece := range slices.Chunk(into, labelReadBytes) {
-		reply, err := readLabels.Call(ctx, p.endpoint, p.addr, &labelRead{p.day, id, offset, len(piece)})
+		class, _ := pace.ClassOf(ctx)
+		reply, err := readLabels.Call(ctx, p.endpoint, p.addr, &labelRead{p.day, id, offset, len(piece), class == pace.Blocking})
 		if err != nil {
 			return err
 		}

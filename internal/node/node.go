@@ -300,6 +300,7 @@ func (n *Node) Start(ctx context.Context) error {
 	n.tasks.Go(func() { n.labeller.Run(n.life) })
 	n.tasks.Go(func() { n.labeller.RunHeads(n.life) })
 	n.tasks.Go(func() { n.labeller.RunPutOff(n.life) })
+	n.tasks.Go(func() { n.labeller.RunMissed(n.life) })
 	n.tasks.Go(func() { n.dropUnread(n.life, n.eraser.log) })
 	n.tasks.Go(func() { n.gauge.Run(n.Budget.For(n.life, pace.Flush)) })
 	n.tasks.Go(func() { n.Memory.Run(n.life) })

@@ -55,12 +55,13 @@ type BuilderConfig struct {
 
 // Builder writes the label files that a node lacks, indexes its heads, and deletes the files that are of no more use.
 type Builder struct {
-	cfg     BuilderConfig
-	rt      sched.Runtime
-	days    map[extent.Day]*dayState
-	purging purging
-	putOff  putOff
-	heads   []*followed
+	cfg  BuilderConfig
+	rt   sched.Runtime
+	days map[extent.Day]*dayState
+	// lastPurging is what purging last returned.
+	lastPurging atomic.Pointer[purging]
+	putOff      putOff
+	heads       []*followed
 	// followedSeries counts the series of all heads that have been indexed.
 	followedSeries atomic.Int64
 	// hurry has the peers' files for the days from firstOpen on copied before the next Step.

@@ -102,6 +102,7 @@ func (b *Builder) offeredBy(ctx context.Context, peer Peer, day extent.Day, want
 		return nil
 	}
 	offered, _ := peer.Offer(ctx, want)
+	purges := b.purging().purges
 	var files []*Stored
 	for _, o := range offered {
 		from := remote{ctx, peer, o.ID}
@@ -109,9 +110,9 @@ func (b *Builder) offeredBy(ctx context.Context, peer Peer, day extent.Day, want
 		if err != nil || f.Day != day || f.ID != o.ID {
 			return nil
 		}
-		has, err := hasPurged(f, from, b.purging.purges, nil)
+		has, err := hasPurged(f, from, purges, nil)
 		if err == nil && !has {
-			has, err = listsSelected(f, from, b.purging.purges)
+			has, err = listsSelected(f, from, purges)
 		}
 		if err == nil && !has {
 			files = append(files, &Stored{})

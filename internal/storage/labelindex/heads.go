@@ -193,7 +193,7 @@ func (b *Builder) isFlushed() func(*followed) bool {
 	return func(f *followed) bool { return !listed[f.Head] }
 }
 
-// Hurry says that a query has to check many series of a head, until done is called. Heads are meanwhile indexed
+// Hurry says that a query has to check many series, until done is called. Heads and missed parts are meanwhile indexed
 // as urgently as requests are served, or such queries would starve the work that makes them cheap.
 func (x *Index) Hurry() (done func()) {
 	x.hurried.Add(1)

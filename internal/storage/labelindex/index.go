@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/head"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
@@ -61,6 +62,7 @@ type Index struct {
 	headBytes atomic.Int64
 	// hurried counts the calls of Hurry that are not done.
 	hurried atomic.Int32
+	misses  misses
 
 	mu    sync.Mutex
 	days  map[extent.Day]*dayFiles
@@ -92,6 +94,7 @@ func New(cfg Config) *Index {
 	x := &Index{
 		cfg: cfg, cache: labelfile.NewCache(cfg.CacheBytes), listing: sched.NewSemaphore(cfg.Runtime, 1),
 		reading: disk.Impatient(cfg.Dir, cfg.Runtime), days: map[extent.Day]*dayFiles{},
+		misses: misses{parts: map[lineage.PartID]miss{}, noted: sched.NewSignal()},
 	}
 	cfg.Memory.Cache("label_files", cfg.CacheBytes, x.cache.Bytes, x.cache.Resize)
 	cfg.Memory.Count("head_indexes", cfg.HeadBytes, x.HeadBytes)

@@ -23,27 +23,35 @@ type purging struct {
 	purges  tenant.Purges
 }
 
+// purging returns those of the present policies.
+func (b *Builder) purging() purging {
+	if b.cfg.Tenants == nil {
+		return purging{}
+	}
+	policies, last := b.cfg.Tenants(), b.lastPurging.Load()
+	if last == nil || last.version != policies.Version {
+		last = &purging{policies.Version, policies.Purges()}
+		b.lastPurging.Store(last)
+	}
+	return *last
+}
+
 // discardPurged discards the files that have the labels of purged rows. They are then written again, from what is left.
 func (b *Builder) discardPurged(ctx context.Context) {
-	if b.cfg.Tenants == nil {
-		return
-	}
-	if policies := b.cfg.Tenants(); policies.Version != b.purging.version {
-		b.purging = purging{policies.Version, policies.Purges()}
-	}
-	if len(b.purging.purges) == 0 {
+	now := b.purging()
+	if len(now.purges) == 0 {
 		return
 	}
 	index := b.cfg.Index
 	for _, day := range index.storedDays() {
 		for _, s := range index.on(ctx, day).stored {
-			if s.cleanOf.version == b.purging.version {
+			if s.cleanOf.version == now.version {
 				continue
 			}
-			if has, err := s.hasPurged(ctx, b.cfg.Store, b.purging.purges, s.cleanOf.purges); has {
+			if has, err := s.hasPurged(ctx, b.cfg.Store, now.purges, s.cleanOf.purges); has {
 				index.discard(s)
 			} else if err == nil {
-				s.cleanOf = b.purging
+				s.cleanOf = now
 			}
 		}
 	}

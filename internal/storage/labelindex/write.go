@@ -83,6 +83,7 @@ func (b *Builder) create(ctx context.Context, footer labelfile.Footer, series in
 		return err
 	}
 	index.add(day, number, out.size, out.handles)
+	index.misses.wake()
 	b.written.Inc()
 	return nil
 }
@@ -134,7 +135,7 @@ func (o *output) addPart(ctx context.Context, p *store.Part) error {
 	if err != nil {
 		return o.unreadable(ctx, p, err)
 	}
-	back, err := survivors(p, reader, o.builder.purging.purges)
+	back, err := survivors(p, reader, o.builder.purging().purges)
 	if errors.Is(err, errUnerased) {
 		return err
 	} else if err != nil {

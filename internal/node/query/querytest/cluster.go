@@ -390,6 +390,16 @@ func (n *Node) Index() {
 	n.builder.Step(context.Background())
 }
 
+// FlushUnindexed is Flush, and leaves the parts without label files, as if they had been fetched.
+func (n *Node) FlushUnindexed() {
+	n.closing.Store(true)
+	defer n.closing.Store(false)
+	n.Flush()
+}
+
+// RunMissed indexes the parts that queries miss, until ctx ends.
+func (n *Node) RunMissed(ctx context.Context) { n.builder.RunMissed(ctx) }
+
 // Follow indexes the node's heads.
 func (n *Node) Follow() { n.builder.Follow(context.Background()) }
 

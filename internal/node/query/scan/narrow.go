@@ -71,6 +71,7 @@ func narrows(m *labels.Matcher) bool { return len(metricsNamed(m)) == 0 }
 
 // findFiles gives each source that the label index covers its finders.
 func (sc *scan) findFiles(ctx context.Context) {
+	sc.awaitIndex(ctx)
 	var unopened []*source
 	for day := range byDay(sc.sources) {
 		if sc.days++; day[0].part != nil && !sc.index.Opened(ctx, day[0].day) {

@@ -32,6 +32,8 @@ type pool struct {
 	large, small *pace.Places
 	// long is the one place for a scan that may meet a long series.
 	long *pace.Places
+	// unindexed has a place for each of a few tenants, for a scan of large parts that have no label file yet.
+	unindexed *pace.Places
 	// places is the size of small.
 	places int
 	idle   atomic.Int32
@@ -46,7 +48,7 @@ type pool struct {
 func newPool(rt sched.Runtime, shares *pace.Shares, workers int, class *memory.Class) *pool {
 	c := &pool{rt: rt, places: max(minScans, scansPerWorker*workers), budget: newClaims(rt, shares, class), byTenant: map[string]int{}}
 	c.large, c.small = shares.NewHalvesOfTheRest(largeScans), shares.NewHalvesWithSpares(c.places)
-	c.long = shares.NewSingle()
+	c.long, c.unindexed = shares.NewSingle(), shares.NewPlaces(largeScans, pace.Most{pace.Alone: 1, pace.Light: 1, pace.Heavy: 1})
 	c.idle.Store(int32(workers - 1 - workers/4))
 	return c
 }
@@ -58,6 +60,9 @@ type place struct {
 	// held is one of among.
 	held  pace.Place
 	among *pace.Places
+	// unindexed may be held too. unhurry, if set, tells the label index that the scan no longer waits for it.
+	unindexed pace.Place
+	unhurry   func()
 }
 
 // admit waits for a place, which the caller must end. An optional scan is refused where it would wait long.
@@ -100,7 +105,7 @@ func (p *place) take(ctx context.Context, places *pace.Places) (err error) {
 	if p.among == places {
 		return nil
 	}
-	p.held.Leave()
+	p.leave()
 	if p.held, err = places.Take(ctx, p.tenant); err != nil {
 		return err
 	}
@@ -108,8 +113,16 @@ func (p *place) take(ctx context.Context, places *pace.Places) (err error) {
 	return ctx.Err()
 }
 
-func (p *place) end() {
+func (p *place) leave() {
 	p.held.Leave()
+	p.among = nil
+}
+
+func (p *place) end() {
+	p.leave()
+	if p.unindexed.Leave(); p.unhurry != nil {
+		p.unhurry()
+	}
 	p.pool.count(p.tenant, -1)
 }
 

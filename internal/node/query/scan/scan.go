@@ -67,8 +67,9 @@ type scan struct {
 	allowed allowance
 	// pageRows is the size at which the page ends.
 	pageRows int64
-	// optional is Request.Optional.
-	optional bool
+	// optional is Request.Optional, and firstOpen Request.Open.
+	optional  bool
+	firstOpen extent.Day
 	// long and small are Request.Long and Request.Small. If that is set, gathered sums the held of all tasks.
 	long, small bool
 	gathered    atomic.Int64
@@ -109,7 +110,7 @@ func (r *Scanner) tryPage(ctx context.Context, req *Request) (*Page, error) {
 	}
 	snapshot := r.store.Snapshot(keys, from, to)
 	defer snapshot.Close()
-	sc := &scan{Scanner: r, place: place, sel: &req.Selection, optional: req.Optional, long: req.Long, small: req.Small}
+	sc := &scan{Scanner: r, place: place, sel: &req.Selection, optional: req.Optional, firstOpen: req.Open, long: req.Long, small: req.Small}
 	sc.guarded, sc.deleted = pattern.GuardAll(sc.sel.Matchers), r.sieveOf(sc.sel.Deleted)
 	judge := sc.judge
 	for i, m := range sc.guarded {
@@ -171,19 +172,21 @@ const sparseSeries = 1024
 
 // open reads the footers of the parts that may have a match, unless that has been tried.
 func (sc *scan) open(ctx context.Context) {
-	sc.eachSource(func(src *source) {
-		if src.part == nil || src.reader != nil || len(src.unread) > 0 {
-			return
-		}
-		candidates := len(keysIn(src.candidates, src.keys.Hull()))
-		if src.narrowed && candidates == 0 {
-			return
-		}
-		var err error
-		if src.reader, err = sc.outline(ctx, src, src.narrowed && candidates <= sparseSeries); err != nil {
-			sc.fail(ctx, src, extent.All, err)
-		}
-	})
+	sc.eachSource(func(src *source) { sc.openSource(ctx, src) })
+}
+
+func (sc *scan) openSource(ctx context.Context, src *source) {
+	if src.part == nil || src.reader != nil || len(src.unread) > 0 {
+		return
+	}
+	candidates := len(keysIn(src.candidates, src.keys.Hull()))
+	if src.narrowed && candidates == 0 {
+		return
+	}
+	var err error
+	if src.reader, err = sc.outline(ctx, src, src.narrowed && candidates <= sparseSeries); err != nil {
+		sc.fail(ctx, src, extent.All, err)
+	}
 }
 
 // bounds returns the keys and the days that some writes span. There must be some.

@@ -45,13 +45,7 @@ func TestALiveSeriesIsReadFromAMergedPartWithoutItsBlocksLabels(t *testing.T) {
 		s.mergeAll(func(merged *store.Part) {
 			require.Len(t, s.whole(s.a, onePod("1")), 3)
 			require.Len(t, s.whole(s.a, onePod("5999")), 2)
-			reader, err := merged.Reader(context.Background())
-			require.NoError(t, err)
-			for _, b := range reader.Footer().Blocks {
-				block, err := reader.Block(b)
-				require.NoError(t, err)
-				require.False(t, block.Expanded())
-			}
+			requireUnexpanded(t, merged)
 		})
 	})
 }
@@ -76,4 +70,27 @@ func TestASeriesOfAMergedPartIsNotTakenForOneThatAnotherFileLists(t *testing.T) 
 		require.Len(t, ownRows(), 1) // which finds the first part missing
 		s.mergeAll(func(*store.Part) { require.Len(t, ownRows(), 1) })
 	})
+}
+
+func TestALiveSeriesIsReadWithoutItsBlocksLabelsFromALargePartThatWasIndexedLate(t *testing.T) {
+	play(t, func(s *story) {
+		s.Write(scrape("up", unindexedPods, noon))
+		s.a.FlushUnindexed()
+		s.a.IndexOpenDays()
+		s.Write(scrape("up", 2, noon+1))
+		require.Len(t, s.whole(s.a, onePod("1")), 2)
+		snapshot := s.a.Store.SnapshotParts(extent.All, extent.MinDay, extent.MaxDay)
+		defer snapshot.Close()
+		requireUnexpanded(t, snapshot.Days[0].Parts[0])
+	})
+}
+
+func requireUnexpanded(t *testing.T, p *store.Part) {
+	reader, err := p.Reader(context.Background())
+	require.NoError(t, err)
+	for _, b := range reader.Footer().Blocks {
+		block, err := reader.Block(b)
+		require.NoError(t, err)
+		require.False(t, block.Expanded())
+	}
 }

@@ -158,3 +158,26 @@ func BenchmarkDelta(b *testing.B) {
 		}
 	})
 }
+
+func TestADeltaOfAPartsBlocksHasPrintsAndSaysWhetherKeysAreShared(t *testing.T) {
+	for _, shared := range []bool{false, true} {
+		all := parttest.Workload(3000, 0, 1)
+		if shared {
+			all[1].Key = all[0].Key
+		}
+		reader := partOf(t, all, 1<<10)
+		w := labelfile.NewWriter(labelfile.Footer{Day: parttest.Day, Delta: &labelfile.Delta{Distinct: true}})
+		for block, err := range reader.ScanSeries(reader.Footer().Blocks) {
+			require.NoError(t, err)
+			require.NoError(t, w.AddBlock(block, labelfile.Choice{Keys: everywhere}))
+		}
+		w.Finish()
+		file, found := w.Take(), 0
+		require.NoError(t, dump(file))
+		require.Equal(t, !shared, open(t, file).Delta.Distinct)
+		clash, err := open(t, file).Find(bytes.NewReader(file), labelfile.AppendEntriesOf(nil, sorted(all), func() {}), func(int) { found++ })
+		require.NoError(t, err)
+		require.Equal(t, shared, clash)
+		require.Equal(t, len(all), found)
+	}
+}

@@ -37,7 +37,9 @@ type Writer struct {
 	// inMemory says that nothing is to be compressed.
 	inMemory bool
 	// since is that of the last Choice.
-	since   int64
+	since int64
+	// last is the last series that AddBlock added to a delta.
+	last    Entry
 	draft   draft
 	scratch []byte
 }
@@ -82,8 +84,8 @@ type Choice struct {
 	Since int64
 }
 
-// AddBlock adds the chosen series of a block to a file that is no delta. A key below the last one
-// begins a new section, so blocks in key order make the best file.
+// AddBlock adds the chosen series of a block to the file. A key below the last one begins a new section,
+// so blocks in key order make the best file. A delta stays Distinct only while the keys ascend.
 func (w *Writer) AddBlock(block *part.Contents, choice Choice) error {
 	table, err := block.Labels()
 	if err != nil {
@@ -96,6 +98,7 @@ func (w *Writer) AddBlock(block *part.Contents, choice Choice) error {
 	var (
 		d       = &w.draft
 		entries []int
+		lender  part.Borrower
 		// Each distinct label of the block is looked up once for a tenant and section, however many series have it.
 		terms   []termID
 		lookups = make([]struct {
@@ -122,7 +125,16 @@ func (w *Writer) AddBlock(block *part.Contents, choice Choice) error {
 			}
 			d.posted = append(d.posted, terms[l.from:l.to]...)
 		}
-		d.endSeries(Entry{Key: block.Key(i)})
+		entry := Entry{Key: block.Key(i)}
+		if delta := w.Footer.Delta; delta != nil {
+			series, err := lender.Borrow(block, i)
+			if err != nil {
+				return err
+			}
+			entry.Print = PrintOf(series)
+			delta.Distinct, w.last = delta.Distinct && (w.last.Print == 0 || w.last.Key.Less(entry.Key)), entry
+		}
+		d.endSeries(entry)
 	}
 	return nil
 }

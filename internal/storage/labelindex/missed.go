@@ -5,8 +5,6 @@ import (
 	"container/list"
 	"context"
 	"errors"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -20,9 +18,6 @@ import (
 // Step waits until a day is quiet and the node has healed, and then gives way to everything. A busy node's open day is never quiet,
 // and the scans of a large part that has no file can take all of its processors. So the parts that queries miss do not wait for Step.
 
-// missedSeries end a file of several parts, since no query gains by it until it is whole.
-const missedSeries = 1 << 19
-
 // misses is the parts whose files queries have missed, and the queries that wait for one.
 type misses struct {
 	mu      sync.Mutex
@@ -35,8 +30,8 @@ type miss struct {
 	id   lineage.PartID
 	day  extent.Day
 	keys extent.Range
-	// series is how many the part has, and queries how many have missed its file.
-	series, queries int64
+	// queries counts those that have missed its file.
+	queries int64
 	// After a failure, the next attempt is at the uptime retry.
 	retry   time.Duration
 	backoff sched.Backoff
@@ -50,7 +45,7 @@ func (x *Index) NoteMissed(parts []*store.Part) {
 	for _, p := range parts {
 		one, known := m.parts[p.ID]
 		if !known {
-			one = miss{id: p.ID, day: p.Day, keys: p.Extent.Hull(), series: p.Series}
+			one = miss{id: p.ID, day: p.Day, keys: p.Extent.Hull()}
 			m.noted.Notify()
 		}
 		one.queries++
@@ -85,23 +80,19 @@ func (m *misses) wake() {
 	}
 }
 
-// next returns the parts for one file, which are of one day. If there are none, it says when to look again.
-func (m *misses) next(now time.Duration) (chosen []miss, wait time.Duration) {
+// next returns the part that is missed most, or else when to look again.
+func (m *misses) next(now time.Duration) (most *miss, wait time.Duration) {
 	m.mu.Lock()
-	all := slices.Collect(maps.Values(m.parts))
-	m.mu.Unlock()
-	slices.SortFunc(all, func(a, b miss) int { return cmp.Or(cmp.Compare(b.queries, a.queries), cmp.Compare(a.id, b.id)) })
-	var series int64
+	defer m.mu.Unlock()
 	wait = maxBackoff
-	for _, one := range all {
-		switch {
-		case one.retry > now:
+	for _, one := range m.parts {
+		if one.retry > now {
 			wait = min(wait, one.retry-now)
-		case len(chosen) == 0, one.day == chosen[0].day && series+one.series <= missedSeries && one.retry == 0 && chosen[0].retry == 0:
-			chosen, series = append(chosen, one), series+one.series // a part that has failed is tried alone
+		} else if most == nil || cmp.Or(cmp.Compare(one.queries, most.queries), cmp.Compare(one.id, most.id)) > 0 {
+			most = &one
 		}
 	}
-	return chosen, wait
+	return most, wait
 }
 
 // RunMissed indexes the parts that queries miss, until ctx ends. While a query waits, it does so as urgently as requests are served.
@@ -115,50 +106,35 @@ func (b *Builder) RunMissed(ctx context.Context) {
 		return pace.Flush
 	}, awaited)
 	for ctx.Err() == nil {
-		chosen, wait := m.next(b.rt.Uptime())
-		if len(chosen) == 0 {
+		one, wait := m.next(b.rt.Uptime())
+		if one == nil {
 			b.rt.Wait(ctx, m.noted, wait)
 			continue
 		}
-		err := b.indexMissed(paced, chosen)
+		err := b.indexMissed(paced, one)
 		if err != nil && ctx.Err() == nil && !errors.Is(err, errUnerased) {
-			b.noteFailure(chosen[0].day, err)
+			b.noteFailure(one.day, err)
 		}
-		now := b.rt.Uptime()
+		one.retry = b.rt.Uptime() + one.backoff.Next(b.cfg.Interval, maxBackoff)
 		m.mu.Lock()
-		for _, one := range chosen {
-			if delete(m.parts, one.id); err != nil {
-				one.retry = now + one.backoff.Next(b.cfg.Interval, maxBackoff)
-				m.parts[one.id] = one
-			}
+		if delete(m.parts, one.id); err != nil {
+			m.parts[one.id] = *one
 		}
 		m.mu.Unlock()
 	}
 }
 
-// indexMissed copies or writes files for those of some parts that are still there, and still have none.
-func (b *Builder) indexMissed(ctx context.Context, missed []miss) error {
-	day, keys := missed[0].day, make([]extent.Range, len(missed))
-	for i, one := range missed {
-		keys[i] = one.keys
-	}
-	snapshot := b.cfg.Store.SnapshotParts(extent.RangesOf(keys...).Hull(), day, day)
+// indexMissed copies or writes the deltas for a part, if that is still there and still has no file.
+func (b *Builder) indexMissed(ctx context.Context, one *miss) error {
+	snapshot := b.cfg.Store.SnapshotParts(one.keys, one.day, one.day)
 	defer snapshot.Close()
-	if len(snapshot.Days) == 0 || b.cfg.Closed(day) {
-		return nil
+	for _, view := range snapshot.Days {
+		for _, p := range view.Parts {
+			if p.ID == one.id && !b.cfg.Closed(p.Day) && len(b.cfg.Index.Cover(ctx, p)) == 0 {
+				b.copyDeltas(ctx, p.Day, []*store.Part{p})
+				return b.writeDeltaOf(ctx, p)
+			}
+		}
 	}
-	isCovered := func(p *store.Part) bool { return len(b.cfg.Index.Cover(ctx, p)) > 0 }
-	parts := slices.DeleteFunc(slices.Clone(snapshot.Days[0].Parts), func(p *store.Part) bool {
-		return !slices.ContainsFunc(missed, func(one miss) bool { return one.id == p.ID }) || p.Extent.IsEmpty() || isCovered(p)
-	})
-	if len(parts) > 0 {
-		b.copyDeltas(ctx, day, parts)
-	}
-	if parts = slices.DeleteFunc(parts, isCovered); len(parts) == 0 {
-		return nil
-	}
-	if _, err := b.cfg.Index.on(ctx, day).open(); err != nil {
-		return err // the file that they need may be there
-	}
-	return b.write(ctx, day, parts)
+	return nil
 }

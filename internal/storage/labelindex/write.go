@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -21,12 +22,23 @@ const (
 	usualSeriesBytes = 32
 	// freePercent of the disk is never taken by label files, since rows need it more.
 	freePercent = 5
+	// A part with deltaSeries is worth a file of its own.
+	deltaSeries = 16 << 10
 )
 
 var errNoRoom = fmt.Errorf("label files leave the last %d%% of the disk free: %w", freePercent, syscall.ENOSPC)
 
 // write adds a whole file for some parts. It copies what it can from peers, and reads the other parts.
+// On an open day, a large part gets a delta instead.
 func (b *Builder) write(ctx context.Context, day extent.Day, parts []*store.Part) error {
+	isLarge := func(p *store.Part) bool { return p.Series >= deltaSeries }
+	for !b.cfg.Closed(day) && slices.ContainsFunc(parts, isLarge) {
+		i := slices.IndexFunc(parts, isLarge)
+		if err := b.writeDeltaOf(ctx, parts[i]); err != nil || len(parts) == 1 {
+			return err
+		}
+		parts = slices.Concat(parts[:i], parts[i+1:])
+	}
 	if err := b.checkRoom(usualSeriesBytes * seriesIn(parts)); err != nil {
 		return err
 	}
@@ -36,6 +48,18 @@ func (b *Builder) write(ctx context.Context, day extent.Day, parts []*store.Part
 		err = b.compose(ctx, day, parts, nil, extent.Extent{})
 	}
 	return err
+}
+
+// writeDeltaOf adds a delta that needs no other for one part of an open day, unless deltas cover that by now.
+// A whole file has no prints, without which a query of one job costs several times as much.
+func (b *Builder) writeDeltaOf(ctx context.Context, p *store.Part) error {
+	listings, err := b.cfg.Index.on(ctx, p.Day).open()
+	deltas, _ := splitListings(listings)
+	if _, left := choose(deltas, p.Extent); err != nil || left.IsEmpty() {
+		return err
+	}
+	delta := &labelfile.Delta{Distinct: true, MinTime: p.MinTime, MaxTime: p.MaxTime}
+	return b.create(ctx, labelfile.Footer{Day: p.Day, Extent: p.Extent, Delta: delta}, p.Series, func(o *output) error { return o.addPart(ctx, p) })
 }
 
 // compose adds a file of some peers' sections, which list the series of some writes, and of the parts that have others.

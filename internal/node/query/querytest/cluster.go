@@ -385,6 +385,11 @@ func (n *Node) Vouch(rec *quorum.Record, read func()) error {
 func (n *Node) Index() {
 	n.closing.Store(true)
 	defer n.closing.Store(false)
+	n.IndexOpenDays()
+}
+
+// IndexOpenDays is Index while every day is open.
+func (n *Node) IndexOpenDays() {
 	n.builder.Step(context.Background())
 	n.builder.Step(context.Background())
 	n.builder.Step(context.Background())

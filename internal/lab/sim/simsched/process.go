@@ -123,8 +123,9 @@ func (p *Process) Poke() {
 
 func (p *Process) wake() {
 	kept := 0
+	var open <-chan struct{} // most waiters share their context with the one before
 	for i, x := range p.waiters {
-		if received := poll(x.ch); received || poll(x.done) {
+		if received := x.ch != nil && poll(x.ch); received || x.done != open && poll(x.done) {
 			x.task.received = received
 			x.task.timer.Stop()
 			p.world.ready = append(p.world.ready, x.task)
@@ -133,7 +134,7 @@ func (p *Process) wake() {
 		if kept != i {
 			p.waiters[kept] = x
 		}
-		kept++
+		kept, open = kept+1, x.done
 	}
 	p.waiters = p.waiters[:kept]
 }

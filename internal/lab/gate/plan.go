@@ -19,6 +19,8 @@ var stages = []string{"lint", "quick", "test", "model", "sim", "race", "history"
 const (
 	processTests = "./test"
 	simulator    = "./internal/lab/sim"
+	// spans and storms match the simulator's tests that run many seeds.
+	spans, storms = "^TestDefaultSpans$", "Seed|SurviveStorms"
 	// promAPI has tests that measure the heap, so they run one at a time in each of promShards processes.
 	promAPI    = "./internal/api/prom"
 	promShards = 8
@@ -106,8 +108,11 @@ func plan(ctx context.Context, dir string, chosen []string) ([]job, error) {
 	untimed := []job{
 		{name: "lint/vet", args: []string{"go", "vet", "-tags=integration,known", "./..."}},
 		{name: "lint/golangci", args: []string{"golangci-lint", "run", "./..."}},
+		// The simulator's tests are four jobs of about equal cost, since each job runs on only wideCores at once.
+		{name: "test/simulator-stories", args: goTest("-skip="+storms+"|"+spans, simulator)},
+		{name: "test/simulator-spans", args: goTest("-run="+spans, simulator, "-v")},
 		// TestSeeds has a job of its own, whose first 200 seeds are those that it would run here.
-		{name: "test/simulator", args: goTest("-skip=^TestSeeds$", simulator)},
+		{name: "test/simulator-storms", args: goTest("-run="+storms, "-skip=^TestSeeds$|"+spans, simulator, "-v")},
 		{name: "sim/seeds", args: goTest("-run=^TestSeeds$", simulator, "-v", "-seeds=500")},
 		{name: "sim/planted", args: []string{"go", "run", simulator + "/planted"}},
 		{name: "model/all", args: []string{"go", "run", "./internal/lab/model"}},

@@ -14,6 +14,7 @@ import (
 // once more, so the seats move back as after any short absence, and only what was missed is copied.
 func (u *upkeep) returnSeats(ctx context.Context, s *state, nodes []placement.Node) {
 	for _, n := range nodes {
+		n = n.AsMember() // as the planner sees it, or each would undo the other's step without end
 		if len(s.nodes[n.ID].Unseated) == 0 || n.Serves() && !n.Works() {
 			continue
 		}

@@ -121,3 +121,18 @@ func TestRolesOutliveALostZoneAndControlsData(t *testing.T) {
 		s.awaitLayout(members, keepers)
 	}, roles(6, 3))
 }
+
+func TestANodeThatReturnsAsAKeeperIsNotAwaitedInItsOldSeats(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(1, s.a, s.b, s.c)
+		s.a.Kill()
+		s.Sleep(70 * time.Second) // its stand-ins keep its seats
+		s.a.Role = quorum.KeeperOnly
+		s.a.AwaitServing()
+		for range 500 {
+			s.Sleep(10 * time.Millisecond)
+			s.False(slices.ContainsFunc(s.Table(), func(r *quorum.Record) bool { return r.Awaits(s.a.ID) }))
+		}
+		s.unaided()
+	}, nodes(6), settled)
+}

@@ -38,7 +38,12 @@ func (c *Cluster) tryCommand(via *Host, command func(context.Context, *node.Node
 }
 
 // Drain moves every seat off a node, or with undo lets it take seats again.
-func (c *Cluster) Drain(id quorum.NodeID, undo bool) error {
+func (c *Cluster) Drain(id quorum.NodeID, undo bool) error { return c.orderDrain(c.Operate, id, undo) }
+
+// DrainVia tries a drain once, through one node.
+func (c *Cluster) DrainVia(via *Host, id quorum.NodeID) error { return c.orderDrain(via.Do, id, false) }
+
+func (c *Cluster) orderDrain(do func(func(context.Context, *node.Node) error) error, id quorum.NodeID, undo bool) error {
 	if c.undrained == nil {
 		c.undrained = c.audit()
 	}
@@ -46,7 +51,7 @@ func (c *Cluster) Drain(id quorum.NodeID, undo bool) error {
 		c.drains = append(c.drains, drainAudit{c.World.Elapsed(), c.audit()})
 	}
 	c.note("drain", id, "undo:", undo)
-	return c.Operate(func(ctx context.Context, n *node.Node) error {
+	return do(func(ctx context.Context, n *node.Node) error {
 		_, err := n.Admin.Drain(ctx, id, undo)
 		return err
 	})

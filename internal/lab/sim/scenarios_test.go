@@ -151,20 +151,42 @@ func TestMovingTarget(t *testing.T) {
 }
 
 func TestFalseRefusal(t *testing.T) {
+	refuseNothing(t, func(s *story) {
+		s.AddHost()
+		// Through a node that is up. The new one is not, and a second try would come after it has registered.
+		s.NoError(s.DrainVia(s.b, s.a.ID))
+		s.wholeFor(5 * time.Second)
+	})
+}
+
+// Seats wait for a new node of their zone until its peers have reported that they reach it, which takes a heartbeat.
+func TestFalseRefusalWhileADrainAwaitsANewNode(t *testing.T) {
+	refuseNothing(t, func(s *story) {
+		s.AddHost().AwaitServing()
+		s.NoError(s.Drain(s.a.ID, false))
+		s.wholeFor(12 * time.Second)
+	})
+}
+
+// refuseNothing requires that every request is served while shards split and drain takes a's seat away.
+func refuseNothing(t *testing.T, drain func(*story)) {
+	t.Helper()
 	play(t, func(s *story) {
 		stop := s.StartClients()
 		s.Sleep(5 * time.Second)
-		s.AddHost()
-		s.NoError(s.Drain(s.a.ID, false))
-		for began := s.World.Elapsed(); s.World.Elapsed()-began < 5*time.Second; s.Sleep(20 * time.Millisecond) {
-			s.whole(s.b)
-		}
+		drain(s)
 		stop()
 		s.False(s.seated(s.a))
 		s.Greater(len(s.Table()), s.Nodes, "a shard has split")
 		s.Equal(s.Stats.Queries.Total, s.Stats.Queries.Served)
 		s.Equal(s.Stats.Writes.Total, s.Stats.Writes.Served)
 	}, nodes(4), busyStore, restless, func(s *sim.Settings) { s.BatchRows = 8 })
+}
+
+func (s *story) wholeFor(d time.Duration) {
+	for began := s.World.Elapsed(); s.World.Elapsed()-began < d; s.Sleep(20 * time.Millisecond) {
+		s.whole(s.b)
+	}
 }
 
 func TestStaleRouting(t *testing.T) {

@@ -91,6 +91,7 @@ func (c *Cluster) Write(via *Host, sent []*Row) error { return c.write(via, via.
 func (c *Cluster) WriteEarly(via *Host, sent []*Row) error { return c.write(via, via.operate, sent) }
 
 func (c *Cluster) write(via *Host, do func(func(context.Context, *node.Node) error) error, sent []*Row) error {
+	end := c.beginRequest(&c.Stats.Writes)
 	err := do(func(ctx context.Context, n *node.Node) error {
 		// The HTTP front, which these writes bypass, would reject the rows of purged days.
 		sent := slices.DeleteFunc(slices.Clone(sent), func(r *Row) bool { return r.day() < n.View.PurgeLine() })
@@ -113,7 +114,7 @@ func (c *Cluster) write(via *Host, do func(func(context.Context, *node.Node) err
 		}
 		return nil
 	})
-	c.Stats.Writes.count(err == nil)
+	end(err)
 	c.World.Tracef("client wrote %d rows via %s: %v", len(sent), via, err)
 	return err
 }

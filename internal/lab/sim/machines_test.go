@@ -16,7 +16,7 @@ func machines(count, disks int) setting {
 }
 
 func TestMachineSeeds(t *testing.T) {
-	requireService(t, explore(t, max(*seedCount/10, 1), func(s *sim.Settings) { s.Nodes, s.DisksPerMachine = max(s.Nodes+1, 6), 2 }))
+	requireService(t, explore(t, max(*seedCount*3/10, 1), func(s *sim.Settings) { s.Nodes, s.DisksPerMachine = max(s.Nodes+1, 6), 2 }))
 }
 
 func TestAMachineThatIsDestroyedHealsByItself(t *testing.T) {

@@ -20,6 +20,7 @@ var errPartial = errors.New("the answer is partial")
 
 // Query asks a node, and checks the answer against the ledger. It returns an error unless the answer is whole.
 func (c *Cluster) Query(via *Host, req query.Request) error {
+	end := c.beginRequest(&c.Stats.Queries)
 	err := via.operate(func(ctx context.Context, n *node.Node) error {
 		asked := c.World.Elapsed()
 		read := pick(c.rand, selectRows, selectRows, streamRows)
@@ -40,7 +41,7 @@ func (c *Cluster) Query(via *Host, req query.Request) error {
 		}
 		return partial(answer.Gaps)
 	})
-	c.Stats.Queries.count(err == nil)
+	end(err)
 	c.World.Tracef("client queried %s via %s: %v", req.Tenant, via, err)
 	return err
 }
@@ -115,6 +116,7 @@ func (c *Cluster) count(via *Host, req query.Request, steps int, by rollup) erro
 		Func: "count_over_time", Op: pushdown.Sum, Grouping: []string{idLabel},
 	}
 	req.LabelsOnly = false
+	end := c.beginRequest(&c.Stats.Queries)
 	err := via.operate(func(ctx context.Context, n *node.Node) error {
 		asked := c.World.Elapsed()
 		table, gaps, err := by(n.Reader, ctx, req, plan)
@@ -135,7 +137,7 @@ func (c *Cluster) count(via *Host, req query.Request, steps int, by rollup) erro
 		}
 		return partial(gaps)
 	})
-	c.Stats.Queries.count(err == nil)
+	end(err)
 	c.World.Tracef("client counted %s via %s: %v", req.Tenant, via, err)
 	return err
 }

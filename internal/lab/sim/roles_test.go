@@ -19,7 +19,7 @@ func roles(members, keepers int) setting {
 }
 
 func TestRoleSeeds(t *testing.T) {
-	requireService(t, explore(t, max(*seedCount/10, 1), func(s *sim.Settings) {
+	requireService(t, explore(t, max(*seedCount*3/10, 1), func(s *sim.Settings) {
 		roles(s.Nodes-s.Nodes/2+1, min(s.Nodes/2+1, 3))(s)
 		s.RemoteBucket = s.Seals
 	}))

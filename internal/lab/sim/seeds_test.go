@@ -126,13 +126,15 @@ func TestDefaultSpans(t *testing.T) {
 func requireService(t *testing.T, runs []sim.Stats) {
 	t.Helper()
 	// These are of the mean seed, which one long storm cannot sway.
-	var writes, queries float64
+	var writes, queries, owedWrites, owedQueries float64
 	var heal time.Duration
 	var total sim.Stats
 	for i, run := range runs {
 		total.Add(run)
 		writes += run.Writes.Fraction() / float64(len(runs))
 		queries += run.Queries.Fraction() / float64(len(runs))
+		owedWrites += run.Writes.Owed.Fraction() / float64(len(runs))
+		owedQueries += run.Queries.Owed.Fraction() / float64(len(runs))
 		heal += run.SlowestHeal / time.Duration(len(runs))
 		if run.SlowestHeal > slowHeal {
 			t.Errorf("seed %d: a heal took %v, which is over %v", *firstSeed+uint64(i), run.SlowestHeal, slowHeal)
@@ -141,14 +143,21 @@ func requireService(t *testing.T, runs []sim.Stats) {
 	t.Log(total)
 	t.Logf("the mean of %d seeds served %.1f%% of writes and %.1f%% of queries, and its slowest heal took %v",
 		len(runs), 100*writes, 100*queries, heal.Round(time.Millisecond))
+	t.Logf("of the requests that were owed, the mean seed served %.1f%% and %.1f%%, and all together %.1f%% and %.1f%%",
+		100*owedWrites, 100*owedQueries, 100*total.Writes.Owed.Fraction(), 100*total.Queries.Owed.Fraction())
 	if len(runs) >= steadySeeds {
+		require.Greater(t, total.Writes.Fraction(), 0.7)
+		require.Greater(t, total.Queries.Fraction(), 0.6)
 		require.Greater(t, writes, 0.8)
 		require.Greater(t, queries, 0.75)
 		require.Less(t, heal, slowMeanHeal)
 	}
+	// Among fewer, one long storm that forbids service can have a third of all requests. So their pool has only the owed ones, and higher floors.
 	if len(runs) >= shortSeeds {
-		require.Greater(t, total.Writes.Fraction(), 0.7)
-		require.Greater(t, total.Queries.Fraction(), 0.6)
+		require.Greater(t, total.Writes.Owed.Fraction(), 0.75)
+		require.Greater(t, total.Queries.Owed.Fraction(), 0.7)
+		require.Greater(t, owedWrites, 0.8)
+		require.Greater(t, owedQueries, 0.7)
 		require.Greater(t, writes, 0.7)
 		require.Greater(t, queries, 0.6)
 	}

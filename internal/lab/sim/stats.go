@@ -15,7 +15,7 @@ type Stats struct {
 	Steps   int
 	Elapsed time.Duration
 	// Writes and Queries count requests that reached a running node. A query is served if it is answered whole.
-	Writes, Queries Share
+	Writes, Queries Service
 	// SlowestHeal is the longest that the cluster took to converge.
 	SlowestHeal time.Duration
 	// Events counts faults, and what came of them, by kind.
@@ -31,14 +31,15 @@ func (s *Share) count(served bool) {
 	}
 }
 
+func (s Share) plus(o Share) Share { return Share{s.Served + o.Served, s.Total + o.Total} }
+
 // Fraction returns the served share, from 0 to 1.
 func (s Share) Fraction() float64 { return float64(s.Served) / float64(max(s.Total, 1)) }
 
 // Add includes another run.
 func (s *Stats) Add(o Stats) {
 	s.Steps, s.Elapsed, s.SlowestHeal = s.Steps+o.Steps, s.Elapsed+o.Elapsed, max(s.SlowestHeal, o.SlowestHeal)
-	s.Writes = Share{s.Writes.Served + o.Writes.Served, s.Writes.Total + o.Writes.Total}
-	s.Queries = Share{s.Queries.Served + o.Queries.Served, s.Queries.Total + o.Queries.Total}
+	s.Writes, s.Queries = s.Writes.plus(o.Writes), s.Queries.plus(o.Queries)
 	if s.Events == nil {
 		s.Events = map[string]int{}
 	}

@@ -1,8 +1,10 @@
 package backup_test
 
 import (
+	"context"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,6 +13,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // These are things that look like evidence about missing rows, and are none.
@@ -85,4 +89,55 @@ func TestTheMarksOfAWriteThatSpansDaysEndDayByDay(t *testing.T) {
 	}
 	record.Lift(quorum.Restored{MaxTime: math.MaxInt64, Held: extent.ByDay{}.With(firstDay, write)})
 	require.Equal(t, threeDays[1:], (&cluster{record: record}).marked("acme"))
+}
+
+func TestAPurgeThatOnlyAnUnfinishedBackupHasEndsNoMarkOfTheOlderFiles(t *testing.T) {
+	play(t, func(s *scene) {
+		c, elsewhere := s.newSite(), s.anotherPlace()
+		backUp := func(to place.Place) error {
+			sched.Sleep(t.Context(), s.rt, time.Second)
+			_, err := backup.Create(t.Context(), c, to, func(int64) {})
+			return err
+		}
+		// killed runs a command until it reaches a step, with so many files in the place.
+		killed := func(at string, files int, run func(context.Context) error) {
+			ctx, kill := context.WithCancel(t.Context())
+			defer kill()
+			c.before = func(step string) error {
+				if step == at && len(s.disk.Files(placeDir)) >= files {
+					kill()
+				}
+				return ctx.Err()
+			}
+			s.Error(run(ctx))
+			c.before = func(string) error { return nil }
+		}
+		all, empty := backup.Request{MinTime: math.MinInt64, MaxTime: math.MaxInt64}, c.siteState
+		c.save(firstDay, 0)
+		s.NoError(backUp(s.place))
+		saved := c.owed
+		c.floors = []int64{(firstDay + 1).Start()}
+		s.NoError(backUp(elsewhere))
+		killed("survey", len(s.disk.Files(placeDir))+2, func(ctx context.Context) error {
+			_, err := backup.Create(ctx, c, s.place, func(int64) {})
+			return err
+		})
+
+		c.siteState, c.tenure = empty, 2
+		s.NoError(backUp(s.place))
+		killed("give", 0, func(ctx context.Context) error {
+			_, err := backup.Restore(ctx, s.place, c, all, func(int64) {})
+			return err
+		})
+		c.owed = saved
+		s.Empty(c.silentlyLacks())
+		_, err := backup.Restore(t.Context(), elsewhere, c, all, func(int64) {})
+		s.NoError(err)
+		s.Empty(c.silentlyLacks())
+
+		_, err = backup.Restore(t.Context(), s.place, c, all, func(int64) {})
+		s.NoError(err)
+		s.Empty(c.marks())
+		s.Empty(c.silentlyLacks())
+	})
 }

@@ -130,8 +130,9 @@ func (r *restoration) sharesOf(m *place.Manifest, day extent.Day, files []place.
 		shares, sure = append(shares, share{salted(sure, leftIn(m)), whole}), extent.Extent{}
 	}
 	// Two backups may lack different series of the same times, so what a deletion of series has left is named after this one too.
+	// So is what a purge has left of only some of its files, since the others have more than any later backup.
 	for _, u := range r.undone[m.ID] {
-		if u.Series && u.From <= whole.MaxTime && whole.MinTime < u.Before {
+		if (u.Series || m.Uneven) && u.From <= whole.MaxTime && whole.MinTime < u.Before {
 			erased := sure.Clip(rows.TenantRange(u.Tenant))
 			shares, sure = append(shares, share{salted(erased, leftIn(m)), whole}), sure.Subtract(erased)
 		}

@@ -119,6 +119,7 @@ func (p Place) addLaterFiles(ctx context.Context, l *listing, m, last *Manifest)
 		}
 		writer, _ := writerOf(f.Name)
 		last.ID, last.Files = max(last.ID, writer), append(last.Files, f)
+		last.Uneven = last.Uneven || len(purges.lacks(f.purges, extent.MinDay)) > 0
 		purges.add(f.purges)
 	}
 	last.Purges, last.PurgeLine = purges.list(), cmp.Or(last.PurgeLine, new(extent.MinDay))

@@ -77,6 +77,9 @@ type Manifest struct {
 	Exemptions bool `json:"exemptions,omitempty" cbor:"22,keyasint,omitempty"`
 	// Cleared has the deletions of series of which its files are known to have no row (series.go).
 	Cleared []tenant.DeletionID `json:"cleared,omitempty" cbor:"23,keyasint,omitempty"`
+
+	// Uneven says that Beyond has added later files with purges that the others have not been through. It is not stored.
+	Uneven bool `json:"-" cbor:"-"`
 }
 
 // Cut is rows that the cluster had deleted, whether it only hid them or had purged them. Files may still have them.

@@ -3,12 +3,14 @@ package api_test
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -128,4 +130,44 @@ func TestAZstdStreamMayHaveAnyFrames(t *testing.T) {
 		post(f, slices.Concat(skippable, last[:kept]), http.StatusBadRequest)
 		post(f, slices.Concat(skippable, frame(1<<20, upLine), last[:kept]), http.StatusBadRequest)
 	}
+}
+
+// pausedBody times out, and ends its request's context, as the server does.
+type pausedBody struct{ end context.CancelFunc }
+
+func (b pausedBody) Read([]byte) (int, error) {
+	b.end()
+	return 0, os.ErrDeadlineExceeded
+}
+
+func TestAnImportThatPausesIsToldOfTheLimit(t *testing.T) {
+	ctx, end := context.WithCancel(t.Context())
+	defer end()
+	w := httptest.NewRecorder()
+	f := newFront(api.Config{Admitter: admitter(func(string) error { return ctx.Err() })})
+	f.handler.ServeHTTP(w, httptest.NewRequestWithContext(ctx, http.MethodPost, "/api/v1/import", pausedBody{end}))
+	requireReply(t, w, http.StatusServiceUnavailable, "within the limit of 30s")
+}
+
+// timedReader notes the longest time between two reads.
+type timedReader struct {
+	io.Reader
+	last    time.Time
+	longest time.Duration
+}
+
+func (r *timedReader) Read(buf []byte) (int, error) {
+	r.longest, r.last = max(r.longest, time.Since(r.last)), time.Now()
+	return r.Reader.Read(buf)
+}
+
+func TestASlowedImportReadsOftenEnoughForAnExport(t *testing.T) {
+	const exportWaits = 2 * time.Minute
+	var longest time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		body := &timedReader{Reader: strings.NewReader(strings.Repeat(lineOf("m", 1000), 150)), last: time.Now()}
+		requireReply(t, limitedFront(t, "default: {rows_per_second: 300}").do(http.MethodPost, "/api/v1/import", body), http.StatusNoContent)
+		longest = body.longest
+	})
+	require.Less(t, longest, exportWaits, "the import stopped reading")
 }

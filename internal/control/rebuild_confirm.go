@@ -155,3 +155,48 @@ func errUnheard(ids []quorum.NodeID) error {
 	return fmt.Errorf("control has not heard from %s since it started, and cannot rule out that its own disks are old copies; "+
 		"start them, or `stemma forget` those that are gone for good", wire.NameNodes(ids))
 }
+
+// isBorneOut reports whether most of the nodes that have seats have beaten in this term. Until then the records
+// may be from an old disk, and lack a node that has joined since: a beat from one that knows better is not admitted.
+func (t *term) isBorneOut(s *state) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var seated, heard int
+	for _, id := range s.ids {
+		if len(s.involving[id]) == 0 || s.nodes[id].Node.Forgotten {
+			continue
+		}
+		if seated++; t.presence(id).beat != nil {
+			heard++
+		}
+	}
+	return 2*heard > seated
+}
+
+// noticeIsStored reports whether a rebuilt control would hear of the calendar's notice. The caller holds t.mu.
+func (t *term) noticeIsStored(s *state) bool {
+	return t.survivesRebuild(s, func(hb *wire.Heartbeat) bool { return hb.Time.Stored.Compare(s.Notice) >= 0 })
+}
+
+// survivesRebuild reports whether most shards have two voters whose heartbeats say that they have stored something.
+// A rebuild hears two voters of every shard, so one of its witnesses will have it. The caller holds t.mu.
+func (t *term) survivesRebuild(s *state, has func(*wire.Heartbeat) bool) bool {
+	shards := t.shardsWithTwo(s.table, has)
+	return 2*shards > len(s.table)
+}
+
+// shardsWithTwo counts the shards that have two voters whose heartbeats pass a test. The caller holds t.mu.
+func (t *term) shardsWithTwo(records []*quorum.Record, has func(*wire.Heartbeat) bool) (shards int) {
+	for _, r := range records {
+		stored := 0
+		for _, id := range r.Voters() {
+			if hb := t.presence(id).beat; hb != nil && has(hb) {
+				stored++
+			}
+		}
+		if stored >= quorum.Replicas-1 {
+			shards++
+		}
+	}
+	return shards
+}

@@ -1,10 +1,12 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/control/shelving"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
 const (
@@ -66,4 +68,25 @@ func (r *reshaping) note(now time.Duration, fleet shelving.Fleet, plan shelving.
 	case r.peak == 0 || plan.NodeBytes < r.peak/2: // a hand-over makes the weights wobble by less
 		r.peak = max(plan.NodeBytes, 1)
 	}
+}
+
+// join makes one shard of two (rule 10), and reports whether both records were still current.
+func (d *draft) join(lowRef, highRef quorum.Ref) bool {
+	low, high := d.changeable(lowRef), d.changeable(highRef)
+	if low == nil || high == nil {
+		return false
+	}
+	joined := quorum.Join(low, high)
+	if joined == nil {
+		return false
+	}
+	joined.Epoch = d.nextEpoch()
+	isHigh := func(r *quorum.Record) bool { return r == high }
+	d.table = slices.DeleteFunc(d.table, isHigh)
+	for _, id := range high.Involved() {
+		d.involving[id] = slices.DeleteFunc(slices.Clone(d.involving[id]), isHigh)
+	}
+	d.writes[shardKey(high)] = nil
+	d.replace(low, joined)
+	return true
 }

@@ -7,7 +7,7 @@ won the tie and replaced the two good ones. A tenant whose deletion had been und
 
 **Cause.** Each value had a checksum, but nothing covered the set, and bbolt has no checksums. Hiding a revision left the entry at its earlier value.
 
-**Fix.** The head stores the XOR of the checksums of all other entries, and `decodeState` compares it (`internal/control/digest.go`). A copy that fails counts as
+**Fix.** The head stores the XOR of the checksums of all other entries, and `decodeState` compares it (`internal/control/format.go`). A copy that fails counts as
 an empty disk. The same database serves a running member, so that is checked too: at a takeover, before it admits a learner that would copy it, and
 before it deletes its earlier copy. A member that fails leaves and joins again.
 

@@ -5,8 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
+	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -131,4 +135,63 @@ func (list *labelList) UnmarshalJSON(text []byte) error {
 		*list = append(*list, labels.Label{Name: fmt.Sprint(name), Value: value})
 	}
 	return nil
+}
+
+// EscapeBytes is the length of an escape such as \udce9.
+const EscapeBytes = len(`\udce9`)
+
+// LoneSurrogates yields the offset and value of each escape in valid JSON that is half of a character without the other half.
+func LoneSurrogates(text []byte) iter.Seq2[int, rune] {
+	return func(yield func(int, rune) bool) {
+		for at := 0; at < len(text); {
+			skip := bytes.IndexByte(text[at:], '\\')
+			if skip < 0 {
+				return
+			}
+			at += skip
+			switch half := escaped(text[at:]); {
+			case !utf16.IsSurrogate(half):
+				at += len(`\\`)
+			case utf16.DecodeRune(half, escaped(text[at+EscapeBytes:])) != unicode.ReplacementChar:
+				at += 2 * EscapeBytes
+			case yield(at, half):
+				at += EscapeBytes
+			default:
+				return
+			}
+		}
+	}
+}
+
+// escaped returns the value of the \u escape that text begins with, or 0.
+func escaped(text []byte) rune {
+	if len(text) < EscapeBytes || text[0] != '\\' || text[1] != 'u' {
+		return 0
+	}
+	value, _ := strconv.ParseUint(string(text[2:EscapeBytes]), 16, 16) // 0 after an error
+	return rune(value)
+}
+
+// bareValues has the JSON for what vmctl prints. It prints a stale marker as NaN too, and those are far more common.
+// Taken for a value, one would turn every sum and rate around the end of its series into NaN.
+var bareValues = strings.NewReplacer("NaN", "null", "+Inf", `"Infinity"`, "-Inf", `"-Infinity"`)
+
+// fromVmctl returns the JSON for a line whose numbers and strings are spelled as in Go, which is how vmctl writes them.
+func fromVmctl(line []byte) []byte {
+	var out bytes.Buffer
+	for rest := string(line); ; {
+		bare, _, found := strings.Cut(rest, `"`)
+		out.WriteString(bareValues.Replace(bare))
+		if rest = rest[len(bare):]; !found {
+			return out.Bytes()
+		}
+		quoted, err := strconv.QuotedPrefix(rest)
+		text, _ := strconv.Unquote(quoted)
+		if err != nil || !utf8.ValidString(text) {
+			return line
+		}
+		encoded, _ := json.Marshal(text) // a string always can be
+		out.Write(encoded)
+		rest = rest[len(quoted):]
+	}
 }

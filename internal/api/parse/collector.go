@@ -7,11 +7,13 @@ package parse
 
 import (
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 
 	"github.com/corvane-telemetry/stemma/internal/api/limits"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -258,4 +260,19 @@ func (c *Collector) reserve() {
 		c.err = c.limits.Reserve(int64(c.unreserved))
 	}
 	c.unreserved = 0
+}
+
+// Samples collects the result of a rule.
+func (c *Collector) Samples(samples promql.Vector) error {
+	for i := 0; i < len(samples) && c.err == nil; i++ {
+		s := &samples[i]
+		c.beginLabels()
+		s.Metric.Range(func(l labels.Label) { c.addLabel(l.Name, l.Value) })
+		if c.startSeries(); s.H != nil {
+			c.addHistogram(s.T, rows.Extra{FloatHistogram: s.H})
+		} else {
+			c.add(s.T, math.Float64bits(s.F), "")
+		}
+	}
+	return c.finish()
 }

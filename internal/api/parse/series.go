@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
@@ -229,3 +230,58 @@ func labelBytes(name, value string) int { return labelOverheadBytes + len(name) 
 
 // labelsOverflow reports whether c.pairs is already over the limit for one series.
 func (c *Collector) labelsOverflow() bool { return c.pairBytes > MaxLabelsBytes }
+
+// A request is saved as one write for each day, and each of those may spell out its series' labels.
+
+// labelCopies is how many times such labels are held: for each of two peers, and for the log.
+const labelCopies = 3
+
+// RepeatedLabelBytes returns the bytes of labels that the good rows so far have on other days than their first.
+func (c *Collector) RepeatedLabelBytes() int { return c.repeatedLabelBytes }
+
+// chargeDays charges for the labels of the pending series that are kept, on each day but that of the batch's first row.
+func (c *Collector) chargeDays(kept [][]byte) {
+	if c.batch.Len() == 0 {
+		return
+	}
+	first, rest := extent.DayOf(c.batch.Times[0]), c.batch.Times[len(c.batch.Series):]
+	for i, labels := range kept {
+		bytes := len(labels) * otherDays(rest[:c.pending.rows[i]], first)
+		rest = rest[c.pending.rows[i]:]
+		c.repeatedLabelBytes += bytes
+		c.charge(labelCopies * bytes)
+	}
+}
+
+// otherDays bounds the days that times lie in, apart from one. It is exact if they are in order.
+func otherDays(times []int64, apart extent.Day) int {
+	changes, previous, low, high := 0, apart, apart, apart
+	for _, t := range times {
+		if day := extent.DayOf(t); day != previous && day != apart {
+			changes, previous, low, high = changes+1, day, min(low, day), max(high, day)
+		}
+	}
+	return min(changes, int(high-low))
+}
+
+// isPlain reports whether label fields are canonical and pass checkLabels, for the usual ones: all ASCII, and so with
+// lengths of one byte. Behind a balancer that takes nodes in turn, nearly every series is new to its node and comes here.
+func isPlain(fields string) bool {
+	if len(fields) > MaxLabelsBytes || !isASCII(fields) {
+		return false
+	}
+	previous, named := "", false
+	for len(fields) >= labelOverheadBytes {
+		end, nameEnd := 2+int(fields[1]), 4+int(fields[3])
+		if end > len(fields) || nameEnd == 4 || nameEnd+2 >= end || int(fields[nameEnd+1]) != end-nameEnd-2 ||
+			uint64(fields[0]) != v1Label || uint64(fields[2]) != v1LabelName || uint64(fields[nameEnd]) != v1LabelValue {
+			return false
+		}
+		name := fields[4:nameEnd]
+		if previous != "" && previous[0] >= name[0] && previous >= name { // the first bytes usually decide
+			return false
+		}
+		previous, named, fields = name, named || name == rows.MetricName, fields[end:]
+	}
+	return named && fields == ""
+}

@@ -2,11 +2,13 @@ package prom
 
 import (
 	"bytes"
+	"errors"
 	"mime/multipart"
 	"net/http"
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
@@ -102,4 +104,14 @@ func TestLookupsTakeMilliseconds(t *testing.T) {
 	for _, start := range []string{"1800000000000000", "1800000000000000000", "1.8e12"} {
 		f.fails("export?match[]=x&start="+start, http.StatusBadRequest, "times are in seconds, or in milliseconds")
 	}
+}
+
+func TestOnlyAQueryWithNoTimeNeedsTheClusters(t *testing.T) {
+	doubted := func() (time.Time, error) { return time.Unix(400, 0), errors.New("the time is in doubt") }
+	f := newFixture(t, querytest.Options{}, engine.Config{Now: doubted})
+	status, body := f.ask("query?query=time()")
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	require.Contains(t, body, "in doubt")
+	status, _ = f.ask("query?query=time()&time=4")
+	require.Equal(t, http.StatusOK, status)
 }

@@ -181,3 +181,59 @@ func lowerMedian[T any, V cmp.Ordered](items []T, value func(T) V) V {
 	slices.Sort(values)
 	return values[(len(values)-1)/2]
 }
+
+// Lines is what a read needs of a calendar. Members tell theirs with every answer to a poll.
+type Lines struct {
+	_ struct{} `cbor:",toarray"`
+	// Time and Moves are the calendar's, and tell the newer of two.
+	Time               int64
+	Moves              uint64
+	Horizon, PurgeLine extent.Day
+}
+
+// Lines returns the calendar's. The purge line never passes the horizon, so that one damaged value hides nothing.
+func (c Calendar) Lines() Lines {
+	return Lines{Time: c.Time, Moves: c.Moves, Horizon: c.Horizon, PurgeLine: min(c.PurgeLine, c.Horizon)}
+}
+
+// Supersedes reports whether l is newer than old.
+func (l Lines) Supersedes(old Lines) bool {
+	return l.Time > old.Time || (l.Time == old.Time && l.Moves > old.Moves)
+}
+
+// Notice announces the next purge line. The horizon never goes back past it, and nothing is purged until
+// enough nodes have stored it. So a control that is rebuilt from the nodes never opens a day that one has purged.
+type Notice struct {
+	Line extent.Day `cbor:"1,keyasint"`
+	// Generation is that of the control that gave the notice, or 0 if there is none. A rebuilt control
+	// has heard of every notice that was acted on, so its own overrules those of earlier generations.
+	Generation uint64 `cbor:"2,keyasint"`
+}
+
+// Compare orders notices from the earliest to the latest.
+func (n Notice) Compare(o Notice) int {
+	return cmp.Or(cmp.Compare(n.Generation, o.Generation), cmp.Compare(n.Line, o.Line))
+}
+
+// SoundNotice returns the notice, but never one past the horizon, so that one damaged value hides nothing.
+func (c Calendar) SoundNotice() Notice {
+	if c.Notice.Generation == 0 {
+		return Notice{}
+	}
+	return Notice{Line: min(c.Notice.Line, c.Horizon), Generation: c.Notice.Generation}
+}
+
+// Floor returns the first day that a longer retention can bring back.
+func (c Calendar) Floor() extent.Day {
+	if c.Notice.Generation == 0 {
+		return c.PurgeLine
+	}
+	return max(c.PurgeLine, c.SoundNotice().Line)
+}
+
+// Heed takes a notice, unless the calendar has a later one.
+func (c *Calendar) Heed(n Notice) {
+	if n.Generation != 0 && n.Compare(c.SoundNotice()) > 0 {
+		c.Notice, c.Horizon = n, max(c.Horizon, n.Line)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/control/health"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -227,4 +228,64 @@ func TestALinkThatHoldsUpHeartbeatsIsJudgedAllTheSame(t *testing.T) {
 		require.Empty(t, f.after(5))
 	}
 	require.Equal(t, []quorum.NodeID{"n0"}, f.after(1))
+}
+
+func TestANodeIsNotEvictedForATenantThatSwampsEveryZone(t *testing.T) {
+	slowBeside := func(swamped ...int) *fleet {
+		f := newFleet(30)
+		f.disk(0).Sync = 500 * ms
+		for _, i := range swamped {
+			f.nodes[i].Report.SwampedBy = &extent.Range{}
+		}
+		return f
+	}
+	evicted := []quorum.NodeID{"n0"}
+	require.Equal(t, evicted, slowBeside(0, 3, 6).after(20), "one weak machine")
+	require.Equal(t, evicted, slowBeside(0, 3, 1, 4).after(20), "it holds up its partners while a zone is away")
+	require.Equal(t, evicted, slowBeside(1, 2, 3).after(20), "the tenant is elsewhere")
+
+	f := slowBeside(0, 1, 2)
+	require.Empty(t, f.after(60))
+	for _, n := range f.nodes {
+		n.Report.SwampedBy = nil
+	}
+	require.Empty(t, f.after(20), "it has that tenant's rows to hand over")
+	require.Equal(t, evicted, f.after(20))
+}
+
+func TestAWholeMachineIsEvictedButNotTwoOfNine(t *testing.T) {
+	f := newFleet(9 * 12)
+	for i := range f.nodes {
+		f.nodes[i].Machine = fmt.Sprint("m", i%9)
+	}
+	for machine := range 2 {
+		for i := machine; i < len(f.nodes); i += 9 {
+			f.disk(i).Failure = "read-only"
+		}
+		require.Len(t, f.after(60), 12)
+	}
+}
+
+// withKeepers returns members on SSDs, and then keepers on hard disks.
+func withKeepers(members, keepers int) *fleet {
+	f := newFleet(members + keepers)
+	for i := range f.nodes {
+		if f.nodes[i].Role = quorum.MemberOnly; i >= members {
+			f.nodes[i].Role, f.disk(i).Sync = quorum.KeeperOnly, 30*ms
+		}
+	}
+	return f
+}
+
+func TestADiskIsSlowOnlyBesideOthersOfItsRole(t *testing.T) {
+	require.Empty(t, withKeepers(12, 6).after(60))
+	f := withKeepers(6, 12)
+	f.disk(0).Sync = 30 * ms
+	require.Equal(t, []quorum.NodeID{"n0"}, f.after(60))
+}
+
+func TestNoneOfThreeMembersIsEvicted(t *testing.T) {
+	f := withKeepers(3, 6)
+	f.disk(0).Failure, f.disk(4).Failure = "read-only", "read-only"
+	require.Equal(t, []quorum.NodeID{"n4"}, f.after(60))
 }

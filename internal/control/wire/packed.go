@@ -162,3 +162,13 @@ func (shelves *Shelves) UnmarshalCBOR(data []byte) (err error) {
 
 // Decoding reads control's messages and records, in which an operator's reason for a loss may be any bytes.
 var Decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+
+// Reasons has one for each of some nodes.
+type Reasons map[quorum.NodeID]string
+
+var sortedEncoding, _ = cbor.EncOptions{Sort: cbor.SortBytewiseLexical}.EncMode() // the options are valid
+
+// MarshalCBOR implements cbor.Marshaler. It sorts the nodes, so that a simulated run repeats to the byte.
+func (r Reasons) MarshalCBOR() ([]byte, error) {
+	return sortedEncoding.Marshal(map[quorum.NodeID]string(r))
+}

@@ -370,3 +370,64 @@ type Testimony struct {
 
 // Shards names the records and the hints.
 func (t *Testimony) Shards() []quorum.Ref { return append(quorum.Table(t.Records).Refs(), t.Hints...) }
+
+// Count tells control a node's commit count, sooner than its next heartbeat would.
+var Count = rpc.NewMethod[CommitCount, Counted]("control.count")
+
+// CommitCount is how many commits a start's disk has made.
+type CommitCount struct {
+	Identity
+	Commits uint64
+}
+
+// Counted says what has become of a count.
+type Counted struct {
+	// Unstored says that it is not durable yet, and Stuck that it may not be soon.
+	Unstored, Stuck bool `cbor:",omitempty"`
+}
+
+// LodgedCount is a count that a start left with its partners, because it could not reach control.
+type LodgedCount struct {
+	Node                             quorum.NodeID
+	Disk, Generation, Start, Commits uint64
+}
+
+// SameStart reports whether two counts are of one start on one disk.
+func (c LodgedCount) SameStart(o LodgedCount) bool {
+	c.Commits = o.Commits
+	return c == o
+}
+
+// KeptStarts is for how many of a node's starts a partner keeps a count, and control waits for one.
+const KeptStarts = 8
+
+// Collect asks a node for the counts that another has lodged with it.
+var Collect = rpc.NewMethod[quorum.NodeID, Lodged]("member.lodged").Always()
+
+// Lodged is the latest count that a node has lodged, or zero.
+type Lodged struct {
+	LodgedCount
+	// Earlier has the last count of each of some starts before that.
+	Earlier []LodgedCount `cbor:",omitempty"`
+}
+
+// HelloTimeout is how long a peer waits for a holder's answer.
+const HelloTimeout = time.Second
+
+// The calls that nodes serve for control.
+var (
+	// Hello asks the process at a node's address who it is.
+	Hello = rpc.NewMethod[Empty, Occupant]("member.hello").Always()
+	// Inquire has a node say Hello to another, which control may be unable to reach.
+	Inquire = rpc.NewMethod[quorum.Node, Occupant]("member.inquire")
+)
+
+// Occupant describes the process at a node's address.
+type Occupant struct {
+	// Disk is the id that its disk has, or will have once it has registered.
+	Disk uint64
+	// Active says that it has registered, and is at work.
+	Active bool
+	// Build is what it runs. Releases before 0.8.0 do not say.
+	Build compat.Build `cbor:",omitzero"`
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -132,4 +133,38 @@ func TestManyQuickMatchersArePaidFor(t *testing.T) {
 	quick := labels.MustNewMatcher(labels.MatchRegexp, "l", "[ab]*")
 	_, err := GuardAll(slices.Repeat([]*labels.Matcher{quick}, 1000)).Matches(func(string) string { return strings.Repeat("a", 1000) }, allowing(1<<20))
 	require.ErrorIs(t, err, errSpent)
+}
+
+func TestWideRangesThatIgnoreCaseCountAsTerms(t *testing.T) {
+	for _, class := range []string{`[B-\x{1e942}]`, "[B-\U0001e942]", `[]-\x{1e942}]`, `[[:digit:]\]B-\x{1e942}]`, `[\\x{1e941}-\x{1e942}]`} {
+		_, err := Compile("(?si)" + strings.Repeat(class, 40))
+		require.ErrorIs(t, err, ErrRepeats, class)
+		require.Zero(t, RepeatedTerms(strings.Repeat(class, 40)), class)
+	}
+	for _, ordinary := range []string{`[a-z0-9]`, `[а-я]`, `[\x{1e900}-\x{1e942}]`, `[ab]-東京|`} {
+		_, err := Compile("(?i)" + strings.Repeat(ordinary, 1000))
+		require.NoError(t, err, ordinary)
+	}
+}
+
+func TestTermsCoverTheMemoryOfAMatcher(t *testing.T) {
+	live := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	for _, expr := range []string{
+		"a*", `\w`, "[a-p][a-p]", "^" + strings.Repeat("(a|bc)", 8) + "$", `\d\d` + strings.Repeat("x", 1000),
+		"A[a-p][a-p]|B[a-p][a-p]|C[a-p][a-p]", ".*[a-p][a-p](.+)", "x(A[a-p][a-p].*|B[a-p][a-p])",
+	} {
+		before, all := live(), make([]*labels.Matcher, 100)
+		for i := range all {
+			all[i] = labels.MustNewMatcher(labels.MatchRegexp, "l", expr)
+		}
+		each := (live() - before) / len(all)
+		runtime.KeepAlive(all)
+		require.Less(t, each, 3*TermBytes*(len(expr)+MatcherTerms(expr))/2, "%.50s", expr)
+	}
+	require.Equal(t, programTerms, MatcherTerms("web-[0-9]+"))
 }

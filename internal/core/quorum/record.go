@@ -271,3 +271,65 @@ func (r *Record) Accepted(day extent.Day) extent.Extent {
 	}
 	return accepted
 }
+
+// ClusterID is a cluster's identity: a random number that is drawn when it forms. Unlike the cluster's
+// name, it is not repeated by a copy of the settings. Zero means that it is not known yet.
+type ClusterID uint64
+
+func (c ClusterID) String() string { return fmt.Sprintf("%016x", uint64(c)) }
+
+// Differs reports whether both identities are known, and are those of two clusters.
+func (c ClusterID) Differs(other ClusterID) bool { return c != 0 && other != 0 && c != other }
+
+// Role says which rows a node asks to be given. It only guides placement: any node can do either job.
+type Role string
+
+// The roles.
+const (
+	Both Role = ""
+	// MemberOnly takes seats in shards, and so writes and open days.
+	MemberOnly Role = "member"
+	// KeeperOnly takes shelves, and so closed days.
+	KeeperOnly Role = "keeper"
+)
+
+// Site says what a node fails together with. Two nodes have the same one only if they are on one machine.
+type Site struct {
+	Zone, Machine string
+	// lone is the node, if it names no machine and so counts as one.
+	lone NodeID
+}
+
+// SiteOf returns a node's site. A machine lies in one zone, so the same name in another zone is another machine.
+func SiteOf(id NodeID, zone, machine string) Site {
+	if machine == "" {
+		return Site{Zone: zone, lone: id}
+	}
+	return Site{Zone: zone, Machine: machine}
+}
+
+// Site returns the node's.
+func (n Node) Site() Site { return SiteOf(n.ID, n.Zone, n.Machine) }
+
+// SameMachine is the Crowding of two nodes on one machine. It is worse than three copies in one zone.
+const SameMachine = Replicas
+
+// Crowding says how bad it is for nodes at two sites to have copies of the same rows: 0 in different zones, and 1 in the same.
+func (s Site) Crowding(other Site) int {
+	switch {
+	case s.Zone != other.Zone:
+		return 0
+	case s.Machine != "" && s.Machine == other.Machine:
+		return SameMachine
+	}
+	return 1
+}
+
+// Sidelined returns the member that counts for nothing only because its seat is moving, or "". If one of the other two
+// fails meanwhile, control abandons the move within seconds, and the shard has two again. So requests wait for that.
+func (r *Record) Sidelined() NodeID {
+	if r.Move == nil || r.Member(r.Move.Leaving).Forgotten {
+		return ""
+	}
+	return r.Move.Leaving
+}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -246,4 +247,13 @@ func TestLongLabelsCountByTheirSize(t *testing.T) {
 	require.InEpsilon(t, 3*labelBytes, batch.Pack().Bytes(), 0.02)
 	require.False(t, table.Welcomes(batch.Series[:3]))
 	require.True(t, table.Welcomes(batch.Series[:1]))
+}
+
+func TestATableFindsItsSeriesByKey(t *testing.T) {
+	table := rows.NewSeriesTable(0)
+	for i := range 5000 {
+		s := rows.NewSeries(fmt.Sprint("t", i%7), rows.EncodeLabels(labels.FromStrings("__name__", "up", "pod", fmt.Sprint(i/7))))
+		require.Nil(t, table.WithKey(s.Key))
+		require.Same(t, table.Intern(s.Tenant, s.Labels), table.WithKey(s.Key))
+	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/launch"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+	"github.com/corvane-telemetry/stemma/internal/sys/ports"
 )
 
 // Config describes a new cluster.
@@ -355,3 +356,6 @@ func (c *Cluster) CheckSome(ctx context.Context, d *loadgen.Driver, share float6
 	d.Client.Use(URLs(c.Nodes...)...)
 	return d.VerifySome(ctx, share)
 }
+
+// ReservePorts keeps n consecutive loopback ports for a test's processes, until release is called.
+func ReservePorts(n int) (first int, release func(), err error) { return ports.Reserve(n) }

@@ -2,16 +2,20 @@ package harness
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // Copies returns how many the cluster keeps of each row.
@@ -93,4 +97,47 @@ func (n *Node) IndexBytes() (bytes int64) {
 		}
 	}
 	return bytes
+}
+
+// crashBytes is how much of a crash's report is shown.
+const crashBytes = 6000
+
+// CheckLog fails if a process's log shows a race, a crash, or a panic that the process outlived.
+func CheckLog(path string) error {
+	text, err := os.ReadFile(path)
+	for _, sign := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: ", "panic serving", "parser panic: ", sched.MistakeSign} {
+		if _, crash, found := strings.Cut(string(text), sign); found {
+			err = errors.Join(err, fmt.Errorf("%s: %s%.*s", path, sign, crashBytes, crash))
+		}
+	}
+	return err
+}
+
+// Healthy fails unless the node passes its liveness probe.
+func (n *Node) Healthy(ctx context.Context) error {
+	return n.Admin.Request(ctx, http.MethodGet, "/-/healthy")
+}
+
+// Patience is how long any one wait lasts unless its context ends sooner. It is
+// the time within which replicas promise to converge.
+const Patience = 10 * time.Minute
+
+// Await calls try, with a pause in between, until it returns nil. If ctx or
+// Patience runs out first, the error gives what was awaited and the last reason.
+func Await(ctx context.Context, what string, pause time.Duration, try func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, Patience)
+	defer cancel()
+	var reason error
+	for {
+		err := try(ctx)
+		if err == nil {
+			return nil
+		}
+		if reason == nil || ctx.Err() == nil {
+			reason = err
+		}
+		if !loadgen.Sleep(ctx, pause) {
+			return fmt.Errorf("waiting for %s: %w: %w", what, ctx.Err(), reason)
+		}
+	}
 }

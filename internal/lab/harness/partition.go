@@ -10,7 +10,9 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/lab/proxy"
 	"github.com/corvane-telemetry/stemma/internal/launch"
 )
 
@@ -88,4 +90,34 @@ func (c *Cluster) CutOff(ctx context.Context, zone string) (reconnect func() err
 	}
 	rules := fmt.Sprintf(partitionRules, strings.Join(island, ","), strings.Join(mainland, ","), islandGroup)
 	return func() error { return nft("delete table inet stemma") }, nft(rules)
+}
+
+// Link describes a slow network between nodes. The zero Link is plain loopback.
+type Link struct {
+	RoundTrip time.Duration
+	// BytesPerSecond caps what each node receives from all others together. Zero is no cap.
+	BytesPerSecond int64
+}
+
+// slowLinks has each node advertise a proxy in place of its own peer port.
+//
+// The proxies do not ask which node is calling, so they charge replies to one cap that
+// they share. That is exact while one node does most of the fetching, as in a heal.
+func (c *Cluster) slowLinks() error {
+	link := c.cfg.Link
+	if link == (Link{}) {
+		return nil
+	}
+	replies := proxy.Cap(link.BytesPerSecond)
+	for i := range c.plan.Nodes {
+		p := &c.plan.Nodes[i]
+		front, err := proxy.New(p.Peer, proxy.Config{Requests: proxy.Cap(link.BytesPerSecond), Replies: replies})
+		if err != nil {
+			return err
+		}
+		c.cleanups = append(c.cleanups, func() { _ = front.Close() })
+		front.SetRoundTrip(link.RoundTrip)
+		p.Command = append(p.Command, "--advertise="+front.Addr())
+	}
+	return nil
 }

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	jsoniter "github.com/json-iterator/go"
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/zeebo/xxh3"
 )
 
@@ -261,3 +263,12 @@ func ParseResult(reply []byte) ([]Series, error) {
 
 // Seconds formats a time in milliseconds as the HTTP API takes it.
 func Seconds(ms int64) string { return strconv.FormatFloat(float64(ms)/1000, 'f', 3, 64) }
+
+// WriteSeries posts series that belong to no workload.
+func (c *Client) WriteSeries(ctx context.Context, base, tenant string, series []prompb.TimeSeries) error {
+	body, err := (&prompb.WriteRequest{Timeseries: series}).Marshal()
+	if err != nil {
+		return err
+	}
+	return c.Write(ctx, base, tenant, snappy.Encode(nil, body))
+}

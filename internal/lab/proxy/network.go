@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"errors"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"strings"
@@ -138,4 +139,43 @@ func (n *Network) gates(caller, callee string) (request, reply Gate) {
 		return func() (time.Duration, bool) { return n.delay(l), caller != "" && n.pass(l) }
 	}
 	return gate(Leg{caller, callee, false}), gate(Leg{caller, callee, true})
+}
+
+// Delay adds to the round trip of every connection to or from a process, until mend.
+func (n *Network) Delay(id string, roundTrip time.Duration) (mend func()) {
+	n.delays.Store(id, roundTrip/2)
+	return func() { n.delays.Delete(id) }
+}
+
+// delay returns how long a leg's bytes are held.
+func (n *Network) delay(l Leg) (total time.Duration) {
+	for _, id := range []string{l.Caller, l.Callee} {
+		if d, ok := n.delays.Load(id); ok {
+			total += d.(time.Duration)
+		}
+		total += n.resending(id)
+	}
+	return total
+}
+
+const (
+	// resendAfter is TCP's least timeout on Linux. It doubles with each loss of the same bytes.
+	resendAfter = 200 * time.Millisecond
+	mostResends = 6
+)
+
+// Lose imitates the loss of a share of the packets to and from a process, until mend. A proxy sees
+// no packets, so it does what TCP then would: lost bytes come late, and hold up all that follow them.
+func (n *Network) Lose(id string, share float64) (mend func()) {
+	n.losses.Store(id, share)
+	return func() { n.losses.Delete(id) }
+}
+
+// resending draws how long some bytes wait because a process's link loses them.
+func (n *Network) resending(id string) (wait time.Duration) {
+	share, lossy := n.losses.Load(id)
+	for lost := 0; lossy && lost < mostResends && rand.Float64() < share.(float64); lost++ {
+		wait += resendAfter << lost
+	}
+	return wait
 }

@@ -58,3 +58,21 @@ func TestOneScanServesCallersThatHungUpWhileTheyWaited(t *testing.T) {
 	require.Empty(t, n.ownerOf("socket:[3]", time.Now()))
 	require.NotEqual(t, first, n.scanned, "a later connection needs a new scan")
 }
+
+func TestALossyLinkHoldsUpItsShareUntilItIsMended(t *testing.T) {
+	var n Network
+	held := func(l Leg) (count int) {
+		for range 10_000 {
+			if n.delay(l) >= resendAfter {
+				count++
+			}
+		}
+		return count
+	}
+	mend := n.Lose("a", 0.3)
+	require.InDelta(t, 3000, held(Leg{Caller: "a", Callee: "b"}), 500)
+	require.InDelta(t, 3000, held(Leg{Caller: "b", Callee: "a"}), 500)
+	require.Zero(t, held(Leg{Caller: "b", Callee: "c"}))
+	mend()
+	require.Zero(t, held(Leg{Caller: "a", Callee: "b"}))
+}

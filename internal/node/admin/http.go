@@ -13,6 +13,10 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/backup"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // maxFormBytes bounds a request's body.
@@ -195,4 +199,10 @@ func (a *Admin) postJob(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	adminapi.StreamJob(w, func() (adminapi.Done, error) { return a.Run(r.Context(), job, node) })
+}
+
+// Routes returns the Handler of no node, for the tests that walk its routes.
+func Routes() http.Handler {
+	budget := pace.New(pace.Config{Runtime: sched.Real, Memory: memory.NewPool(sched.Real, 1<<30)})
+	return (&Admin{Backups: new(backup.Server), cfg: Config{Budget: budget}}).Handler()
 }

@@ -268,3 +268,33 @@ func (c censusView) misplacedShelves(zones census.Zoning) (why []string) {
 	}
 	return why
 }
+
+// bucketsAway says which nodes cannot reach their buckets, if any.
+func (c censusView) bucketsAway() []string {
+	var nodes []quorum.NodeID
+	var cause string
+	for _, w := range c.Nodes {
+		if w.LacksBucket() {
+			nodes, cause = append(nodes, w.ID), w.Report.BucketError
+		}
+	}
+	if len(nodes) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("%s cannot reach S3, and can neither flush nor read parts: %s", phrase.Inline(nodes, phrase.MaxInline), cause)}
+}
+
+// setHealth gives a node control's verdict. Where that finds nothing wrong, or control
+// is away, what the node itself has just answered decides.
+func setHealth(n *adminapi.NodeStatus, v health.Verdict) {
+	switch {
+	case v.State != health.OK && (!n.Down() || v.State == health.Unreachable):
+	case n.Late:
+		v.State, v.Reason = health.Slow, n.Error
+	case !n.Up:
+		v.State, v.Reason = health.Unreachable, n.Error
+	case n.DiskError != "":
+		v.State, v.Reason = health.Failed, "it cannot write to its disk: "+n.DiskError
+	}
+	n.Health, n.HealthReason, n.Evicted = v.State.String(), v.Reason, v.Evicted
+}

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"strconv"
@@ -11,7 +12,13 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/usage/billing"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
 // This file carries the calls about tenants over HTTP, and prints their replies.
@@ -106,4 +113,59 @@ func parseRetention(text string) (time.Duration, error) {
 		return 0, errors.New(strconv.Quote(text) + " is neither a duration like 30d nor " + adminapi.ClustersRetention)
 	}
 	return time.Duration(retention), nil
+}
+
+// RepeatPurge purges and reopens a tenant, and purges its deleted series, as a backup records it, in a site that has been put back to before that.
+func (a *Admin) RepeatPurge(ctx context.Context, name string, as place.Reopening, dryRun bool) (adminapi.Tenants, error) {
+	if err := a.cfg.View.Unready(); err != nil {
+		return adminapi.Tenants{}, err
+	}
+	if own := a.cfg.Endpoint.Cluster().String(); as.Cluster != own {
+		return adminapi.Tenants{}, adminapi.Refuse(http.StatusConflict, "the backups are of the cluster with the identity %.40q, and this one has %s", as.Cluster, own)
+	}
+	change := wire.TenantChange{Action: wire.RepeatPurge, Names: []string{name}, Floor: as.Floor, AnnexFloor: as.AnnexFloor, Series: as.Series, DryRun: dryRun}
+	if err := a.checkSeriesVersion(); err != nil && len(as.Series) > 0 {
+		return adminapi.Tenants{}, err
+	}
+	return a.openTenant(ctx, change)
+}
+
+func (a *Admin) postRepeatPurge(ctx context.Context, f *form) (any, error) {
+	f.require("floor")
+	as := place.Reopening{Cluster: f.Form.Get("cluster"), Floor: optional(f, "floor", parseInt), AnnexFloor: optional(f, "annex_floor", parseInt)}
+	as.Series = optional(f, "series", func(text string) (all tenant.Scopes, err error) {
+		err = json.Unmarshal([]byte(text), &all)
+		return all, err
+	})
+	name, dryRun := f.tenant(), optional(f, "dry_run", strconv.ParseBool)
+	if f.err != nil {
+		return nil, f.err
+	}
+	return a.RepeatPurge(ctx, name, as, dryRun)
+}
+
+func (a *Admin) getUsage(ctx context.Context, f *form) (any, error) {
+	req := billing.Request{
+		From: optional(f, "from", ParseDay), To: optional(f, "to", ParseDay), Tenants: f.tenants(), Sum: optional(f, "sum", strconv.ParseBool),
+	}
+	if err := cmp.Or(f.err, checkTenantNames(req.Tenants), a.cfg.View.Unready()); err != nil {
+		return nil, err
+	}
+	report, err := a.Billing.Report(ctx, req)
+	switch {
+	case errors.Is(err, billing.ErrBadRequest):
+		return nil, adminapi.Refuse(http.StatusBadRequest, "%v", err)
+	case errors.Is(err, compat.ErrUnfinished):
+		return nil, adminapi.Refuse(http.StatusConflict, "%v", err)
+	}
+	return report, err
+}
+
+// ParseDay reads a UTC day.
+func ParseDay(text string) (*extent.Day, error) {
+	t, err := time.Parse(time.DateOnly, text)
+	if err != nil {
+		return nil, errors.New("usage goes by whole UTC days, so write one as 2027-01-05")
+	}
+	return new(extent.DayOf(t.UnixMilli())), nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/sys/redirect"
 )
 
@@ -273,3 +275,50 @@ func (c *Client) do(req *http.Request) (*http.Response, error) {
 
 // Prefix is where the API is served.
 const Prefix = "/admin/v1/"
+
+// AnyStatus is the status of a cluster that may run another build. A field that the build lacks is nil.
+type AnyStatus struct {
+	Status
+	ThreeCopies *bool  `json:"three_copies"`
+	BytesToMove *int64 `json:"bytes_to_move"`
+}
+
+// AnyStatus is Status for benchmarks, which also measure releases.
+func (c *Client) AnyStatus(ctx context.Context) (AnyStatus, error) {
+	return call[AnyStatus](ctx, c, http.MethodGet, "status", nil)
+}
+
+// AsTenant makes a call of the node's API for tenants, and returns the reply if that is a success. With no name, the token says which.
+func (c *Client) AsTenant(ctx context.Context, name, method, path, contentType string, body io.Reader) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, method, c.base+path, body)
+	if err != nil {
+		return nil, err
+	}
+	if name != "" {
+		req.Header.Set(tenant.Header, name)
+	}
+	if contentType != "" {
+		req.Header.Set("Content-Type", contentType)
+	}
+	return c.doWatched(req)
+}
+
+// WriteJSON writes a reply, or an error if there is one.
+func WriteJSON(w http.ResponseWriter, reply any, err error) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Cache-Control", "no-store")
+	if err != nil {
+		failure := failureOf(err)
+		w.WriteHeader(failure.Code)
+		reply = failure
+	}
+	_ = json.NewEncoder(w).Encode(reply) // fails only if the client has gone
+}
+
+func failureOf(err error) *Error {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return failure
+	}
+	return &Error{http.StatusServiceUnavailable, err.Error()}
+}

@@ -2,6 +2,7 @@ package adminapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/salvage"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // The steps of a salvage, a backup and a restore carry blocks and claims, so their bodies are
@@ -151,4 +153,14 @@ func takeStepWith[Reply any](ctx context.Context, c *Client, do func(*http.Reque
 	}
 	_, _ = io.Copy(io.Discard, body) // to its end, so that the connection is used again
 	return reply, nil
+}
+
+func (c *Client) longBytes() int64 { return cmp.Or(c.LongBytes, pace.AnyNodeBytes) }
+
+// give sends rows in one step, or a long block in a step for each piece.
+func (c *Client) give(ctx context.Context, rows *salvage.Rows, step func(context.Context, *salvage.Rows) (*salvage.Empty, error)) (*salvage.Empty, error) {
+	if salvage.GoesInPieces(rows.Part.Blocks, c.longBytes()) {
+		return &salvage.Empty{}, salvage.GiveInPieces(ctx, sched.Real, step, rows)
+	}
+	return step(ctx, rows)
 }

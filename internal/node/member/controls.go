@@ -187,3 +187,59 @@ func (v *View) Tenure() wire.Tenure {
 	defer v.mu.RUnlock()
 	return v.tenure
 }
+
+// Any control process takes any call, but one that forwards it decodes and encodes both messages again.
+// All nodes are given the same addresses, so one process would do that for the whole fleet.
+
+// directEvery is the least time between two tries to call the active controller directly. The way to it may be a bad one.
+const directEvery = time.Minute
+
+// noteForwarded takes the Active of the answer to a heartbeat.
+func (s *Session) noteForwarded(active string) {
+	if active != "" {
+		s.active.Store(&active)
+		s.forwarded.Notify()
+	}
+}
+
+// goDirect has the node prefer the active controller, once that has answered at its own address.
+func (s *Session) goDirect(ctx context.Context) {
+	for s.rt.Wait(ctx, s.forwarded, sched.Forever) && ctx.Err() == nil {
+		addr, was := *s.active.Load(), s.preferred.Load()
+		if at := slices.Index(s.controlsToTry(), addr); at >= 0 {
+			calling, cancel := s.rt.WithTimeout(ctx, callTimeout)
+			if p, err := wire.Describe.Call(calling, s.View.endpoint, addr, &wire.Empty{}); err == nil && p.Addr == addr {
+				s.preferred.CompareAndSwap(was, int64(at))
+			}
+			cancel()
+		}
+		sched.Sleep(ctx, s.rt, sched.Jitter(s.rt, directEvery))
+		s.rt.Wait(ctx, s.forwarded, 0) // that is old by now
+	}
+}
+
+// overviewHedge is how long a control process may be silent before the next is asked too.
+const overviewHedge = time.Second
+
+// Overview asks control for its overview. An operator waits for it, and so not for a silent process's whole time limit.
+func (s *Session) Overview(ctx context.Context) (*wire.Overview, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	first, attempts := int(s.preferred.Load()), len(s.controlsToTry())/2+1 // control works only while fewer are silent
+	overviews, errs := make([]*wire.Overview, attempts), make([]error, attempts)
+	_ = sched.Each(s.rt, attempts, attempts, func(i int) error {
+		if i == 0 || sched.Sleep(ctx, s.rt, time.Duration(i)*overviewHedge) {
+			overviews[i], errs[i] = askFrom(ctx, s, first+i, wire.GetOverview, &wire.Empty{}, callTimeout)
+		}
+		if i == 0 || overviews[i] != nil {
+			cancel()
+		}
+		return nil
+	})
+	for _, o := range overviews {
+		if o != nil {
+			return o, nil
+		}
+	}
+	return nil, errs[0]
+}

@@ -2,8 +2,13 @@ package ruler
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"time"
 
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
 	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 )
 
@@ -36,3 +41,25 @@ func (m *holdings) change(tenant string, held *int64, to int64) error {
 func (m *holdings) release(tenant string, held *int64) { _ = m.change(tenant, held, 0) }
 
 func (m *holdings) used() float64 { return float64(m.class.Held()) }
+
+// A template gets its own copy of an answer at each call of query, with a map for each sample's labels.
+const copiedSampleBytes, copiedLabelBytes = 384, 80
+
+// expandCharged expands a template, and charges the tenant meanwhile for the answers that it may keep.
+func (e *expansion) expandCharged(ctx context.Context, t *rulefile.Template, s promql.Sample) (text string, cost int, _ error) {
+	var held int64
+	defer e.r.memory.release(e.Tenant, &held)
+	query := func(ctx context.Context, text string, at time.Time) (promql.Vector, error) {
+		samples, err := e.query(ctx, text, at)
+		bytes := held
+		for _, s := range samples {
+			bytes += int64(copiedSampleBytes+copiedLabelBytes*s.Metric.Len()) + int64(s.Metric.ByteSize())
+		}
+		if short := e.r.memory.change(e.Tenant, &held, bytes); short != nil {
+			e.err = short
+			return nil, short
+		}
+		return samples, err
+	}
+	return t.Expand(ctx, rulefile.Scope{Sample: s, At: e.at, Query: query, ExternalURL: e.r.ExternalURL})
+}

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/procfs"
 
 	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -233,3 +235,70 @@ type samples struct{ last, before time.Duration }
 func (s *samples) add(took time.Duration) { s.last, s.before = took, s.last }
 
 func (s samples) least() time.Duration { return min(s.last, s.before) }
+
+// coresSpan is the time over which the machine's cores are measured. It covers a scrape.
+const coresSpan = 20 * time.Second
+
+// coresWatch is the last measure of them, and the kernel's counts when that ended, at the uptime at. Only Report uses it.
+type coresWatch struct {
+	found  health.Cores
+	counts procfs.CPUStat
+	at     time.Duration
+}
+
+func (w *coresWatch) read(rt sched.Runtime) health.Cores {
+	if now := rt.Uptime(); !sched.Simulated(rt) && (w.at == 0 || now-w.at >= coresSpan) {
+		var stat procfs.Stat // without /proc the counts stand still, and nothing is found
+		if fs, err := procfs.NewDefaultFS(); err == nil {
+			stat, _ = fs.Stat()
+		}
+		if w.at != 0 {
+			w.found = coresBetween(w.counts, stat.CPUTotal)
+		}
+		w.counts, w.at = stat.CPUTotal, now
+	}
+	return w.found
+}
+
+func coresBetween(before, after procfs.CPUStat) health.Cores {
+	running := func(c procfs.CPUStat) float64 { return c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ }
+	ran, stolen, idle := running(after)-running(before), after.Steal-before.Steal, after.Idle+after.Iowait-before.Idle-before.Iowait
+	if ran <= 0 {
+		return health.Cores{}
+	}
+	return health.Cores{Wanted: float32((ran + stolen) / (ran + stolen + idle)), Granted: float32(ran / (ran + stolen))}
+}
+
+func (m *Monitor) register(registry prometheus.Registerer) {
+	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "stemma_node_control_silence_seconds", Help: "Time since control last answered this node's heartbeat, or since its start.",
+	}, func() float64 {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		return (m.rt.Uptime() - m.toldAt).Seconds()
+	})
+	for _, state := range health.States {
+		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "stemma_node_health", Help: "1 for the node's health, and 0 for the others: ok, slow, unreachable and failed.",
+			ConstLabels: prometheus.Labels{"health": state.String()},
+		}, func() float64 {
+			if m.State() == state {
+				return 1
+			}
+			return 0
+		})
+	}
+}
+
+// State returns this node's health: control's last verdict, unless its own evidence says worse.
+func (m *Monitor) State() health.State {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.disk.hasFailed(m.rt.Uptime()) {
+		return health.Failed
+	}
+	if m.stranded() || m.alone() {
+		return health.Unreachable
+	}
+	return m.ownVerdict().State
+}

@@ -2,6 +2,7 @@ package bucket_test
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"io/fs"
 	"math/rand/v2"
@@ -118,4 +119,15 @@ func TestLocalObjectIsWholeOrAbsentAfterPowerCut(t *testing.T) {
 			require.Equal(t, data, d.Bytes("bucket", "a"), "seed %d", seed)
 		}
 	}
+}
+
+func TestASeriesIsCheckedUntilThatSucceeds(t *testing.T) {
+	refuse := func(context.Context) error { return fs.ErrPermission }
+	allow := func(context.Context) error { return nil }
+	ctx := new(bucket.Series).Context(t.Context())
+	require.Error(t, bucket.CheckOnce(ctx, refuse))
+	require.Error(t, bucket.CheckOnce(ctx, refuse))
+	require.NoError(t, bucket.CheckOnce(ctx, allow))
+	require.NoError(t, bucket.CheckOnce(ctx, refuse))
+	require.Error(t, bucket.CheckOnce(t.Context(), refuse), "other uploads are checked each")
 }

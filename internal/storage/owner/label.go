@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
@@ -17,6 +18,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // The names of the labels. They differ because one directory may be both --dir and --bucket.
@@ -154,4 +156,36 @@ func Dump(w io.Writer, file disk.File) error {
 	}
 	_, err = fmt.Fprintf(w, "%s version %d\ncluster %v\nnode %s\ndisk %016x\nbucket %q\n", Magic, version, l.Cluster, l.Node, l.Disk, l.Bucket)
 	return err
+}
+
+// OfBucket returns the label of a bucket, which it only reads.
+func OfBucket(ctx context.Context, b bucket.Bucket) (Label, error) { return read(ctx, b, BucketFile) }
+
+// rereadPause comes between a start's attempts to read a label.
+const rereadPause = time.Second
+
+// unreadable reports whether a local disk has refused to read the named label. A lack of permission is the operator's to mend.
+func (p *Places) unreadable(name string, err error) bool {
+	return disk.Unreadable(err) && !errors.Is(err, fs.ErrPermission) && (name != BucketFile || !p.cfg.RemoteBucket)
+}
+
+// read returns the label of a place. One that has been unreadable for disk.Patience counts as damaged, and so as none.
+func (p *Places) read(ctx context.Context, place bucket.Bucket, name string) (Label, error) {
+	label, err := read(ctx, place, name)
+	now := p.cfg.Runtime.Uptime()
+	if !p.unreadable(name, err) {
+		p.unreadSince.Delete(name)
+	} else if since, _ := p.unreadSince.LoadOrStore(name, now); now-since.(time.Duration) >= disk.Patience { //nolint:forcetypeassert // as stored
+		return Label{}, nil
+	}
+	return label, err
+}
+
+// readPatiently is read for a start, which waits for that verdict.
+func (p *Places) readPatiently(ctx context.Context, place bucket.Bucket, name string) (Label, error) {
+	for {
+		if label, err := p.read(ctx, place, name); !p.unreadable(name, err) || !sched.Sleep(ctx, p.cfg.Runtime, rereadPause) {
+			return label, err
+		}
+	}
 }

@@ -4,6 +4,7 @@ package pack
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -208,4 +209,36 @@ func decodeTable(table []byte, fileBytes int64) (*Table, error) {
 		}
 	}
 	return t, nil
+}
+
+// Gap is bytes of a pack that belong to no part any more.
+type Gap struct{ Offset, Size int64 }
+
+// Gaps returns where deleted parts were, in a pack that has been read. A Partial table shows none.
+func (t *Table) Gaps() (gaps []Gap) {
+	if t.Partial != nil {
+		return nil
+	}
+	members := slices.SortedFunc(t.Members(), func(a, b Member) int { return cmp.Compare(a.Offset, b.Offset) })
+	var from int64
+	for _, m := range append(members, Member{Offset: t.marksAt - int64(2*tableBytes)}) {
+		if from < m.Offset {
+			gaps = append(gaps, Gap{from, m.Offset - from})
+		}
+		from = max(from, m.Offset+m.Size)
+	}
+	return gaps
+}
+
+// Dump prints each part of a pack as part.Dump does. It goes on past one that it cannot read.
+func Dump(w io.Writer, t *Table, file io.ReaderAt, rows bool) (failures error) {
+	for m := range t.Members() {
+		fmt.Fprintf(w, "== %s: %d bytes at %d\n", m.Name(), m.Size, m.Offset)
+		r, err := part.Open(m.Name(), io.NewSectionReader(file, m.Offset, m.Size), m.Size, nil)
+		if err == nil {
+			err = part.Dump(w, r, rows)
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
 }

@@ -1,9 +1,11 @@
 package part
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 
 	"github.com/fxamacker/cbor/v2"
@@ -12,7 +14,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
-
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
 
@@ -176,4 +177,30 @@ func (c *cursor) entries(blocks []Block, day extent.Day, first extent.Key, offse
 
 func corruptFooter(name string, offset int64, reason string) *CorruptError {
 	return corrupt(name, Block{Keys: extent.All, Offset: offset}, reason)
+}
+
+// Find yields the offset and footer of each part in data whose footer is intact. It reads no block.
+func Find(data []byte) iter.Seq2[int64, *Footer] {
+	return func(yield func(int64, *Footer) bool) {
+		for from := 0; ; {
+			i := bytes.Index(data[from:], []byte(magic))
+			if from += i + len(magic); i < 0 || from+checksumBytes > len(data) {
+				return
+			}
+			upToEnd := data[:from+checksumBytes]
+			if f, ok := footerAtEnd(upToEnd); ok && !yield(int64(len(upToEnd))-f.Size, f) {
+				return
+			}
+		}
+	}
+}
+
+// footerAtEnd decodes the footer with which data ends, without being told where its part begins.
+func footerAtEnd(data []byte) (*Footer, bool) {
+	n, ok := tailBytes(data)
+	if !ok || n > int64(len(data)) {
+		return nil, false
+	}
+	f, err := decodeFooterWithin("", data[int64(len(data))-n:], int64(len(data)))
+	return f, err == nil
 }

@@ -7,6 +7,7 @@
 package part
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"sort"
@@ -16,6 +17,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
 
 // Block locates and describes one block of a part.
@@ -143,4 +145,15 @@ func (e *CorruptError) Error() string {
 
 func corrupt(name string, b Block, reason string) *CorruptError {
 	return &CorruptError{Name: name, Keys: b.Keys, Offset: b.Offset, Reason: reason}
+}
+
+// cursor reads the structures of a part. Each has its method beside its encoder.
+type cursor struct{ fields.Cursor }
+
+func cursorAt(b []byte) cursor { return cursor{fields.Cursor{Rest: b}} }
+
+func (c *cursor) key() extent.Key { return extent.Key{Hi: c.Uint64(), Lo: c.Uint64()} }
+
+func appendKey(dst []byte, k extent.Key) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, k.Hi), k.Lo)
 }

@@ -38,7 +38,7 @@ type Draft struct {
 	lost  []Region
 	// base is the backup whose files the draft began with.
 	base ID
-	// cleared is that backup's Cleared, and oldestDay the first of which the place has a file (series.go).
+	// cleared is that backup's Cleared, and oldestDay the first of which the place has a file (purges.go).
 	cleared   []tenant.DeletionID
 	oldestDay extent.Day
 	// faulty has the writes of its files that cannot be used (stranded.go).

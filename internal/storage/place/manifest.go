@@ -75,7 +75,7 @@ type Manifest struct {
 	Confirmed bool `json:"confirmed,omitempty" cbor:"21,keyasint,omitempty"`
 	// Exemptions says that rows may have them, as those of any cluster at version 8 may.
 	Exemptions bool `json:"exemptions,omitempty" cbor:"22,keyasint,omitempty"`
-	// Cleared has the deletions of series of which its files are known to have no row (series.go).
+	// Cleared has the deletions of series of which its files are known to have no row (purges.go).
 	Cleared []tenant.DeletionID `json:"cleared,omitempty" cbor:"23,keyasint,omitempty"`
 
 	// Uneven says that Beyond has added later files with purges that the others have not been through. It is not stored.

@@ -2,7 +2,11 @@
 // simulator can stand in for it.
 package disk
 
-import "io"
+import (
+	"context"
+	"io"
+	"sync/atomic"
+)
 
 // Dir is one flat directory. Missing files give errors that match fs.ErrNotExist.
 //
@@ -54,4 +58,17 @@ type Entry struct {
 	Err error
 	// Cold says that S3 has the object in a class from which it may have moved to an archive. Only a read can tell.
 	Cold bool
+}
+
+type counterKey struct{}
+
+// Counting returns a context whose Bulk files add to bytes as they reach the disk.
+func Counting(ctx context.Context, bytes *atomic.Int64) context.Context {
+	return context.WithValue(ctx, counterKey{}, bytes)
+}
+
+func countWritten(ctx context.Context, bytes int64) {
+	if counter, ok := ctx.Value(counterKey{}).(*atomic.Int64); ok {
+		counter.Add(bytes)
+	}
 }

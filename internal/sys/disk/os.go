@@ -118,3 +118,38 @@ type readOnlyFile struct {
 
 func (f readOnlyFile) WriteAt([]byte, int64) (int, error) { return 0, f.refusal }
 func (f readOnlyFile) Truncate(int64) error               { return f.refusal }
+
+// Together reports whether two directories are known to be on one file system.
+func Together(a, b Dir) bool {
+	first, ok := deviceOf(a)
+	second, alsoOK := deviceOf(b)
+	return ok && alsoOK && first == second
+}
+
+func deviceOf(dir Dir) (device uint64, ok bool) {
+	var stat unix.Stat_t
+	local, ok := dir.(osDir)
+	if !ok || unix.Stat(string(local), &stat) != nil {
+		return 0, false
+	}
+	return stat.Dev, true
+}
+
+// ReplaceFile durably replaces a file of the operating system in one step, so
+// that a crash or a reader finds either the old contents or the new.
+func ReplaceFile(path string, data []byte, mode fs.FileMode) error {
+	dir, err := OpenDir(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	f, err := os.CreateTemp(filepath.Dir(path), ".new-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	_, err = f.Write(data)
+	if err := errors.Join(err, f.Chmod(mode), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(f.Name(), path), dir.Sync())
+}

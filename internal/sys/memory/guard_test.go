@@ -54,3 +54,18 @@ func TestRowsAreRefusedBetweenCollectionsOnceTheRuntimeIsOverItsLimit(t *testing
 	require.NoError(t, g.Err(), "with little live, it is garbage that the collector will free")
 	runtime.KeepAlive(flood)
 }
+
+func TestTheBrakeWaitsForOneCollectionAndOnlyIfItIsBehind(t *testing.T) {
+	awaitCollection(func() bool { return false }, time.Hour)
+	awaitCollection(func() bool { return true }, time.Millisecond)
+
+	before, looks := collections(), 0
+	awaitCollection(func() bool {
+		if looks++; looks == 3 {
+			runtime.GC()
+		}
+		return true
+	}, time.Hour)
+	require.Greater(t, collections(), before)
+	require.LessOrEqual(t, looks, 3)
+}

@@ -92,3 +92,6 @@ func Sleep(ctx context.Context, rt Runtime, d time.Duration) bool {
 func Jitter(rt Runtime, d time.Duration) time.Duration {
 	return d - d/4 + time.Duration(rt.Uint64()%uint64(d/2+1))
 }
+
+// Simulated reports whether rt is other than the runtime of an ordinary process.
+func Simulated(rt Runtime) bool { return rt != Real && rt != Reusing }

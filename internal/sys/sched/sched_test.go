@@ -3,12 +3,14 @@ package sched_test
 import (
 	"context"
 	"errors"
+	"io"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -93,4 +95,40 @@ func TestAheadKeepsOrderAndLeavesNothingRunning(t *testing.T) {
 		require.Zero(t, running.Load())
 		require.Equal(t, last, time.Now(), "the rest were cancelled")
 	})
+}
+
+func TestPausesDoubleUpToTheLast(t *testing.T) {
+	var b sched.Backoff
+	for _, want := range []time.Duration{3, 6, 12, 20, 20} {
+		assert.Equal(t, want, b.Next(3, 20))
+	}
+	assert.EqualValues(t, 2, b.Next(3, 2), "a lower limit holds at once")
+}
+
+func TestNoCallBeginsAfterTheFirstError(t *testing.T) {
+	var first sched.FirstError
+	var called []int
+	err := first.Each(sched.Real, 5, 1, func(i int) error {
+		called = append(called, i)
+		if i == 2 {
+			return io.EOF
+		}
+		return nil
+	})
+	require.Same(t, io.EOF, err)
+	require.Equal(t, []int{0, 1, 2}, called)
+
+	first.Set(errors.New("later"))
+	require.Same(t, io.EOF, first.Err())
+}
+
+// Past the year 2157, package time measures by the wall clock. Only in a bubble can a test move its clocks.
+func TestUptimeDoesNotRestOnPackageTime(t *testing.T) {
+	before := sched.Real.Uptime()
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC)))
+		require.InDelta(t, 0, (sched.Real.Uptime() - before).Hours(), 1)
+	})
+	time.Sleep(time.Millisecond)
+	require.GreaterOrEqual(t, sched.Real.Uptime()-before, time.Millisecond)
 }

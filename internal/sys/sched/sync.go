@@ -3,8 +3,10 @@ package sched
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Signal wakes one waiter. Notifications that nobody has taken yet count as one.
@@ -147,4 +149,105 @@ func Each(rt Runtime, n, width int, f func(i int) error) error {
 	}
 	group.Join(work)
 	return errors.Join(errs...)
+}
+
+// After runs f as a task once d has passed, unless ctx has ended by then. The caller must call stop when it ends ctx.
+// Outside the simulator no task exists meanwhile, which suits a time limit that is seldom reached.
+func After(ctx context.Context, rt Runtime, d time.Duration, f func()) (stop func() bool) {
+	if Simulated(rt) {
+		rt.Go(func() {
+			if Sleep(ctx, rt, d) {
+				f()
+			}
+		})
+		return func() bool { return false }
+	}
+	return time.AfterFunc(d, func() {
+		if ctx.Err() == nil {
+			f()
+		}
+	}).Stop
+}
+
+// FirstError keeps the first failure of several tasks, so that the others can stop
+// and the caller sees the cause alone. The zero value is ready, and safe for concurrent use.
+type FirstError struct{ first atomic.Pointer[error] }
+
+// Set records err, unless it is nil or comes after another.
+func (e *FirstError) Set(err error) {
+	if err != nil {
+		e.first.CompareAndSwap(nil, &err)
+	}
+}
+
+// Err returns the first failure, if there has been one.
+func (e *FirstError) Err() error {
+	if err := e.first.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Each is like the function [Each], but begins no call after a failure, and returns only that one.
+func (e *FirstError) Each(rt Runtime, n, width int, f func(i int) error) error {
+	_ = Each(rt, n, width, func(i int) error {
+		if e.Err() == nil {
+			e.Set(f(i))
+		}
+		return nil
+	})
+	return e.Err()
+}
+
+// ProbeLocks returns once each of the locks has been free. It holds one at a time.
+func ProbeLocks(locks ...sync.Locker) {
+	for _, l := range locks {
+		l.Lock()
+		l.Unlock() //nolint:staticcheck // getting the lock is the whole test
+	}
+}
+
+// Backoff is the last of a run of pauses, each twice as long as the one before. The zero value begins a run.
+// It only counts, since the libraries that also sleep do so on the real clock.
+type Backoff time.Duration
+
+// Next returns the next pause of a run that begins with first and grows to last.
+func (b *Backoff) Next(first, last time.Duration) time.Duration {
+	pause := min(max(2*time.Duration(*b), first), last)
+	*b = Backoff(pause)
+	return pause
+}
+
+// Pauses remembers what is to be left alone for a while, such as a peer that has had no room.
+// The zero value has none. It is safe for concurrent use, and takes no lock while no pause is on.
+type Pauses[K comparable] struct {
+	// last is the uptime at which all have ended.
+	last  atomic.Int64
+	mu    sync.Mutex
+	until map[K]time.Duration
+}
+
+// Begin pauses key for about d.
+func (p *Pauses[K]) Begin(rt Runtime, key K, d time.Duration) {
+	now := rt.Uptime()
+	until := now + Jitter(rt, d)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.until == nil {
+		p.until = map[K]time.Duration{}
+	}
+	maps.DeleteFunc(p.until, func(_ K, until time.Duration) bool { return until <= now })
+	p.until[key] = until
+	p.last.Store(max(p.last.Load(), int64(until)))
+}
+
+// On reports whether key is paused.
+func (p *Pauses[K]) On(rt Runtime, key K) bool {
+	now := rt.Uptime()
+	if int64(now) >= p.last.Load() {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return now < p.until[key]
 }

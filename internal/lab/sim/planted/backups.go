@@ -78,7 +78,7 @@ var backupBugs = []bug{
 		{"node/salvage/placement.go", "return !slices.Contains(s.owners, r.view.Self())", "return false"},
 	}},
 	{"restore: the members are not told of a mark", "TestAMarkReachesEveryQueryBeforeARestoreGoesOn", []edit{
-		{"node/salvage/marks.go", "return r.tellMembers(ctx, &inheritance{Record: records[i]})", "return nil"},
+		{"node/salvage/salvage.go", "return r.tellMembers(ctx, &inheritance{Record: records[i]})", "return nil"},
 	}},
 	{"restore: one owner is enough", "TestARestoreNeedsTwoOwners", []edit{
 		{"node/salvage/receive.go", "return 2", "return 1"},

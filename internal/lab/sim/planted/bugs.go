@@ -79,7 +79,7 @@ var promiseBugs = []bug{
 		{"control/rebuild.go", "r.Members[i].Fence = entry.Start;", "r.Members[i].Fence = m.Fence;"},
 	}},
 	{"rule 8: starts of rival rebuilds talk to each other", "TestRule8StartsOfRivalRebuildsDoNotBothSit", []edit{
-		{"core/quorum/generation.go", "return a != b &&", "return false &&"},
+		{"core/quorum/table.go", "return a != b &&", "return false &&"},
 	}},
 	{"rule 8: a witness adopts what it did not testify to", "TestRule8AWitnessIsBoundByItsTestimony", []edit{
 		{"node/member/memory.go", "v.testified++", ""},

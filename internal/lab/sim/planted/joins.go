@@ -6,7 +6,7 @@ var joinBugs = []bug{
 		{"control/placement/join.go", "if c.moves > 0 {", "if false {"},
 	}},
 	{"joins: control keeps the record of the higher shard", "TestShardsJoinOnceTheirTenantIsQuiet", []edit{
-		{"control/join.go", "d.writes[shardKey(high)] = nil", ""},
+		{"control/reshaping.go", "d.writes[shardKey(high)] = nil", ""},
 	}},
 	{"rule 10: a joined shard inherits no proof", "TestAJoinCostsNoProof", []edit{
 		{"core/quorum/standing.go", " || m.provenKeys(proofs, r.Keys).Covers(r.Keys)", ""},

@@ -140,6 +140,6 @@ var rulerBugs = []bug{
 		{"node/quota/watch.go", "if len(rec.Doubts) > 0 {", "if false {"},
 	}},
 	{"ruler: a second deletion within the minute spares the groups", "TestRuleGroupsOutlastRetentionAndGoWithTheirTenant", []edit{
-		{"core/tenant/annex.go", "max(r.AnnexFloor, extent.LastingTime(r.Floor)) + 1", "extent.LastingTime(r.Floor) + 1"},
+		{"core/tenant/policy.go", "max(r.AnnexFloor, extent.LastingTime(r.Floor)) + 1", "extent.LastingTime(r.Floor) + 1"},
 	}},
 }

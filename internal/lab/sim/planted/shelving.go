@@ -45,7 +45,7 @@ var shelvingBugs = []bug{
 		{"node/member/history.go", "uint64(s.Version) > v.shelving.letGo.Load()", "v.shelving.letGo.Load() == 0"},
 	}},
 	{"returns: every visit ends a rebuild", "TestANodeThatKeepsLeavingCancelsOnlyOneRebuild", []edit{
-		{"control/returnees.go", "now-r.away >= r.probation", "true"},
+		{"control/comebacks.go", "now-r.away >= r.probation", "true"},
 	}},
 	{"returns: a rebuilt control has given nobody up", "TestARebuiltControlGivesAReturnedNodeItsShelvesBack", []edit{
 		{"control/shelves.go", "former[id] > kept[id]", "former[id] > kept[id] && false"},

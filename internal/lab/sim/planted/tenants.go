@@ -6,10 +6,10 @@ var tenantBugs = []bug{
 		{"node/admin/tenants.go", "cmp.Or(epochOf(ctx), &would.Version)", "cmp.Or(&would.Version)"},
 	}},
 	{"commands: a drain or a throttle has no basis", "TestNoAbandonedCommandUndoesALaterOne", []edit{
-		{"control/basis.go", "return basis != nil && (", "return false && ("},
+		{"control/changes.go", "return basis != nil && (", "return false && ("},
 	}},
 	{"commands: a forget has no basis", "TestAnAbandonedForgetSparesANodeThatHasComeBack", []edit{
-		{"control/basis.go", "return req.Basis != nil && ", "return false && "},
+		{"control/changes.go", "return req.Basis != nil && ", "return false && "},
 	}},
 	{"commands: all means what is open when the request arrives", "TestAnAbandonedCommandForAllSettlesNoLaterDoubt", []edit{
 		{"node/admin/basis.go", "b != nil && *b != basisOfAll(ids)", "b != nil && false"},

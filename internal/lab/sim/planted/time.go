@@ -15,13 +15,13 @@ var timeBugs = []bug{
 		{"control/calendar/calendar.go", "if e.Oldest < c.Purgeable {", "if c.PurgeLine = c.Purgeable; false {"},
 	}},
 	{"time: a purge does not wait for its notice to be stored", "TestANodeThatAloneHearsOfAPurgeDeletesNothing", []edit{
-		{"control/rebuild_notice.go", "return 2*shards > len(s.table)", "return shards >= 0"},
+		{"control/rebuild_confirm.go", "return 2*shards > len(s.table)", "return shards >= 0"},
 	}},
 	{"time: a rebuild outvotes the witness of a notice", "TestOneWitnessOfAPurgeKeepsItsDayClosed", []edit{
 		{"control/calendar/calendar.go", "noticed.Heed(c.SoundNotice())", "_ = c"},
 	}},
 	{"time: an overruled notice counts", "TestAnOverruledNoticeHidesNothingAfterTheNextRebuild", []edit{
-		{"control/calendar/notice.go", "cmp.Compare(n.Generation, o.Generation), cmp.Compare(n.Line, o.Line)",
+		{"control/calendar/calendar.go", "cmp.Compare(n.Generation, o.Generation), cmp.Compare(n.Line, o.Line)",
 			"cmp.Compare(n.Line, o.Line), cmp.Compare(n.Generation, o.Generation)"},
 	}},
 	{"time: a full disk never reports a notice", "TestFullDisksDoNotHoldUpAPurge", []edit{

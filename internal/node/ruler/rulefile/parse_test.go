@@ -1,6 +1,7 @@
 package rulefile_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -140,4 +141,46 @@ rules:
 	rule := file.Groups[0].Rules[1]
 	require.Equal(t, map[string]string{"severity": "page", "team": "db"}, rulefile.Strings(rule.Labels))
 	require.Equal(t, map[string]string{"severity": "ticket", "team": "web"}, rulefile.Strings(rule.Annotations))
+}
+
+func TestATemplatePaysForCompilingItsExpressions(t *testing.T) {
+	for text, want := range map[string]error{
+		`{{ match "` + strings.Repeat("a", 1024) + `" "" }}`: nil,
+		`{{ match "` + strings.Repeat("a", 1025) + `" "" }}`: rulefile.ErrTooCostly,
+		`{{ range 100 }}{{ match "a{10}" "" }}{{ end }}`:     nil,
+		`{{ range 100 }}{{ match "a{1000}" "" }}{{ end }}`:   rulefile.ErrTooCostly,
+	} {
+		_, err := expand(t, text)
+		require.ErrorIs(t, err, want, "%.100s", text)
+	}
+}
+
+func TestAReplacementPaysForEachSearch(t *testing.T) {
+	text := strings.Repeat("a", 8000)
+	_, err := expand(t, `{{ reReplaceAll "b|a" "" "`+text+`" }}`)
+	require.NoError(t, err)
+	_, err = expand(t, `{{ reReplaceAll "a*b|a" "" "`+text+`" }}`)
+	require.ErrorIs(t, err, rulefile.ErrTooCostly)
+}
+
+func TestATemplateEndsWithItsContext(t *testing.T) {
+	compiled, err := rulefile.NewTemplate(`{{ range 100 }}{{ . }}{{ end }}`)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, _, err = compiled.Expand(ctx, scope)
+	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestATemplatesDepthIsBounded(t *testing.T) {
+	const shorten = `{{ define "a" }}{{ if . }}{{ template "a" slice . 1 }}{{ end }}{{ end }}`
+	for text, want := range map[string]error{
+		shorten + `{{ range 9 }}{{ template "a" "` + strings.Repeat("x", 100) + `" }}{{ end }}`: nil,
+		shorten + `{{ template "a" "` + strings.Repeat("x", 300) + `" }}`:                       rulefile.ErrTooCostly,
+		`{{ if 0 }}` + strings.Repeat(`{{ else if 0 }}`, 400) + `{{ end }}`:                     nil,
+		`{{ ` + strings.Repeat("(", 2000) + "1" + strings.Repeat(")", 2000) + ` }}`:             rulefile.ErrTooCostly,
+	} {
+		_, err := expand(t, text)
+		require.ErrorIs(t, err, want, "%.100s", text)
+	}
 }

@@ -65,7 +65,7 @@ func TestAHeavyTenantThatHasJustComeBeginsWithFewRequests(t *testing.T) {
 			time.Sleep(since)
 			turn := d.cfg.Shares.Turn("large")
 			require.NoError(d.t, turn.Begin(d.t.Context()))
-			turn.Spend(d.t.Context(), time.Hour, nil)
+			turn.Spend(d.t.Context(), pace.Work{Likely: time.Hour})
 			turn.End()
 			require.NoError(d.t, d.admitted(d.t.Context(), "large", 1, func(t *ticket) error {
 				d.dispatch(d.t.Context(), t, nil, nil)

@@ -18,9 +18,14 @@ import (
 const (
 	// The replicas' work on a request is estimated at parseFactor times its parsing, which is dear when series
 	// are new, and rowTime for each row, and pieceTime for each write.
-	parseFactor = 4
+	parseFactor = 5
 	rowTime     = 600 * time.Nanosecond
 	pieceTime   = 200 * time.Microsecond
+	// However slow the router is, a row counts in the long run for no more than mostRowTime, and mostByteTime for each
+	// of its bytes. That is more than a new series takes, and comes to about 30,000 rows a second for each core of the router.
+	mostRowTime, mostByteTime = 10 * time.Microsecond, 40 * time.Nanosecond
+	// sampledRows is about how many rows of a piece tell their size.
+	sampledRows = 8
 	// sliceRows is the most rows in one of a heavy tenant's writes, since others' writes queue behind each.
 	// It has fewer, down to leastSliceRows, if they would take the replicas over sliceWork.
 	sliceRows, leastSliceRows = 1024, 128
@@ -63,17 +68,19 @@ func (t *ticket) endTurn() {
 	t.door.Leave()
 }
 
-// dispatch saves a request's pieces side by side, and ends its turn once all are under way.
+// dispatch saves a request's pieces side by side, and leaves the door once all are under way.
 func (r *Router) dispatch(ctx context.Context, t *ticket, pieces []piece, save func(piece) error) []error {
 	perRow := rowTime
 	if !t.cold {
 		perRow += parseFactor * (t.parsed + t.turn.Took()) / time.Duration(t.rows)
 	}
-	work := func(rows, pieces int) time.Duration {
-		return time.Duration(rows)*perRow + time.Duration(pieces)*pieceTime
+	mostPerRow := mostRowTime + mostByteTime*time.Duration(meanBytes(pieces))
+	work := func(rows, pieces int) pace.Work {
+		writes := time.Duration(pieces) * pieceTime
+		return pace.Work{Likely: time.Duration(rows)*perRow + writes, Most: time.Duration(rows)*mostPerRow + writes}
 	}
 	if r.cfg.Shares.Standing(t.tenant) != pace.Heavy {
-		t.turn.Spend(ctx, work(t.rows, len(pieces)), nil)
+		t.turn.Spend(ctx, work(t.rows, len(pieces)))
 		t.endTurn()
 		return r.each(pieces, save)
 	}
@@ -89,17 +96,30 @@ func (r *Router) dispatch(ctx context.Context, t *ticket, pieces []piece, save f
 		if errs[i] = room.Acquire(ctx); errs[i] != nil {
 			break
 		}
-		done := make(chan struct{})
+		estimate := work(p.batch.Len(), 1)
+		t.turn.Spend(ctx, estimate)
 		tasks.Go(func() {
-			errs[i] = save(p)
+			began := r.rt.Uptime()
+			if errs[i] = save(p); errs[i] == nil {
+				r.cfg.Shares.Refund(estimate.Likely - (r.rt.Uptime() - began))
+			}
 			room.Release()
-			close(done)
 		})
-		t.turn.Spend(ctx, work(p.batch.Len(), 1), done)
 	}
 	t.endTurn()
 	tasks.Wait()
 	return errs
+}
+
+// meanBytes estimates the size of a row's labels and histogram.
+func meanBytes(pieces []piece) int {
+	var bytes, count int
+	for _, p := range pieces {
+		for i := 0; i < p.batch.Len(); i += 1 + p.batch.Len()/sampledRows {
+			bytes, count = bytes+p.batch.Series[i].LabelBytes()+len(p.batch.Extra(i)), count+1
+		}
+	}
+	return bytes / max(count, 1)
 }
 
 // slice cuts pieces into ones of at most so many rows.

@@ -21,7 +21,7 @@ func onTwoProcessors(t *testing.T, test func(door)) {
 		d.door = newDoor(d.cfg.Shares)
 		turn := d.cfg.Shares.Turn("flood")
 		require.NoError(t, turn.Begin(d.t.Context()))
-		turn.Spend(d.t.Context(), time.Hour, nil)
+		turn.Spend(d.t.Context(), pace.Work{Likely: time.Hour})
 		turn.End()
 		test(d)
 	})
@@ -62,7 +62,31 @@ func TestOnlyAHeavyTenantBesideOthersIsSentInPacedSlices(t *testing.T) {
 		}
 		writes, last := d.send("flood", count)
 		require.Len(t, writes, 101)
-		require.Equal(t, 100*(sliceRows*rowTime+pieceTime), last, "the pace is the processors', and not the disk's")
+		require.InDelta(t, float64(100*(sliceRows*rowTime+pieceTime)), float64(last), float64(11*time.Millisecond), "the pace is the processors', and not the disk's")
+	})
+}
+
+// A host that withholds the router's cores makes parsing seem dear.
+func TestAStarvedRouterDoesNotChargeATenantForItsOwnDelays(t *testing.T) {
+	onTwoProcessors(t, func(d door) {
+		const requests, count, stall = 500, 1000, 20 * time.Millisecond
+		d.send("light", 1)
+		batch := rows.NewBatch(count)
+		for i := range count {
+			batch.Add(&rows.Series{}, int64(i), 0, "")
+		}
+		var senders sync.WaitGroup
+		for range requests {
+			senders.Go(func() {
+				assert.NoError(t, d.admitted(d.t.Context(), "flood", count, func(t *ticket) error {
+					time.Sleep(stall)
+					d.dispatch(d.t.Context(), t, []piece{{batch: batch}}, func(piece) error { return nil })
+					return nil
+				}))
+			})
+			time.Sleep(stall * 5 / 4)
+		}
+		senders.Wait()
 	})
 }
 

@@ -16,7 +16,7 @@ func withHeavy(t *testing.T, test func(tenants)) {
 		n.use("other", 0)
 		turn := n.Shares.Turn("heavy")
 		require.NoError(t, turn.Begin(t.Context()))
-		turn.Spend(t.Context(), time.Hour, nil)
+		turn.Spend(t.Context(), work(time.Hour))
 		turn.End()
 		test(n)
 	})
@@ -54,18 +54,20 @@ func (n tenants) queue(places *Places, tenant string, count int) chan Place {
 
 func TestAWriteThatWaitsOffItsWorkHoldsUpOnlyWrites(t *testing.T) {
 	withHeavy(t, func(n tenants) {
-		var begun atomic.Int32
+		var sent atomic.Int32
 		for range 10 {
 			go func() {
 				if turn := n.Shares.WriteTurn("heavy"); turn.Begin(n.t.Context()) == nil {
-					begun.Add(1)
-					turn.Spend(n.t.Context(), time.Second, nil)
+					turn.Spend(n.t.Context(), work(time.Second))
+					sent.Add(1)
 				}
 			}()
 		}
 		synctest.Wait()
 		require.Len(t, n.ask("heavy", 10), 3)
-		require.EqualValues(t, 3, begun.Load())
+		require.EqualValues(t, 1, sent.Load())
+		time.Sleep(time.Second)
+		require.EqualValues(t, 4, sent.Load())
 	})
 }
 

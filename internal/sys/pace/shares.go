@@ -22,8 +22,6 @@ const (
 	sliceTime = time.Millisecond
 	// A tenant that has used half of the processors over burstTime is heavy too. Otherwise a flood would begin unchecked.
 	burstTime = 25 * time.Millisecond
-	// mostOverpaid is how much a tenant may be credited for waits that ran over.
-	mostOverpaid = 4 * sliceTime
 )
 
 // shortWork is how long one task computes before it gives way, by its tenant's standing.
@@ -52,8 +50,8 @@ const (
 type Shares struct {
 	rt         sched.Runtime
 	processors int
-	// turns are held while computing. A write holds one of paces too, and keeps that while it waits off its replicas' work.
-	turns, paces *Places
+	// turns are held while computing.
+	turns *Places
 	// crowded reports whether tasks have just had to wait for a processor.
 	crowded func() bool
 	// expectedTill is the uptime until which more requests of tenants are expected.
@@ -65,6 +63,7 @@ type Shares struct {
 	latest, previous, top *account
 	// sweepAt is the uptime at which the accounts of absent tenants are next dropped.
 	sweepAt time.Duration
+	spent   spending
 	load    load
 	// Until these uptimes late writes make the node overloaded, and the queries of a tenant that is alone stand as a heavy one's.
 	starvedTill, writesFirstTill time.Duration
@@ -81,8 +80,6 @@ type account struct {
 	came time.Duration
 	// burst is the same as used, but fades over burstTime.
 	burst float64
-	// owed is time that it has spent and not yet waited off.
-	owed time.Duration
 	// lines counts the Places at which it holds a place or waits for one.
 	lines int
 	// shed has no Tenant. Its last request was refused at the uptime shedAt, and its last write at writeShedAt.
@@ -103,8 +100,7 @@ func NewShares(rt sched.Runtime, processors int) *Shares {
 	s := &Shares{rt: rt, processors: processors, accounts: map[string]*account{}}
 	s.crowded = func() bool { return sched.Crowded(rt) }
 	s.load = load{cpuTime: func() time.Duration { return sched.CPUTime(rt) }, used: sched.CPUTime(rt), readAt: rt.Uptime()}
-	s.turns, s.paces = s.newPlaces(s.turnRule), s.newPlaces(s.turnRule)
-	// Paces are not lent: they stand for work on other nodes, which could not be taken back.
+	s.turns = s.newPlaces(s.turnRule)
 	s.turns.lends, s.turns.forQueries = s.hasIdleProcessor, true
 	return s
 }
@@ -198,8 +194,8 @@ type Turn struct {
 	shares *Shares
 	tenant string
 	writes bool
-	// place is one of the turns, and pace one of the paces.
-	place, pace Place
+	// place is one of the turns.
+	place Place
 	// account and standing are the tenant's as the turn began. The account is nil unless the turn lasts.
 	account  *account
 	standing Standing
@@ -222,13 +218,7 @@ func (t *Turn) Begin(ctx context.Context) (err error) {
 	if s == nil || t.lasts() {
 		return nil
 	}
-	if t.writes {
-		if t.pace, err = s.paces.Take(ctx, t.tenant); !t.pace.Held() {
-			return err
-		}
-	}
 	if t.place, err = s.turns.take(ctx, t.tenant, sched.Forever, t.writes); !t.place.Held() {
-		t.pace.Leave()
 		return err
 	}
 	t.account, t.standing, t.began = t.place.line.account, t.place.standing, s.rt.Uptime()
@@ -254,7 +244,6 @@ func (t *Turn) End() {
 	}
 	t.account = nil
 	t.place.leave(now)
-	t.pace.leave(now)
 }
 
 // Pause is End, and returns a function that undoes it. If ctx has ended by then, the task goes on without a turn.
@@ -291,7 +280,8 @@ func (t *Turn) GiveWay() {
 		return
 	}
 	rt := t.shares.rt
-	if before := rt.Uptime(); t.used+before-t.began > shortWork[t.standing] {
+	before := rt.Uptime()
+	if took := t.used + before - t.began; took > shortWork[t.standing] && (!t.writes || took > shortWrite || !t.shares.spent.isBelowFloor(before)) {
 		rt.GiveWay(sliceTime)
 		if waited := rt.Uptime() - before; waited > sliceTime/100 {
 			t.began += waited
@@ -310,34 +300,4 @@ func (s *Shares) Yielder(tenant string) func() {
 			s.rt.GiveWay(sliceTime)
 		}
 	}
-}
-
-// Spend charges for work that the task has set off elsewhere, and that will take about so long.
-// A heavy tenant waits meanwhile, but not once done is closed. A write then holds up only other writes: it leaves its processor.
-func (t *Turn) Spend(ctx context.Context, work time.Duration, done <-chan struct{}) {
-	if !t.lasts() {
-		return
-	}
-	s, a := t.shares, t.account
-	var delay time.Duration
-	s.mu.Lock()
-	if now := s.rt.Uptime(); s.standing(a, now) != Heavy {
-		s.charge(a, work, now)
-	} else if a.owed += work; a.owed >= sliceTime {
-		delay, a.owed = a.owed, 0
-	}
-	s.mu.Unlock()
-	if delay == 0 {
-		return
-	}
-	if t.writes {
-		t.place.Leave()
-	}
-	due := s.rt.Uptime() + delay
-	s.rt.Wait(ctx, done, delay)
-	t.GiveWay()
-	// Beside background work a task wakes late, which would otherwise double what the tenant pays.
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	a.owed = max(a.owed-max(s.rt.Uptime()-due, 0), -mostOverpaid)
 }

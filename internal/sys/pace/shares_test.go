@@ -27,6 +27,9 @@ func onSixProcessors(t *testing.T, test func(tenants)) {
 	})
 }
 
+// work is so much, and far from the floor.
+func work(d time.Duration) Work { return Work{Likely: d, Most: 10 * d} }
+
 // use has a tenant compute for a time.
 func (n tenants) use(tenant string, d time.Duration) {
 	turn := n.Shares.Turn(tenant)
@@ -76,7 +79,7 @@ func TestATenantThatUsesFarLessThanAnotherIsLight(t *testing.T) {
 		n.use("other", 0)
 		require.Equal(t, Heavy, n.Shares.Standing("wide"))
 		turn := <-n.ask("flood", 1)
-		turn.Spend(n.t.Context(), 10*time.Second, nil)
+		turn.Spend(n.t.Context(), work(10*time.Second))
 		require.Equal(t, []Standing{Light, Heavy}, []Standing{n.Shares.Standing("wide"), n.Shares.Standing("flood")})
 		time.Sleep(5 * useTime)
 		require.Equal(t, Light, n.Shares.Standing("flood"), "its use is forgotten")
@@ -126,38 +129,82 @@ func TestALongTurnYields(t *testing.T) {
 
 func TestOnlyAHeavyTenantWaitsOffWhatItSpends(t *testing.T) {
 	onSixProcessors(t, func(n tenants) {
-		n.use("other", 0)
+		n.use("other", mostUnspent)
 		turn, began := <-n.ask("t", 1), time.Now()
-		turn.Spend(n.t.Context(), 10*time.Second, nil)
+		turn.Spend(n.t.Context(), work(10*time.Second))
 		require.Zero(t, time.Since(began))
-		for range 100 {
-			turn.Spend(n.t.Context(), sliceTime/10, nil)
+		for range 301 {
+			turn.Spend(n.t.Context(), work(3*sliceTime))
 		}
-		require.Equal(t, 10*sliceTime, time.Since(began))
-		done := make(chan struct{})
-		close(done)
-		turn.Spend(n.t.Context(), time.Hour, done)
-		require.Equal(t, 10*sliceTime, time.Since(began))
+		require.Equal(t, 300*sliceTime-mostUnspent, time.Since(began), "it has three processors")
+		require.Len(t, n.ask("t", 100), 3, "and holds none of them meanwhile")
 	})
 }
 
-// lateRuntime wakes every task a millisecond late.
+func TestAHeavyTenantIsHeldBelowTheFloorOnlyForAMoment(t *testing.T) {
+	onSixProcessors(t, func(n tenants) {
+		n.use("other", 0)
+		turn := <-n.ask("t", 1)
+		turn.Spend(n.t.Context(), work(10*time.Second))
+		spend := func(likely time.Duration) time.Duration {
+			began := time.Now()
+			for range 1000 {
+				turn.Spend(n.t.Context(), Work{Likely: likely, Most: 30 * time.Millisecond})
+			}
+			return time.Since(began)
+		}
+		require.InEpsilon(t, time.Second, spend(3*time.Millisecond), 0.02)
+		require.InEpsilon(t, 10*time.Second+floorAhead, spend(300*time.Millisecond), 0.02)
+		require.InEpsilon(t, time.Second, spend(3*time.Millisecond), 0.02, "it owes nothing for what the floor let pass")
+	})
+}
+
+// courteousRuntime counts the times that a task gives way.
+type courteousRuntime struct {
+	sched.Runtime
+	times *int
+}
+
+func (r courteousRuntime) GiveWay(time.Duration) { *r.times++ }
+
+func TestAWriteBelowTheFloorGivesWayOnlyIfItIsLong(t *testing.T) {
+	withHeavy(t, func(n tenants) {
+		var times int
+		n.Shares.rt = courteousRuntime{n.Shares.rt, &times}
+		givesWay := func(after time.Duration) bool {
+			turn := n.Shares.WriteTurn("heavy")
+			require.NoError(t, turn.Begin(n.t.Context()))
+			defer turn.End()
+			time.Sleep(after)
+			times = 0
+			turn.GiveWay()
+			return times > 0
+		}
+		require.False(t, givesWay(shortWrite))
+		require.True(t, givesWay(2*shortWrite))
+		flood := n.Shares.WriteTurn("heavy")
+		flood.Spend(n.t.Context(), work(time.Second))
+		require.True(t, givesWay(2*sliceTime))
+	})
+}
+
+// lateRuntime wakes every task late.
 type lateRuntime struct{ sched.Runtime }
 
 func (r lateRuntime) Wait(ctx context.Context, done <-chan struct{}, d time.Duration) bool {
-	return r.Runtime.Wait(ctx, done, d+time.Millisecond)
+	return r.Runtime.Wait(ctx, done, d+8*time.Millisecond)
 }
 
 func TestAHeavyTenantDoesNotPayForWakingLate(t *testing.T) {
 	onSixProcessors(t, func(n tenants) {
 		n.use("other", 0)
 		turn, began := <-n.ask("t", 1), time.Now()
-		turn.Spend(n.t.Context(), 10*time.Second, nil)
+		turn.Spend(n.t.Context(), work(10*time.Second))
 		n.Shares.rt = lateRuntime{n.Shares.rt}
-		for range 100 {
-			turn.Spend(n.t.Context(), sliceTime, nil)
+		for range 1000 {
+			turn.Spend(n.t.Context(), work(3*sliceTime))
 		}
-		require.InDelta(t, 100*sliceTime, time.Since(began), float64(sliceTime))
+		require.InDelta(t, 1000*sliceTime, time.Since(began), float64(mostUnspent+sliceTime))
 	})
 }
 

@@ -94,7 +94,7 @@ func TestAHeavyTenantsQueriesWaitAndAreThenRefused(t *testing.T) {
 		}
 		turn := shares.Turn("heavy")
 		require.NoError(t, turn.Begin(t.Context()))
-		turn.Spend(t.Context(), time.Hour, nil)
+		turn.Spend(t.Context(), pace.Work{Likely: time.Hour})
 		for range 100 {
 			require.NoError(t, begin("heavy"), "it is alone")
 		}

@@ -82,6 +82,26 @@ func TestAZoneFollowsAllItsShardsAtOnceAndNobodyFlushesForIt(t *testing.T) {
 	}, manyShards, pacedMoves, shipsAll, func(s *sim.Settings) { s.Tuning.FlushInterval = time.Hour })
 }
 
+// A member's own calls may go on failing for seconds, on connections from the time of the cut.
+func TestAMemberKeepsAFollowerThatItCannotReachYet(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.cutZone(s.c)
+		for s.Status(s.a).StandIns < len(s.Table()) {
+			s.save(s.a)
+			s.Sleep(time.Second)
+		}
+		s.heal()
+		lift := s.drop(func(p simnet.Packet) bool { return calls(s.b, "")(p) && p.To == s.c.Addr })
+		s.soon(11*time.Second, "three copies", func() bool { return s.Status(s.a).ThreeCopies })
+		s.Sleep(4 * time.Second)
+		lift()
+		s.drop(fetches(s.c))
+		s.save(s.b)
+		s.True(s.Status(s.a).ThreeCopies, "a new write needs no repair")
+	}, manyShards, pacedMoves)
+}
+
 func TestAFollowersCopyDoesNotSaveAWrite(t *testing.T) {
 	play(t, func(s *story) {
 		s.returnWithoutSeats()

@@ -20,6 +20,8 @@ const (
 	reunionSpread = 3 * time.Second
 	// followLook is how often a node looks whether it has become well enough to follow.
 	followLook = 250 * time.Millisecond
+	// followerGrace outlasts the calls and dials that began while a follower was cut off, and fail after it is back.
+	followerGrace = 10 * time.Second
 )
 
 // following is how far a node has come with a shard whose seat is kept for it.
@@ -147,6 +149,17 @@ func (r *Repairer) keepsUp(rec *quorum.Record) bool {
 	return r.following[rec.Keys] == keepingUp && rec.MayFollow(r.view.Self())
 }
 
+// dropFollower ends the writes to a partner that cannot be reached, which asks again when it is back.
+// One that has just asked is kept. It would not know that it had been dropped, and would miss every write until its next survey.
+func (r *Repairer) dropFollower(p *partner) {
+	r.mu.Lock()
+	lapsed := r.rt.Uptime() >= p.followedAt+followerGrace
+	r.mu.Unlock()
+	if lapsed {
+		r.setFollowed(p.id, nil)
+	}
+}
+
 // setFollowed replaces the keys on which a peer follows this node's writes. Late rows have three copies from
 // then on, so the keepers are told at once of those that came before, which the follower does not fetch.
 func (r *Repairer) setFollowed(peer quorum.NodeID, keys extent.Ranges) {
@@ -154,7 +167,7 @@ func (r *Repairer) setFollowed(peer quorum.NodeID, keys extent.Ranges) {
 	var begun extent.Ranges
 	r.mu.Lock()
 	if p := r.partners[peer]; p != nil {
-		begun, p.followed = keys.Subtract(p.followed), keys
+		begun, p.followed, p.followedAt = keys.Subtract(p.followed), keys, r.rt.Uptime()
 	}
 	r.mu.Unlock()
 	for _, shard := range begun {

@@ -39,8 +39,9 @@ type partner struct {
 	holdings map[extent.Range]*holding
 	contact  contact
 	followUp followUp
-	// followed is the keys on which it follows this node's writes.
-	followed extent.Ranges
+	// followed is the keys on which it follows this node's writes, and followedAt the uptime at which it last said so.
+	followed   extent.Ranges
+	followedAt time.Duration
 	// untold is what the next survey will tell it.
 	untold news
 	// cut is what this node held when the partner last began to miss writes.
@@ -183,7 +184,7 @@ func (r *Repairer) surveyPartner(p *partner, shared []*quorum.Record) ([]*holdin
 
 	holdings, err := r.ask(ctx, p.id, shared, func(rec *quorum.Record) purpose { return r.purposeOf(rec, p.id) }, tell)
 	if err != nil && r.cfg.Endpoint.Unreachable(p.id) {
-		r.setFollowed(p.id, nil) // it asks again, shard by shard, when it is back
+		r.dropFollower(p)
 	}
 	r.file(p, holdings, err, tell)
 	r.cfg.Keeper.Survey(r.closedNews(holdings))

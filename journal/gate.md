@@ -173,6 +173,43 @@ One long seed of that kind outweighs the other nineteen. These figures are from 
 The mean lies a little nearer to the same floors, so it notices a loss of service in all seeds no later, and fails by chance a tenth as often. The median would
 pass a cluster that served nothing in nine seeds of twenty. Runs of 200 seeds or more, of which the gate has two, check the pool as before.
 
+## Floors that failed half of all commits
+
+The pooled floors had been put back for twenty seeds, since the mean alone misses a loss of service in long or busy seeds. At 6e0d6e2a, seeds 1 to 20 of `TestDefaultSpans` passed them with
+70.5% of writes and 60.7% of queries. The first guess was that the product had come to refuse more. It had not: in two runs of 200 fresh seeds the mean seed served 87% and 82%, against 89% and 81% before.
+Seed 8 made 30% of the queries. It replaces three of four machines, and every later answer is marked for the accepted loss.
+
+Fifteen seeds that served little were sampled. Each had nodes of two zones down or failing, a doubt that its faults had earned, or a control that had lost its data.
+Two waited for most of a minute after the calm. In one of those, starts were waiting for partners that had moved to new addresses, which `sitePatience` intends. The other was not traced to its end.
+
+The same floors also judged twenty seeds of `TestMachineSeeds` and of `TestRoleSeeds`, whose storms take two zones down more often. Those were the real danger.
+The table gives the share of draws that fail, from 150, 149 and 200 real runs. The losses of service were applied to the runs' counts, and not planted in the product.
+
+| Loss of service | Machines, old and new | Roles | Plain |
+|---|---|---|---|
+| None | 30% and 2.2% | 14% and 0.8% | 1.9% and 0.8% |
+| A fifth of all writes | 80% and 100% | 77% and 100% | 64% and 100% |
+| A fifth of all queries | 68% and 72% | 72% and 88% | 21% and 29% |
+| Half of the writes in the busiest quarter of the seeds | 96% and 99% | 96% and 100% | 96% and 96% |
+| Half of the queries in those | 86% and 92% | 92% and 99% | 70% and 83% |
+| All writes in a quarter of the seeds | 83% and 97% | 86% and 98% | 80% and 92% |
+| All queries in those | 77% and 86% | 84% and 95% | 60% and 73% |
+
+Under 200 seeds, the pool now has only the *owed* requests (`sim/service.go`), with floors of 75% and 70%. The mean seed keeps its floors on all requests, and must also serve 80% and 70% of the owed ones.
+Machines and roles run 60 seeds. Doubts that grew too wide are still seen by the mean seed, and by the pools of 200 and 500.
+
+| Option that lost | Why |
+|---|---|
+| Only the mean seed's owed requests | It caught the loss of half the queries in busy seeds 7% of the time, against 71% |
+| The pool without its worst seed | It was less strict than the old floor for writes in busy seeds |
+| Twenty seeds of machines and roles, with the owed requests | It was less strict for queries in busy seeds |
+
+## When the simulator ended last
+
+`test/simulator` took 1,194 s. A profile of `-short` (1,140 CPU-seconds) is flat: allocation has 18%, CBOR 13%, the audits of disks 11% and the polling of waiters 10%. No periodic work of the product stands out.
+A fresh seed costs 3.3 CPU-seconds on average, and the slowest of 400 took 130. By those costs the job had about 5,000 CPU-seconds, on eight threads at idle priority, and could not use the cores that the other jobs had left.
+It is now three jobs: the stories, `TestDefaultSpans`, and the other storms. More threads in one process were not tried, since a collection waits for every thread, and one at idle priority may wait long for its core.
+
 ## The busy jobs
 
 A node's background work yields its core even to an idle-priority job. So the flood of new series and the seven scenarios on S3, which shared one job, used to run first and alone,

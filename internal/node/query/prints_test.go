@@ -2,6 +2,8 @@ package query_test
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/storage/compact"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
@@ -93,4 +96,30 @@ func requireUnexpanded(t *testing.T, p *store.Part) {
 		require.NoError(t, err)
 		require.False(t, block.Expanded())
 	}
+}
+
+// The second flush's files list the series that is asked for. Its part lacks that, and has a namesake's beyond its extent.
+func TestARowBeyondAPartsExtentIsNotTakenForAnotherTenants(t *testing.T) {
+	play(t, func(s *story) {
+		s.flushPods(0, 50, noon)
+		s.flushPods(2, 50, noon+1)
+		snapshot := s.a.Store.SnapshotParts(extent.All, extent.MinDay, extent.MaxDay)
+		defer snapshot.Close()
+		parts := snapshot.Days[0].Parts
+		second := parts[slices.IndexFunc(parts, func(p *store.Part) bool { return p.MinTime == noon+1 })]
+		all := []*rows.Series{rows.NewSeries(stranger, seriesOf("up", 1).Labels)}
+		for pod := 2; pod < 50; pod++ {
+			all = append(all, seriesOf("up", pod))
+		}
+		slices.SortFunc(all, rows.Compare)
+		cuts := []extent.Range{second.Extent.Hull()}
+		require.NoError(t, s.a.Store.Rewrite(context.Background(), second.Day, []*store.Part{second}, cuts, func(_ int, w *part.Writer) (err error) {
+			for _, series := range all {
+				err = errors.Join(err, w.Add(series, &rows.Samples{Times: []int64{noon + 1}, Values: []uint64{1}}))
+			}
+			return err
+		}))
+		s.Write(scrape("up", 2, noon+2))
+		require.Len(t, s.whole(s.a, onePod("1")), 2)
+	})
 }

@@ -1,6 +1,7 @@
 package part
 
 import (
+	"cmp"
 	"io"
 	"iter"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
 // sectionBlocks is how many entries of a block table are read at once. They take about 2.5 kB of the file.
@@ -41,7 +43,21 @@ type outline struct {
 	sections []Section
 	// only has the blocks of a part with one section, which is not worth a read.
 	only []Block
+	// tenants are in the order of their keys.
+	tenants []placedTenant
 }
+
+// placedTenant is a tenant and the high half of its first key.
+type placedTenant struct {
+	at   uint64
+	name string
+}
+
+func placeTenant(name string) placedTenant {
+	return placedTenant{rows.TenantRange(name).First.Hi, name}
+}
+
+func (t placedTenant) compare(o placedTenant) int { return cmp.Compare(t.at, o.at) }
 
 // outlineOf sums up a verified footer. The format has one checksum for all of it, so each
 // section gets its own here, and its bytes are verified again whenever they are read.
@@ -50,6 +66,11 @@ func outlineOf(f *Footer) *outline {
 	if len(f.Blocks) <= sectionBlocks {
 		o.only = f.Blocks
 	}
+	o.tenants = make([]placedTenant, len(f.Tenants))
+	for i, name := range f.Tenants {
+		o.tenants[i] = placeTenant(name)
+	}
+	slices.SortFunc(o.tenants, placedTenant.compare)
 	o.sections = make([]Section, 0, (len(f.Blocks)+sectionBlocks-1)/sectionBlocks)
 	var entries []byte
 	var tableBytes int64
@@ -73,12 +94,27 @@ func outlineOf(f *Footer) *outline {
 
 func (o *outline) memory() int64 {
 	bytes := int(unsafe.Sizeof(*o)) + len(o.sections)*int(unsafe.Sizeof(Section{}))
+	for _, t := range o.tenants {
+		bytes += int(unsafe.Sizeof(t)) + len(t.name)
+	}
 	return int64(bytes) + blockList(o.only).memory()
 }
 
 // On returns the outline with another handle of its file.
 func (o *Outline) On(file io.ReaderAt) *Outline {
 	return &Outline{o.outline, Reader{name: o.reader.name, file: file, footer: o.reader.footer, cache: o.reader.cache}}
+}
+
+// MayHaveNamesake reports whether the part may have rows of another tenant with the same keys as the given one.
+func (o *Outline) MayHaveNamesake(tenant string) bool {
+	own := placeTenant(tenant)
+	i, _ := slices.BinarySearchFunc(o.tenants, own, placedTenant.compare)
+	for ; i < len(o.tenants) && o.tenants[i].at == own.at; i++ {
+		if o.tenants[i].name != tenant {
+			return true
+		}
+	}
+	return false
 }
 
 // SectionsIn returns the sections whose ranges overlap keys.

@@ -10,8 +10,10 @@ func TestKnownNodesThatNeverRestartedAreNotInDoubt(t *testing.T) {
 	const history = 163
 	knownbug.MayFail(t, "needless-doubts", "no node has restarted", func(t *testing.T) {
 		playSeed(t, history, func(s *story) {
-			newRivalry(s, history).rage()
+			r := newRivalry(s, history)
+			r.rage()
 			s.Empty(s.Holes(s.a).Doubts, "no node has restarted")
+			r.undoAll()
 		}, namesakes, oneControl, patientControl)
 	})
 }

@@ -72,6 +72,11 @@ func (r *rivalry) run() {
 		r.check(h)
 		r.Equal(r.a.Node.View.ToldTenants(), h.Node.View.Tenants(), "the nodes disagree for good")
 	}
+	r.undoAll()
+}
+
+// undoAll brings both tenants back. The ledger has not been told of the steps' commands, and expects every row.
+func (r *rivalry) undoAll() {
 	for _, name := range rivalTenants {
 		r.NoError(r.SetRetention(name, 0)) // so that it has a policy
 		r.NoError(r.DeleteTenant(adminapi.DeleteRequest{Name: name, Undo: true}))

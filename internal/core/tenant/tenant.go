@@ -1,5 +1,11 @@
-// Package tenant checks tenant names and carries a request's tenant from
-// authentication to the handlers.
+// Package tenant says who a request is for, and which of that tenant's rows may be seen.
+//
+// A tenant's [Policy] is its retention and its deletions. Rows are first hidden, which can be undone, and only later purged.
+// Control commits all policies as one table, [Policies], and nodes pass that on to each other. Control machines that were
+// replaced or put back can make a second table, so each has an [Ancestry] that shows which is later. Where neither is,
+// [Join] keeps the rows, and leaves what the other would hide [Unconfirmed] until an operator decides.
+//
+// The package also checks tenants' names, and carries a request's tenant from authentication to the handlers.
 package tenant
 
 import (

@@ -1,5 +1,9 @@
-// Package member keeps a node's view of the cluster current, and gates its
-// commits and its vouching on its standing in each shard.
+// Package member keeps a node from saving or answering for a shard that it may no longer belong to.
+//
+// A [Session] registers the node with control and sends its heartbeats. The replies, and news from peers, update the [View]:
+// the shards' members, the keepers of closed days, the time, and the tenants' policies. Each change of a shard's members raises
+// its epoch. A write is committed under [View.Admit], and what the node knows is read under [View.Vouch]. Both hold the epoch
+// still meanwhile (gate.go). The numbered rules in its comments are those of docs/replication.md.
 package member
 
 import (

@@ -1,7 +1,9 @@
-// Package repair is anti-entropy. A node surveys each partner's known and held
-// extents, becomes proven by merging what they know, and has package fetch copy what they hold
-// and it lacks. It also tells holes from mere wants, and releases copies that
-// are no longer its to keep.
+// Package repair finds the rows of open days that this node has missed or lost. Package keep does so for closed days.
+//
+// A node surveys each partner, which is another member of one of its shards. It asks which writes that partner knows of, and
+// which it holds the rows of. What the partner holds and the node lacks is a want, which package fetch copies. A write that is
+// known, and that nobody holds, is a hole. A node that may have forgotten writes merges what its partners know, and only then is
+// proven, and may vouch for queries again. The package also releases the copies that are no longer the node's to keep.
 package repair
 
 import (

@@ -1,4 +1,8 @@
 // Package rpc carries typed request-and-reply calls between Stemma's processes.
+//
+// A package declares each call once with [NewMethod], serves it with [Method.Handle], and makes it with [Method.Call].
+// An [Endpoint] is one process's end of all calls, and learns from them which peers are slow or silent. The bytes travel by
+// a [Transport], which is TCP in package transport and a faulty network in the simulator. docs/formats/messages.md has them.
 package rpc
 
 import (

@@ -1,6 +1,8 @@
-// Package sealfile copies what a node knows, and which shards it has proven, into
-// memory that outlives the process. It is the evidence of rule 7 of "Who may
-// vouch"; docs/formats/mirror.md gives the bytes.
+// Package sealfile reads and writes a node's seal, which shows that a restarted node has forgotten no write.
+//
+// A disk can come back older than it was, and nothing on it would show that. So before each acknowledgement the node also adds
+// the write to a file in tmpfs, which outlives the process but not a reboot. A start that finds it whole may vouch without
+// first asking its partners. That is rule 7 of docs/replication.md, and docs/formats/mirror.md gives the bytes.
 //
 // A seal is either complete or absent: after any method of Writer returns
 // nil, Read finds everything it was ever given, or finds nothing.

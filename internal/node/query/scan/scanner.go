@@ -1,6 +1,6 @@
 // Package scan reads one page of a selection from this node's own store. It knows
 // nothing of shards or of other nodes. Each page says exactly which writes it was
-// read from, so that package scan can judge whether an answer is whole.
+// read from, so that package query can judge whether an answer is whole.
 package scan
 
 import (

@@ -11,9 +11,6 @@ import (
 // peakSigns has the functions that look for the greatest or the least value. No repeat changes that, so every twin's rows count.
 var peakSigns = map[string]float64{"max_over_time": 1, "ts_of_max_over_time": 1, "min_over_time": -1, "ts_of_min_over_time": -1}
 
-// SeeksPeak reports whether a function is one of those.
-func SeeksPeak(function string) bool { return peakSigns[function] != 0 }
-
 // preferPeak replaces the window's floats with the latest peak of all twins, if that is beyond them. Otherwise the answer stays one twin's.
 func (j *Joined) preferPeak(sign float64) {
 	peak, found := promql.FPoint{F: math.NaN()}, false

@@ -119,7 +119,7 @@ func testUpgrade(u *upgraded) {
 	for _, p := range u.plan.Nodes {
 		log, err := os.ReadFile(p.Log)
 		require.NoError(u.t, err)
-		require.NotContains(u.t, string(log), "the mirror cannot be used")
+		require.NotContains(u.t, string(log), "the seal is damaged")
 	}
 	u.checkReplicas()
 	u.checkControl()

@@ -37,6 +37,7 @@ type benchRecover struct {
 	Days     int           `group:"In place of the case's own" help:"Days stored, today included."`
 	DaySteps int           `group:"In place of the case's own" help:"Rows of a series in a day."`
 	Padding  int           `group:"In place of the case's own" help:"Characters of a random label on each series of the history, which fills disks for little CPU."`
+	Even     bool          `group:"In place of the case's own" help:"Give all tenants of the history the same size, which fills a large cluster sooner."`
 	Live     float64       `group:"In place of the case's own" help:"Rows a second that keep arriving."`
 	Queries  float64       `group:"In place of the case's own" help:"Checked queries a second."`
 	DiskRate byteSize      `group:"In place of the case's own" help:"Cap on what each node reads, and writes, in a second. Needs root." xor:"cap"`
@@ -78,7 +79,7 @@ func (c *benchRecover) Run(ctx context.Context) error {
 	recovery := bench.Recovery{
 		Case: c.Case, Size: c.Size, SkipProof: c.SkipProof, Nodes: c.Nodes, Tenants: c.Tenants, Series: c.Series, Days: c.Days,
 		Live: c.Live, Queries: c.Queries, DiskRate: int64(c.DiskRate), Calm: c.Calm, Hold: c.Hold,
-		Neighbour: int64(c.Neighbour), DaySteps: c.DaySteps, Padding: c.Padding,
+		Neighbour: int64(c.Neighbour), DaySteps: c.DaySteps, Padding: c.Padding, Even: c.Even,
 		Uncapped: c.Uncapped, Pool: c.pooling(), Uneven: c.Uneven, SlowReceiver: c.SlowReceiver, Silent: c.Silent, Fit: c.Fit,
 	}
 	return c.print(c.save(recovery.Run(ctx, c.place(c.env()))))

@@ -20,6 +20,7 @@ type Recovery struct {
 
 	Nodes, Tenants, Series, Days int
 	DaySteps, Padding            int           // as in loadgen.HistoryConfig
+	Even                         bool          // likewise
 	Live, Queries                float64       // rows and queries a second
 	DiskRate                     int64         // the cap on each disk, in bytes a second
 	Calm, Hold                   time.Duration // how long the calm is watched, and how long a fault lasts
@@ -164,6 +165,7 @@ func (rc Recovery) sized() (recoveryCase, error) {
 		Days:     cmp.Or(rc.Days, c.Days, 90),
 		DaySteps: cmp.Or(rc.DaySteps, c.DaySteps),
 		Padding:  rc.Padding,
+		Even:     rc.Even,
 		Live:     cmp.Or(rc.Live, float64(scale(int(cmp.Or(c.Live, 20_000)), minLive))),
 		Queries:  cmp.Or(rc.Queries, queries),
 		DiskRate: cmp.Or(rc.DiskRate, c.DiskRate),

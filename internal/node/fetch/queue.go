@@ -140,6 +140,8 @@ func (q *queue) nextBatches(now time.Duration, least Urgency) []*batch {
 	if q.relieve(now, d) {
 		d.hand(batchesPerSource, maxBatches)
 	}
+	d.relieved = true
+	d.hand(batchesPerSource, maxBatches)
 	d.hand(minBatches, minBatches)
 	for _, b := range d.batches {
 		if b.small > 0 {
@@ -166,7 +168,10 @@ type deal struct {
 	commits int
 	bytes   int64
 	// small is the bytes in the flight, by urgency.
-	small [Bulk + 1]int64
+	small    [Bulk + 1]int64
+	backlogs map[quorum.NodeID]*backlog
+	// relieved says that the sources with room have taken over what they can.
+	relieved bool
 }
 
 // smallUpTo returns the bytes in the flight that are at least so urgent. Others do not hold such work back.
@@ -177,8 +182,13 @@ func (d *deal) smallUpTo(u Urgency) (bytes int64) {
 	return bytes
 }
 
+// fitsFlight reports whether the flight lets a job begin a batch.
+func (d *deal) fitsFlight(j job) bool {
+	return j.smallBytes() == 0 || d.smallUpTo(j.cycle.want.Urgency) < d.flight.limit()
+}
+
 func (q *queue) newDeal(least Urgency) *deal {
-	d := &deal{queue: q, least: least, copies: map[quorum.NodeID]int{}, flushes: map[quorum.NodeID]int{}, flushBytes: map[quorum.NodeID]int64{}}
+	d := &deal{queue: q, least: least, backlogs: q.backlogs(), copies: map[quorum.NodeID]int{}, flushes: map[quorum.NodeID]int{}, flushBytes: map[quorum.NodeID]int64{}}
 	for _, b := range q.batches {
 		d.count(b)
 		if b.kind != flushing {
@@ -220,7 +230,7 @@ func (d *deal) hand(perSource, inAll int) {
 
 // give starts a job, and reports whether it could.
 func (d *deal) give(j job, perSource, inAll int) bool {
-	if !d.allows(j.cycle) {
+	if !d.allows(j.cycle) || j.kind() == copying && j.patience == 0 && d.isOutpaced(j.cycle, j.from, j.bytes) {
 		return false
 	}
 	b := d.batchFor(j, perSource, inAll)
@@ -230,6 +240,7 @@ func (d *deal) give(j job, perSource, inAll int) bool {
 	b.jobs, b.bytes = append(b.jobs, j), b.bytes+j.bytes
 	b.small, d.small[b.urgency] = b.small+j.smallBytes(), d.small[b.urgency]+j.smallBytes()
 	j.cycle.underWay++
+	d.noteBegun(j)
 	if b.kind == flushing {
 		d.flushBytes[b.node] += j.bytes
 		return true
@@ -257,7 +268,7 @@ func (d *deal) batchFor(j job, perSource, inAll int) *batch {
 	if kind == flushing && d.flushes[node] >= batchesPerSource || kind != flushing && (d.copies[node] >= perSource || d.allCopies >= inAll) {
 		return nil
 	}
-	if j.smallBytes() > 0 && d.smallUpTo(urgency) >= d.flight.limit() {
+	if !d.fitsFlight(j) {
 		return nil
 	}
 	b := &batch{node: node, kind: kind, urgency: urgency, window: d.recordOf(node).speed.window()}

@@ -219,3 +219,28 @@ func TestTwoSourcesDoNotOvertakeEachOtherForEver(t *testing.T) {
 	}
 	require.Fail(t, "no source is given the time to answer")
 }
+
+func TestTheLastJobsAreLeftToTheFasterSource(t *testing.T) {
+	fromBusy := func(days extent.Day) int64 {
+		q := newQueue()
+		q.recordOf("busy").speed = speed{bytes: mebibyte, took: 3 * time.Second, waited: 3 * time.Second}
+		q.recordOf("free").speed = speed{bytes: mebibyte, took: time.Second, waited: time.Second}
+		for day := range days {
+			q.planned(day, TwoCopies, 1, sourceOf("busy", offered(1, 1, 1)), sourceOf("free", offered(1, 1, 1)))
+		}
+		jobs := jobsOf(q.start(0))
+		require.Len(t, jobs, int(days))
+		_, bytes := fetched(jobs)
+		return bytes["busy"] / mebibyte
+	}
+	require.Zero(t, fromBusy(2))
+	require.EqualValues(t, 3, fromBusy(12), "both end after nine seconds")
+}
+
+func TestAFasterSourceThatLacksTheRowsIsNotWaitedFor(t *testing.T) {
+	q := newQueue()
+	q.recordOf("busy").speed = speed{bytes: mebibyte, took: 3 * time.Second, waited: 3 * time.Second}
+	q.recordOf("free").speed = speed{bytes: mebibyte, took: time.Second, waited: time.Second}
+	q.planned(1, TwoCopies, 1, sourceOf("busy", offered(1, 1, 1)), sourceOf("free"))
+	require.Len(t, jobsOf(q.start(0)), 1)
+}

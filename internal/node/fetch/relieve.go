@@ -28,11 +28,15 @@ func (q *queue) relieve(now time.Duration, d *deal) (gave bool) {
 	}
 	taken := map[quorum.NodeID]int64{} // in bytes, of which a job counts for at least its share of a batch
 	for _, c := range q.cycles {
-		if len(c.jobs) == 0 || now < c.settledTill || !d.allows(c) {
+		if len(c.jobs) == 0 || now < c.settledTill || !d.allows(c) || !d.fitsFlight(c.jobs[0]) {
 			continue
 		}
+		bytes, enough := c.jobs[0].bytes, int64(maxSliceBytes)
+		if c.jobs[0].smallBytes() > 0 {
+			enough = min(enough, q.flight.limit()/batchesInFlight)
+		}
 		for _, s := range c.sources {
-			if d.copies[s.node] >= batchesPerSource || taken[s.node] >= maxSliceBytes || !q.mayRelieve(s, now) {
+			if d.copies[s.node] >= batchesPerSource || taken[s.node] >= enough || !q.mayRelieve(s, now) || d.isOutpaced(c, s, bytes) {
 				continue
 			}
 			c.settledTill = now + reliefEvery
@@ -110,7 +114,7 @@ func (q *queue) takeOver(c *cycle, s *source) (mine []job) {
 	var theirs, kept []job
 	for _, j := range c.jobs {
 		other := q.recordOf(j.from.node).speed
-		if j.from.node == s.node || j.slice == nil || other.outruns(own) || !offered.Contains(j.brings()) {
+		if j.from.node == s.node || j.slice == nil || j.patience > 0 || other.outruns(own) || !offered.Contains(j.brings()) {
 			kept = append(kept, j)
 			continue
 		}

@@ -31,14 +31,35 @@ const (
 type arrears struct {
 	// uncounted is the keys whose shards have yet to be counted.
 	uncounted extent.Ranges
-	owed      extent.ByDay
+	// deferred is the keys that are not looked at until nothing else is left.
+	deferred extent.Ranges
+	owed     extent.ByDay
 	// brought is what the waiting node holds. An old disk may have brought it, so it is no hole whatever the members say.
 	brought extent.ByDay
 	// lenient takes a shard that has too few members to count its rows for what they know.
 	lenient bool
 }
 
-// keys returns where anything is left.
+// ownKeysFirst returns arrears on keys that begin with a node's own shards and shelves, which is where its wait goes. If every look
+// had all shards counted, a wiped zone would keep the fleet busy with that. The rest is still counted, since an old control's records may leave it out.
+func ownKeysFirst(keys extent.Ranges, shards quorum.Table, shelves quorum.Shelves) arrears {
+	ranges := slices.Clone(shelves.Keys())
+	for _, r := range shards {
+		ranges = append(ranges, r.Keys)
+	}
+	own := extent.RangesOf(ranges...)
+	return arrears{uncounted: keys.Intersect(own), deferred: keys.Subtract(own)}
+}
+
+// isSettled reports whether nothing is left. It takes up the deferred keys if they are all that is.
+func (a *arrears) isSettled() bool {
+	if len(a.keys()) == 0 {
+		a.uncounted, a.deferred = a.deferred, nil
+	}
+	return len(a.keys()) == 0
+}
+
+// keys returns where anything is left, but for what is deferred.
 func (a *arrears) keys() extent.Ranges { return a.uncounted.Union(a.owed.Keys()) }
 
 // note takes in a census that has itemized the shards on a.keys.
@@ -123,7 +144,7 @@ func (t *Taker) givenUp(since absences) (nodes []quorum.NodeID) {
 // rows whose missing copy is on a node that stays away, and returns the nodes that were away. It fails only if ctx ends.
 // A disk that is only unchecked waits for its own share of them.
 func (t *Taker) AwaitRestored(ctx context.Context, keys extent.Ranges, unchecked *member.Unchecked) (away []quorum.NodeID, err error) {
-	rt, self, left := t.cfg.Runtime, t.cfg.View.Self(), arrears{uncounted: keys}
+	rt, self, left := t.cfg.Runtime, t.cfg.View.Self(), ownKeysFirst(keys, t.cfg.View.Mine(), t.cfg.View.MyShelves())
 	defer t.Spares.wants.Store(nil)
 	traceless := slices.ContainsFunc(t.cfg.View.Roster(), func(n quorum.Node) bool { return n.ID == self && n.Reuses > 0 })
 	var since absences
@@ -152,6 +173,9 @@ func (t *Taker) AwaitRestored(ctx context.Context, keys extent.Ranges, unchecked
 				t.wantSpares(c, left.owed)
 			}
 			if len(left.keys()) == 0 {
+				pause = firstRefillPause // the deferred keys are most likely in order
+			}
+			if left.isSettled() {
 				return away, nil
 			}
 			if rest := c.restOfRefill(looked - asked); rest > 0 {

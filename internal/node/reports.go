@@ -23,7 +23,7 @@ func (n *Node) reports(heavy placement.Heavy) ([]wire.ShardReport, *wire.ShelfRe
 	var copying wire.Copying
 	if speed := n.Census.CopySpeed(); heavy.MovingShelfBytes > 0 {
 		copying = n.Keeper.Copying()
-		copying.BytesPerSecond, copying.Unwanted = speed, n.Fetcher.Unwanted()
+		copying.BytesPerSecond, copying.Unwanted, copying.Starved = speed, n.Fetcher.Unwanted(), n.Fetcher.Starved()
 	}
 	return reports, n.gauge.Shelves(n.Keeper.Progress), copying
 }

@@ -18,6 +18,9 @@ import (
 // These are what a disk can do in a second, and the shares of it that requests leave to a rebuild.
 const diskRate, writeShare, readShare = 150e6, 0.75, 0.8
 
+// A receiver whose sources give it under starvedShare of what it could write says so.
+const starvedShare = 0.7
+
 // rebuild is a fluid model of one, under the real planner. Each receiver draws on all the sources of all its shelves.
 type rebuild struct {
 	*fleet
@@ -37,7 +40,9 @@ type rebuild struct {
 type trouble struct {
 	uneven                   float64
 	slowReceiver, slowSource float64
-	dealtOnce                bool
+	// slowPair slows both sources of the largest shelf.
+	slowPair  float64
+	dealtOnce bool
 }
 
 // timeRebuild wipes a node, and returns its rebuild and that one's speed in units of a disk's.
@@ -63,6 +68,9 @@ func (f *fleet) timeRebuild(lost quorum.NodeID, with trouble) (*rebuild, float64
 	largest := slices.MaxFunc(kept, func(a, b *quorum.Shelf) int { return cmp.Compare(r.left[a.Keys], r.left[b.Keys]) }).Keys
 	r.disk[r.receiverOf(largest)] *= cmp.Or(with.slowReceiver, 1)
 	r.disk[r.sources[largest][0]] *= cmp.Or(with.slowSource, 1)
+	for _, source := range r.sources[largest] {
+		r.disk[source] *= cmp.Or(with.slowPair, 1)
+	}
 
 	seconds, step := 0.0, total/diskRate/float64(len(f.Nodes)/3)/steps
 	for len(r.left) > 0 {
@@ -145,6 +153,7 @@ func (r *rebuild) fairRates(shelves []extent.Range) []float64 {
 func (r *rebuild) replan() {
 	for i, n := range r.Nodes {
 		r.Nodes[i].Copying = shelving.Copying{Seen: math.MaxUint32, BytesPerSecond: int64(r.speed[n.ID])}
+		r.Nodes[i].Copying.Starved = r.speed[n.ID] > 0 && r.speed[n.ID] < starvedShare*writeShare*diskRate*r.disk[n.ID]
 		r.Nodes[i].Report = cmp.Or(n.Report, &shelving.Report{})
 	}
 	for _, keys := range r.short() {
@@ -196,10 +205,16 @@ func TestNoSlowReceiverSetsTheTimeOfARebuild(t *testing.T) {
 	require.Greater(t, f.medianRebuild(3, trouble{uneven: 0.1, slowReceiver: 0.33}), 0.9*limit)
 }
 
+func TestNoShelfIsDealtAgainForItsSlowSources(t *testing.T) {
+	f := settled(t, 60, 5*terabyte)
+	r, _ := f.timeRebuild(f.Nodes[0].ID, trouble{slowPair: 0.15})
+	require.Zero(t, r.redealt)
+}
+
 // Run it with -v -benchtime 1x.
 func BenchmarkAModelOfALostDiskAmongFourHundredNodes(b *testing.B) {
 	f := settled(b, 400, 5*terabyte)
-	for _, with := range []trouble{{}, {uneven: 0.1}, {uneven: 0.1, slowReceiver: 0.33}, {uneven: 0.1, slowSource: 0.05}} {
+	for _, with := range []trouble{{}, {uneven: 0.1}, {uneven: 0.1, slowReceiver: 0.33}, {uneven: 0.1, slowSource: 0.05}, {uneven: 0.1, slowPair: 0.3}} {
 		for _, with.dealtOnce = range []bool{true, false} {
 			f.medianRebuild(5, with)
 		}

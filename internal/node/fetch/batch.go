@@ -43,6 +43,8 @@ type batch struct {
 	done  int
 	// waited is how long the source has held it up, before the wait that began at waitingSince.
 	waited, waitingSince time.Duration
+	// starved is how much of waited was for the source's disk, and not for the link.
+	starved time.Duration
 }
 
 type batchState uint8

@@ -44,12 +44,12 @@ func (d *deal) noteBegun(j job) {
 	}
 }
 
-// isKnown reports whether the batches were large enough to show a speed. A tiny one shows only the cost of its calls.
-func (p speed) isKnown() bool { return p.bytes > 2*p.credit }
+// isKnown reports whether the batches were large or slow enough to show a speed. A tiny, quick one shows only the cost of its calls.
+func (p speed) isKnown() bool { return p.bytes > 2*p.credit || p.waited > time.Second }
 
 // secondsFor returns how long a source at this speed would keep a node waiting for some bytes.
 func (p speed) secondsFor(bytes int64) float64 {
-	return max(p.waited, time.Millisecond).Seconds() * float64(bytes) / float64(p.bytes-p.credit)
+	return max(p.waited, time.Millisecond).Seconds() * float64(bytes) / float64(max(p.bytes-p.credit, 1))
 }
 
 // isOutpaced reports whether so many bytes of a cycle are better left for another source than asked of this one.

@@ -42,6 +42,7 @@ type queue struct {
 	records map[quorum.NodeID]*record
 	flight  flight
 	intake  intake
+	hunger  hunger
 	// unshipped has the uptime until which a cell is not shipped from a source.
 	unshipped map[route]time.Duration
 	// stored adds up what the batches that have ended added to the store. A source that sifts reads far more.
@@ -295,6 +296,7 @@ func (q *queue) endBatch(b *batch, now time.Duration) {
 		r.speed.add(speed{b.got + callCostBytes, now - b.began, b.waited, callCostBytes})
 		r.measuredAt = now
 		q.flight.learn(b, now)
+		q.hunger.learn(b, now)
 		if q.stored += b.stored; b.kind == byID && slices.Contains(b.errs, nil) {
 			q.stored += b.got
 		}

@@ -78,6 +78,8 @@ type (
 		// Tenants has the policies that the asker lacks, if any. A purge may have erased
 		// rows of these blocks, and whoever holds them must be able to tell a backup so.
 		Tenants *tenant.News `cbor:",omitempty"`
+		// Took is how long the call waited for the source's disk.
+		Took time.Duration `cbor:",omitempty"`
 	}
 	result struct {
 		_    struct{} `cbor:",toarray"`

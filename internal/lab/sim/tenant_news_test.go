@@ -265,3 +265,17 @@ func TestADelayedDeletionDoesNotOverturnItsUndo(t *testing.T) {
 		s.whole(s.Hosts...)
 	})
 }
+
+func TestStatusDoesNotConvergeWhileANodeCannotConfirmADeletion(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.keepFromControl(s.c)
+		s.Control.Kill()
+		s.Control.Start()
+		s.Sleep(5 * time.Second)
+		s.True(s.Status(s.a).Converged)
+		s.NoError(s.DeleteTenant(hide))
+		s.Equal([]string{"control has restarted, and has yet to tell " + string(s.c.ID) + " of a deletion or retention"}, s.Status(s.a).Reasons)
+		s.ErrorContains(s.QueryAll(s.c, false), "unconfirmed")
+		s.unaided()
+	}, patientControl)
+}

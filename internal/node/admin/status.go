@@ -9,6 +9,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
 	"github.com/corvane-telemetry/stemma/internal/node/census"
@@ -78,6 +79,9 @@ func (c censusView) status() adminapi.Status {
 	if bound := c.bound(); len(bound) > 0 {
 		s.Reasons = append(s.Reasons, fmt.Sprintf("control has yet to tell %s that its rebuild is over", phrase.Inline(bound, phrase.MaxInline)))
 	}
+	if untold := c.untold(); len(untold) > 0 {
+		s.Reasons = append(s.Reasons, fmt.Sprintf("control has restarted, and has yet to tell %s of a deletion or retention", phrase.Inline(untold, phrase.MaxInline)))
+	}
 	for _, r := range c.Table {
 		if r.Move != nil {
 			s.Moves++
@@ -126,6 +130,23 @@ func hasStandIn(r *quorum.Record) bool {
 func (c censusView) bound() (nodes []quorum.NodeID) {
 	for _, w := range c.Nodes {
 		if w.Err == nil && w.Report.Bound {
+			nodes = append(nodes, w.ID)
+		}
+	}
+	return nodes
+}
+
+// untold returns the nodes that lack the latest policies of tenants, and follow another tenure than the one
+// that made those. What such a node hears from its peers is unconfirmed, so it refuses the rows in question.
+func (c censusView) untold() (nodes []quorum.NodeID) {
+	var latest tenant.Stamp
+	for _, w := range c.Nodes {
+		if w.Err == nil && w.Report.Policies.Version > latest.Version {
+			latest = w.Report.Policies
+		}
+	}
+	for _, w := range c.Nodes {
+		if w.Err == nil && w.Report.Follows != 0 && w.Report.Follows != latest.Tenure && w.Report.Policies.Version < latest.Version {
 			nodes = append(nodes, w.ID)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
 	"github.com/corvane-telemetry/stemma/internal/node/ask"
 	"github.com/corvane-telemetry/stemma/internal/node/keep"
@@ -126,8 +127,11 @@ type Report struct {
 	CertificateExpiry int64
 	Authorities       []string
 	// Bound says that it has yet to hear the end of a rebuild of control.
-	Bound  bool
-	Shards []repair.ShardStatus
+	Bound bool
+	// Follows is the ID of its tenure of control, and Policies names the tenants' policies that control has told it.
+	Follows  uint64       `cbor:",omitempty"`
+	Policies tenant.Stamp `cbor:",omitzero"`
+	Shards   []repair.ShardStatus
 	// Kept is what it lacks as a keeper, and Shelves counts those that name it, as a keeper or a former one.
 	Kept    keep.Backlog
 	Shelves int
@@ -171,6 +175,7 @@ func (t *Taker) serveReport(ctx context.Context, req *reportRequest) (*Report, e
 	registered := t.cfg.View.Ready()
 	check, stats := t.cfg.Repairer.Check(ctx, terms), t.cfg.Store.Stats()
 	r := &Report{
+		Follows: t.cfg.View.Tenure().ID, Policies: t.cfg.View.ToldTenants().Stamp(),
 		Registered: registered, Roll: req.Roll, Bound: t.cfg.View.Bound(), Version: t.cfg.Endpoint.Build.Release, Supports: t.cfg.Endpoint.Build.Supports,
 		Shards: check.Shards, BytesIn: check.BytesIn, Tenants: make([][]string, len(check.Shards)),
 		Kept: check.Kept, Shelves: len(t.cfg.View.MyShelves()), Surplus: t.surplusBytes(),

@@ -55,7 +55,7 @@ A write that overlaps the call may go either way. There are four traps:
   | 732090, 732771 | A replaced control led through a calm, and nodes restarted under it. Its successor later raised the documented doubt | The oracle had forgotten that fault at the calm, and now keeps it while the replaced control leads |
   | 731080, 731305, 731988, 732586 | A backup had unchecked files, whose rows a restore gives as new writes. The ledger took those for invented | After such a restore the ledger allows writes that it has not seen, and still judges every row. All four then pass |
   | 731438, 732787 | Just after the 204, a node heard of the deletion only while it saved a write, and answered 503, as designed | The oracle has the write sent once more. The manual now says so |
-  | 731820 | A node that had not reached control since a failover heard of a deletion from its peers | Open; see the limits below |
+  | 731820 | A node that had not reached control since a failover heard of a deletion from its peers | The refusal stays; see the limits below. The seed failed because status said converged meanwhile, as in 9400020 later. Status now names the node |
 
 - **Planted bugs** for each invariant and trap: `go run ./internal/lab/sim/planted -only '^series'`.
 - **Prometheus 3** with its admin API gave the same answers after 24 drawn deletions, for each of 10 seeds.
@@ -90,5 +90,5 @@ It was 12 MB/s until the searches of label files and logs stopped at their first
 - A damaged file that is kept for an accepted loss keeps its bytes. `clean_tombstones` names it, and does not succeed.
 - Limits' status and metadata can name a deleted metric for 20 minutes. Resent exemplars stay hidden.
 - `repeat-purge` does not repeat a deletion that was only hidden at the last backup.
-- A node that has not reached control since an ordinary failover cannot tell the new controller from a rival. It takes a deletion that it hears of from peers for unconfirmed, and refuses requests for those rows until it reaches control.
+- A node that has not reached control since all of control restarted cannot tell the new controller from a rival. It takes a deletion that it hears of from peers for unconfirmed, and refuses requests for those rows until it reaches control.
 - The storms of backups' marks draw no deletions of series.

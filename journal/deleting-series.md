@@ -81,6 +81,17 @@ Each scan used to index the deletions anew, and run their expressions on every v
 With that alone, deletions that cut times cost 2.0 on 969 series. A scan now also passes over those that lie outside a run of rows.
 On six real processes, a label's 1,000 values took 2.97 times the CPU with 100 expressions, and then 0.9 (one run each, on a host whose noise was about 30%).
 
+**Measured again,** on three cores of a busy machine, as the ratio of the medians of seven runs. Single runs ranged from 0.64 to 3.07, so only the one miss stands clear of the noise: its least times give 1.8 too.
+
+| Read | With none | Metrics | Values | Redacted | Expressions | Times |
+|---|---|---|---|---|---|---|
+| 51,000 series | 81 ms | 1.03 | 1.14 | 1.13 | 1.28 | 1.20 |
+| 969 series | 2.8 ms | 1.24 | 1.37 | 1.16 | 1.18 | **1.81** |
+| One series | 0.23 ms | 1.06 | 1.16 | 1.21 | 1.12 | 1.09 |
+| A label's values | 2.3 ms | 1.29 | 1.41 | 1.30 | 1.32 | 1.31 |
+
+With no deletion, the functions of deletions and of tenants' policies had about 0.3% of a profile of those four reads, of 65 CPU-seconds. Writes were not measured again.
+
 **Erasing.** With three nodes on four cores, and four deletions that touched every series, `clean_tombstones` took 12.3 s for 530 MB a node, or 43 MB/s.
 It was 12 MB/s until the searches of label files and logs stopped at their first answer. Nothing larger was measured, nor a heal during an erase.
 

@@ -50,6 +50,7 @@ It holds on those 20,000 seeds. One failed at first by the test's own mistake: i
 
 - It found an older bug in 7 of 5,000 seeds. A backup dropped a damaged file of a hidden day without listing its writes, so after a rollback they were missing with no mark.
 - After one set of 20,000 fresh seeds had held, a second failed twice. One was the same bug for an unchecked file. In the other, the test counted as owed a day that an earlier backup's site had purged. `.ci/explore` runs fresh seeds.
+- A later set of 20,000, from 918273000, failed once, by [a real bug](bugs/unfinished-backups-purge-ends-marks.md). With its fix that set holds, and so does a fresh one from 553100000.
 - With its first draws, two planted bugs escaped. One needed more kills between the steps of a restore. The other, endings that cross histories, showed in 11 of 5,000 seeds, and in 56 of 1,000 once each backup's endings were checked as it was made.
 - It does not count as owed the rows that an operator has given up, that the site had purged before the backup that owes them, or that the place which they were to come from has since recorded as deleted. It does not draw rule groups, damaged manifests, `--abandon --gaps` or commands that run at once.
 

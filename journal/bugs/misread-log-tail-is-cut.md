@@ -7,6 +7,6 @@
 - **Options that lost.** Never truncating does not help alone, since the file is deleted after its flush. Keeping the tail after every kill would have each restart read its log again, and hold up drains and purges, with no sign of a loss.
 - **Left.** With no seal, as after a reboot, commits that control had yet to count leave no sign. A misreading of only those is still taken for a torn tail. After a rollback to 0.7.1, the mark is dropped.
   That start reads just what a power cut leaves, so it could only keep the tail after every crash with no seal. That takes one more condition in `Store.Begin`, and was tried and not kept.
-  After each power cut the node would warn of a file that it cannot read, refuse shipped logs and hold up its drain, until every row has three copies. The short storms then served 59.6% of their queries, where their test asks for 60%; one run.
+  After each power cut the node would warn of a file that it cannot read, refuse shipped logs and hold up its drain, until every row has three copies.
   It would save rows only if their other copy is lost too, before repair has made a third.
 - **Tests.** `TestATailThatAStartMisreadsIsKeptIfCommitsAreMissing` and `TestALastCopyOutlivesAMisreadTail`.

@@ -45,17 +45,17 @@ func (f *Firewall) Accept() (net.Conn, error) {
 func (f *Firewall) Forget() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	const unmetTTL = 255 // packets leave with 64, and the socket drops those with less than this
 	for _, conn := range f.conns {
 		socket, err := conn.SyscallConn()
 		require.NoError(f.t, err)
 		_ = socket.Control(func(fd uintptr) { // it fails only if the connection has been closed
-			// The filter drops only what arrives, so the server must have nothing left to send again.
+			// It drops only what arrives, so the server must have nothing left to send again.
 			require.Eventually(f.t, func() bool {
 				unacknowledged, err := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
 				return err != nil || unacknowledged == 0
 			}, time.Minute, time.Millisecond)
-			require.NoError(f.t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll))
+			require.NoError(f.t, unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MINTTL, unmetTTL))
 		})
 	}
 	f.conns = nil

@@ -114,3 +114,7 @@ Many changes came between the runs, on other machines, so no gain can be put dow
 
 The first two left two questions, which only the same layout can answer. How much of their failure came from the starved machines? And what refuses the largest tenant's writes in the first 40 s of a cut?
 So this run has 6e0d6e2a, leaves out the machines whose hosts withhold the most, and keeps every node's stacks and counters during the cut. It ends after the zone's return.
+
+## The fourth run
+
+It asks whether the fixes that the third led to have ended the collapse of queries and the refusals of writes, and adds the killed node and a real power cut.

@@ -50,6 +50,8 @@ type harm struct {
 	lostDisks []*simdisk.Disk
 	// wiped has, by number, when each host was wiped, unless it has been struck since.
 	wiped map[int]time.Duration
+	// destroyed has the machines that were taken out of the cluster.
+	destroyed []*Host
 	// forgotten says that an operator has declared a node gone.
 	forgotten bool
 	// parts has the names of the part files that were damaged or deleted while perhaps not listed, by node.
@@ -149,6 +151,7 @@ func (h *Host) Scrap() {
 func (h *Host) Destroy() {
 	c := h.cluster
 	h.Wipe()
+	c.harm.destroyed = append(c.harm.destroyed, h)
 	c.Hosts = slices.DeleteFunc(slices.Clone(c.Hosts), func(other *Host) bool { return other == h })
 }
 

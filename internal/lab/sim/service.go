@@ -2,7 +2,10 @@ package sim
 
 import (
 	"math/bits"
+	"slices"
 	"strings"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
 // Service is how many requests of one kind were served.
@@ -27,13 +30,23 @@ func (c *Cluster) beginRequest(s *Service) (end func(error)) {
 	}
 }
 
-// zonesDown counts the zones in which a fault keeps some node stopped or frozen. A node that exits by itself does not count.
+// zonesDown counts the zones in which a fault keeps some node stopped or frozen, or has taken the disk of one that
+// has yet to recover or be replaced. A node that exits by itself does not count.
 func (c *Cluster) zonesDown() int {
 	var zones uint
 	for _, h := range c.Hosts {
-		if h.busy && (!h.Running() || h.Process.Paused()) {
+		if h.busy && (!h.Running() || h.Process.Paused()) || c.harm.forgetful&h.bit() != 0 && !h.provenEverywhere() {
+			zones |= 1 << h.zone()
+		}
+	}
+	for _, h := range c.harm.destroyed {
+		if slices.ContainsFunc(c.Table(), func(r *quorum.Record) bool { return r.Member(h.ID) != nil }) {
 			zones |= 1 << h.zone()
 		}
 	}
 	return bits.OnesCount(zones)
+}
+
+func (h *Host) provenEverywhere() bool {
+	return h.Serving() && !slices.ContainsFunc(h.Node.View.Mine(), func(r *quorum.Record) bool { return r.Member(h.ID) != nil && !h.Node.View.Proven(r) })
 }

@@ -154,10 +154,10 @@ func requireService(t *testing.T, runs []sim.Stats) {
 	}
 	// Among fewer, one long storm that forbids service can have a third of all requests. So their pool has only the owed ones, and higher floors.
 	if len(runs) >= shortSeeds {
-		require.Greater(t, total.Writes.Owed.Fraction(), 0.75)
-		require.Greater(t, total.Queries.Owed.Fraction(), 0.7)
+		require.Greater(t, total.Writes.Owed.Fraction(), 0.8)
+		require.Greater(t, total.Queries.Owed.Fraction(), 0.75)
 		require.Greater(t, owedWrites, 0.8)
-		require.Greater(t, owedQueries, 0.7)
+		require.Greater(t, owedQueries, 0.75)
 		require.Greater(t, writes, 0.7)
 		require.Greater(t, queries, 0.6)
 	}

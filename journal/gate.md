@@ -195,8 +195,16 @@ The table gives the share of draws that fail, from 150, 149 and 200 real runs. T
 | All writes in a quarter of the seeds | 83% and 97% | 86% and 98% | 80% and 92% |
 | All queries in those | 77% and 86% | 84% and 95% | 60% and 73% |
 
-Under 200 seeds, the pool now has only the *owed* requests (`sim/service.go`), with floors of 75% and 70%. The mean seed keeps its floors on all requests, and must also serve 80% and 70% of the owed ones.
+Under 200 seeds, the pool now has only the *owed* requests (`sim/service.go`). The mean seed keeps its floors on all requests, and has others on the owed ones.
 Machines and roles run 60 seeds. Doubts that grew too wide are still seen by the mean seed, and by the pools of 200 and 500.
+
+The table is of the first form, with floors of 75% and 70% for the pool, and 80% and 70% for the mean. The very next redraw failed it, as it did the old floors.
+That form counted only stopped and frozen nodes as down. Seed 8 destroyed two of a shard's machines, and seed 12 gave one member an empty disk while another was down.
+A lost disk now counts until its node is proven or replaced. That was changed after the failure was seen, so the comparison was repeated, on seeds 1 to 200.
+It had become less strict in three rows, so both pairs of floors rose to 80% and 75%. It now catches every loss at least as often as the old floors, in all three tests.
+
+Chance failures are fewer, but not gone: 3.9% of draws from those 200 seeds, against 7.0%. Draws from the 60 seeds of machines fail 14% of the time, against 64%,
+all by the mean seed's floor on all requests, which was kept. At that commit `TestDefaultSpans` passes the same floor under `-short` with 70.2% of writes.
 
 | Option that lost | Why |
 |---|---|

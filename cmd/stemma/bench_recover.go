@@ -40,6 +40,7 @@ type benchRecover struct {
 	Even     bool          `group:"In place of the case's own" help:"Give all tenants of the history the same size, which fills a large cluster sooner."`
 	Live     float64       `group:"In place of the case's own" help:"Rows a second that keep arriving."`
 	Queries  float64       `group:"In place of the case's own" help:"Checked queries a second."`
+	OnlyLive bool          `group:"In place of the case's own" help:"Send no late rows and no queries of past days. With --padding, those alone can fill capped disks."`
 	DiskRate byteSize      `group:"In place of the case's own" help:"Cap on what each node reads, and writes, in a second. Needs root." xor:"cap"`
 	Uncapped bool          `group:"In place of the case's own" help:"Leave the disks of zone-return at full speed, which needs no root." xor:"cap"`
 	Calm     time.Duration `group:"In place of the case's own" help:"How long to watch before the fault."`
@@ -79,7 +80,7 @@ func (c *benchRecover) Run(ctx context.Context) error {
 	recovery := bench.Recovery{
 		Case: c.Case, Size: c.Size, SkipProof: c.SkipProof, Nodes: c.Nodes, Tenants: c.Tenants, Series: c.Series, Days: c.Days,
 		Live: c.Live, Queries: c.Queries, DiskRate: int64(c.DiskRate), Calm: c.Calm, Hold: c.Hold,
-		Neighbour: int64(c.Neighbour), DaySteps: c.DaySteps, Padding: c.Padding, Even: c.Even,
+		Neighbour: int64(c.Neighbour), DaySteps: c.DaySteps, Padding: c.Padding, Even: c.Even, OnlyLive: c.OnlyLive,
 		Uncapped: c.Uncapped, Pool: c.pooling(), Uneven: c.Uneven, SlowReceiver: c.SlowReceiver, Silent: c.Silent, Fit: c.Fit,
 	}
 	return c.print(c.save(recovery.Run(ctx, c.place(c.env()))))

@@ -33,6 +33,8 @@ type Recovery struct {
 	Silent bool
 	// Fit runs the case with a third of the series first, and fits a line through the two times.
 	Fit bool
+	// OnlyLive leaves late rows and queries of past days out of the load.
+	OnlyLive bool
 	// Uncapped runs a case without the cap that it has on its disks.
 	Uncapped bool
 	// SkipProof only reads every row back, without first wiping two zones.
@@ -158,7 +160,7 @@ func (rc Recovery) sized() (recoveryCase, error) {
 	tenants := cmp.Or(rc.Tenants, scale(cmp.Or(c.Tenants, 300), minTenants))
 	c.Recovery = Recovery{
 		Case: rc.Case, Size: rc.Size, SkipProof: rc.SkipProof, Pool: rc.Pool, Uneven: rc.Uneven, SlowReceiver: rc.SlowReceiver,
-		Silent: rc.Silent || c.Silent, Neighbour: rc.Neighbour,
+		Silent: rc.Silent || c.Silent, Neighbour: rc.Neighbour, OnlyLive: rc.OnlyLive,
 		Nodes:    cmp.Or(rc.Nodes, nodes),
 		Tenants:  tenants,
 		Series:   cmp.Or(rc.Series, scale(c.Series, 3*tenants)),

@@ -281,12 +281,18 @@ func (t *Turn) GiveWay() {
 	}
 	rt := t.shares.rt
 	before := rt.Uptime()
-	if took := t.used + before - t.began; took > shortWork[t.standing] && (!t.writes || took > shortWrite || !t.shares.spent.isBelowFloor(before)) {
+	if took := t.used + before - t.began; took > shortWork[t.standing] && !t.isShortWrite(took, before) {
 		rt.GiveWay(sliceTime)
 		if waited := rt.Uptime() - before; waited > sliceTime/100 {
 			t.began += waited
 		}
 	}
+}
+
+// isShortWrite reports whether the turn is that of an ordinary write, of a tenant that is light or below the floor.
+// On a crowded node even those seem to take long, and each time that they gave way they would wait for all its tasks.
+func (t *Turn) isShortWrite(took, now time.Duration) bool {
+	return t.writes && took <= shortWrite && (t.standing == Light || t.shares.spent.isBelowFloor(now))
 }
 
 // Yielder returns a function like Turn.GiveWay for one task that computes for a tenant without a turn, because it may also wait.

@@ -171,8 +171,8 @@ func TestAWriteBelowTheFloorGivesWayOnlyIfItIsLong(t *testing.T) {
 	withHeavy(t, func(n tenants) {
 		var times int
 		n.Shares.rt = courteousRuntime{n.Shares.rt, &times}
-		givesWay := func(after time.Duration) bool {
-			turn := n.Shares.WriteTurn("heavy")
+		givesWay := func(tenant string, after time.Duration) bool {
+			turn := n.Shares.WriteTurn(tenant)
 			require.NoError(t, turn.Begin(n.t.Context()))
 			defer turn.End()
 			time.Sleep(after)
@@ -180,11 +180,12 @@ func TestAWriteBelowTheFloorGivesWayOnlyIfItIsLong(t *testing.T) {
 			turn.GiveWay()
 			return times > 0
 		}
-		require.False(t, givesWay(shortWrite))
-		require.True(t, givesWay(2*shortWrite))
+		require.False(t, givesWay("heavy", shortWrite))
+		require.True(t, givesWay("heavy", 2*shortWrite))
 		flood := n.Shares.WriteTurn("heavy")
 		flood.Spend(n.t.Context(), work(time.Second))
-		require.True(t, givesWay(2*sliceTime))
+		require.True(t, givesWay("heavy", 2*sliceTime))
+		require.False(t, givesWay("other", shortWrite))
 	})
 }
 

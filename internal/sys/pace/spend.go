@@ -17,7 +17,7 @@ const (
 	mostUnspent, floorUnspent = 10 * time.Millisecond, 100 * time.Millisecond
 	// floorAhead is how long they may be held below the floor after they have been above it.
 	floorAhead = 500 * time.Millisecond
-	// shortWrite is how long a write computes before it gives way, while they are below it.
+	// shortWrite is how long a write computes before it gives way, unless they are above it and it is theirs.
 	shortWrite = 50 * time.Millisecond
 )
 

@@ -15,6 +15,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
+// smallShipmentBytes take under a millisecond to decode, even if all their series are new.
+const smallShipmentBytes = 16 << 10
+
 var errNoRoom = errors.New("overloaded: no new series while the node's memory is near the limit set by --memory-bytes")
 
 // coordination is a write that this node coordinates. It is saved once the
@@ -243,8 +246,9 @@ func (r *Router) serveForward(ctx context.Context, msg *shipment) (*receipt, err
 }
 
 // receiveInTurn is receive for one shipment on each processor. More at once would end no sooner, and delay all else.
+// A small one does not wait, since those before it may each have thousands of series to create.
 func (r *Router) receiveInTurn(ctx context.Context, turns *sched.Semaphore, msg *shipment) ([]parcel, error) {
-	if len(msg.Bytes) > callBytes {
+	if len(msg.Bytes) > smallShipmentBytes {
 		if err := turns.Acquire(ctx); err != nil {
 			return nil, err
 		}

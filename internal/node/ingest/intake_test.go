@@ -1,12 +1,16 @@
 package ingest
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 func TestATenantThatFillsTheIntakeKeepsNoOtherOut(t *testing.T) {
@@ -46,5 +50,23 @@ func TestAnIntakeIsBoundedAndEndsEmpty(t *testing.T) {
 			in.leave(e)
 		}
 		require.Zero(t, in.calls+in.held+in.parked+len(in.lines)+len(in.queued))
+	})
+}
+
+func TestASmallShipmentDoesNotWaitWhileLargeOnesAreDecoded(t *testing.T) {
+	atDoor(t, func(d door) {
+		d.cfg.Overloaded = func() error { return errNoRoom } // the first thing that decoding asks
+		turns := sched.NewSemaphore(d.rt, 1)
+		require.NoError(t, turns.Acquire(d.t.Context()))
+		receive := func(bytes int) error {
+			ctx, cancel := d.rt.WithTimeout(d.t.Context(), time.Second)
+			defer cancel()
+			msg := new(shipment)
+			msg.Bytes = make([]byte, bytes)
+			_, err := d.receiveInTurn(ctx, turns, msg)
+			return err
+		}
+		require.ErrorIs(t, receive(10_000), errNoRoom)
+		require.ErrorIs(t, receive(100_000), context.DeadlineExceeded)
 	})
 }

@@ -109,6 +109,7 @@ func notNegative(values ...float64) error {
 
 type benchHeal struct {
 	localFlags
+	timelineFlag
 	workloadFlags
 	disorderFlags
 	clickHouseFlags
@@ -140,8 +141,8 @@ func (c *benchHeal) Validate() error {
 	if c.Pooled && (c.Fault == bench.Flip || c.Midnight || c.ClickHouse != "" || c.queries() == 0) {
 		return errors.New("--pooled needs queries, and cannot go with --fault=flip, --midnight or --clickhouse")
 	}
-	if !c.Pooled && (c.Fault == bench.Roll || c.EarlyProof) {
-		return errors.New("each of --fault=roll and --early-proof needs --pooled")
+	if !c.Pooled && (c.Fault == bench.Roll || c.EarlyProof || c.Timeline != "") {
+		return errors.New("each of --fault=roll, --early-proof and --timeline needs --pooled")
 	}
 	if c.Fault == bench.Roll && c.Busy > 0 {
 		return errors.New("--fault=roll cannot go with --busy")
@@ -181,7 +182,7 @@ func (c *benchHeal) Run(ctx context.Context) error {
 	if c.ClickHouse != "" {
 		return c.print(heal.RunClickHouse(ctx, env, c.programs()))
 	}
-	return c.print(heal.Run(ctx, env))
+	return c.print(c.save(heal.Run(ctx, env)))
 }
 
 // scaleFlags size the benchmarks that have a reference size, and name VictoriaMetrics.

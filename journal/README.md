@@ -118,6 +118,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Healing a dense node](dense-heals.md) |
 | | [Shipping the log in place of a flush](shipping-the-log.md) |
 | | [Rolling restarts, and what a warm-up costs](warming-up.md) |
+| | [Why three copies came late](a-slow-return.md) |
 | | [Stand-ins only log](parked-writes.md) |
 | | [A merge barrier, and no write id on rows](barrier-or-row-ids.md) |
 | | [Backups by extent, restores by block](backups.md) |

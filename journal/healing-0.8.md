@@ -4,7 +4,7 @@
 
 | Gap | The measurement | What to try |
 |---|---|---|
-| A dense heal takes 1.5 to 1.7 s after a kill, and a plain copy of its 2.5 GB 1.2 s. One after a pause took 8 s, which is not traced | [The receiver's cores are 80% busy](shipping-the-log.md#at-full-size), about half of that with live rows whose series are all new to it | Fewer bytes, or cheaper first rows. Direct writes and halving the largest cell did not help. |
+| A dense heal takes 1.5 to 1.7 s after a kill, and a plain copy of its 2.5 GB 1.2 s. One after a pause took 8 s, [probably for the machine's fresh memory](a-slow-return.md#the-pause) | [The receiver's cores are 80% busy](shipping-the-log.md#at-full-size), about half of that with live rows whose series are all new to it | Fewer bytes, or cheaper first rows. Direct writes and halving the largest cell did not help. |
 | The node is warm after 18 to 21 s, and after 37 s from a wipe. The roofline is about 16 s | [Its cores are full throughout](warming-up.md#where-the-time-goes-at-full-size), and the profile is flat | Less fresh memory. Replay in steps of several writes, which a starved node needs. |
 | The write p99 in a heal is 1.5 to 2.8 times the calm's, and once was 63 times | All nodes of the benchmark share a disk, and in that run another benchmark did too | Measure with a disk for each node. Four missed hours and the messy case are not measured at full size. |
 | On 102 dense nodes, the largest tenant is refused through a zone's cut or restart, and one slow node holds three copies back for minutes | [Two runs](the-target.md) | [Five causes, in order](the-target.md#what-is-left-the-largest-first). |

@@ -105,7 +105,7 @@ Many changes came between the runs, on other machines, so no gain can be put dow
    Try refusing such a scan at once while others wait, so that the index catches up, and reading from a replica that has its index.
 2. **Stand-ins and new routers cost most in the first 40 s of a cut,** when each meets millions of series for the first time. Interning them was 12% of the profiles, against 3% in the calm. That is when the largest tenant's writes fail.
    They had recovered a minute into the cut, where in the first run they never did. Stand-ins were now even: 32 at most, and 17 at the median.
-3. **One slow node holds three copies back.** Of 16.6 GB, 93% were back 9 to 11 s after the zone. The last 18 MB, of two shards on one node, took two more minutes. The likely cause is that a starved node's replay gets almost no CPU, as the first run showed.
+3. **One slow node holds three copies back.** Of 16.6 GB, 93% were back 9 to 11 s after the zone. The last 18 MB, of two shards on one node, took two more minutes. The guess was that a starved node's replay gets almost no CPU, but [fetching does not wait for that](a-slow-return.md).
    Replaying 16 writes in each turn on a processor was built for it. It is not in: it was never tried on a starved node, and its schedules failed the floor of service in two sets of 20 seeds, though 200 passed.
 4. **A zone's restart is a zone's cut with a cold return,** and fails for the same reasons. `ok-to-stop` needed two and a half minutes to say yes, since some node was always warming up after a move.
 5. **The cost of a row hardly moved.** Scans were 15% of the calm's profile, and label files 10%, both left over from the start. Nodes whose hosts withhold nothing would do better, but that is not measured.

@@ -42,9 +42,65 @@ A calm status took 0.4 to 1.1 s, and one during a rebuild 2 to 7 s.
 ## The tail and the hangs
 
 In the second run, the late receivers waited for sources, some of which took eight seconds to reach half of their caps. The busiest of the 172 sources served 13 MB, twice a receiver's share.
-Control dealt 66 of the 272 shelves again, which cannot help when the sources are what is slow. Neither that nor the uneven sources is fixed.
+Control dealt 66 of the 272 shelves again, which cannot help when the sources are what is slow. [Both have been worked on since](#evening-out-the-sources).
 
 Model disks reproduced two likely causes. Both are fixed there, which the runs above do not include.
 
 - The disks were capped after the nodes had learnt their limits. A limit also sets how much may be at the disk, so one checkpoint could be queued whole. The slowest commit went from 15.8 to 0.45 s once the pieces' size bounded that too.
 - A source whose first reads wait behind others takes its disk for a far slower one. Over six such seconds it used 34% of the disk at first, and 28% with [the changes for queries](a-rebuild-beside-clients.md#what-the-slow-requests-wait-for). It uses 56% now that a very low measure is believed only by steps. Climbing faster gave 41 to 43%.
+
+## Evening out the sources
+
+The planner's model lets each receiver draw on all its sources as they are free, and so never showed the tail. `rebuild_test.go` in `internal/node/fetch` runs 135 real queues against model disks of 1 MB/s instead.
+A tenth of its sets share a source with another, so its sources allow a speed of 72 to 81. It gave 56, with a busiest source at 1.86 of a receiver's share, which is what the machines had shown.
+A receiver took half of each shelf from each source, unless one was four times as slow. So a source in two sets ended with a queue of several seconds, while its partners idled.
+
+Now a source gets no job that would end after a faster one could have brought all that is left. These are medians of five layouts, and their ranges. **None of it has been run on 400 nodes, and the model stays below 75.**
+
+| Disks' speed | Before | After | The busiest source |
+|---|---|---|---|
+| 11 days of 280 kB on a shelf, as in the run | 56 (54 to 57) | 60 (55 to 63) | 1.86, then 1.64 |
+| The same, with a tenth of the sources at half speed | 42 (38 to 51) | 46 (42 to 55) | 1.86, then 1.82 |
+| 33 days | 60 (57 to 65) | 67 (61 to 70) | 1.62, then 1.48 |
+
+| Also tried, on the first row | Median | |
+|---|---|---|
+| One batch for each source before any gets a second | 52 | This was the first guess. Beside the rule above it added nothing either. |
+| That, with batches of half the size, or of half a second at the source's speed | 57, 58 | |
+| That, and always the source that is faster by half | 59 | |
+| The rule, with one batch at most for such a slower source | 61 | Within the noise, so left out. |
+| The rule, also for jobs that were taken from a slow batch | 56, but 7 with slow sources in two layouts | Two sources seem to have passed a job back and forth. Such jobs now stay where they are put. |
+
+A receiver has only 22 jobs there, and deals the first third before it knows any speed. That is probably most of what is still lost.
+
+### Dealing again only for a slow receiver
+
+A source now says how long each call waited for its disk. A receiver whose batches spend two thirds of their time so tells control, and keeps its shelves. Time on the link does not count, so a bad link still costs a receiver its share.
+In the planner's model, which takes a receiver under 70% of its disk to say so, the speeds do not change and less is moved twice.
+
+| Shelves dealt again | Before | After |
+|---|---|---|
+| 60 nodes, with one pair of sources at 15% | 22 | 0 |
+| 400 equal nodes | 47 | 32 |
+| 400 whose speeds vary by a tenth | 49 | 29 |
+
+### A refill's censuses
+
+Each look of a wiped node had every shard counted. The first try left out the keys of all records that do not name the node. `TestAWipedNodeIsNotNewToAnOldControl` showed that to be unsafe, since a restored control's records may not name it.
+So the node now waits for its own keys first, which among 408 nodes overlap about a tenth of the shards, and then counts the rest. **That last count, and each roll call, still ask every node.** The gain was not measured.
+
+### Real processes
+
+These are single runs of `stemma bench recover dead-node`, with 24 nodes on four cores, caps of 3 MB/s, and an even, padded history. The roofline is 5.39. So small a fleet has sources to spare, and no gain was expected.
+
+| Disks' speed | 6e0d6e2a | After |
+|---|---|---|
+| 155 MB in 12 days, with `--only-live` | 5.3 | 4.8 |
+| 140 MB in 6 days, with late rows and queries of past days | 0.9 | 1.6 |
+
+Both later runs ended with the proof by wiping. In the second row, queries of padded days took 2 s even in the calm, and the tail was of members that lacked writes. That tail is not traced.
+
+Clients still miss the goal of twice the calm. In the first row, small tenants' write p99 went from 8 ms to 279, and to 134 with the earlier build. Nearly all of that was in the first two seconds, when stand-ins were also being seated.
+After those, the slowest write of each second took 5 to 56 ms. Nothing was changed for it.
+
+Sixty nodes of 50 MB did not come to rest in four minutes on those four cores, so **their speed is still not measured.**

@@ -98,7 +98,8 @@ It was 12 MB/s until the searches of label files and logs stopped at their first
 ## Known limits
 
 - Each start rereads the parts that a purged deletion reaches, at about 5 CPU-seconds for 530 MB. The search of logs is not paced.
-- A damaged file that is kept for an accepted loss keeps its bytes. `clean_tombstones` names it, and does not succeed.
+- A damaged file that is kept for an accepted loss keeps its bytes. `clean_tombstones` names it, and does not succeed. A deleted tenant's rows stay in such a file too, and only a warning of status names it.
+  The storms that delete tenants allow that since seed 12 at eb606729 met it, with a truncated pack. Deleting the file would give up what may be the last copy of another tenant's rows.
 - Limits' status and metadata can name a deleted metric for 20 minutes. Resent exemplars stay hidden.
 - `repeat-purge` does not repeat a deletion that was only hidden at the last backup.
 - A node that has not reached control since all of control restarted cannot tell the new controller from a rival. It takes a deletion that it hears of from peers for unconfirmed, and refuses requests for those rows until it reaches control.

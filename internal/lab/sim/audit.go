@@ -71,11 +71,18 @@ type auditor struct {
 	// listedOnly leaves out the files that a start would adopt, but that a running node is about to
 	// delete, and the writes that a start would replay, but whose commit the running node saw fail.
 	listedOnly bool
-	found      func(*Row)
+	// without, if set, names the files of a host's bucket to leave out.
+	without func(*Host) []string
+	found   func(*Row)
 }
 
 func (a auditor) run(p *simsched.Process, h *Host) error {
 	ctx, image := context.Background(), h.Disk.Durable()
+	if a.without != nil {
+		for _, name := range a.without(h) {
+			image.Delete(BucketDir, name)
+		}
+	}
 	parts, err := bucket.Local(image.Dir(p, BucketDir))
 	if err != nil {
 		return err

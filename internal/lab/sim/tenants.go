@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
@@ -136,9 +138,13 @@ func (c *Cluster) SetRetention(tenant string, retention time.Duration) error {
 }
 
 // Holders returns the addresses of the hosts whose disks have a row of a tenant from before a time.
-func (c *Cluster) Holders(tenant string, before int64) (addrs []string) {
+func (c *Cluster) Holders(tenant string, before int64) []string {
+	return c.holdersBy(auditor{}, tenant, before)
+}
+
+func (c *Cluster) holdersBy(a auditor, tenant string, before int64) (addrs []string) {
 	var holders hostSet
-	for r, hosts := range c.audit() {
+	for r, hosts := range c.auditWith(a) {
 		if r.series.Tenant == tenant && r.time < before {
 			holders |= hosts
 		}
@@ -194,7 +200,23 @@ func (c *Cluster) awaitErased() {
 			return
 		}
 		if c.World.Elapsed()-began > 2*Deadline { // a head may wait that long for its flush
-			c.Failf("%v still have purged rows", holders)
+			if holders = c.holdersBy(auditor{without: c.keptForLosses()}, Doomed, floor); len(holders) > 0 {
+				c.Failf("%v still have purged rows", holders)
+			}
+			return
 		}
+	}
+}
+
+// keptForLosses finds the files that erasing waits for, as the manual says: those that a node cannot read,
+// and keeps since they may have the rows of an accepted loss. They count only if status warns of them.
+func (c *Cluster) keptForLosses() func(*Host) []string {
+	lost := slices.ContainsFunc(c.Table(), func(r *quorum.Record) bool { return len(r.Losses) > 0 })
+	warnings := strings.Join(c.Status(c.Hosts[0]).Warnings, " ")
+	return func(h *Host) []string {
+		if !lost || !h.Serving() {
+			return nil
+		}
+		return slices.DeleteFunc(h.Node.Store.Unread(), func(name string) bool { return !strings.Contains(warnings, name) })
 	}
 }

@@ -56,6 +56,7 @@ func (r *Router) coordinate(rec *quorum.Record, day extent.Day, batch *rows.Pack
 		}
 	}
 	c.waiting = len(replicas)
+	bulk := batch.Len() > 0 && r.isBulk(batch.Series[0].Tenant())
 	var write rows.Write
 	err := r.view.Admit(rec, func() {
 		r.streams.Lock()
@@ -66,7 +67,7 @@ func (r *Router) coordinate(rec *quorum.Record, day extent.Day, batch *rows.Pack
 		c.own = r.cfg.Store.Append([]rows.Write{write})
 		r.coordinated.Inc()
 		if !ended(c.own) || c.own.Err() == nil {
-			p := &parcel{record: rec, write: write, coordination: c, done: c.answered}
+			p := &parcel{record: rec, write: write, bulk: bulk, coordination: c, done: c.answered}
 			r.spread(p, replicas)
 			r.sendToFollowers(p)
 			if rec.Move != nil {

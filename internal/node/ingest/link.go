@@ -37,6 +37,8 @@ type parcel struct {
 	write  rows.Write
 	// tenant is set if the write is forwarded.
 	tenant string
+	// bulk says that others may pass it, and that it shares no call with them.
+	bulk bool
 	// coordination is set if the peer's commit would count toward saving the write.
 	coordination *coordination
 	// done is called once, with nil if the peer committed the write. It must not block.
@@ -217,22 +219,44 @@ func (l *link) take(paused bool) (parcels []*parcel, pause time.Duration) {
 		l.holding = true
 		return nil, left
 	}
-	count, size := 0, 0
-	for ; count < len(l.queue) && size < l.maxMessageRows(); count++ {
-		size += l.queue[count].rows()
-	}
-	if count == 0 {
+	if len(l.queue) == 0 {
 		l.senders--
 		l.queue = nil
 		return nil, 0
 	}
-	parcels = slices.Clone(l.queue[:count])
-	l.queue, l.queuedRows = slices.Delete(l.queue, 0, count), l.queuedRows-size
+	bulk, size := l.queue[0].bulk && !l.isFullOfBulk(), 0
+	l.queue = slices.DeleteFunc(l.queue, func(p *parcel) bool {
+		goes := p.bulk == bulk && size < l.maxMessageRows()
+		if goes {
+			parcels, size = append(parcels, p), size+p.rows()
+		}
+		return goes
+	})
+	if len(parcels) == 0 {
+		l.senders--
+		return nil, 0
+	}
+	if len(l.queue) > 0 && l.queue[0].bulk != bulk && l.senders < l.lanes {
+		l.senders++
+		l.rt.Go(l.drain)
+	}
+	l.queuedRows -= size
 	l.sent, l.takenAt = append(l.sent, parcels), l.rt.Uptime()
 	if l.state == stalled {
 		l.become(flowing)
 	}
 	return parcels, 0
+}
+
+// isFullOfBulk reports whether bulk calls have all lanes but the one that is kept for others. The caller holds l.mu.
+func (l *link) isFullOfBulk() bool {
+	calls := 0
+	for _, parcels := range l.sent {
+		if parcels[0].bulk {
+			calls++
+		}
+	}
+	return calls >= max(l.lanes-1, 1)
 }
 
 // finish ends a call, and empties the queue too if asked.

@@ -81,3 +81,26 @@ func TestALinkIsBoundedInBytesToo(t *testing.T) {
 	require.Less(t, queued, 33<<20)
 	require.Less(t, len(l.next())*histogramBytes, 3<<20)
 }
+
+func TestOtherWritesPassBulkOnesAndAlwaysHaveALane(t *testing.T) {
+	batch := new(rows.Batch)
+	batch.Add(seriesOf(rows.NewSeriesTable(0), 0), 0, 0, "")
+	// The test plays the link's senders.
+	l := &link{transit: &transit{rt: sched.Real, maxQueuedRows: DefaultLinkRows}, lanes: 3}
+	send := func(bulk bool) *parcel {
+		p := &parcel{write: rows.Write{Batch: batch.Pack()}, bulk: bulk}
+		l.senders = l.lanes
+		require.NoError(t, l.send(p))
+		return p
+	}
+	send(true)
+	first := l.next()
+	send(true)
+	require.Len(t, l.next(), 1)
+	before := send(true)
+	require.Empty(t, l.next())
+	small, after := send(false), send(true)
+	require.Equal(t, []*parcel{small}, l.next())
+	l.finish(first, false)
+	require.Equal(t, []*parcel{before, after}, l.next())
+}

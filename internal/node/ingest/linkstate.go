@@ -62,7 +62,7 @@ func (l *link) isStopped() bool {
 func (l *link) newlyStalled() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	piledUp := l.queuedRows >= l.maxMessageRows() && len(l.sent) == l.lanes
+	piledUp := l.queuedRows >= l.maxMessageRows() && (len(l.sent) == l.lanes || l.isFullOfBulk())
 	if l.state != flowing || !piledUp || l.rt.Uptime()-l.takenAt < stallTime {
 		return false
 	}

@@ -174,11 +174,15 @@ func (r *Router) save(ctx context.Context, p piece) error {
 // linkFor returns the link on which to forward a tenant's writes. In the calm all share one, and so share calls.
 func (r *Router) linkFor(tenant string, to quorum.NodeID) *link {
 	p := r.peer(to)
-	strained := r.admission.isSlow() || r.endpoint.Congestion() > 1
-	if p.bulk.busy.On(r.rt, tenant) || strained && r.cfg.Shares.Standing(tenant) == pace.Heavy {
+	if p.bulk.busy.On(r.rt, tenant) || r.isBulk(tenant) {
 		return p.bulk
 	}
 	return p.forwarding
+}
+
+// isBulk reports whether other tenants' writes should go apart from this one's: it is heavy, and the cluster is slow.
+func (r *Router) isBulk(tenant string) bool {
+	return (r.admission.isSlow() || r.endpoint.Congestion() > 1) && r.cfg.Shares.Standing(tenant) == pace.Heavy
 }
 
 // interned returns a batch in the form in which this node may keep it. Rows that were

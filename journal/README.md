@@ -81,6 +81,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Bundles, and a tenant that was cut too finely](bundles.md) |
 | | [Holding requests back at the router](overload.md) |
 | | [Fair shares, with no limits configured](fair-shares.md) |
+| | [Pacing a large tenant on a crowded router](pacing-with-a-floor.md) |
 | | [Lending idle cores, and shedding in order](lending-and-shedding.md) |
 | | [A dense zone's queries](a-dense-zones-queries.md) |
 | | [Parts that queries find unindexed](missed-parts.md) |

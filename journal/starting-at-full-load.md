@@ -73,7 +73,7 @@ A write fails at 8 s, so the margin is thin.
 
 The test's mark was removed on those seven runs, and that was wrong. It later failed in the gate, and in three of three runs beside other tests.
 Ten builds then ran it twice each, side by side on three cores each. Twelve of the twenty runs failed, with one to six of about 1,000 writes. Those were both runs of 975d1fd5, both of the newest build, and eight of the sixteen between.
-So no commit brought it back: it shows whenever the host is a little slower. The test has its mark of 0.7.1 again, and its workload is unchanged. Letting small tenants' writes pass a large one's on the links to replicas is still untried.
+So no commit brought it back: it shows whenever the host is a little slower. The test has its mark of 0.7.1 again, and its workload is unchanged. Letting small tenants' writes pass a large one's on the links to replicas [did not end it](pacing-with-a-floor.md#beside-a-very-large-new-tenant).
 
 ### All tenants at once
 

@@ -91,16 +91,17 @@ So the node now waits for its own keys first, which among 408 nodes overlap abou
 
 ### Real processes
 
-These are single runs of `stemma bench recover dead-node`, with 24 nodes on four cores, caps of 3 MB/s, and an even, padded history. The roofline is 5.39. So small a fleet has sources to spare, and no gain was expected.
+These are all the runs of `stemma bench recover dead-node`, with 24 nodes on four cores, caps of 3 MB/s, and an even, padded history. The roofline is 5.39. So small a fleet has sources to spare, and no gain was expected.
 
 | Disks' speed | 6e0d6e2a | After |
 |---|---|---|
-| 155 MB in 12 days, with `--only-live` | 5.3 | 4.8 |
+| 155 MB in 12 days, with `--only-live` | 5.3 | 4.8 and 4.3 |
 | 140 MB in 6 days, with late rows and queries of past days | 0.9 | 1.6 |
 
-Both later runs ended with the proof by wiping. In the second row, queries of padded days took 2 s even in the calm, and the tail was of members that lacked writes. That tail is not traced.
+The runs at 4.8 and 1.6 ended with the proof by wiping. All three of the first row had 98 to 100% of the bytes after 9 s, and differ in the last second or two. They are too few to rule out a loss.
+In the second row, queries of padded days took 2 s even in the calm, and the tail was of members that lacked writes. That tail is not traced.
 
 Clients still miss the goal of twice the calm. In the first row, small tenants' write p99 went from 8 ms to 279, and to 134 with the earlier build. Nearly all of that was in the first two seconds, when stand-ins were also being seated.
 After those, the slowest write of each second took 5 to 56 ms. Nothing was changed for it.
 
-Sixty nodes of 50 MB did not come to rest in four minutes on those four cores, so **their speed is still not measured.**
+Sixty nodes of 50 MB did not come to rest in four minutes on those four cores, so **their speed is still not measured.** With only 4 MB each, a dead one was rebuilt in 1.5 s, and the proof by wiping read all 53,328 rows back.

@@ -17,7 +17,8 @@ import (
 )
 
 // serveAndVanish has the fourth node save nine rows of acme after its first, die, and be forgotten. A round of the collector may come just in time.
-func (c *customers) serveAndVanish(n *harness.Node) {
+// The nodes in restarted then restart cleanly.
+func (c *customers) serveAndVanish(n *harness.Node, restarted ...*harness.Node) {
 	c.converge()
 	c.expect("acme", n, "/api/v1/import", numbered("m", 9), http.StatusNoContent)
 	c.must(n.Kill(c.ctx))
@@ -25,6 +26,11 @@ func (c *customers) serveAndVanish(n *harness.Node) {
 		return c.operator("forget", n.ID).Run()
 	}))
 	c.awaitStatus("three nodes", func(s adminapi.Status) bool { return s.Converged && len(s.Nodes) == 3 })
+	for _, other := range restarted {
+		c.expect("acme", other, "/api/v1/query?query=m", "", http.StatusOK)
+		c.restart(other)
+		c.converge()
+	}
 	b := c.bill()
 	require.True(c.t, b.Usage[0].Rows == 10 || !b.Usage[0].Complete, "short with no mark")
 	require.Contains(c.t, b.notes(), "may lack what "+n.ID)
@@ -47,6 +53,16 @@ func TestANewNodeThatDiesInItsFirstMinuteMarksTheUsage(t *testing.T) {
 	added, err := f.Grow(f.ctx, 1)
 	f.must(err)
 	c.serveAndVanish(added[0])
+}
+
+func TestANewNodeThatDiesMarksTheUsageAlthoughTheOthersRestart(t *testing.T) {
+	f := start(t, harness.Config{}, loadgen.Config{})
+	c := newCustomers(f)
+	f.expect("acme", f.victim, "/api/v1/import", numbered("m", 1), http.StatusNoContent)
+	f.saveUsage()
+	added, err := f.Grow(f.ctx, 1)
+	f.must(err)
+	c.serveAndVanish(added[0], f.Nodes[:3]...)
 }
 
 func TestANodeThatServesAndDiesWhileControlIsDownMarksTheUsage(t *testing.T) {

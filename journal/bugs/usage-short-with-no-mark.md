@@ -28,3 +28,10 @@ No release has these bugs. An independent test found them by reading the code, a
 - **Limits.** A node that starts while control is down, crashes within a minute, and is back that day with an empty disk or had a full one, leaves no trace anywhere. With a wrong clock, the mark can be on another day than the loss.
 - **Tests.** `TestANodeThatDiesInItsFirstMinuteMarksTheUsage`, `TestANewNodeThatDiesInItsFirstMinuteMarksTheUsage` and `TestANodeThatServesAndDiesWhileControlIsDownMarksTheUsage`.
   The property test now also stops nodes and loses them for good, and asks for the mark on the very day of the loss unless the clock went back. It held on 200,000 fresh draws.
+
+## A forgotten node that no book lists
+
+- **How it shows.** A new node serves, dies in its first minute and is forgotten, and the other nodes restart cleanly before the next round. The day is short and complete.
+- **Cause.** Only a round listed the cluster's nodes, and a new process ignores those that are already forgotten.
+- **Fix.** A stop lists them too.
+- **Test.** `TestANewNodeThatDiesMarksTheUsageAlthoughTheOthersRestart`.

@@ -194,6 +194,7 @@ func (s *Service) Stop(ctx context.Context) {
 		s.accounts.enter(self, &b)
 		again = b.Repeated
 	}
+	s.accounts.expect(extent.DayOf(now), s.members()) // the next process ignores those that are forgotten by then
 	if err := s.save(ctx, now); err != nil {
 		s.cfg.Log.Warn("could not save the last of the tenants' usage", "error", err)
 	}

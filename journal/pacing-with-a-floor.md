@@ -63,6 +63,8 @@ Nearly half of the nodes' CPU then served HTTP, mostly the flood's refused reque
 
 Runs of one build differ more than neighbouring rows do, so only the sum of the changes is shown to help. **The issue stays open.** Of the last nine runs two passed, since in three more a small tenant's query failed.
 
+The longer calls and the waiting refusals (ffdd3c0a) were then taken out. A sender is meant to hear of a refusal within a second, and they did not end the issue. So the release is nearest to the row with 15 to 38 failures.
+
 ## Wrong guesses
 
 - **That relays refused the rows.** At these rates routers pool, and few rows pass through a relay.

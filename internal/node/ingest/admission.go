@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
-	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
@@ -92,7 +91,6 @@ func (r *Router) Admit(ctx context.Context, tenant string, rows int, mayWait boo
 		t.endTurn()
 		a.leave(t, r.rt.Uptime(), false)
 	}
-	came := r.rt.Uptime()
 	refusal := r.await(ctx, t, mayWait)
 	if err := r.checkSender(ctx); err != nil {
 		leave()
@@ -102,9 +100,6 @@ func (r *Router) Admit(ctx context.Context, tenant string, rows int, mayWait boo
 		leave()
 		r.shed.Inc()
 		r.cfg.Shares.NoteShed(pace.Shed{Tenant: tenant, Writes: 1})
-		if mayWait && r.isCongested() { // its sender comes straight back, and to read and refuse thousands would take what CPU there is
-			sched.Sleep(ctx, r.rt, came+r.endpoint.Stretch(shortWait)-r.rt.Uptime())
-		}
 		return nil, nil, refusal
 	}
 	return context.WithValue(ctx, ticketKey{}, t), leave, nil

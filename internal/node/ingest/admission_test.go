@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched/schedtest"
 )
@@ -27,7 +26,6 @@ func atDoor(t *testing.T, test func(door)) {
 		counter := prometheus.NewCounter(prometheus.CounterOpts{Name: "unused"})
 		r := &Router{cfg: Config{Store: new(store.Store)}, admission: newAdmission(), shed: counter, givenUp: counter}
 		r.rt = schedtest.InBubble()
-		r.endpoint = rpc.NewEndpoint(r.rt, latePeer{rpc.NewEndpoint(r.rt, nil, "", "peer")}, "", "self")
 		test(door{r, t})
 	})
 }

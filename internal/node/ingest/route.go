@@ -45,7 +45,7 @@ func (r *Router) Write(ctx context.Context, batch *rows.Batch) error {
 		ctx, cancel := r.rt.WithTimeout(ctx, writeTimeout)
 		defer cancel()
 		t.cold = r.endpoint.Healing(r.view.Self())
-		r.admission.window.contended.Store(r.isCongested() && r.cfg.Shares.Standing(t.tenant) != pace.Alone)
+		r.admission.window.contended.Store(r.endpoint.Congestion() >= curbCongestion && r.cfg.Shares.Standing(t.tenant) != pace.Alone)
 		return r.route(ctx, t, batch)
 	})
 }

@@ -57,12 +57,12 @@ func (n *Node) warmUp() {
 			return
 		case n.Fetcher.Repairing() && n.Endpoint.Healing(n.View.Self()):
 			if end = n.rt.Uptime() + longestWarmUp; n.rt.Uptime()-began >= coldFor {
-				n.labeller.CatchUp(ctx, n.View.History().Open) // a long heal's heads would index all their series again without those files
+				n.labeller.CatchUp(ctx, n.View.PastDays().Open) // a long heal's heads would index all their series again without those files
 			}
 		case !n.replayed(): // the heal has shipped log records
 			n.sayCold()
 			end = n.rt.Uptime() + longestWarmUp
-		case n.labeller.CatchUp(ctx, n.View.History().Open), float64(n.Table.Bytes()-before) >= fillingBytes*look.Seconds():
+		case n.labeller.CatchUp(ctx, n.View.PastDays().Open), float64(n.Table.Bytes()-before) >= fillingBytes*look.Seconds():
 			n.sayCold()
 		default:
 			return
@@ -75,7 +75,7 @@ func (n *Node) warmth() census.Warmth {
 	switch {
 	case !n.replayed():
 		return census.Replaying
-	case n.Endpoint.Healing(n.View.Self()) && n.labeller.HasMuch(n.View.History().Open):
+	case n.Endpoint.Healing(n.View.Self()) && n.labeller.HasMuch(n.View.PastDays().Open):
 		return census.WarmingUp
 	}
 	return census.Warm

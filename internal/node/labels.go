@@ -65,10 +65,10 @@ func (n *Node) openLabels(cfg Config, log *slog.Logger) (keyBytes int64) {
 	n.labeller = labelindex.NewBuilder(labelindex.BuilderConfig{
 		Index: n.labels, Store: n.Store, Budget: n.Budget, Interval: cfg.CompactInterval, MinBytes: cfg.BlockBytes,
 		Tenants: n.View.ToldTenants, Peers: n.labelPeers, Unread: n.readElsewhere,
-		Closed: func(day extent.Day) bool { return n.View.History().Closed(day) },
+		Closed: func(day extent.Day) bool { return n.View.PastDays().Closed(day) },
 		Owned:  func(day extent.Day) extent.Ranges { return extent.RangesOf(n.ownedKeys(day)...) },
 		Healing: func() bool {
-			return n.Fetcher.Pending(extent.All, extent.MaxDay) || n.Store.Backfilling(n.View.History().Open)
+			return n.Fetcher.Pending(extent.All, extent.MaxDay) || n.Store.Backfilling(n.View.PastDays().Open)
 		},
 	})
 	offerLabels.Handle(n.Endpoint, func(ctx context.Context, req *labelWant) (*[]labelindex.Offered, error) {
@@ -116,7 +116,7 @@ func (n *Node) labelPeers(day extent.Day) (peers []labelindex.Peer) {
 			}
 		}
 	}
-	if n.View.History().Closed(day) {
+	if n.View.PastDays().Closed(day) {
 		for _, shelf := range n.View.MyShelves() {
 			add(shelf.Keys, shelf.Owners())
 		}

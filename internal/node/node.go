@@ -356,7 +356,7 @@ func (n *Node) stores(among extent.Range) extent.Ranges {
 
 // ownedKeys returns the key ranges whose rows of a day this node should hold.
 func (n *Node) ownedKeys(day extent.Day) (keys []extent.Range) {
-	if n.View.History().Closed(day) {
+	if n.View.PastDays().Closed(day) {
 		for _, shelf := range n.View.MyShelves() {
 			if shelf.Keeps(n.View.Self()) {
 				keys = append(keys, shelf.Keys)

@@ -14,7 +14,7 @@ func (n *Node) reports(heavy placement.Heavy) ([]wire.ShardReport, *wire.ShelfRe
 	for i, rec := range mine {
 		shards[i] = rec.Keys
 	}
-	layout := shardload.Layout{Self: n.View.Self(), Shards: shards, History: n.View.History(), Heavy: heavy, SwampedBy: n.Router.SwampedBy()}
+	layout := shardload.Layout{Self: n.View.Self(), Shards: shards, PastDays: n.View.PastDays(), Heavy: heavy, SwampedBy: n.Router.SwampedBy()}
 	loads := n.gauge.Read(layout, func(i int) bool { return mine[i].Member(n.View.Self()) != nil })
 	reports := make([]wire.ShardReport, len(mine))
 	for i, rec := range mine {

@@ -161,17 +161,17 @@ func (s *Shelf) on(keys extent.Range) *Shelf {
 	return &cut
 }
 
-// History is where the rows of past days belong. A day is closed some time after it ends. Its
+// PastDays says where the rows of past days belong. A day is closed some time after it ends. Its
 // rows then belong with the keepers of their shelves, and until then with the members of their shards.
-type History struct {
+type PastDays struct {
 	// Open is the first day that is not closed. It only advances.
 	Open extent.Day
 	// Shelves tile the keys, or else there are none and no day is closed.
 	Shelves Shelves
 }
 
-// NoHistory is that of a node which has not heard of any shelf.
-var NoHistory = History{Open: extent.MinDay}
+// NoPastDays is what a node goes by until it has heard of a shelf.
+var NoPastDays = PastDays{Open: extent.MinDay}
 
 // Closed reports whether a day's rows belong with the keepers.
-func (h History) Closed(day extent.Day) bool { return day < h.Open }
+func (h PastDays) Closed(day extent.Day) bool { return day < h.Open }

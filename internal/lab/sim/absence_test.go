@@ -24,11 +24,11 @@ func (s *spread) awaited(h *sim.Host) bool {
 	return slices.ContainsFunc(s.Table(), func(r *quorum.Record) bool { return r.Awaits(h.ID) })
 }
 
-func (s *spread) keepsShelves(h *sim.Host) bool { return len(s.History().Shelves.KeptBy(h.ID)) > 0 }
+func (s *spread) keepsShelves(h *sim.Host) bool { return len(s.PastDays().Shelves.KeptBy(h.ID)) > 0 }
 
 // leftAloneFor requires that no shelf changes for some time.
 func (s *spread) leftAloneFor(wait time.Duration) {
-	before := s.History().Shelves
+	before := s.PastDays().Shelves
 	s.Sleep(wait)
 	s.Empty(s.changedSince(before))
 }
@@ -100,7 +100,7 @@ func TestTheLastOfSeveralNodesToReturnIsNotReplacedAtOnce(t *testing.T) {
 
 func TestARebuildStopsWhenTheNodeComesBack(t *testing.T) {
 	playSpread(t, func(s *spread) {
-		before := s.History().Shelves
+		before := s.PastDays().Shelves
 		zone, _ := s.zoneOf(s.x)
 		for _, h := range zone {
 			s.drop(fetches(h))

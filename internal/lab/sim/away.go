@@ -49,7 +49,7 @@ func (c *Cluster) mayWait(hosts hostSet, since time.Duration) bool {
 
 // difference describes a row, saved before a time, that one of the present hosts should have fetched from another. It is "" if there is none.
 func (c *Cluster) difference(present hostSet, before time.Duration) string {
-	copies, horizon, table, history := c.audit(), c.horizon(), c.Table(), c.History()
+	copies, horizon, table, history := c.audit(), c.horizon(), c.Table(), c.PastDays()
 	for _, r := range c.ledger.rows {
 		rec := table.At(r.series.Key)
 		if r.saved >= before || r.destroyed || r.mayBePurged() || r.day() < horizon || rec == nil {
@@ -68,7 +68,7 @@ func (c *Cluster) difference(present hostSet, before time.Duration) string {
 
 // replicasOf returns a row's keepers, or its members if its day is open.
 // Under the brake, a stand-in is no replica of the rows from before its time.
-func (c *Cluster) replicasOf(r *Row, rec *quorum.Record, history quorum.History) hostSet {
+func (c *Cluster) replicasOf(r *Row, rec *quorum.Record, history quorum.PastDays) hostSet {
 	isReplica := func(h *Host) bool {
 		if history.Closed(r.day()) {
 			return history.Shelves.At(r.series.Key).Keeps(h.ID)

@@ -21,7 +21,7 @@ func (s *shelved) backfill(d time.Duration) {
 
 // keptOnly reports whether x, y and z have all that was written, and the members nothing.
 func (s *shelved) keptOnly() bool {
-	all := s.a.Node.Store.Known(extent.All, extent.MinDay, s.a.Node.View.History().Open-1)
+	all := s.a.Node.Store.Known(extent.All, extent.MinDay, s.a.Node.View.PastDays().Open-1)
 	for _, h := range []*sim.Host{s.x, s.y, s.z} {
 		if len(all.Subtract(closedRows(h))) > 0 {
 			return false

@@ -159,6 +159,6 @@ func (s *shelved) handOverAndLoseUnheard(before func()) (via *sim.Host) {
 	s.handOver()
 	s.loseEveryPart()
 	s.starve(s.x, s.y, s.z)
-	s.True(via.Node.View.History().Shelves.At(s.Series[0].Key).Keeps(s.a.ID))
+	s.True(via.Node.View.PastDays().Shelves.At(s.Series[0].Key).Keeps(s.a.ID))
 	return via
 }

@@ -128,7 +128,7 @@ func (c *Cluster) traceNodes() {
 		}
 		view := h.Node.View
 		for _, shelf := range view.MyShelves() {
-			c.World.Tracef("%s has %+v, and holds %v", h, *shelf, h.Node.Store.Held(shelf.Keys, extent.MinDay, view.History().Open-1))
+			c.World.Tracef("%s has %+v, and holds %v", h, *shelf, h.Node.Store.Held(shelf.Keys, extent.MinDay, view.PastDays().Open-1))
 		}
 		for _, rec := range view.Mine() {
 			c.World.Tracef("%s has %v: members %+v, move %+v, former %v; awaits %v", h, rec, rec.Members, rec.Move, rec.Former, view.Awaited(rec))
@@ -141,7 +141,7 @@ func (c *Cluster) traceNodes() {
 
 // checkReplicas checks that the members have every row that was saved before a status call.
 func (c *Cluster) checkReplicas(asked time.Duration, via *Host) {
-	copies, horizon, table, history := c.audit(), c.horizon(), c.Table(), c.History()
+	copies, horizon, table, history := c.audit(), c.horizon(), c.Table(), c.PastDays()
 	for _, r := range c.ledger.rows {
 		if r.saved >= asked || r.destroyed || r.mayBePurged() || r.day() < horizon {
 			continue

@@ -29,7 +29,7 @@ func (s *story) onRecord(h *sim.Host) bool {
 			return true
 		}
 	}
-	return len(s.History().Shelves.Involving(h.ID)) > 0
+	return len(s.PastDays().Shelves.Involving(h.ID)) > 0
 }
 
 // replaceMachine adds a host in the zone of the first, and drains that one.

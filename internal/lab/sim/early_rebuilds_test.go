@@ -41,7 +41,7 @@ func (s *spread) requireReturn(before quorum.Shelves) {
 func TestANodeThatReturnsAfterItsRebuildHasNothingCopiedAgain(t *testing.T) {
 	playSpread(t, func(s *spread) {
 		s.Sleep(time.Minute) // until x has deleted the files that it has handed over, which its start would adopt
-		before := s.History().Shelves
+		before := s.PastDays().Shelves
 		s.x.Kill()
 		s.rebuild()
 		s.x.AwaitServing()
@@ -55,14 +55,14 @@ func TestANodeThatReturnsAfterItsRebuildHasNothingCopiedAgain(t *testing.T) {
 
 func TestAReturnedNodeDeletesNothingWhileControlIsAway(t *testing.T) {
 	playSpread(t, func(s *spread) {
-		before, had := s.History().Shelves, closedRows(s.x)
+		before, had := s.PastDays().Shelves, closedRows(s.x)
 		s.x.Isolate()
 		s.rebuild()
 		s.Control.Kill()
 		s.heal()
 		s.x.Node.Keeper.Survey(before.Keys())
 		s.Sleep(time.Minute)
-		s.Empty(s.x.Node.View.History().Shelves.KeptBy(s.x.ID), "its peers have told it of its successors")
+		s.Empty(s.x.Node.View.PastDays().Shelves.KeptBy(s.x.ID), "its peers have told it of its successors")
 		s.Equal(had, closedRows(s.x))
 		s.Control.Start()
 		s.requireReturn(before)
@@ -88,7 +88,7 @@ func TestANodeThatFlapsThroughItsRebuildsKeepsItsRows(t *testing.T) {
 
 func TestANodeThatKeepsLeavingCancelsOnlyOneRebuild(t *testing.T) {
 	playSpread(t, func(s *spread) {
-		before := s.History().Shelves
+		before := s.PastDays().Shelves
 		for visit := range 3 {
 			s.x.Kill()
 			s.rebuild()
@@ -102,7 +102,7 @@ func TestANodeThatKeepsLeavingCancelsOnlyOneRebuild(t *testing.T) {
 
 func TestARebuiltControlGivesAReturnedNodeItsShelvesBack(t *testing.T) {
 	playSpread(t, func(s *spread) {
-		before := s.History().Shelves
+		before := s.PastDays().Shelves
 		s.x.Kill()
 		s.rebuild()
 		s.Control.Wipe()

@@ -43,7 +43,7 @@ func TestAFormerKeeperLeavesOnceItsDamagedRowsAreKeptOrGivenUp(t *testing.T) {
 		s.shelve(s.a, s.y, s.z)
 		lift()
 		s.Sleep(sim.Deadline)
-		s.False(slices.ContainsFunc(s.a.Node.View.History().Shelves, func(shelf *quorum.Shelf) bool {
+		s.False(slices.ContainsFunc(s.a.Node.View.PastDays().Shelves, func(shelf *quorum.Shelf) bool {
 			return slices.Contains(shelf.Former, s.x.ID)
 		}), "the former keeper stays")
 	}, nodes(6), partsOnly, idleCompactor)

@@ -81,7 +81,7 @@ func TestAWipedNodeOfThreeIsRefilledAtOnceWhileLateRowsArrive(t *testing.T) {
 		for day := range 20 {
 			s.NoError(s.Write(s.a, s.NewRows(s.World.Now().AddDate(0, 0, -3-day), s.Series...)))
 		}
-		s.True(s.a.Node.Store.Backfilling(s.a.Node.View.History().Open))
+		s.True(s.a.Node.Store.Backfilling(s.a.Node.View.PastDays().Open))
 		began := s.World.Now()
 		s.awaitHealed()
 		s.Less(s.World.Now().Sub(began), 5*time.Second)

@@ -59,7 +59,7 @@ func (s *shelved) shelve(first, second, third *sim.Host) {
 	s.Sleep(50 * time.Millisecond)
 }
 
-func (s *shelved) shelf() *quorum.Shelf { return s.History().Shelves.At(s.Series[0].Key) }
+func (s *shelved) shelf() *quorum.Shelf { return s.PastDays().Shelves.At(s.Series[0].Key) }
 
 // handOver makes x, y and z the keepers, and waits until they alone have the rows.
 func (s *shelved) handOver() {
@@ -69,7 +69,7 @@ func (s *shelved) handOver() {
 }
 
 func closedRows(h *sim.Host) extent.ByDay {
-	return h.Node.Store.Held(extent.All, extent.MinDay, h.Node.View.History().Open-1)
+	return h.Node.Store.Held(extent.All, extent.MinDay, h.Node.View.PastDays().Open-1)
 }
 
 // requireHolders requires that just these hosts have rows of closed days.
@@ -92,7 +92,7 @@ func (s *shelved) starve(hosts ...*sim.Host) (lift func()) {
 func (s *shelved) search(via *sim.Host) (search *keep.Search, err error) {
 	err = via.Do(func(ctx context.Context, n *node.Node) (err error) {
 		rec := n.View.Table().At(s.Series[0].Key)
-		search, err = n.Keeper.Search(ctx, n.View.History(), rec, extent.Ranges{rec.Keys}, nil)
+		search, err = n.Keeper.Search(ctx, n.View.PastDays(), rec, extent.Ranges{rec.Keys}, nil)
 		return err
 	})
 	return search, err
@@ -131,7 +131,7 @@ func TestALateWriteThatComesBackAtOnceIsDeletedAgain(t *testing.T) {
 		s.handOver()
 		s.Await("a has no rows", func() bool { return held(s.a) == 0 })
 		s.saveLate(s.a)
-		late := s.a.Node.Store.Unflushed(extent.All, s.History().Open)[0]
+		late := s.a.Node.Store.Unflushed(extent.All, s.PastDays().Open)[0]
 		var writes []rows.Write
 		s.NoError(s.a.Do(func(ctx context.Context, n *node.Node) (err error) {
 			writes, err = n.Store.ReadWrites(ctx, late.Day, late.Extent, 1<<20)
@@ -282,7 +282,7 @@ func TestH6AReleaseOfAnOpenDayEndsWhenItCloses(t *testing.T) {
 		})
 		s.moveOut(s.a)
 		s.Sleep(time.Second)
-		s.a.Node.View.AdoptHistory(extent.DayOf(s.World.Now().UnixMilli()) + 1)
+		s.a.Node.View.AdoptPastDays(extent.DayOf(s.World.Now().UnixMilli()) + 1)
 		s.Sleep(10 * time.Second)
 		s.Positive(held(s.a))
 	}, nodes(4))

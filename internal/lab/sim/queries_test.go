@@ -57,7 +57,7 @@ func TestARouterThatIsCutOffFromControlFindsTheKeepers(t *testing.T) {
 		s.Sleep(5 * time.Second) // for the calls under way
 		s.shelve(s.a, s.y, s.z)
 		s.Await("the rows have changed hands", func() bool { return len(s.shelf().Former) == 0 })
-		s.False(router.Node.View.History().Shelves.Current(s.shelf()))
+		s.False(router.Node.View.PastDays().Shelves.Current(s.shelf()))
 		s.drop(func(p simnet.Packet) bool { return p.To == s.a.Addr && calls(router, "query.")(p) })
 		s.whole(router)
 	})

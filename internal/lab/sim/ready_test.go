@@ -260,7 +260,7 @@ func TestLateRowsHoldUpNeitherADrainNorARefill(t *testing.T) {
 				s.soon(20*time.Second, "z is ready", func() bool { return ready(s.z) })
 				s.NoError(s.Drain(s.x.ID, false))
 				s.soon(30*time.Second, "x is off the shelf", func() bool {
-					return len(s.History().Shelves.Overlapping(extent.All).Involving(s.x.ID)) == 0
+					return len(s.PastDays().Shelves.Overlapping(extent.All).Involving(s.x.ID)) == 0
 				})
 				stop()
 			})

@@ -53,7 +53,7 @@ func TestTheSeatsOfADeadNodeDoNotWaitForItsShelves(t *testing.T) {
 		s.Await("its shelves have other keepers", func() bool { return !s.keepsShelves(s.a) })
 		s.Sleep(7 * time.Second)
 		s.True(standIn.Node.View.Bulk().Paused())
-		open := func(h *sim.Host) extent.ByDay { return h.Node.Store.Held(extent.All, s.History().Open, extent.MaxDay) }
+		open := func(h *sim.Host) extent.ByDay { return h.Node.Store.Held(extent.All, s.PastDays().Open, extent.MaxDay) }
 		s.Empty(open(s.b).Subtract(open(standIn)))
 		s.setBulkRate(0)
 		s.a.Start()

@@ -39,7 +39,7 @@ func (s *shelved) awaitLayout(members, keepers []*sim.Host) {
 	s.Await("each node has its job", func() bool {
 		return !slices.ContainsFunc(s.Hosts, func(h *sim.Host) bool {
 			seated := slices.ContainsFunc(s.Table(), func(r *quorum.Record) bool { return r.Involves(h.ID) })
-			keeps := len(s.History().Shelves.Involving(h.ID)) > 0 || h.Serving() && len(closedRows(h)) > 0
+			keeps := len(s.PastDays().Shelves.Involving(h.ID)) > 0 || h.Serving() && len(closedRows(h)) > 0
 			return seated && !slices.Contains(members, h) || keeps && !slices.Contains(keepers, h)
 		})
 	})
@@ -56,7 +56,7 @@ func TestAClusterMovesToRolesOnceItsUpgradeIsFinished(t *testing.T) {
 			s.Converge()
 		}
 		s.Sleep(time.Minute)
-		s.NotEmpty(s.History().Shelves.KeptBy(members[0].ID))
+		s.NotEmpty(s.PastDays().Shelves.KeptBy(members[0].ID))
 		s.Equal([]string{"--role has no effect until `stemma upgrade finish`"}, s.Status(s.a).Warnings)
 		stop := s.StartClients()
 		s.FinishUpgrade()
@@ -89,7 +89,7 @@ func TestMembersTakeNoHistoryFromKeepersThatAreAway(t *testing.T) {
 		s.save(s.a)
 		s.saveLate(s.a)
 		for _, h := range members {
-			s.Empty(s.History().Shelves.Involving(h.ID))
+			s.Empty(s.PastDays().Shelves.Involving(h.ID))
 		}
 		keepers[0].Start()
 		s.heal()

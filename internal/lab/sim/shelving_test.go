@@ -35,7 +35,7 @@ func playSpread(t *testing.T, tell func(*spread), changes ...setting) {
 func (s *spread) awaitRest() {
 	var last quorum.Shelves
 	s.Await("the shelves are at rest", func() bool {
-		last = s.History().Shelves
+		last = s.PastDays().Shelves
 		handedOver := !slices.ContainsFunc(last, func(shelf *quorum.Shelf) bool { return len(shelf.Former) > 0 })
 		s.Sleep(12 * time.Second)
 		return handedOver && len(s.changedSince(last)) == 0
@@ -43,12 +43,12 @@ func (s *spread) awaitRest() {
 }
 
 func (s *spread) changedSince(before quorum.Shelves) quorum.Shelves {
-	return slices.DeleteFunc(slices.Clone(s.History().Shelves), before.Current)
+	return slices.DeleteFunc(slices.Clone(s.PastDays().Shelves), before.Current)
 }
 
 // successors returns the nodes that now have a host's places on the shelves that had rows.
 func (s *spread) successors(h *sim.Host, before quorum.Shelves) (ids []quorum.NodeID) {
-	now := s.History().Shelves
+	now := s.PastDays().Shelves
 	for _, series := range s.Series {
 		if place := slices.Index(before.At(series.Key).Keepers[:], h.ID); place >= 0 {
 			ids = append(ids, now.At(series.Key).Keepers[place])
@@ -69,7 +69,7 @@ func (s *spread) zoneOf(h *sim.Host) (hosts []*sim.Host, ids []quorum.NodeID) {
 
 func TestAWipedKeeperIsRebuiltByItsWholeZone(t *testing.T) {
 	playSpread(t, func(s *spread) {
-		before := s.History().Shelves
+		before := s.PastDays().Shelves
 		s.x.Wipe()
 		s.x.Start()
 		s.x.AwaitServing()
@@ -102,7 +102,7 @@ func TestADrainedNodeIsLeftWithNoShelf(t *testing.T) {
 
 func TestAQuietKeeperIsReplacedOnlyAfterTheWait(t *testing.T) {
 	playSpread(t, func(s *spread) {
-		before := s.History().Shelves
+		before := s.PastDays().Shelves
 		s.x.Kill()
 		s.Sleep(30 * time.Second)
 		s.Empty(s.changedSince(before))
@@ -114,7 +114,7 @@ func TestAQuietKeeperIsReplacedOnlyAfterTheWait(t *testing.T) {
 
 func TestAZoneThatIsLongAwayKeepsItsShelvesAndSeats(t *testing.T) {
 	playSpread(t, func(s *spread) {
-		before := s.History().Shelves
+		before := s.PastDays().Shelves
 		zone, _ := s.zoneOf(s.a)
 		for _, h := range zone {
 			h.Kill()
@@ -136,7 +136,7 @@ func TestShelvesAreCutAndPlacedBeforeTheirFirstDayCloses(t *testing.T) {
 	play(t, func(s *story) {
 		s.saveParts(1, s.a, s.b, s.c)
 		s.Sleep(30 * time.Second)
-		shelves := s.History().Shelves
+		shelves := s.PastDays().Shelves
 		for _, h := range s.Hosts {
 			s.True(slices.ContainsFunc(s.Series, func(series *rows.Series) bool { return shelves.At(series.Key).Keeps(h.ID) }), h)
 			s.Empty(closedRows(h))

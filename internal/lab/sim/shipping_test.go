@@ -371,7 +371,7 @@ func TestADayClosesBetweenAShipmentAndItsReplay(t *testing.T) {
 		release := s.holdReplay(s.c)
 		s.shipped()
 		day := extent.DayOf(s.World.Now().UnixMilli())
-		s.Await("the day has closed", func() bool { return s.History().Closed(day) })
+		s.Await("the day has closed", func() bool { return s.PastDays().Closed(day) })
 		s.Sleep(5 * time.Second)
 		s.CheckDisks()
 		release()

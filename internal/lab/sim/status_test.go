@@ -156,7 +156,7 @@ func TestKeepersInTooFewZonesHaveNotConverged(t *testing.T) {
 	playShelved(t, func(s *shelved) {
 		defer s.starve(s.x)()
 		s.shelve(s.a, s.b, s.x)
-		s.Await("the node has heard", func() bool { return s.a.Node.View.History().Shelves.At(s.Series[0].Key).Keeps(s.x.ID) })
+		s.Await("the node has heard", func() bool { return s.a.Node.View.PastDays().Shelves.At(s.Series[0].Key).Keeps(s.x.ID) })
 		s.Contains(s.Status(s.a).Reasons, "past days are kept in fewer than 3 zones (1 shelf)")
 		s.shelve(s.a, s.b, s.c)
 	})

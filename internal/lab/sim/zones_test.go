@@ -347,7 +347,7 @@ func TestAKeepersStampOutlastsAReleaseAndCoversOnlyClosedDays(t *testing.T) {
 		s.Equal(stamp, s.z.Node.Keeper.Stamp())
 
 		s.NoError(s.a.Do(func(ctx context.Context, n *node.Node) error {
-			history := n.View.History()
+			history := n.View.PastDays()
 			pieces := keep.Pieces(history, n.View.Table().At(s.Series[0].Key), extent.MinDay)
 			for ahead := range extent.Day(2) {
 				copies := n.Keeper.Census(ctx, history.Open+ahead, pieces, func(id quorum.NodeID) bool { return id != s.z.ID })

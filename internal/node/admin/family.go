@@ -37,7 +37,7 @@ func (a *Admin) Lineage(ctx context.Context, id lineage.PartID) (adminapi.Lineag
 	if err != nil {
 		return adminapi.Lineage{}, err
 	}
-	nodes, history := []quorum.NodeID{finder}, a.cfg.View.History()
+	nodes, history := []quorum.NodeID{finder}, a.cfg.View.PastDays()
 	var keepers []quorum.NodeID
 	for _, keys := range at.Extent.Keys() {
 		for _, r := range a.cfg.View.Shards(keys) {

@@ -191,7 +191,7 @@ func (t *Taker) serveReport(ctx context.Context, req *reportRequest) (*Report, e
 		}
 	}
 	r.CertificateExpiry, r.Authorities = max(t.cfg.Credentials.Expiry().Unix(), 0), t.cfg.Credentials.Authorities()
-	r.Backfilling = t.cfg.Store.Backfilling(t.cfg.View.History().Open) || t.cfg.View.Bulk().Reshaping
+	r.Backfilling = t.cfg.Store.Backfilling(t.cfg.View.PastDays().Open) || t.cfg.View.Bulk().Reshaping
 	r.Refilling = registered && t.cfg.Session.Disk().Loss != member.NoLoss
 	r.Unread = stats.Unread[:min(len(stats.Unread), phrase.MaxListed)]
 	r.Shed = t.cfg.Shares.Shedding()
@@ -212,8 +212,8 @@ func (t *Taker) serveReport(ctx context.Context, req *reportRequest) (*Report, e
 	return r, nil
 }
 
-// keepsHistory reports whether any day has closed. Until then the shelves hold nothing.
-func (t *Taker) keepsHistory() bool { return t.cfg.View.History().Open > 0 }
+// hasClosedDays reports whether any day has closed. Until then the shelves hold nothing.
+func (t *Taker) hasClosedDays() bool { return t.cfg.View.PastDays().Open > 0 }
 
 // Census is what every node said at about one moment.
 type Census struct {
@@ -315,8 +315,8 @@ func (t *Taker) countOnce(ctx context.Context, terms repair.Terms) *Census {
 	if !terms.Itemize { // whoever asks for that looks again by itself
 		t.awaitMoves(ctx, c, terms)
 	}
-	if t.keepsHistory() {
-		c.Shelves = t.cfg.View.History().Shelves
+	if t.hasClosedDays() {
+		c.Shelves = t.cfg.View.PastDays().Shelves
 	}
 	return c
 }

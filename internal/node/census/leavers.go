@@ -31,7 +31,7 @@ func (t *Taker) serveStock(context.Context, *nothing) (*stock, error) {
 		return unknownStock(), nil
 	}
 	rows := t.cfg.Store.Custody(extent.All, t.cfg.View.PurgeLine(), extent.MaxDay)
-	return &stock{rows.Since(t.cfg.View.History().Open).Keys(), rows.Keys()}, nil
+	return &stock{rows.Since(t.cfg.View.PastDays().Open).Keys(), rows.Keys()}, nil
 }
 
 // takeStock joins the stocks of the witnesses that are leaving.

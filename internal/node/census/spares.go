@@ -40,7 +40,7 @@ func (s *Spares) Surveyed() bool { return true }
 // wantSpares has those of some owed writes fetched for which a census has found no other taker.
 // A copy counts only on a node that the records name as a holder.
 func (t *Taker) wantSpares(c *Census, owed extent.ByDay) {
-	self, history := t.cfg.View.Self(), t.cfg.View.History()
+	self, pastDays := t.cfg.View.Self(), t.cfg.View.PastDays()
 	var wants []fetch.Want
 	want := func(writes extent.ByDay, within extent.Range, holders []quorum.NodeID) {
 		if !slices.Contains(holders, self) {
@@ -57,11 +57,11 @@ func (t *Taker) wantSpares(c *Census, owed extent.ByDay) {
 			continue
 		}
 		if r.Member(self) == nil && !r.Awaits(self) { // or it wants them anyway
-			want(writes.Since(history.Open), r.Keys, r.Holders())
+			want(writes.Since(pastDays.Open), r.Keys, r.Holders())
 		}
-		for _, p := range keep.Pieces(history, r, extent.MinDay) {
+		for _, p := range keep.Pieces(pastDays, r, extent.MinDay) {
 			if !p.Shelf.Keeps(self) {
-				want(writes.Before(history.Open), p.Keys, p.Holders())
+				want(writes.Before(pastDays.Open), p.Keys, p.Holders())
 			}
 		}
 	}

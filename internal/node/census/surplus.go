@@ -37,9 +37,9 @@ func (t *Taker) surplusBytes() (bytes int64) {
 		last = &surplusDays{}
 	}
 
-	history := view.History()
+	pastDays := view.PastDays()
 	for _, day := range t.cfg.Store.Days(extent.All, view.PurgeLine(), extent.MaxDay) {
-		if !history.Closed(day.Day) {
+		if !pastDays.Closed(day.Day) {
 			bytes += t.cfg.Store.SizeOutside(extent.RangesOf(seats...), day.Day)
 			continue
 		}

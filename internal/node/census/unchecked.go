@@ -11,7 +11,7 @@ import (
 // ownShare returns those of some writes that the node lacks, and would have had on a disk that is not old.
 // Its disk has handed over the closed writes that it knew, unless it keeps them.
 func (t *Taker) ownShare(writes extent.ByDay, c *Census, disk *member.Unchecked) extent.ByDay {
-	self, history := t.cfg.View.Self(), t.cfg.View.History()
+	self, pastDays := t.cfg.View.Self(), t.cfg.View.PastDays()
 	var shards, shelves []extent.Range
 	for _, r := range c.Table {
 		if r.Involves(self) {
@@ -22,6 +22,6 @@ func (t *Taker) ownShare(writes extent.ByDay, c *Census, disk *member.Unchecked)
 		shelves = append(shelves, shelf.Keys)
 	}
 	taken := writes.ClipTo(extent.RangesOf(shards...))
-	own := extent.UnionByDay(taken.Since(history.Open), taken.Subtract(disk.Known), writes.Before(history.Open).ClipTo(extent.RangesOf(shelves...)))
+	own := extent.UnionByDay(taken.Since(pastDays.Open), taken.Subtract(disk.Known), writes.Before(pastDays.Open).ClipTo(extent.RangesOf(shelves...)))
 	return own.Subtract(t.cfg.Store.Held(extent.All, extent.MinDay, extent.MaxDay))
 }

@@ -91,7 +91,7 @@ func (r *Router) noteGlut(write rows.Write) {
 		return
 	}
 	bytes := write.Batch.Bytes()
-	if write.Day < r.view.History().Open {
+	if write.Day < r.view.PastDays().Open {
 		bytes += lateWriteBytes
 	}
 	r.gluts.add(write.Batch.Series[0].Tenant(), bytes, r.rt.Uptime())

@@ -170,16 +170,16 @@ func holdersOf(s *quorum.Shelf, shards quorum.Table) []quorum.NodeID {
 // ask returns a node's answer to each query. It is marked as failing if the call
 // failed, or if the two nodes were not at one version (rule H6).
 func (k *Keeper) ask(ctx context.Context, node quorum.NodeID, queries []query) ([]answer, error) {
-	history, asked := k.View.History(), k.rt.Uptime()
-	req := &inventoryRequest{From: k.View.PurgeLine(), Open: history.Open, Backfilling: k.backfilling(history), Stamp: k.Stamp()}
+	pastDays, asked := k.View.PastDays(), k.rt.Uptime()
+	req := &inventoryRequest{From: k.View.PurgeLine(), Open: pastDays.Open, Backfilling: k.backfilling(pastDays), Stamp: k.Stamp()}
 	answers, guesses := make([]answer, len(queries)), make([]extent.ByDay, len(queries))
 	for i, q := range queries {
 		sched.Yield(k.rt)
 		answers[i] = q.of(node)
-		guesses[i] = k.guess(history, q.Shelf, answers[i]).Since(req.From)
+		guesses[i] = k.guess(pastDays, q.Shelf, answers[i]).Since(req.From)
 		next := question{Shelf: q.Shelf, Guess: guesses[i].Digest(), Lacking: q.lacking}
 		if q.telling {
-			next.Own = k.held(history, q.Keys).Digest()
+			next.Own = k.held(pastDays, q.Keys).Digest()
 		}
 		if q.Keeps(k.View.Self()) && (q.wanting() || answers[i].version != q.Version || answers[i].open != req.Open) {
 			req.Sized = append(req.Sized, i)
@@ -192,12 +192,12 @@ func (k *Keeper) ask(ctx context.Context, node quorum.NodeID, queries []query) (
 		return answers, err
 	}
 	if reply.Open != req.Open || len(reply.Answers) != len(queries) {
-		k.View.AdoptHistory(reply.Open)
+		k.View.AdoptPastDays(reply.Open)
 		return answers, nil
 	}
 	for i, got := range reply.Answers {
 		if len(got.Newer) > 0 {
-			k.View.AdoptHistory(reply.Open, got.Newer...)
+			k.View.AdoptPastDays(reply.Open, got.Newer...)
 			continue
 		}
 		if got.Guessed {
@@ -213,9 +213,9 @@ func (k *Keeper) ask(ctx context.Context, node quorum.NodeID, queries []query) (
 }
 
 // guess returns what a node probably holds: what it said last, or else, if it is a keeper, all that this node knows.
-func (k *Keeper) guess(history quorum.History, s *quorum.Shelf, last answer) extent.ByDay {
+func (k *Keeper) guess(pastDays quorum.PastDays, s *quorum.Shelf, last answer) extent.ByDay {
 	if last.version == 0 && s.Keeps(last.node) {
-		return k.Store.Known(s.Keys, k.View.PurgeLine(), history.Open-1)
+		return k.Store.Known(s.Keys, k.View.PurgeLine(), pastDays.Open-1)
 	}
 	return last.held
 }
@@ -261,11 +261,11 @@ func (k *Keeper) serveInventory(ctx context.Context, req *inventoryRequest) (*in
 	}
 	reply.InFlight = k.sending(extent.RangesOf(late...))
 	// The versions are read last: a newer one may have let this node delete what it has just described.
-	history := k.View.History()
-	reply.Open = history.Open
+	pastDays := k.View.PastDays()
+	reply.Open = pastDays.Open
 	for i, q := range req.Questions {
-		if !history.Shelves.Current(q.Shelf) {
-			reply.Answers[i] = inventory{Newer: history.Shelves.Overlapping(q.Shelf.Keys)}
+		if !pastDays.Shelves.Current(q.Shelf) {
+			reply.Answers[i] = inventory{Newer: pastDays.Shelves.Overlapping(q.Shelf.Keys)}
 		}
 	}
 	k.noteAsker(rpc.Caller(ctx), req)
@@ -293,7 +293,7 @@ func (k *Keeper) sending(keys extent.Ranges) (ids extent.IDs) {
 // Otherwise two nodes could each delete their copy because the other has one. It also waits until
 // the records are stored, so that a rebuilt control hears of every keeper that others have relied on.
 func (k *Keeper) catchUp(ctx context.Context, open extent.Day, shelves []*quorum.Shelf) error {
-	if k.View.AdoptHistory(open, shelves...); len(k.View.History().Shelves) == 0 {
+	if k.View.AdoptPastDays(open, shelves...); len(k.View.PastDays().Shelves) == 0 {
 		return quorum.ErrUnproven
 	}
 	if err := k.deleting.Acquire(ctx); err != nil {

@@ -58,8 +58,8 @@ type Piece struct {
 }
 
 // Pieces cuts a shard at the edges of its shelves.
-func Pieces(history quorum.History, shard *quorum.Record, from extent.Day) []Piece {
-	shelves := history.Shelves.Overlapping(shard.Keys)
+func Pieces(pastDays quorum.PastDays, shard *quorum.Record, from extent.Day) []Piece {
+	shelves := pastDays.Shelves.Overlapping(shard.Keys)
 	pieces := make([]Piece, len(shelves))
 	for i, shelf := range shelves {
 		pieces[i] = Piece{Shard: shard, Shelf: shelf, From: from, To: extent.MaxDay}
@@ -134,7 +134,7 @@ func (k *Keeper) Census(ctx context.Context, open extent.Day, pieces []Piece, ab
 				a.Held = pieces[i].Expected
 			}
 			if len(a.Newer) > 0 && !slices.Contains(a.Newer, nil) {
-				k.View.AdoptHistory(open, a.Newer...)
+				k.View.AdoptPastDays(open, a.Newer...)
 			}
 			copies[i] = append(copies[i], Copy{Node: node, Held: a.Held, Guessed: a.Guessed, Keeps: a.Keeps, Bytes: a.Bytes})
 		}
@@ -158,15 +158,15 @@ func (k *Keeper) serveCensus(ctx context.Context, req *censusRequest) (*[]census
 	if err := k.deleting.Acquire(ctx); err != nil {
 		return nil, err
 	}
-	history := k.View.History()
+	pastDays := k.View.PastDays()
 	k.deleting.Release()
 
 	answers := make([]censusAnswer, len(req.Questions))
 	for i, q := range req.Questions {
 		sched.Yield(k.rt)
-		a, own := &answers[i], history.Shelves.Overlapping(q.Keys)
+		a, own := &answers[i], pastDays.Shelves.Overlapping(q.Keys)
 		a.Keeps = len(own) > 0 && !slices.ContainsFunc(own, func(s *quorum.Shelf) bool { return !s.Keeps(k.View.Self()) })
-		if history.Open < req.Open {
+		if pastDays.Open < req.Open {
 			a.Keeps = false // a day that is still open here may yet be released to its members
 		}
 		if slices.ContainsFunc(own, func(s *quorum.Shelf) bool { return s.Version > q.Version }) {

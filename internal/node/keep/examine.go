@@ -28,7 +28,7 @@ type verdict struct {
 
 // examine judges the shelves that are due, and returns the uptime at which more will be.
 func (k *Keeper) examine() (next time.Duration) {
-	now, history, shards := k.rt.Uptime(), k.View.History(), k.View.Table()
+	now, pastDays, shards := k.rt.Uptime(), k.View.PastDays(), k.View.Table()
 	next = never
 	var rest time.Duration
 	due := k.snapshot(extent.All, func(s *shelf) bool {
@@ -46,13 +46,13 @@ func (k *Keeper) examine() (next time.Duration) {
 		return true
 	})
 	var wanting, unkept bool
-	backfilling := len(due) > 0 && k.backfilling(history)
+	backfilling := len(due) > 0 && k.backfilling(pastDays)
 	verdicts, width := make([]verdict, len(due)), 1
 	if k.Fetcher.Repairing() {
 		width = judgedAtOnce
 	}
 	_ = sched.Each(k.rt, len(due), width, func(i int) error {
-		verdicts[i] = k.judge(history, due[i])
+		verdicts[i] = k.judge(pastDays, due[i])
 		return nil
 	})
 	for i, h := range due {
@@ -79,9 +79,9 @@ func (k *Keeper) examine() (next time.Duration) {
 	return next
 }
 
-func (k *Keeper) judge(history quorum.History, h heard) (v verdict) {
-	self, own := k.View.Self(), k.held(history, h.Keys)
-	vouched := k.vouched(history, h.Keys)
+func (k *Keeper) judge(pastDays quorum.PastDays, h heard) (v verdict) {
+	self, own := k.View.Self(), k.held(pastDays, h.Keys)
+	vouched := k.vouched(pastDays, h.Keys)
 	expected, kept := extent.UnionByDay(own, vouched), h.kept(self, own)
 	for i, node := range h.Keepers {
 		if node != "" && len(expected.Subtract(kept[i])) > 0 {
@@ -92,19 +92,19 @@ func (k *Keeper) judge(history quorum.History, h heard) (v verdict) {
 	if h.Keeps(self) {
 		v.shortfall = k.shortfallOf(h, own)
 	} else {
-		v.leaving = h.Involves(self) || len(k.owed(history, h.Keys)) > 0
+		v.leaving = h.Involves(self) || len(k.owed(pastDays, h.Keys)) > 0
 		if len(own) > 0 && len(vouched) > 0 && len(h.answers) > 0 && len(v.lacking) == quorum.Replicas && !v.unkept && !h.Involves(self) {
-			v.unripe = len(own.Subtract(k.Store.Unflushed(h.Keys, history.Open))) == 0
+			v.unripe = len(own.Subtract(k.Store.Unflushed(h.Keys, pastDays.Open))) == 0
 		}
 	}
 	return v
 }
 
 // vouched returns the closed writes on keys that this node knows as a member, and that have not been given up for lost.
-func (k *Keeper) vouched(history quorum.History, keys extent.Range) (writes extent.ByDay) {
+func (k *Keeper) vouched(pastDays quorum.PastDays, keys extent.Range) (writes extent.ByDay) {
 	for _, rec := range k.View.Shards(keys) {
 		if shared, _ := rec.Keys.Intersect(keys); rec.Member(k.View.Self()) != nil {
-			writes = extent.UnionByDay(writes, rec.Unaccepted(k.Store.Known(shared, k.View.PurgeLine(), history.Open-1)))
+			writes = extent.UnionByDay(writes, rec.Unaccepted(k.Store.Known(shared, k.View.PurgeLine(), pastDays.Open-1)))
 		}
 	}
 	return writes

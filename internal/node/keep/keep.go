@@ -95,7 +95,7 @@ func New(cfg Config) *Keeper {
 func (k *Keeper) Run(ctx context.Context) {
 	tasks := sched.NewGroup(k.rt)
 	defer tasks.Wait()
-	for _, next := range []func() <-chan struct{}{k.View.Changed, k.View.HistoryChanged} {
+	for _, next := range []func() <-chan struct{}{k.View.Changed, k.View.PastDaysChanged} {
 		tasks.Go(func() {
 			for ctx.Err() == nil {
 				changed := next()
@@ -164,7 +164,7 @@ func (k *Keeper) update(keys extent.Range, f func(*shelf)) {
 }
 
 // held returns what this node holds of the closed days on keys.
-func (k *Keeper) held(h quorum.History, keys extent.Range) extent.ByDay {
+func (k *Keeper) held(h quorum.PastDays, keys extent.Range) extent.ByDay {
 	return k.Store.Held(keys, k.View.PurgeLine(), h.Open-1)
 }
 

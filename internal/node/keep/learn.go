@@ -19,14 +19,14 @@ var boundsMethod = rpc.NewMethod[extent.ByDay, []store.Cell]("keep.bounds").Unti
 // that, history would be invisible once the members had all lost their disks. One keeper is too
 // few: it may have the only copy of a write that was never saved, whose loss would then be a hole.
 func (k *Keeper) learn(ctx context.Context, shelves []heard) error {
-	history, self, seats := k.View.History(), k.View.Self(), k.seatedKeys()
+	pastDays, self, seats := k.View.PastDays(), k.View.Self(), k.seatedKeys()
 	news := map[quorum.NodeID][]extent.ByDay{}
 	for _, h := range shelves {
 		sched.Yield(k.rt)
 		if !seats.Overlaps(h.Keys) {
 			continue
 		}
-		known := k.Store.Known(h.Keys, k.View.PurgeLine(), history.Open-1)
+		known := k.Store.Known(h.Keys, k.View.PurgeLine(), pastDays.Open-1)
 		// This node's own copy is left out: what it holds it knows.
 		kept := h.kept(self, nil)
 		for i, node := range h.Keepers {

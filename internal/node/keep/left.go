@@ -28,13 +28,13 @@ type Left struct {
 
 // Left lists the shelves on which this node still lacks some of what it last found to want, in key order. It asks nobody.
 func (k *Keeper) Left() (shelves []Left) {
-	history := k.View.History()
+	pastDays := k.View.PastDays()
 	for _, h := range k.snapshot(extent.All, func(s *shelf) bool { return s.wanting() }) {
 		sched.Yield(k.rt)
 		if !h.Keeps(k.View.Self()) {
 			continue
 		}
-		own, left := k.held(history, h.Keys), Left{Keys: h.Keys}
+		own, left := k.held(pastDays, h.Keys), Left{Keys: h.Keys}
 		for _, w := range k.stillWanted(h.wants, own) {
 			if bytes := k.sizeOf(w, h.answers, own.On(w.Day)); w.Urgency == fetch.Bulk {
 				left.Moving += bytes

@@ -41,10 +41,10 @@ type departure struct {
 }
 
 // confirmed returns what all three keepers have just said that they hold, at the present version of the shelf.
-func (h heard) confirmed(history quorum.History, now time.Duration) (held extent.ByDay, ok bool) {
+func (h heard) confirmed(pastDays quorum.PastDays, now time.Duration) (held extent.ByDay, ok bool) {
 	for i, node := range h.Keepers {
 		a := h.of(node)
-		if a.version != h.Version || a.open != history.Open || now-a.asked > confirmedFor {
+		if a.version != h.Version || a.open != pastDays.Open || now-a.asked > confirmedFor {
 			return nil, false
 		}
 		if i == 0 {
@@ -52,20 +52,20 @@ func (h heard) confirmed(history quorum.History, now time.Duration) (held extent
 		}
 		held = held.Intersect(a.held)
 	}
-	return held, history.Shelves.Current(h.Shelf)
+	return held, pastDays.Shelves.Current(h.Shelf)
 }
 
 // custody returns the closed rows on keys of which this node may have a copy, readable or not.
-func (k *Keeper) custody(history quorum.History, keys extent.Range) extent.ByDay {
-	return k.Store.Custody(keys, k.View.PurgeLine(), history.Open-1)
+func (k *Keeper) custody(pastDays quorum.PastDays, keys extent.Range) extent.ByDay {
+	return k.Store.Custody(keys, k.View.PurgeLine(), pastDays.Open-1)
 }
 
 // owed is custody, less the rows that cannot be read and whose loss has been accepted. A node stays on record while it has any.
-func (k *Keeper) owed(history quorum.History, keys extent.Range) extent.ByDay {
-	owed := k.custody(history, keys)
+func (k *Keeper) owed(pastDays quorum.PastDays, keys extent.Range) extent.ByDay {
+	owed := k.custody(pastDays, keys)
 	for _, rec := range k.View.Shards(keys) {
 		if len(rec.Losses) > 0 {
-			owed = extent.UnionByDay(rec.Unaccepted(owed), k.held(history, keys))
+			owed = extent.UnionByDay(rec.Unaccepted(owed), k.held(pastDays, keys))
 		}
 	}
 	return owed
@@ -77,18 +77,18 @@ func (r *releaser) release(ctx context.Context, shelves []heard) error {
 	err := errors.Join(r.flush(ctx, shelves), r.drop(ctx, shelves))
 
 	var changes []wire.Change
-	history := r.View.History()
+	pastDays := r.View.PastDays()
 	for _, h := range shelves {
 		ref := h.Ref()
 		switch {
-		case h.Involves(self) && r.mayLeave(history, h):
+		case h.Involves(self) && r.mayLeave(pastDays, h):
 			changes = append(changes, wire.Change{Kind: wire.LeftShelf, Shard: ref})
-		case len(r.unlisted(history, h.Keys)) > 0:
+		case len(r.unlisted(pastDays, h.Keys)) > 0:
 			changes = append(changes, wire.Change{Kind: wire.StrayOnShelf, Shard: ref})
 		}
 	}
-	if len(history.Shelves) > 0 && history.Shelves[0].Unsure && len(r.unlisted(history, extent.All)) == 0 {
-		oldest := slices.MinFunc(history.Shelves, func(a, b *quorum.Shelf) int { return cmp.Compare(a.Version, b.Version) })
+	if len(pastDays.Shelves) > 0 && pastDays.Shelves[0].Unsure && len(r.unlisted(pastDays, extent.All)) == 0 {
+		oldest := slices.MinFunc(pastDays.Shelves, func(a, b *quorum.Shelf) int { return cmp.Compare(a.Version, b.Version) })
 		changes = append(changes, wire.Change{Kind: wire.AllListed, Shard: quorum.Ref{Epoch: oldest.Version}})
 	}
 	if len(changes) == 0 {
@@ -116,16 +116,16 @@ func (r *releaser) note(h heard, held extent.ByDay) *departure {
 
 // flush puts confirmed rows that are still in the log into parts, since only parts can be deleted.
 func (r *releaser) flush(ctx context.Context, shelves []heard) error {
-	history, seats := r.View.History(), r.seatedKeys()
+	pastDays, seats := r.View.PastDays(), r.seatedKeys()
 	var errs []error
 	for _, h := range shelves {
-		held := r.owed(history, h.Keys)
+		held := r.owed(pastDays, h.Keys)
 		if len(held) == 0 && !h.Involves(r.View.Self()) {
 			delete(r.leaving, h.Keys)
 			continue
 		}
 		quiet := r.rt.Uptime()-r.note(h, held).since >= quietIntervals*r.SyncInterval
-		if confirmed, ok := h.confirmed(history, r.rt.Uptime()); ok && (quiet || !seats.Overlaps(h.Keys)) {
+		if confirmed, ok := h.confirmed(pastDays, r.rt.Uptime()); ok && (quiet || !seats.Overlaps(h.Keys)) {
 			for _, d := range held.Intersect(confirmed) {
 				errs = append(errs, r.Store.FlushWrites(ctx, d.Day, d.Extent))
 			}
@@ -139,12 +139,12 @@ func (r *releaser) drop(ctx context.Context, shelves []heard) error {
 	if len(shelves) == 0 {
 		return nil
 	}
-	return r.Delete(ctx, func(history quorum.History) error {
+	return r.Delete(ctx, func(pastDays quorum.PastDays) error {
 		var doomed []extent.ByDay
 		var keys []extent.Range
 		for _, h := range shelves {
-			confirmed, ok := h.confirmed(history, r.rt.Uptime())
-			if ok && r.custody(history, h.Keys).Overlaps(confirmed) && !r.View.StaysForZone(h.Keepers[:]...) {
+			confirmed, ok := h.confirmed(pastDays, r.rt.Uptime())
+			if ok && r.custody(pastDays, h.Keys).Overlaps(confirmed) && !r.View.StaysForZone(h.Keepers[:]...) {
 				doomed, keys = append(doomed, confirmed), append(keys, h.Keys)
 			}
 		}
@@ -166,26 +166,26 @@ func (k *Keeper) noteDropped(keys []extent.Range) {
 
 // Delete runs f, which deletes rows if their owners have confirmed them as of the history that it
 // is given. No question about a shelf is answered meanwhile, so rows on their way out confirm nothing (rule H6).
-func (k *Keeper) Delete(ctx context.Context, f func(quorum.History) error) error {
+func (k *Keeper) Delete(ctx context.Context, f func(quorum.PastDays) error) error {
 	if err := k.deleting.Acquire(ctx); err != nil {
 		return err
 	}
 	defer k.deleting.Release()
-	return f(k.View.History())
+	return f(k.View.PastDays())
 }
 
 // mayLeave reports whether a former keeper may go off the record: it has no rows of its own, none are on their way
 // (rule H8), and the keepers have made up its copy. So a shelf with no former keeper is not being moved.
-func (r *releaser) mayLeave(history quorum.History, h heard) bool {
-	confirmed, ok := h.confirmed(history, r.rt.Uptime())
-	held := r.owed(history, h.Keys)
+func (r *releaser) mayLeave(pastDays quorum.PastDays, h heard) bool {
+	confirmed, ok := h.confirmed(pastDays, r.rt.Uptime())
+	held := r.owed(pastDays, h.Keys)
 	d := r.note(h, held)
 	if d.leftAt != h.Version {
-		d.brought, d.leftAt = held.Subtract(r.Store.Unflushed(h.Keys, history.Open)), h.Version
+		d.brought, d.leftAt = held.Subtract(r.Store.Unflushed(h.Keys, pastDays.Open)), h.Version
 	}
 	// A member may never be without late rows. Its shard's record answers for those, so they keep it on no shelf.
 	unconfirmed := held.Intersect(d.brought).Subtract(confirmed)
-	if !ok || r.Fetcher.Pending(h.Keys, history.Open) || len(unconfirmed) > 0 || len(r.offRecord(held)) > 0 {
+	if !ok || r.Fetcher.Pending(h.Keys, pastDays.Open) || len(unconfirmed) > 0 || len(r.offRecord(held)) > 0 {
 		return false
 	}
 	kept := h.kept("", nil)
@@ -198,8 +198,8 @@ func (r *releaser) mayLeave(history quorum.History, h heard) bool {
 
 // unlisted returns the closed rows on keys that this node holds although no record names it as a holder
 // of them. They came on an old disk, or control has been rebuilt from older records.
-func (k *Keeper) unlisted(history quorum.History, keys extent.Range) extent.ByDay {
-	return k.offRecord(k.Unshelved(history, keys))
+func (k *Keeper) unlisted(pastDays quorum.PastDays, keys extent.Range) extent.ByDay {
+	return k.offRecord(k.Unshelved(pastDays, keys))
 }
 
 // offRecord returns those of some rows that are outside the shards which name this node as a holder.
@@ -213,10 +213,10 @@ func (k *Keeper) offRecord(held extent.ByDay) extent.ByDay {
 }
 
 // Unshelved returns the closed rows on keys that this node has, readable or not, outside the shelves that name it.
-func (k *Keeper) Unshelved(history quorum.History, keys extent.Range) extent.ByDay {
-	held := k.owed(history, keys)
+func (k *Keeper) Unshelved(pastDays quorum.PastDays, keys extent.Range) extent.ByDay {
+	held := k.owed(pastDays, keys)
 	if len(held) == 0 {
 		return nil
 	}
-	return held.ClipTo(extent.Ranges{keys}.Subtract(history.Shelves.Overlapping(keys).Involving(k.View.Self()).Keys()))
+	return held.ClipTo(extent.Ranges{keys}.Subtract(pastDays.Shelves.Overlapping(keys).Involving(k.View.Self()).Keys()))
 }

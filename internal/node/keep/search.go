@@ -46,13 +46,13 @@ type Search struct {
 // Each holder is asked twice (rule H9). Answers are not simultaneous, so after one round, rows that are
 // changing hands may have reached one node after it answered and left another before it did. But if
 // no node had them at either answer, and none lost any rows in between, there was a moment when nobody did.
-func (k *Keeper) Search(ctx context.Context, history quorum.History, rec *quorum.Record, closed extent.Ranges, ignore extent.ByDay) (*Search, error) {
-	req := &searchRequest{Shard: rec, Open: history.Open, Ignore: ignore}
+func (k *Keeper) Search(ctx context.Context, pastDays quorum.PastDays, rec *quorum.Record, closed extent.Ranges, ignore extent.ByDay) (*Search, error) {
+	req := &searchRequest{Shard: rec, Open: pastDays.Open, Ignore: ignore}
 	s := &Search{Holders: rec.Holders()}
 	if rec.Move != nil { // the joiner may have been seated, and have fetched the rows, before any other holder hears of that
 		s.Holders = include(s.Holders, rec.Move.Joining)
 	}
-	for _, shelf := range history.Shelves.Overlapping(rec.Keys) {
+	for _, shelf := range pastDays.Shelves.Overlapping(rec.Keys) {
 		if !closed.Overlaps(shelf.Keys) {
 			continue
 		}
@@ -102,7 +102,7 @@ func (k *Keeper) serveSearch(ctx context.Context, req *searchRequest) (*searchRe
 		return nil, errors.New("the search names no shard, or an empty shelf")
 	}
 	k.View.Adopt(req.Shard)
-	k.View.AdoptHistory(req.Open, req.Shelves...)
+	k.View.AdoptPastDays(req.Open, req.Shelves...)
 	k.recheckCopies(ctx, req)
 	k.Fetcher.AwaitOffers(ctx, req.Shard.Keys, req.Ignore) // or a question that nobody can answer would hide a hole
 	if err := k.Store.Sync(ctx); err != nil {
@@ -124,8 +124,8 @@ func (k *Keeper) serveSearch(ctx context.Context, req *searchRequest) (*searchRe
 	if _, err := k.View.Table().Match(req.Shard.Ref()); err != nil {
 		return nil, err
 	}
-	history := k.View.History()
-	if history.Open != req.Open || slices.ContainsFunc(req.Shelves, func(s *quorum.Shelf) bool { return !history.Shelves.Current(s) }) {
+	pastDays := k.View.PastDays()
+	if pastDays.Open != req.Open || slices.ContainsFunc(req.Shelves, func(s *quorum.Shelf) bool { return !pastDays.Shelves.Current(s) }) {
 		return nil, errOtherVersion
 	}
 	return reply, nil

@@ -44,12 +44,12 @@ func (k *Keeper) Surveyed() bool {
 // Wants returns what this node lacks as a keeper, and some holder has. This one list is the hand-over
 // of a day that has closed, its late rows, and the rebuilding of a lost disk. It implements fetch.Wanter.
 func (k *Keeper) Wants(context.Context) (wants []fetch.Want) {
-	history, self := k.View.History(), k.View.Self()
+	pastDays, self := k.View.PastDays(), k.View.Self()
 	for _, h := range k.snapshot(extent.All, func(s *shelf) bool { return s.wanting() }) {
 		sched.Yield(k.rt)
 		var left []fetch.Want
-		if history.Shelves.Current(h.Shelf) && h.Keeps(self) {
-			left = k.stillWanted(h.wants, k.held(history, h.Keys))
+		if pastDays.Shelves.Current(h.Shelf) && h.Keeps(self) {
+			left = k.stillWanted(h.wants, k.held(pastDays, h.Keys))
 		}
 		if wants = append(wants, left...); len(left) > 0 {
 			continue

@@ -15,7 +15,7 @@ import (
 type watch struct {
 	*Keeper
 	// These are as they were at the last look.
-	history    quorum.History
+	pastDays   quorum.PastDays
 	seats      extent.Ranges
 	days       []store.Cell
 	rebuilding bool
@@ -27,7 +27,7 @@ type watch struct {
 
 // look brings the shelves of concern up to date, and returns the uptime at which to look again.
 func (w *watch) look() time.Duration {
-	now, history, seats := w.rt.Uptime(), w.View.History(), w.seatedKeys()
+	now, pastDays, seats := w.rt.Uptime(), w.View.PastDays(), w.seatedKeys()
 	w.mu.Lock()
 	recheck := w.recheck
 	w.recheck = false
@@ -35,18 +35,18 @@ func (w *watch) look() time.Duration {
 
 	var changes storeChanges
 	if now >= w.nextCut {
-		w.Store.CutIdle(history.Open) // keepers take late rows from parts
+		w.Store.CutIdle(pastDays.Open) // keepers take late rows from parts
 		w.nextCut = now + w.SyncInterval
 	}
-	if recheck || now >= w.nextLook || history.Open != w.history.Open {
-		changes = w.compareStore(history)
+	if recheck || now >= w.nextLook || pastDays.Open != w.pastDays.Open {
+		changes = w.compareStore(pastDays)
 		w.nextLook = now + sched.Jitter(w.rt, w.SyncInterval)
 	}
 	newSeats := seats.Subtract(w.seats)
-	if len(changes.any) > 0 || !slices.Equal(seats, w.seats) || !history.Shelves.Same(w.history.Shelves) {
-		w.follow(w.ofConcern(history, seats), now)
+	if len(changes.any) > 0 || !slices.Equal(seats, w.seats) || !pastDays.Shelves.Same(w.pastDays.Shelves) {
+		w.follow(w.ofConcern(pastDays, seats), now)
 	}
-	w.history, w.seats = history, seats
+	w.pastDays, w.seats = pastDays, seats
 
 	ask := changes.lost.Union(newSeats)
 	if now >= w.nextBackstop {
@@ -98,11 +98,11 @@ type storeChanges struct {
 }
 
 // compareStore costs little for a day that has not changed, whose extents are the very same values.
-func (w *watch) compareStore(history quorum.History) (changes storeChanges) {
+func (w *watch) compareStore(pastDays quorum.PastDays) (changes storeChanges) {
 	w.mu.Lock()
 	changes.any, w.dropped = w.dropped, nil
 	w.mu.Unlock()
-	days := w.Store.Days(extent.All, w.View.PurgeLine(), history.Open-1)
+	days := w.Store.Days(extent.All, w.View.PurgeLine(), pastDays.Open-1)
 	for _, now := range days {
 		before := store.CellOn(w.days, now.Day)
 		if now.Held.Equal(before.Held) && now.Known.Extent.Equal(before.Known.Extent) {
@@ -128,16 +128,16 @@ func (w *watch) compareStore(history quorum.History) (changes storeChanges) {
 }
 
 // ofConcern returns the shelves that involve this node, and those on which it has a seat or has stored anything.
-func (w *watch) ofConcern(history quorum.History, seats extent.Ranges) (shelves quorum.Shelves) {
+func (w *watch) ofConcern(pastDays quorum.PastDays, seats extent.Ranges) (shelves quorum.Shelves) {
 	for _, keys := range seats.Union(w.stored).Union(w.View.MyShelves().Keys()) {
-		shelves = append(shelves, history.Shelves.Overlapping(keys)...)
+		shelves = append(shelves, pastDays.Shelves.Overlapping(keys)...)
 	}
 	return slices.Compact(shelves)
 }
 
 // backfilling reports whether this node is taking many late rows, or control has the hand-over wait for a backfill.
-func (k *Keeper) backfilling(history quorum.History) bool {
-	return k.View.Bulk().Reshaping || k.Store.Backfilling(history.Open)
+func (k *Keeper) backfilling(pastDays quorum.PastDays) bool {
+	return k.View.Bulk().Reshaping || k.Store.Backfilling(pastDays.Open)
 }
 
 // follow makes records the shelves of concern.

@@ -103,7 +103,7 @@ func (s *Session) testimony() *wire.Testimony {
 	t := &wire.Testimony{Identity: s.identity(), Disk: s.disk, Home: s.Home, Calendar: s.View.Clock.Calendar()}
 	t.Records, t.Hints = s.View.recordsAndHints()
 	t.Commits, t.Orders = s.Store.Commits(), s.View.Orders()
-	t.Open = s.View.History().Open
+	t.Open = s.View.PastDays().Open
 	for _, r := range t.Records {
 		t.Seen = max(t.Seen, r.Epoch)
 	}

@@ -79,12 +79,12 @@ func (r *Routes) Horizon() extent.Day { return r.view().Horizon() }
 // Now is Clock.Present.
 func (r *Routes) Now() (time.Time, error) { return r.view().Clock.Present() }
 
-// History is View.History.
-func (r *Routes) History() quorum.History { return r.view().History() }
+// PastDays is View.PastDays.
+func (r *Routes) PastDays() quorum.PastDays { return r.view().PastDays() }
 
-// AdoptHistory is View.AdoptHistory.
-func (r *Routes) AdoptHistory(open extent.Day, shelves ...*quorum.Shelf) {
-	r.view().AdoptHistory(open, shelves...)
+// AdoptPastDays is View.AdoptPastDays.
+func (r *Routes) AdoptPastDays(open extent.Day, shelves ...*quorum.Shelf) {
+	r.view().AdoptPastDays(open, shelves...)
 }
 
 // Vouch is View.Vouch, always of the node's own view.
@@ -94,9 +94,9 @@ func (v *View) serveLend(context.Context, *wire.Empty) (*wire.Update, error) {
 	if err := v.Unready(); err != nil {
 		return nil, err
 	}
-	history := v.History()
+	pastDays := v.PastDays()
 	u := &wire.Update{
-		Records: wire.Records(v.Table()), Nodes: v.Nodes(), Shelves: wire.Shelves(history.Shelves), Open: history.Open,
+		Records: wire.Records(v.Table()), Nodes: v.Nodes(), Shelves: wire.Shelves(pastDays.Shelves), Open: pastDays.Open,
 		Time: wire.TimeNews{Calendar: v.Clock.Calendar()}, Tenants: v.TenantNews(tenant.Policies{}),
 	}
 	if now, doubt := v.Clock.Present(); doubt == nil {

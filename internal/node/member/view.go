@@ -319,7 +319,7 @@ func (v *View) apply(u *wire.Update) {
 		v.endpoint.RaiseVersion(u.Version)
 	}
 	v.hearTenants(u.Tenants)
-	v.adoptHistory(u.Open, quorum.Shelves(u.Shelves))
+	v.adoptPastDays(u.Open, quorum.Shelves(u.Shelves))
 	if v.Clock.hear(u.Time) {
 		v.revision.Add(1)
 		v.changed.Notify()

@@ -72,10 +72,10 @@ func (r *Reader) scanOrBorrow(ctx context.Context, req *readRequest) (*scan.Page
 func (r *Reader) borrow(ctx context.Context, req *readRequest, want extent.ByDay) (*scan.Page, error) {
 	r.metrics.borrowed.Inc()
 	raw := req.Selection.Raw()
-	dir := directory{Reader: r, sel: raw, history: r.shelvesOn(want.Keys())}
+	dir := directory{Reader: r, sel: raw, pastDays: r.shelvesOn(want.Keys())}
 	for _, l := range req.Lenders {
 		if !r.cfg.Endpoint.Suspect(l.Node) {
-			dir.heard = append(dir.heard, answer{node: l.Node, held: l.Held, reply: &askReply{Held: l.Held, Open: dir.history.Open}})
+			dir.heard = append(dir.heard, answer{node: l.Node, held: l.Held, reply: &askReply{Held: l.Held, Open: dir.pastDays.Open}})
 		}
 	}
 	got, tried := &scan.Page{Last: extent.All.Last}, []quorum.NodeID{r.cfg.View.Self()}

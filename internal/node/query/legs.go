@@ -41,7 +41,7 @@ func (r *Reader) legs(req Request, run leg) (legs []leg) {
 
 // firstOpenStep returns where to cut a plan between keepers and members, or 0 if that would gain nothing.
 func (r *Reader) firstOpenStep(req Request, plan *pushdown.Plan) int {
-	open := r.cfg.View.History().Open
+	open := r.cfg.View.PastDays().Open
 	minT, maxT := plan.Times()
 	if open <= extent.DayOf(minT) || extent.DayOf(maxT) < open {
 		return 0

@@ -76,7 +76,7 @@ func (s *shardRead) addNeeds(ctx context.Context, needs *Needs, have extent.ByDa
 		needs.Gaps, needs.Unvouched = append(needs.Gaps, Lack{Gap: s.unvouchedGap(heard)}), true
 		want = heard.held()
 	}
-	history := s.history(heard)
+	pastDays := s.history(heard)
 	for _, d := range want.Subtract(have) {
 		add := func(writes extent.Extent, holders []quorum.NodeID) {
 			if !writes.IsEmpty() {
@@ -86,14 +86,14 @@ func (s *shardRead) addNeeds(ctx context.Context, needs *Needs, have extent.ByDa
 		}
 		// Turning the owners by the day spreads a long read over all of them.
 		members := appendNew(turned(s.rec.Voters(), d.Day), s.rec.Holders())
-		if !history.Closed(d.Day) {
+		if !pastDays.Closed(d.Day) {
 			add(d.Extent, members)
 			continue
 		}
-		for _, shelf := range history.Shelves {
+		for _, shelf := range pastDays.Shelves {
 			add(d.Extent.Clip(shelf.Keys), appendNew(turned(inTurn(shelf), d.Day), slices.Concat(shelf.Former, members)))
 		}
-		add(d.Extent.ClipTo(s.keys.Subtract(history.Shelves.Keys())), members)
+		add(d.Extent.ClipTo(s.keys.Subtract(pastDays.Shelves.Keys())), members)
 	}
 	return nil
 }

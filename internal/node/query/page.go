@@ -115,8 +115,8 @@ func (s *shardRead) readBothSides(ctx context.Context, raw *scan.Selection) (got
 // untried returns the other nodes that hold some of want, best first.
 func (s *shardRead) untried(want extent.ByDay, tried []quorum.NodeID) sourceList {
 	dir := directory{Reader: s.Reader, sel: s.sel, heard: s.poll.answers(), lead: s.lead}
-	if dir.history = s.history(dir.heard); s.recounted {
-		dir.history.Shelves = nil // every keeper has been asked, so nothing is presumed
+	if dir.pastDays = s.history(dir.heard); s.recounted {
+		dir.pastDays.Shelves = nil // every keeper has been asked, so nothing is presumed
 	}
 	return dir.sources(want).without(tried)
 }

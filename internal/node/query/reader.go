@@ -7,7 +7,7 @@
 // supplies is a Gap (shard.go, page.go).
 //
 // The rows of closed days are with keepers, who vouch for nothing and are read without
-// being polled (history.go, sources.go). A shard's keys are dealt to them (portions.go),
+// being polled (pastdays.go, sources.go). A shard's keys are dealt to them (portions.go),
 // and one that evaluates PromQL reads what it lacks from a member (legs.go, borrow.go).
 package query
 
@@ -48,8 +48,8 @@ type View interface {
 	Tenant(name string) *tenant.Policy
 	TenantNews(asker tenant.Policies) *tenant.News
 	OverhearTenants(*tenant.News)
-	History() quorum.History
-	AdoptHistory(open extent.Day, shelves ...*quorum.Shelf)
+	PastDays() quorum.PastDays
+	AdoptPastDays(open extent.Day, shelves ...*quorum.Shelf)
 	Vouch(rec *quorum.Record, read func()) error
 }
 

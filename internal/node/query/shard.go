@@ -229,7 +229,7 @@ func (s *shardRead) readAhead(ctx context.Context) {
 }
 
 func (s *shardRead) request(sel *scan.Selection, want extent.ByDay) *readRequest {
-	return &readRequest{Request: scan.Request{Selection: *sel, Want: want, Open: s.cfg.View.History().Open, Small: !s.room.Held()}}
+	return &readRequest{Request: scan.Request{Selection: *sel, Want: want, Open: s.cfg.View.PastDays().Open, Small: !s.room.Held()}}
 }
 
 // fetch gets a page from the first of the sources that supplies it. One with a long series waits its turn.

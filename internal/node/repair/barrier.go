@@ -78,7 +78,7 @@ func (r *Repairer) lacking(day extent.Day, e extent.Extent, holder func(quorum.M
 	if e.IsEmpty() {
 		return 0
 	}
-	if r.view.History().Closed(day) {
+	if r.view.PastDays().Closed(day) {
 		return r.cfg.Keeper.Lacking(day, e)
 	}
 	r.mu.Lock()

@@ -22,7 +22,7 @@ func (r *Repairer) Check(ctx context.Context, t *Terms) Report {
 	defer cancel()
 	records := slices.DeleteFunc(r.view.Mine(), func(rec *quorum.Record) bool { return !t.Keys.Overlaps(rec.Keys) })
 	report := Report{Shards: make([]ShardStatus, len(records)), Kept: r.cfg.Keeper.Backlog()}
-	open, purgeLine := r.view.History().Open, r.view.PurgeLine()
+	open, purgeLine := r.view.PastDays().Open, r.view.PurgeLine()
 	inOrder := r.inOrder(t)
 	r.shortages.review(t)
 	var seats []*ShardStatus
@@ -69,7 +69,7 @@ func (r *Repairer) Check(ctx context.Context, t *Terms) Report {
 // outdated reports whether the records have changed since the holders were asked, so that some may not have answered.
 func (r *Repairer) outdated(f *finding) bool {
 	_, err := r.view.Table().Match(f.record.Ref())
-	return err != nil || r.view.History().Open != f.history.Open
+	return err != nil || r.view.PastDays().Open != f.pastDays.Open
 }
 
 // obstacle says what keeps the answers from showing convergence, whatever the node holds.
@@ -122,7 +122,7 @@ func (f *finding) required(day extent.Day) extent.Extent {
 // that may be saved, and every other that some holder has and that is not in flight.
 func (f *finding) due(purgeLine extent.Day) extent.ByDay {
 	var due extent.ByDay
-	for _, day := range f.days(max(purgeLine, f.history.Open)) {
+	for _, day := range f.days(max(purgeLine, f.pastDays.Open)) {
 		elsewhere := f.heldElsewhere(day).Once
 		due = due.With(day, f.required(day).Union(f.inFlight.outside(elsewhere)).Subtract(store.CellOn(f.own.cells, day).Held))
 	}
@@ -175,7 +175,7 @@ func (r *Repairer) countOpen(t *Terms, status *ShardStatus, past *pastTally, due
 	f := past.finding
 	followed := r.followed(t, f.record)
 	var total, onTwo, onOne float64
-	for _, day := range f.days(max(r.view.PurgeLine(), f.history.Open)) {
+	for _, day := range f.days(max(r.view.PurgeLine(), f.pastDays.Open)) {
 		required := f.required(day)
 		status.Unrecovered = status.Unrecovered || !required.Contains(f.record.Accepted(day))
 		total += weight(required)

@@ -171,7 +171,7 @@ func (r *Repairer) setFollowed(peer quorum.NodeID, keys extent.Ranges) {
 	}
 	r.mu.Unlock()
 	for _, shard := range begun {
-		if late := r.store.Held(shard, r.view.PurgeLine(), r.view.History().Open-1); len(late) > 0 {
+		if late := r.store.Held(shard, r.view.PurgeLine(), r.view.PastDays().Open-1); len(late) > 0 {
 			r.cfg.Keeper.Recheck()
 			r.cfg.Keeper.Survey(late.Keys())
 		}

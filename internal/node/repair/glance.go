@@ -48,9 +48,9 @@ func unchangedDays(before, now []store.Cell) []int {
 }
 
 // retained returns the closed days that are kept, and the open ones, unclipped.
-func (r *Repairer) retained(history quorum.History) (closed, open []store.Cell) {
+func (r *Repairer) retained(pastDays quorum.PastDays) (closed, open []store.Cell) {
 	days := r.store.Days(extent.All, r.view.PurgeLine(), extent.MaxDay)
-	open = since(days, history.Open)
+	open = since(days, pastDays.Open)
 	return days[:len(days)-len(open)], open
 }
 
@@ -93,15 +93,15 @@ func isGuest(rec *quorum.Record, node quorum.NodeID) bool {
 func (r *Repairer) Glances() []Glance {
 	// The proof is taken before the store is read, so that the answer has all that it rests on.
 	records := slices.DeleteFunc(r.view.Mine(), func(rec *quorum.Record) bool { return !r.glancesAt(rec) })
-	history := r.view.History()
+	pastDays := r.view.PastDays()
 	purgeLine := r.view.PurgeLine()
-	closed, open := r.closedDays(purgeLine, history.Open), r.store.Days(extent.All, max(purgeLine, history.Open), extent.MaxDay)
+	closed, open := r.closedDays(purgeLine, pastDays.Open), r.store.Days(extent.All, max(purgeLine, pastDays.Open), extent.MaxDay)
 
 	glances := make([]Glance, len(records))
 	for i, rec := range records {
 		sched.Yield(r.rt)
 		if glances[i] = (Glance{Shard: rec.Ref(), Closed: openOnly}); !isGuest(rec, r.view.Self()) {
-			glances[i].Closed = uint64(history.Open) + r.summarizeClosed(closed, rec.Keys).sum
+			glances[i].Closed = uint64(pastDays.Open) + r.summarizeClosed(closed, rec.Keys).sum
 		}
 		for _, day := range open {
 			glances[i].Open = glances[i].Open.With(day.Day, day.Known.Extent.Clip(rec.Keys))
@@ -152,8 +152,8 @@ func (r *Repairer) inOrder(t *Terms) map[quorum.Ref]bool {
 	if len(t.Agreed) == 0 {
 		return nil
 	}
-	history, table := r.view.History(), r.view.Table()
-	closed, open := r.retained(history)
+	pastDays, table := r.view.PastDays(), r.view.Table()
+	closed, open := r.retained(pastDays)
 	last := r.covered.Load()
 	if last == nil {
 		last = &pastCovered{}
@@ -175,7 +175,7 @@ func (r *Repairer) inOrder(t *Terms) map[quorum.Ref]bool {
 			shards[g.Shard] = true // no copy of a stand-in's is counted on
 			continue
 		}
-		seen := r.fullSighting(t, history, rec)
+		seen := r.fullSighting(t, pastDays, rec)
 		covered := seen != nil
 		for d := 0; d < len(closed) && covered; d++ {
 			if day := closed[d]; unchanged[d] < 0 || last.byShard[rec.Keys] != seen {
@@ -234,12 +234,12 @@ func (r *Repairer) checkFollowed(ctx context.Context, t *Terms, shards []ShardSt
 }
 
 // fullSighting returns what is remembered of a shard's closed days, if all of it still holds, and otherwise nil.
-func (r *Repairer) fullSighting(t *Terms, history quorum.History, rec *quorum.Record) *sighting {
+func (r *Repairer) fullSighting(t *Terms, pastDays quorum.PastDays, rec *quorum.Record) *sighting {
 	seen := r.sightings.of(rec)
-	if seen == nil || r.view.PurgeLine() >= history.Open {
+	if seen == nil || r.view.PurgeLine() >= pastDays.Open {
 		return seen
 	}
-	pieces := keep.Pieces(history, rec, extent.MinDay)
+	pieces := keep.Pieces(pastDays, rec, extent.MinDay)
 	if slices.ContainsFunc(pieces, func(p keep.Piece) bool { return !r.stillKept(t, seen.pieces[p.Keys]) }) {
 		return nil
 	}

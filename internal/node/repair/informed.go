@@ -27,11 +27,11 @@ func (r *Repairer) uninformed(ctx context.Context, f *finding, due extent.ByDay)
 		return fmt.Sprintf("%s has yet to fetch rows that it did not know of", f.own.node)
 	}
 	known := func() extent.ByDay { return r.store.Known(f.record.Keys, extent.MinDay, extent.MaxDay) }
-	search, err := r.cfg.Keeper.Search(ctx, f.history, f.record, extent.Ranges{f.record.Keys}, known())
+	search, err := r.cfg.Keeper.Search(ctx, f.pastDays, f.record, extent.Ranges{f.record.Keys}, known())
 	if err != nil {
 		return fmt.Sprintf("there may be rows that no member knows of: %v", err)
 	}
-	for _, d := range search.Found.Since(r.view.PurgeLine()).Before(f.history.Open).Subtract(known()) {
+	for _, d := range search.Found.Since(r.view.PurgeLine()).Before(f.pastDays.Open).Subtract(known()) {
 		if !f.undecided.outside(d.Extent).IsEmpty() {
 			return fmt.Sprintf("%s has yet to learn of rows of past days", f.own.node)
 		}

@@ -15,8 +15,8 @@ import (
 // finding is what every holder of one shard said when asked together, at one epoch.
 // Conclusions that cannot be taken back rest on findings, never on remembered answers.
 type finding struct {
-	record  *quorum.Record
-	history quorum.History
+	record   *quorum.Record
+	pastDays quorum.PastDays
 	// own is this node's state before the others were asked.
 	own *holding
 	// others are the holders that answered, and silent those that did not.
@@ -39,14 +39,14 @@ func (r *Repairer) inquire(ctx context.Context, records []*quorum.Record) []*fin
 // inquireOf is inquire, but takes the nodes that are absent to be silent without waiting for them.
 func (r *Repairer) inquireOf(ctx context.Context, records []*quorum.Record, absent func(quorum.NodeID) bool, why func(*quorum.Record) purpose) []*finding {
 	findings := make([]*finding, len(records))
-	history := r.view.History()
+	pastDays := r.view.PastDays()
 	asked := map[quorum.NodeID][]*finding{}
 	purgeLine := r.view.PurgeLine()
 	for i, rec := range records {
 		sched.Yield(r.rt)
-		f := &finding{record: rec, history: history, own: &holding{node: r.view.Self(), record: rec, proven: r.view.Proven(rec)}}
-		closed := r.summarizeClosed(r.closedDays(purgeLine, history.Open), rec.Keys)
-		f.own.cells = slices.Concat(closed.cells, r.summarizeOpen(rec.Keys, purgeLine, history.Open).cells)
+		f := &finding{record: rec, pastDays: pastDays, own: &holding{node: r.view.Self(), record: rec, proven: r.view.Proven(rec)}}
+		closed := r.summarizeClosed(r.closedDays(purgeLine, pastDays.Open), rec.Keys)
+		f.own.cells = slices.Concat(closed.cells, r.summarizeOpen(rec.Keys, purgeLine, pastDays.Open).cells)
 		f.own.abandoned = r.store.Abandoned(rec.Keys)
 		f.sending = r.sending(rec)
 		f.inFlight, f.undecided = idSets{f.sending}, idSets{f.sending}
@@ -72,7 +72,7 @@ func (r *Repairer) inquireOf(ctx context.Context, records []*quorum.Record, abse
 	})
 	for n, node := range nodes {
 		for i, f := range asked[node] {
-			if answers[n] == nil || answers[n][i] == nil || answers[n][i].open != history.Open {
+			if answers[n] == nil || answers[n][i] == nil || answers[n][i].open != pastDays.Open {
 				f.silent = append(f.silent, node)
 			} else {
 				f.hear(answers[n][i])
@@ -92,15 +92,15 @@ func (r *Repairer) takeCensus(ctx context.Context, findings []*finding) {
 	var owners []*finding
 	for _, f := range findings {
 		f.closed = map[quorum.NodeID]extent.ByDay{}
-		for _, p := range keep.Pieces(f.history, f.record, r.view.PurgeLine()) {
-			p.Expected = r.store.Known(p.Keys, p.From, f.history.Open-1)
+		for _, p := range keep.Pieces(f.pastDays, f.record, r.view.PurgeLine()) {
+			p.Expected = r.store.Known(p.Keys, p.From, f.pastDays.Open-1)
 			pieces, owners = append(pieces, p), append(owners, f)
 		}
 	}
 	if len(pieces) == 0 {
 		return
 	}
-	for i, copies := range r.cfg.Keeper.Census(ctx, findings[0].history.Open, pieces, nobody) {
+	for i, copies := range r.cfg.Keeper.Census(ctx, findings[0].pastDays.Open, pieces, nobody) {
 		for _, c := range copies {
 			owners[i].closed[c.Node] = extent.UnionByDay(owners[i].closed[c.Node], c.Held)
 		}
@@ -156,7 +156,7 @@ func (f *finding) days(purgeLine extent.Day) []extent.Day {
 
 // copies counts the copies that all holders have of some writes of a day.
 func (f *finding) copies(day extent.Day, writes extent.Extent) (copies extent.Tally) {
-	if f.history.Closed(day) {
+	if f.pastDays.Closed(day) {
 		for _, held := range f.closed { // the order makes no difference
 			copies.Add(held.On(day).Intersect(writes))
 		}
@@ -219,7 +219,7 @@ func (r *Repairer) absent(ctx context.Context, f *finding, writes extent.ByDay) 
 	for _, c := range f.own.cells {
 		known = known.With(c.Day, c.Known.Extent)
 	}
-	search, err := r.cfg.Keeper.Search(ctx, f.history, f.record, writes.Before(f.history.Open).Keys(), known.Subtract(writes))
+	search, err := r.cfg.Keeper.Search(ctx, f.pastDays, f.record, writes.Before(f.pastDays.Open).Keys(), known.Subtract(writes))
 	if err != nil {
 		return nil, nil
 	}

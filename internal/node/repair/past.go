@@ -222,7 +222,7 @@ func (r *Repairer) countPast(ctx context.Context, t *Terms, findings []*finding)
 	// So a new shortage is counted again, this time with sizes.
 	for len(pieces) > 0 {
 		var again []keep.Piece
-		copies, counts := r.cfg.Keeper.Census(ctx, findings[0].history.Open, pieces, t.absent), make([]pieceCount, len(pieces))
+		copies, counts := r.cfg.Keeper.Census(ctx, findings[0].pastDays.Open, pieces, t.absent), make([]pieceCount, len(pieces))
 		_ = sched.Each(r.rt, len(pieces), countedAtOnce, func(i int) error {
 			counts[i] = r.countPiece(t, owners[pieces[i].Shard.Keys], pieces[i], copies[i])
 			return nil
@@ -252,8 +252,8 @@ func (r *Repairer) countPast(ctx context.Context, t *Terms, findings []*finding)
 func (r *Repairer) uncounted(t *Terms, pt *pastTally) (ask []keep.Piece) {
 	purgeLine := r.view.PurgeLine()
 	var pieces []keep.Piece
-	if purgeLine < pt.history.Open {
-		pieces = keep.Pieces(pt.history, pt.record, purgeLine)
+	if purgeLine < pt.pastDays.Open {
+		pieces = keep.Pieces(pt.pastDays, pt.record, purgeLine)
 	}
 	pt.seen = r.recall(t, pt.record, pieces)
 	var sighted []extent.Range
@@ -310,7 +310,7 @@ func (pt *pastTally) expecting(p keep.Piece) keep.Piece {
 
 // recut returns a piece as the newest shelves have it, to be counted afresh. If its shelf is the same, what was seen of it stands.
 func (r *Repairer) recut(pt *pastTally, old keep.Piece) (pieces []keep.Piece) {
-	if r.view.History().Shelves.Current(old.Shelf) {
+	if r.view.PastDays().Shelves.Current(old.Shelf) {
 		old.Sized = true
 		return []keep.Piece{old}
 	}
@@ -318,7 +318,7 @@ func (r *Repairer) recut(pt *pastTally, old keep.Piece) (pieces []keep.Piece) {
 		delete(pt.seen.pieces, old.Keys)
 		pt.seen.kept = pt.seen.kept.Without(old.Keys)
 	}
-	for _, p := range keep.Pieces(r.view.History(), old.Shard, r.view.PurgeLine()) {
+	for _, p := range keep.Pieces(r.view.PastDays(), old.Shard, r.view.PurgeLine()) {
 		if keys, ok := p.Keys.Intersect(old.Keys); ok {
 			p.Keys, p.Sized = keys, true
 			pieces = append(pieces, pt.expecting(p))
@@ -369,7 +369,7 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 	})
 	writes := extent.UnionByDay(p.Expected, unrequired)
 	if len(unrequired) > 0 && knowsAll(pt.record, self) {
-		c.Unlearnt = len(unrequired.Subtract(r.store.Known(p.Keys, p.From, pt.history.Open-1))) > 0 // rule H4
+		c.Unlearnt = len(unrequired.Subtract(r.store.Known(p.Keys, p.From, pt.pastDays.Open-1))) > 0 // rule H4
 	}
 
 	var total, onTwo, onOne float64
@@ -529,7 +529,7 @@ func (r *Repairer) fileCount(t *Terms, pt *pastTally, p keep.Piece, c pieceCount
 // requiredOfPast returns maybeSaved for each closed day. Only the holders can say whether an accepted loss has turned up.
 func (f *finding) requiredOfPast(purgeLine extent.Day) (required extent.ByDay) {
 	for _, day := range f.days(purgeLine) {
-		if f.history.Closed(day) {
+		if f.pastDays.Closed(day) {
 			required = required.With(day, f.maybeSaved(day))
 		}
 	}
@@ -543,7 +543,7 @@ func (f *finding) lateRows(purgeLine extent.Day) (late extent.ByDay) {
 	}
 	for _, day := range f.days(purgeLine) {
 		known := store.CellOn(f.own.cells, day).Known.Extent
-		if required := f.maybeSaved(day); f.history.Closed(day) && !known.Contains(required) {
+		if required := f.maybeSaved(day); f.pastDays.Closed(day) && !known.Contains(required) {
 			late = late.With(day, f.inFlight.inside(required.Subtract(known).Clip(f.record.Keys)))
 		}
 	}

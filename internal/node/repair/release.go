@@ -37,7 +37,7 @@ func (r *Repairer) release(ctx context.Context) error {
 		}
 		// Queries find closed rows that have yet to be handed over only while the record names this node.
 		// Nor does anything else show that rows which it has lost were of this shard.
-		if released && f.record.Involves(r.view.Self()) && len(r.cfg.Keeper.Unshelved(f.history, f.record.Keys)) == 0 && !r.cfg.Refilling() {
+		if released && f.record.Involves(r.view.Self()) && len(r.cfg.Keeper.Unshelved(f.pastDays, f.record.Keys)) == 0 && !r.cfg.Refilling() {
 			changes = append(changes, wire.Change{Kind: wire.Released, Shard: f.record.Ref()})
 		}
 	}
@@ -51,7 +51,7 @@ func (r *Repairer) release(ctx context.Context) error {
 // of which it is a former holder, or has something from an old disk or an abandoned move.
 func (r *Repairer) left() []*quorum.Record {
 	self := r.view.Self()
-	open := r.view.History().Open
+	open := r.view.PastDays().Open
 	stored := r.closedDays(r.view.PurgeLine(), open).keys.Subtract(r.view.MyShelves().Keys())
 	for _, c := range r.store.Days(extent.All, max(r.view.PurgeLine(), open), extent.MaxDay) {
 		stored = stored.Union(c.Known.Extent.Keys())
@@ -76,7 +76,7 @@ func (r *Repairer) left() []*quorum.Record {
 // owed returns the writes of the open days that this node may not give up unless the members have them: those that it
 // holds, and those of which it may have a copy that it cannot read, unless their loss has been accepted.
 func (r *Repairer) owed(f *finding) extent.ByDay {
-	from := max(r.view.PurgeLine(), f.history.Open)
+	from := max(r.view.PurgeLine(), f.pastDays.Open)
 	owed := f.record.Unaccepted(r.store.Custody(f.record.Keys, from, extent.MaxDay))
 	return extent.UnionByDay(owed, r.store.Held(f.record.Keys, from, extent.MaxDay))
 }
@@ -109,7 +109,7 @@ func (f *finding) confirmed(day extent.Day) (held extent.Extent) {
 
 // staysForZone reports whether this node has rows of open days that would be in fewer zones without it.
 func (r *Repairer) staysForZone(f *finding) bool {
-	return r.view.StaysForZone(f.record.Voters()...) && len(r.store.Held(f.record.Keys, f.history.Open, extent.MaxDay)) > 0
+	return r.view.StaysForZone(f.record.Voters()...) && len(r.store.Held(f.record.Keys, f.pastDays.Open, extent.MaxDay)) > 0
 }
 
 // errOutdated ends a release whose finding no longer holds.
@@ -143,8 +143,8 @@ func (r *Repairer) deleteAt(ctx context.Context, f *finding, shelves quorum.Shel
 		r.releasing = false
 	}()
 	rec := f.record
-	return r.cfg.Keeper.Delete(ctx, func(history quorum.History) error {
-		if r.view.Table().At(rec.Keys.First) != rec || history.Open != f.history.Open || !slices.Equal(shelves, r.view.MyShelves().Overlapping(rec.Keys)) {
+	return r.cfg.Keeper.Delete(ctx, func(pastDays quorum.PastDays) error {
+		if r.view.Table().At(rec.Keys.First) != rec || pastDays.Open != f.pastDays.Open || !slices.Equal(shelves, r.view.MyShelves().Overlapping(rec.Keys)) {
 			return errOutdated
 		}
 		return step()
@@ -156,9 +156,9 @@ func (r *Repairer) deleteAt(ctx context.Context, f *finding, shelves quorum.Shel
 func (r *Repairer) releasable(f *finding) (cells []store.Cell) {
 	shelved := r.view.MyShelves().Overlapping(f.record.Keys).Keys()
 	others := extent.Ranges{f.record.Keys}.Subtract(shelved)
-	custody := r.store.Custody(f.record.Keys, extent.MinDay, f.history.Open-1)
+	custody := r.store.Custody(f.record.Keys, extent.MinDay, f.pastDays.Open-1)
 	for _, c := range f.own.cells {
-		if c.Held = f.confirmed(c.Day); f.history.Closed(c.Day) {
+		if c.Held = f.confirmed(c.Day); f.pastDays.Closed(c.Day) {
 			c.Known.Extent, c.Held = c.Known.Extent.ClipTo(others).Subtract(custody.On(c.Day)), extent.Extent{}
 		}
 		if !c.Known.Extent.IsEmpty() {

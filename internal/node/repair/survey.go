@@ -130,7 +130,7 @@ type holding struct {
 
 // openCells returns this node's cells on keys, of the retained days that are not closed.
 func (r *Repairer) openCells(keys extent.Range) []store.Cell {
-	return r.store.Cells(keys, max(r.view.PurgeLine(), r.view.History().Open), extent.MaxDay)
+	return r.store.Cells(keys, max(r.view.PurgeLine(), r.view.PastDays().Open), extent.MaxDay)
 }
 
 // ask surveys one peer. It returns an entry for each record, which is nil if the two are at different epochs.
@@ -173,7 +173,7 @@ func (r *Repairer) scopeOf(rec *quorum.Record, peer quorum.NodeID, why purpose) 
 
 // put makes one survey, and returns the questions that have to be put again for every day.
 func (r *Repairer) put(ctx context.Context, peer quorum.NodeID, questions []question, tell news) (again []question, err error) {
-	req := &surveyRequest{From: r.view.PurgeLine(), Open: r.view.History().Open, Followed: r.followedKeys(), news: tell}
+	req := &surveyRequest{From: r.view.PurgeLine(), Open: r.view.PastDays().Open, Followed: r.followedKeys(), news: tell}
 	days := r.closedDays(req.From, req.Open)
 	records := make([]*quorum.Record, len(questions))
 	own, closed := make([]*summary, len(questions)), make([]*closedSummary, len(questions))
@@ -194,7 +194,7 @@ func (r *Repairer) put(ctx context.Context, peer quorum.NodeID, questions []ques
 	if err != nil {
 		return nil, err
 	}
-	r.view.AdoptHistory(reply.Open)
+	r.view.AdoptPastDays(reply.Open)
 	for i, shard := range reply.Shards {
 		sched.Yield(r.rt)
 		q := questions[i]
@@ -251,7 +251,7 @@ func (r *Repairer) callSurvey(ctx context.Context, peer quorum.NodeID, req *surv
 func (r *Repairer) serveSurvey(ctx context.Context, req *surveyRequest) (*surveyReply, error) {
 	asker := rpc.Caller(ctx)
 	r.view.Adopt(req.Records...)
-	r.view.AdoptHistory(req.Open)
+	r.view.AdoptPastDays(req.Open)
 	r.setFollowed(asker, extent.RangesOf(req.Followed...))
 	r.heard(asker, req.news)
 
@@ -286,7 +286,7 @@ func (r *Repairer) serveSurvey(ctx context.Context, req *surveyRequest) (*survey
 	}
 	// A later epoch, or the closing of a day, may have let this node release the rows that it has just described.
 	table = r.view.Table()
-	reply.Open = r.view.History().Open
+	reply.Open = r.view.PastDays().Open
 	for i, query := range req.Shards {
 		_, err := table.Match(query.Shard)
 		if stale, ok := errors.AsType[*quorum.StaleError](err); ok {

@@ -103,12 +103,12 @@ func (f *finding) conclusiveFrom() extent.Day {
 	case len(voters) < quorum.Replicas || len(f.record.Doubts) > 0 || !slices.ContainsFunc(voters, func(h *holding) bool { return knowsAll(f.record, h.node) }):
 		return extent.MaxDay
 	case slices.ContainsFunc(voters, func(h *holding) bool { return h.scope == openDays }):
-		return f.history.Open
+		return f.pastDays.Open
 	}
 	return extent.MinDay
 }
 
 // pastOutOfReach reports whether this node may have copies of a shard's closed days that it cannot read.
 func (r *Repairer) pastOutOfReach(rec *quorum.Record) bool {
-	return len(r.store.OutOfReach(rec.Keys, r.view.PurgeLine(), r.view.History().Open-1)) > 0
+	return len(r.store.OutOfReach(rec.Keys, r.view.PurgeLine(), r.view.PastDays().Open-1)) > 0
 }

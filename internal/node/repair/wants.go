@@ -31,8 +31,8 @@ type lag struct {
 	deferred bool
 	// deferralEnds is the uptime from which a stand-in defers only while the brake is on. It is 0 until it first defers.
 	deferralEnds time.Duration
-	// history is what it lacks of the rows from before it came to its seat.
-	history extent.ByDay
+	// pastDays is what it lacks of the rows from before it came to its seat.
+	pastDays extent.ByDay
 }
 
 // copyOf is a partner's last answer, and how far it can be relied on.
@@ -101,8 +101,8 @@ func (r *Repairer) Wants(ctx context.Context) []fetch.Want {
 		r.mu.Unlock()
 		bulk := r.view.Bulk()
 		overdue := last.deferralEnds > 0 && r.rt.Uptime() >= last.deferralEnds && !bulk.Braked
-		why := lapses{refilling, r.returned(rec), bulk.Paused(), supplied, overdue, last.history}
-		wants, l := wantsOf(rec, self, r.openCells(rec.Keys), copies, max(r.view.PurgeLine(), r.view.History().Open), why)
+		why := lapses{refilling, r.returned(rec), bulk.Paused(), supplied, overdue, last.pastDays}
+		wants, l := wantsOf(rec, self, r.openCells(rec.Keys), copies, max(r.view.PurgeLine(), r.view.PastDays().Open), why)
 		if lags[rec.Keys] = l; len(wants) > 0 {
 			all, still = append(all, wants...), append(still, rec.Keys)
 		} else if supplied {
@@ -155,8 +155,8 @@ type lapses struct {
 	supplied bool
 	// overdue says that it stands in, and has waited long enough for the node that has the older rows.
 	overdue bool
-	// history is that of its last lag. It has missed none of that, whichever older rows it has copied since.
-	history extent.ByDay
+	// pastDays is that of its last lag. It has missed none of that, whichever older rows it has copied since.
+	pastDays extent.ByDay
 }
 
 // wantsOf compares a node's cells with its partners', from a day on.
@@ -189,7 +189,7 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 		atRisk := supply.Subtract(live.Twice)
 		l.oneCopy += len(atRisk.Keys())
 
-		var history extent.Extent
+		var pastDays extent.Extent
 		seat := rec.Member(self)
 		// A node that is awaited back and does not follow misses every new write, and would never be done if it fetched those that have three copies.
 		// Nor does it hurry with those that seem to have one, as all do until the second member has answered. The stand-in fetches those.
@@ -201,17 +201,17 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 			if seat.For == "" && (why.refilling || why.rebuilding || allPresent(rec, copies)) {
 				safe = live.Thrice // a former holder that has them may have left another seat
 			}
-			history = historyIn(supply.Intersect(safe), why.history.On(day), rec, seat, mine, copies)
-			l.history = l.history.With(day, history)
+			pastDays = historyIn(supply.Intersect(safe), why.pastDays.On(day), rec, seat, mine, copies)
+			l.pastDays = l.pastDays.With(day, pastDays)
 		}
-		w := fetch.Want{Day: day, Extent: supply.Subtract(history), Within: rec.Keys, Urgency: fetch.TwoCopies, Holders: holders}
+		w := fetch.Want{Day: day, Extent: supply.Subtract(pastDays), Within: rec.Keys, Urgency: fetch.TwoCopies, Holders: holders}
 		if !atRisk.IsEmpty() {
 			w.Urgency = fetch.OneCopy
 		}
 		// After a restart or a split, a stand-in cannot tell older rows from those that it has missed, except that it knows of them.
 		w.Floored = seat != nil && seat.For != "" && atRisk.IsEmpty() && w.Extent.Overlaps(mine.Known.Extent)
 		if w.Extent.IsEmpty() && seat != nil && (seat.For == "" || why.overdue && !mayGoBack(rec, seat, copies)) {
-			w.Extent, w.Urgency = history, fetch.Bulk
+			w.Extent, w.Urgency = pastDays, fetch.Bulk
 		}
 		if !w.Extent.IsEmpty() {
 			wants = append(wants, w)
@@ -242,7 +242,7 @@ func allPresent(rec *quorum.Record, copies []copyOf) bool {
 // Neither the leaver nor the joiner got those writes, so they are on two disks only. Nor did a leaver that has
 // left the record get anything that is still lacked, or it has been lost: either way there are only two copies.
 func historyIn(lacked, earlier extent.Extent, rec *quorum.Record, seat *quorum.Member, mine store.Cell, copies []copyOf) extent.Extent {
-	history := lacked.Intersect(mine.Known.Extent).Subtract(sinceFirstHeld(mine.Held).Subtract(earlier))
+	pastDays := lacked.Intersect(mine.Known.Extent).Subtract(sinceFirstHeld(mine.Held).Subtract(earlier))
 	var left extent.Extent
 	var heard int
 	for _, c := range copies {
@@ -251,9 +251,9 @@ func historyIn(lacked, earlier extent.Extent, rec *quorum.Record, seat *quorum.M
 		}
 	}
 	if seat.For != "" || heard < len(rec.Former) {
-		return history // the leaver is away, and all that it had is on two disks too
+		return pastDays // the leaver is away, and all that it had is on two disks too
 	}
-	return history.Intersect(left)
+	return pastDays.Intersect(left)
 }
 
 // sinceFirstHeld extends each stream of held from its first write onward.

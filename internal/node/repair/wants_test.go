@@ -51,7 +51,7 @@ func TestWants(t *testing.T) {
 		rec := &quorum.Record{Members: [3]quorum.Member{standIn, {Node: "b"}, {Node: "c"}}}
 		_, l := wantsOf(rec, "a", joined, []copyOf{b, c}, 0, lapses{})
 		begun := cells(writes(1, 20), writes(1, 3).Union(writes(11, 20)))
-		wants, _ := wantsOf(rec, "a", begun, []copyOf{b, c}, 0, lapses{overdue: true, history: l.history})
+		wants, _ := wantsOf(rec, "a", begun, []copyOf{b, c}, 0, lapses{overdue: true, pastDays: l.pastDays})
 		require.Equal(t, []fetch.Want{{Extent: writes(4, 10), Urgency: fetch.Bulk, Holders: []quorum.NodeID{"b", "c"}}}, wants)
 	})
 	t.Run("once the leaver has gone, what is left has only two copies", func(t *testing.T) {

@@ -24,7 +24,7 @@ type Placement struct {
 }
 
 func (r *Receiver) placement(keys extent.Range) *Placement {
-	history := r.view.History()
+	history := r.view.PastDays()
 	records := slices.DeleteFunc(slices.Clone(r.view.Shards(keys)), (*quorum.Record).IsHint)
 	return &Placement{Records: records, Shelves: history.Shelves.Overlapping(keys), Open: history.Open}
 }
@@ -32,7 +32,7 @@ func (r *Receiver) placement(keys extent.Range) *Placement {
 func (r *Receiver) adopt(p *Placement) {
 	if p != nil && !slices.Contains(p.Shelves, nil) {
 		r.view.Adopt(p.Records...)
-		r.view.AdoptHistory(p.Open, p.Shelves...)
+		r.view.AdoptPastDays(p.Open, p.Shelves...)
 	}
 }
 

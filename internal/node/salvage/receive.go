@@ -68,7 +68,7 @@ func (r *Receiver) shares(day extent.Day, keys extent.Ranges) ([]share, error) {
 		return nil, nil
 	}
 	var shares []share
-	if history := r.view.History(); history.Closed(day) {
+	if history := r.view.PastDays(); history.Closed(day) {
 		for _, shelf := range history.Shelves.Overlapping(keys.Hull()) {
 			shares = append(shares, share{day, shelf.Keys, shelf.Owners()})
 		}

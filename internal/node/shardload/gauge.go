@@ -50,9 +50,9 @@ type size struct {
 type Layout struct {
 	Self quorum.NodeID
 	// Shards are the node's, in order.
-	Shards  []extent.Range
-	History quorum.History
-	Heavy   placement.Heavy
+	Shards   []extent.Range
+	PastDays quorum.PastDays
+	Heavy    placement.Heavy
 	// SwampedBy, if set, has keys whose shards may be cut however few rows they have managed to take.
 	SwampedBy *extent.Range
 }
@@ -93,7 +93,7 @@ func (g *Gauge) Read(layout Layout, seated func(int) bool) []*placement.Load {
 	now, stats := g.rt.Uptime(), g.store.Stats()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	stale := !slices.Equal(shards, g.asked.Shards) || !sameHistory(layout.History, g.asked.History) || heavy.ShelfBytes != g.asked.Heavy.ShelfBytes ||
+	stale := !slices.Equal(shards, g.asked.Shards) || !samePastDays(layout.PastDays, g.asked.PastDays) || heavy.ShelfBytes != g.asked.Heavy.ShelfBytes ||
 		heavy.MovingShelfBytes > 0 && g.asked.Heavy.MovingShelfBytes == 0 ||
 		stats.Parts != g.asked.parts || stats.Claims != g.asked.claims || stats.Bytes != g.asked.bytes
 	g.asked = question{layout, stats.Parts, stats.Claims, stats.Bytes}
@@ -139,7 +139,7 @@ func (g *Gauge) Run(ctx context.Context) {
 func (g *Gauge) weigh(ctx context.Context, s *scales, q question) {
 	snapshot := g.store.SnapshotParts(extent.All, extent.MinDay, extent.MaxDay)
 	defer snapshot.Close()
-	firstOpen := sort.Search(len(snapshot.Days), func(i int) bool { return !q.History.Closed(snapshot.Days[i].Day) })
+	firstOpen := sort.Search(len(snapshot.Days), func(i int) bool { return !q.PastDays.Closed(snapshot.Days[i].Day) })
 	closed, open := pilesOf(snapshot.Days[:firstOpen]), pilesOf(snapshot.Days[firstOpen:])
 	s.begin(slices.Concat(closed, open))
 	sizes, shelves := s.weighShards(ctx, q, open), s.weighShelves(ctx, q, closed, open)

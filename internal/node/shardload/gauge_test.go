@@ -64,7 +64,7 @@ func TestShelvesAreWeighedAndCutInsideBlocks(t *testing.T) {
 		}
 		require.NoError(t, h.Flush())
 		series := slices.SortedFunc(slices.Values(c.Series), rows.Compare)
-		history := quorum.History{Open: extent.DayOf(c.World.Now().UnixMilli()), Shelves: quorum.Shelves{
+		pastDays := quorum.PastDays{Open: extent.DayOf(c.World.Now().UnixMilli()), Shelves: quorum.Shelves{
 			{Keys: extent.Range{Last: series[100].Key.Prev()}},
 			{Keys: extent.Range{First: series[100].Key, Last: extent.All.Last}},
 		}}
@@ -74,7 +74,7 @@ func TestShelvesAreWeighedAndCutInsideBlocks(t *testing.T) {
 			defer stop()
 			g, total := shardload.New(h.Process, n.Store), n.Store.Stats().Bytes
 			h.Process.Go(func() { g.Run(ctx) })
-			g.Read(shardload.Layout{History: history, Heavy: placement.Heavy{ShelfBytes: total / 3}}, nil)
+			g.Read(shardload.Layout{PastDays: pastDays, Heavy: placement.Heavy{ShelfBytes: total / 3}}, nil)
 			h.Process.Wait(ctx, nil, time.Second)
 
 			whole := func(extent.Range) (bool, bool) { return false, false }

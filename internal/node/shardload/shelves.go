@@ -13,7 +13,7 @@ import (
 
 // weighShelves returns what the node has of each shelf. It lists those that it keeps, even if it has nothing.
 func (s *scales) weighShelves(ctx context.Context, q question, closed, open []*pile) *shelving.Report {
-	shelves := q.History.Shelves
+	shelves := q.PastDays.Shelves
 	into := bins{len(shelves), func(i int) extent.Range { return shelves[i].Keys }}
 	closedBytes, openBytes := s.weigh(ctx, closed, into), s.weigh(ctx, open, into)
 
@@ -73,4 +73,4 @@ func alike(a, b shelving.Holding) bool {
 		len(a.Cuts) == len(b.Cuts) && near(a.Closed, b.Closed) && near(a.Open, b.Open)
 }
 
-func sameHistory(a, b quorum.History) bool { return a.Open == b.Open && a.Shelves.Same(b.Shelves) }
+func samePastDays(a, b quorum.PastDays) bool { return a.Open == b.Open && a.Shelves.Same(b.Shelves) }

@@ -48,7 +48,7 @@ func (v *Verifier) serveHeld(_ context.Context, req *heldRequest) (*[]heldDay, e
 func (w *walk) comparePast(ctx context.Context, open extent.Day, writes int64) {
 	var pieces []keep.Piece
 	for _, r := range w.View.Shards(w.keys) {
-		pieces = append(pieces, keep.Pieces(w.View.History(), r, w.View.PurgeLine())...)
+		pieces = append(pieces, keep.Pieces(w.View.PastDays(), r, w.View.PurgeLine())...)
 	}
 	for _, p := range pieces {
 		days := w.holdersByDay(ctx, p, open)
@@ -149,7 +149,7 @@ func (w *walk) compareGroup(ctx context.Context, req compareRequest) (rows int64
 
 // faults leaves out the problems that say only that one holder of a closed day has less than another.
 func (w *walk) faults(problems []Problem) []Problem {
-	return slices.DeleteFunc(problems, func(p Problem) bool { return p.Kind == Behind && w.View.History().Closed(p.Day) })
+	return slices.DeleteFunc(problems, func(p Problem) bool { return p.Kind == Behind && w.View.PastDays().Closed(p.Day) })
 }
 
 var errHandedOver = errors.New("rows were deleted while they were being read")

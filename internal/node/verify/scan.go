@@ -224,7 +224,7 @@ func (v *Verifier) held(req *scanRequest) extent.Extent {
 
 func (v *Verifier) awaitHeld(ctx context.Context, req *scanRequest) {
 	patience := req.Patience
-	if v.View.History().Closed(req.Day) { // perhaps since the run began, and a member then fetches none of it
+	if v.View.PastDays().Closed(req.Day) { // perhaps since the run began, and a member then fetches none of it
 		patience = min(patience, latePatience)
 	}
 	ctx, cancel := v.Runtime.WithTimeout(ctx, patience)

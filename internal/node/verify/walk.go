@@ -133,7 +133,7 @@ func (w *walk) findDays(ctx context.Context) {
 }
 
 func (w *walk) compare(ctx context.Context) {
-	history := w.View.History()
+	history := w.View.PastDays()
 	var closed int64
 	for day, writes := range w.days { // the order makes no difference
 		if history.Closed(day) {

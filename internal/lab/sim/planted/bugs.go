@@ -98,7 +98,7 @@ var promiseBugs = []bug{
 	}},
 	{"rule 11: a former holder does not compare what is held", "TestRule11AFormerHolderWaitsForThreeCopies", []edit{
 		{"node/repair/release.go", "return !f.confirmed(d.Day).Contains(d.Extent)", "return false"},
-		{"node/repair/release.go", "if c.Held = f.confirmed(c.Day); f.history", "if f.history"},
+		{"node/repair/release.go", "if c.Held = f.confirmed(c.Day); f.pastDays", "if f.pastDays"},
 	}},
 	{"rule 12: one peer's refusal abandons a write", "TestRule12OneRefusalAbandonsNothing", []edit{
 		{"node/ingest/coordinate.go", "if !c.acked && c.waiting == 0 {", "if !c.acked {"},

@@ -13,7 +13,7 @@ var diskBugs = []bug{
 		{"storage/store/release.go", "s.dropping(d, c.Held.Clip(keys))", "s.dropping(d, e)"},
 	}},
 	{"disks: a keeper leaves with a copy that it cannot read", "TestALeaverKeepsTheLastCopyThatItCannotRead", []edit{
-		{"node/keep/release.go", "owed := k.custody(history, keys)", "owed := k.held(history, keys)"},
+		{"node/keep/release.go", "owed := k.custody(pastDays, keys)", "owed := k.held(pastDays, keys)"},
 	}},
 	{"disks: a log that cannot be read is deleted", "TestALogThatAStartCannotReadIsStillACopy", []edit{
 		{"storage/store/rescue.go", "return seg.spared || seg.unread", "return seg.spared"},

@@ -26,14 +26,14 @@ var keeperBugs = []bug{
 		{"node/keep/ask.go", "return k.View.AwaitShelvesStored(ctx)", "return nil"},
 	}},
 	{"H6: answers at an older version allow a release", "TestH6AnswersCountAtOneVersion", []edit{
-		{"node/keep/release.go", "return held, history.Shelves.Current(h.Shelf)", "return held, true"},
+		{"node/keep/release.go", "return held, pastDays.Shelves.Current(h.Shelf)", "return held, true"},
 		{"node/keep/watch.go", "s.Shelf, shelves[i] = record, s", "if shelves[i] = s; len(s.asking) == 0 {\ns.Shelf = record\n}"},
 	}},
 	{"H6: a release of open days outlives their closing", "TestH6AReleaseOfAnOpenDayEndsWhenItCloses", []edit{
-		{"node/repair/release.go", " || history.Open != f.history.Open", ""},
+		{"node/repair/release.go", " || pastDays.Open != f.pastDays.Open", ""},
 	}},
 	{"H7: the members' copies release a closed day", "TestH7TheMembersCopiesReleaseNoClosedDay", []edit{
-		{"node/repair/release.go", "if c.Held = f.confirmed(c.Day); f.history.Closed(c.Day) {", "if c.Held = c.Known.Extent; false {"},
+		{"node/repair/release.go", "if c.Held = f.confirmed(c.Day); f.pastDays.Closed(c.Day) {", "if c.Held = c.Known.Extent; false {"},
 	}},
 	{"H8: a former keeper leaves before its copy is made up", "TestH8AWipedFormerKeeperStaysListedUntilItsCopyIsMadeUp", []edit{
 		{"node/keep/release.go", "return len(d.owed.Intersect(somewhere).Subtract(confirmed)) == 0", "return len(confirmed) >= 0"},
@@ -42,7 +42,7 @@ var keeperBugs = []bug{
 		{"storage/store/custody.go", ".Union(d.missing().Clip(keys))", ""},
 	}},
 	{"H8: a node with unlisted rows stays unlisted", "TestH8AnOldDiskIsListedAndFillsAHole", []edit{
-		{"node/keep/release.go", "case len(r.unlisted(history, h.Keys)) > 0:", "case false:"},
+		{"node/keep/release.go", "case len(r.unlisted(pastDays, h.Keys)) > 0:", "case false:"},
 	}},
 	{"H9: holders are asked once", "TestH9RowsThatChangeHandsAreFound", []edit{
 		{"node/keep/search.go", "second, err := k.search(ctx, s.Holders, req)", "second := first"},
@@ -57,7 +57,7 @@ var keeperBugs = []bug{
 		{"node/keep/search.go", "k.Fetcher.AwaitOffers(ctx, req.Shard.Keys, req.Ignore)", ""},
 	}},
 	{"H10: nodes do not remember their shelves", "TestH10NodesRememberTheirShelves", []edit{
-		{"node/member/history.go", "if len(encoded) == 0 {", "if true {"},
+		{"node/member/pastdays.go", "if len(encoded) == 0 {", "if true {"},
 	}},
 	{"H10: a hole is declared while a node is unheard", "TestH10NoHoleUntilEveryNodeIsHeard", []edit{
 		{"node/keep/search.go", "if shelf.Unsure {", "if false {"},

@@ -9,7 +9,7 @@ var operationBugs = []bug{
 		{"node/keep/release.go", " && !r.View.StaysForZone(h.Keepers[:]...)", ""},
 	}},
 	{"zones: the last node of a drained zone keeps its rows", "TestAZoneCanBeDrainedAway", []edit{
-		{"node/member/history.go", " && !v.spared.Load()", ""},
+		{"node/member/pastdays.go", " && !v.spared.Load()", ""},
 	}},
 	{"ready: a restart ends the wait for a refill", "TestANodeIsNotReadyUntilItsLostRowsAreBack", []edit{
 		{"node/member/memory.go", "if len(m.Refilling) > 0 {", "if len(m.Refilling) < 0 {"},

@@ -12,7 +12,7 @@ var queryBugs = []bug{
 		{"node/query/fetch.go", "if o.err == nil {\n", "if o.err == nil {\no.page.Read = extent.UnionByDay(o.page.Read, list[slices.Index(sources, o.node)].presumed)\n"},
 	}},
 	{"query: members do not name the keepers", "TestARouterThatIsCutOffFromControlFindsTheKeepers", []edit{
-		{"node/query/history.go", "reply.Shelves = h.Shelves", ""},
+		{"node/query/pastdays.go", "reply.Shelves = h.Shelves", ""},
 	}},
 	{"cache: a late row changes no step", "TestAPanelIsNeverStale", []edit{
 		{"node/query/owed.go", "s.want.Subtract(old.Covered)", "nil"},
@@ -27,6 +27,6 @@ var queryBugs = []bug{
 		{"node/query/cached.go", "; was != is {", "; false {"},
 	}},
 	{"query: a recount leaves out the keepers", "TestARefusalWaitsForEveryKeeper", []edit{
-		{"node/query/history.go", "if !slices.Contains(nodes, n) {", "if false {"},
+		{"node/query/pastdays.go", "if !slices.Contains(nodes, n) {", "if false {"},
 	}},
 }

@@ -42,7 +42,7 @@ var shelvingBugs = []bug{
 		{"node/keep/release.go", " || r.View.MayGetBack(h.Shelf)", ""},
 	}},
 	{"returns: an earlier word lets it delete", "TestAReturnedNodeDeletesNothingWhileControlIsAway", []edit{
-		{"node/member/history.go", "uint64(s.Version) > v.shelving.letGo.Load()", "v.shelving.letGo.Load() == 0"},
+		{"node/member/pastdays.go", "uint64(s.Version) > v.shelving.letGo.Load()", "v.shelving.letGo.Load() == 0"},
 	}},
 	{"returns: every visit ends a rebuild", "TestANodeThatKeepsLeavingCancelsOnlyOneRebuild", []edit{
 		{"control/comebacks.go", "now-r.away >= r.probation", "true"},

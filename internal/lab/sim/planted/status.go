@@ -42,7 +42,7 @@ var statusBugs = []bug{
 		{"node/repair/following.go", "; len(late) > 0 {", "; len(late) < 0 {"},
 	}},
 	{"status: a keeper answers for a day that it takes to be open", "TestAKeepersStampOutlastsAReleaseAndCoversOnlyClosedDays", []edit{
-		{"node/keep/census.go", "history.Open < req.Open", "false"},
+		{"node/keep/census.go", "pastDays.Open < req.Open", "false"},
 	}},
 	{"status: a write that is refused for its epoch is left to repair", "TestAMoveLeavesThreeCopiesThoughRepairIsSlow", []edit{
 		{"node/ingest/arrears.go", "p.coordination != nil && p.record.Move == nil", "false"},

@@ -85,7 +85,7 @@ type Node struct {
 	mu        sync.Mutex
 	policies  tenant.Policies
 	table     quorum.Table
-	history   quorum.History
+	pastDays  quorum.PastDays
 	overheard calendar.Lines
 }
 
@@ -95,7 +95,7 @@ func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 	c.SetHorizon(extent.MinDay)
 	for i := range cmp.Or(options.Nodes, Size) {
 		id := fmt.Sprintf("n%d", i)
-		n := &Node{Disk: simdisk.New(uint64(i)), Table: rows.NewSeriesTable(1 << 30), Metrics: prometheus.NewRegistry(), cluster: c, history: quorum.NoHistory}
+		n := &Node{Disk: simdisk.New(uint64(i)), Table: rows.NewSeriesTable(1 << 30), Metrics: prometheus.NewRegistry(), cluster: c, pastDays: quorum.NoPastDays}
 		dir := func(name string) disk.Dir {
 			if options.Dir == "" {
 				return n.Disk.Dir(rt, name)
@@ -182,7 +182,7 @@ func (c *Cluster) Shelve(told []*Node, open extent.Day, shelves ...*quorum.Shelf
 		shelf.Version = c.epoch
 	}
 	for _, n := range told {
-		n.adoptHistory(open, shelves)
+		n.adoptPastDays(open, shelves)
 	}
 }
 
@@ -344,24 +344,24 @@ func (n *Node) OverhearLines(lines calendar.Lines) {
 	}
 }
 
-// History implements query.View.
-func (n *Node) History() quorum.History {
+// PastDays implements query.View.
+func (n *Node) PastDays() quorum.PastDays {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.history
+	return n.pastDays
 }
 
-// AdoptHistory implements query.View. Like the real one, it takes nothing until control has sent shelves.
-func (n *Node) AdoptHistory(open extent.Day, shelves ...*quorum.Shelf) {
-	if len(n.History().Shelves) > 0 {
-		n.adoptHistory(open, shelves)
+// AdoptPastDays implements query.View. Like the real one, it takes nothing until control has sent shelves.
+func (n *Node) AdoptPastDays(open extent.Day, shelves ...*quorum.Shelf) {
+	if len(n.PastDays().Shelves) > 0 {
+		n.adoptPastDays(open, shelves)
 	}
 }
 
-func (n *Node) adoptHistory(open extent.Day, shelves quorum.Shelves) {
+func (n *Node) adoptPastDays(open extent.Day, shelves quorum.Shelves) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.history = quorum.History{Open: max(n.history.Open, open), Shelves: n.history.Shelves.Adopt(shelves...)}
+	n.pastDays = quorum.PastDays{Open: max(n.pastDays.Open, open), Shelves: n.pastDays.Shelves.Adopt(shelves...)}
 }
 
 // Refresh implements query.View.

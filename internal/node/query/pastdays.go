@@ -11,8 +11,8 @@ import (
 // one costs time and never an answer.
 
 // shelvesOn returns this node's history, with only the shelves that overlap keys.
-func (r *Reader) shelvesOn(keys extent.Ranges) quorum.History {
-	h := r.cfg.View.History()
+func (r *Reader) shelvesOn(keys extent.Ranges) quorum.PastDays {
+	h := r.cfg.View.PastDays()
 	h.Shelves = h.Shelves.Overlapping(keys.Hull())
 	return h
 }
@@ -26,8 +26,8 @@ func stamp(shelves quorum.Shelves) (sum uint64) {
 	return sum
 }
 
-// tellHistory adds to a reply what the asker may not have heard from control.
-func (r *Reader) tellHistory(req *askRequest, reply *askReply) {
+// tellPastDays adds to a reply what the asker may not have heard from control.
+func (r *Reader) tellPastDays(req *askRequest, reply *askReply) {
 	h := r.shelvesOn(req.Keys)
 	reply.Open = h.Open
 	if h.Closed(extent.DayOf(req.MinTime)) && stamp(h.Shelves) != req.Shelves {
@@ -37,7 +37,7 @@ func (r *Reader) tellHistory(req *askRequest, reply *askReply) {
 
 // history returns the newest of this node's history and the answers', on the keys that are left to read.
 // The view alone will not do: it takes no shelves from peers until control has given it some.
-func (s *shardRead) history(heard answers) quorum.History {
+func (s *shardRead) history(heard answers) quorum.PastDays {
 	h := s.shelvesOn(s.keys)
 	for _, a := range heard {
 		if a.reply == nil {

@@ -270,7 +270,7 @@ func TestMembersNameTheKeepersToARouterThatIsCutOff(t *testing.T) {
 			n.Drop(extent.All, today)
 		}
 		s.exact(s.e)
-		require.Equal(t, s.a.History(), s.e.History())
+		require.Equal(t, s.a.PastDays(), s.e.PastDays())
 	})
 }
 

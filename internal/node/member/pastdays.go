@@ -16,8 +16,8 @@ import (
 // shelving is a View's knowledge of where closed days belong. It is apart from the records of
 // shards, so that a change of seats costs nothing here, and a change of shelves holds up no commit.
 type shelving struct {
-	history atomic.Pointer[quorum.History]
-	changed sched.Broadcast
+	pastDays atomic.Pointer[quorum.PastDays]
+	changed  sched.Broadcast
 	// revision counts changes to mine, and stored those that are on the disk.
 	revision, stored atomic.Uint64
 	storedChanged    sched.Broadcast
@@ -32,35 +32,35 @@ type shelving struct {
 	newest quorum.Epoch
 }
 
-// History returns the newest shelves seen, and the first day that is not closed.
-func (v *View) History() quorum.History {
-	if h := v.shelving.history.Load(); h != nil {
+// PastDays returns the newest shelves seen, and the first day that is not closed.
+func (v *View) PastDays() quorum.PastDays {
+	if h := v.shelving.pastDays.Load(); h != nil {
 		return *h
 	}
-	return quorum.NoHistory
+	return quorum.NoPastDays
 }
 
-// HistoryChanged returns a channel that is closed when History next changes.
-func (v *View) HistoryChanged() <-chan struct{} { return v.shelving.changed.Next() }
+// PastDaysChanged returns a channel that is closed when PastDays next changes.
+func (v *View) PastDaysChanged() <-chan struct{} { return v.shelving.changed.Next() }
 
-// AdoptHistory takes whatever of a peer's history is newer than this node's. A node that has
+// AdoptPastDays takes whatever of a peer's history is newer than this node's. A node that has
 // no shelves takes nothing: only control can give it all of them.
-func (v *View) AdoptHistory(open extent.Day, shelves ...*quorum.Shelf) {
-	if len(v.History().Shelves) > 0 {
-		v.adoptHistory(open, shelves)
+func (v *View) AdoptPastDays(open extent.Day, shelves ...*quorum.Shelf) {
+	if len(v.PastDays().Shelves) > 0 {
+		v.adoptPastDays(open, shelves)
 	}
 }
 
-func (v *View) adoptHistory(open extent.Day, shelves quorum.Shelves) {
-	old := v.History()
+func (v *View) adoptPastDays(open extent.Day, shelves quorum.Shelves) {
+	old := v.PastDays()
 	if open <= old.Open && !slices.ContainsFunc(shelves, old.Shelves.IsNews) {
 		return
 	}
 	s := &v.shelving
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	old = v.History()
-	next := quorum.History{Open: max(old.Open, open), Shelves: old.Shelves.Adopt(shelves...)}
+	old = v.PastDays()
+	next := quorum.PastDays{Open: max(old.Open, open), Shelves: old.Shelves.Adopt(shelves...)}
 	if len(old.Shelves) == 0 && !next.Shelves.Keys().Covers(extent.All) {
 		return
 	}
@@ -75,7 +75,7 @@ func (v *View) adoptHistory(open extent.Day, shelves quorum.Shelves) {
 		s.mine = mine
 		s.revision.Add(1)
 	}
-	s.history.Store(&next)
+	s.pastDays.Store(&next)
 	s.changed.Notify()
 }
 

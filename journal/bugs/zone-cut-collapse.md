@@ -21,7 +21,7 @@ Control gets no more of a full machine than any node, which was 2 to 3% of a cor
 
 **Fix.** Moves clock themselves (`placement/rush.go`): as many go to or from stand-ins at once as have finished in about the last second, and 32 more. A quick fleet doubles that with each round.
 
-Each node follows the time within which a third of its small calls are answered (`rpc/congestion.go`). A slow or silent minority does not move that. From 20 ms on it stretches pings, reads of routes,
+Each node follows the time within which a third of its small calls are answered (`rpc/health.go`). A slow or silent minority does not move that. From 20 ms on it stretches pings, reads of routes,
 retries, routine surveys and the patience with them, by up to eight times. A node that returns then does not connect to all others, and status rests between censuses.
 Whatever the congestion, the partners in a silent zone are retried at about four a second in all, and a connection is checked only once it stands.
 

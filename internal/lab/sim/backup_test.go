@@ -2,9 +2,13 @@ package sim_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
@@ -228,4 +232,74 @@ func TestBackupsWhileNodesFailAndRowsMove(t *testing.T) {
 		s.Tenants, s.SeriesPerTenant, s.BatchRows, s.LateChance, s.MaxLate = 3, 12, 8, 0.3, 72*time.Hour
 		s.Policy.ShelfBytes, s.Policy.StandInAfter = 2000, 2*time.Second
 	})
+}
+
+func TestABackupKeepsAMarkThatARollbackTook(t *testing.T) { endAMark(t, false) }
+
+func TestABackupDropsAMarkThatWasLiftedBeforeARestart(t *testing.T) { endAMark(t, true) }
+
+func endAMark(t *testing.T, lifted bool) {
+	t.Helper()
+	playLibrary(t, func(l library) {
+		at, putBack := l.NewPlace(), l.CopySite()
+		l.Converge()
+		from, times := quorum.Restore{Source: 1, Backup: "foreign"}, quorum.Lasting
+		mark := quorum.Loss{MinTime: times.MinTime, MaxTime: times.MaxTime, Unrestored: &quorum.Unrestored{Restore: from, Keys: extent.Ranges{extent.All}}}
+		_, err := l.a.Backups().Mark(context.Background(), &wire.MarkRequest{Add: []quorum.Loss{mark}})
+		l.NoError(err)
+		l.put("one", "g", "old")
+		l.backUp(l.a, at, place.Whole)
+		if lifted {
+			_, err = l.a.Backups().Mark(context.Background(), &wire.MarkRequest{Lift: []quorum.Restored{{Restore: from, MaxTime: times.MaxTime}}})
+			l.NoError(err)
+			l.CopySite() // which restarts it
+		} else {
+			putBack()
+		}
+		l.Converge()
+		l.backUp(l.a, at, place.Whole)
+		l.restore(l.a, at)
+		l.Sleep(5 * time.Second)
+		texts, marked := l.read()
+		l.Equal([]string{"one/g old"}, texts)
+		l.Equal(!lifted, marked)
+	})
+}
+
+// Whatever erases the texts of replaced versions has to keep this true.
+func TestABackupHasAGroupWhoseLaterVersionsAreLost(t *testing.T) {
+	playLibrary(t, func(l library) {
+		at, early := l.NewPlace(), map[*sim.Host][]sim.PartFile{}
+		l.put("one", "g", "backed_up")
+		l.Converge()
+		for _, h := range l.Hosts {
+			l.NoError(h.Flush())
+			early[h] = h.Parts()
+		}
+		l.backUp(l.a, at, place.Whole)
+		l.Sleep(time.Minute)
+		l.put("one", "g", "lost")
+		l.Sleep(5 * time.Minute)
+		for _, h := range l.Hosts {
+			l.NoError(h.Flush())
+			h.Node.Store.DropLog()
+		}
+		l.Sleep(5 * time.Second)
+		for _, h := range l.Hosts {
+			for _, f := range h.Parts() {
+				if !slices.ContainsFunc(early[h], func(e sim.PartFile) bool { return f.MaxTime <= e.MaxTime }) {
+					for block := range f.Blocks {
+						f.RotBlock(block)
+					}
+				}
+			}
+		}
+		for _, h := range l.Hosts {
+			l.NoError(h.Scrub())
+		}
+		l.Sleep(time.Minute)
+		l.acceptEverything()
+		l.restore(l.a, at)
+		l.has("one/g backed_up")
+	}, purgeInAMinute)
 }

@@ -1,10 +1,12 @@
 package sim_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
@@ -275,4 +277,70 @@ func TestAFlappingPeerCostsItsPartnersFewFlushes(t *testing.T) {
 	fewSeries := func(s *sim.Settings) { s.SeriesPerTenant = 2 }
 	t.Run("before the finish", func(t *testing.T) { play(t, tell, idleCompactor, fewSeries, beforeTheFinish) })
 	t.Run("after it", func(t *testing.T) { play(t, tell, idleCompactor, fewSeries) })
+}
+
+func TestANodeThatIsUnreadyForReachingNoPeerIsNotHealthy(t *testing.T) {
+	play(t, func(s *story) {
+		s.a.Isolate()
+		s.Await("the node is unready", func() bool { return s.a.Node.Unready() != nil })
+		s.Equal(health.Unreachable, s.a.Node.Vitals.State())
+	}, nodes(12))
+}
+
+// In a large fleet, all the nodes that one watches may be in the zone that is lost.
+func TestANodeStaysReadyWhileItReachesAnyPeer(t *testing.T) {
+	play(t, func(s *story) {
+		s.Sleep(10 * time.Second)
+		left := s.outsiders()[:2]
+		lost := s.allBut(left...)
+		for _, h := range lost {
+			h.Kill()
+		}
+		for range 300 {
+			s.Sleep(100 * time.Millisecond)
+			for _, h := range left {
+				s.NoError(h.Node.Unready())
+			}
+		}
+		left[1].Kill()
+		s.Await("the last node is unready", func() bool { return left[0].Node.Unready() != nil })
+		s.startAll(append([]*sim.Host{left[1]}, lost...)...)
+	}, nodes(20))
+}
+
+// slowEvery has every nth sync of a host take 400 ms.
+func slowEvery(n int, h *sim.Host) (cure func()) {
+	var syncs int
+	h.Disk.SetHook(func(op simdisk.Op) error {
+		if op.Kind == simdisk.Sync {
+			if syncs++; syncs%n == 0 {
+				sched.Sleep(context.Background(), h.Process, 400*time.Millisecond)
+			}
+		}
+		return nil
+	})
+	return func() { h.Disk.SetHook(nil) }
+}
+
+func TestANodeWhoseEverySecondSyncIsSlowIsEvicted(t *testing.T) {
+	play(t, func(s *story) {
+		stop := s.StartClients()
+		defer slowEvery(2, s.a)()
+		s.awaitEviction(s.a)
+		stop()
+		s.Sleep(time.Minute)
+		s.Zero(s.seats(s.a))
+	}, nodes(6), settled)
+}
+
+func TestARareSlowSyncEvictsNobody(t *testing.T) {
+	play(t, func(s *story) {
+		defer slowEvery(20, s.a)()
+		before := s.Table()
+		for range 200 {
+			s.save(s.b)
+			s.Sleep(200 * time.Millisecond)
+		}
+		s.Equal(before, s.Table())
+	}, nodes(6), settled)
 }

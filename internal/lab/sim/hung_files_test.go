@@ -1,6 +1,8 @@
 package sim_test
 
 import (
+	"context"
+	"math"
 	"slices"
 	"strings"
 	"syscall"
@@ -9,7 +11,12 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
@@ -86,4 +93,78 @@ func TestALabelThatStaysUnreadableIsWrittenAgain(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The holder answers everything else, as it does while its disk hangs only on reads.
+func TestABackupGoesOnBesideAHolderWhoseReadsHang(t *testing.T) {
+	play(t, func(s *story) {
+		for days := range 30 {
+			s.saveAged(time.Duration(days) * oneDay)
+		}
+		s.Converge()
+		var asked int
+		s.delay(time.Hour, func(p simnet.Packet) bool {
+			hangs := p.To == s.c.Addr && p.Method == "backup.read"
+			if hangs {
+				asked++
+			}
+			return hangs
+		})
+		began := s.World.Elapsed()
+		s.backUp(s.a, s.NewPlace(), place.Whole)
+		s.Positive(asked)
+		s.Less(s.World.Elapsed()-began, 20*time.Second, "the backup waits for the holder")
+	})
+}
+
+func TestAJobEndsIfItsNodeFallsSilent(t *testing.T) {
+	play(t, func(s *story) {
+		s.delay(time.Hour, func(p simnet.Packet) bool { return p.To == s.c.Addr && calls(s.a, "admin.")(p) })
+		began := s.World.Elapsed()
+		s.ErrorContains(s.a.Do(func(ctx context.Context, n *node.Node) error {
+			return errorOf(n.Admin.Run(context.WithoutCancel(ctx), adminapi.Scrub, s.c.ID))
+		}), "stopped answering")
+		s.Less(s.World.Elapsed()-began, 2*time.Minute)
+	})
+}
+
+func TestAnOperatorsFlushEndsOnAHungDisk(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		defer s.a.HungDisk()()
+		s.ErrorContains(s.b.Do(func(ctx context.Context, n *node.Node) error {
+			ctx, cancel := s.b.Process.WithTimeout(context.WithoutCancel(ctx), 2*time.Minute)
+			defer cancel()
+			_, err := n.Admin.Run(ctx, adminapi.Flush, s.a.ID)
+			return err
+		}), "has hung")
+	})
+}
+
+func TestReadsThatS3HangsOnKeepNoPlacesOnceTheirQueriesHaveEnded(t *testing.T) {
+	play(t, func(s *story) {
+		const queries = 24
+		s.saveParts(3, s.Hosts...)
+		s.Sleep(time.Minute)
+		all := query.Request{Tenant: s.Series[0].Tenant, MinTime: math.MinInt64, MaxTime: math.MaxInt64}
+		recent := all
+		recent.MinTime = s.a.Process.Now().Add(-30 * time.Second).UnixMilli()
+		s.save(s.a)
+
+		s.lifts = append(s.lifts, s.a.HangObject(s.a.Parts()[0].Name))
+		answered := 0
+		for range queries {
+			s.a.Process.Go(func() {
+				if _, err := s.a.Node.Reader.Select(context.Background(), all); err == nil {
+					answered++
+				}
+			})
+		}
+		s.Sleep(time.Second)
+		s.Zero(answered, "they have not met the part")
+		s.Sleep(2 * time.Second)
+		s.Equal(queries, answered, "by another replica")
+		s.within(time.Second, func() { s.NoError(s.Query(s.a, recent)) })
+		s.heal()
+	}, onS3, partsOnly, idleCompactor)
 }

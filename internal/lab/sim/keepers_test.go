@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/keep"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 )
@@ -457,4 +458,63 @@ func TestAStandInThatKeepsTheSeatInheritsTheRest(t *testing.T) {
 		s.Await("it keeps the seat", func() bool { return seat().For == "" && !seat().Partial })
 		s.Equal(known(s.b), known(s.x))
 	}, func(s *sim.Settings) { s.Policy.ReplaceAfter = time.Minute })
+}
+
+// A round of questions that waits for one node must not begin again for the others each time that they answer.
+func TestASlowKeeperSetsOffNoFloodOfQuestions(t *testing.T) {
+	playSpread(t, func(s *spread) {
+		const seconds = 10
+		questions := 0
+		s.delay(2*time.Second, func(p simnet.Packet) bool {
+			if p.Method != "keep.inventory" || p.Reply {
+				return false
+			}
+			questions++
+			return p.To == s.x.Addr
+		})
+		for range 4 * seconds {
+			s.NoError(s.Write(s.a, s.NewRows(s.World.Now().AddDate(0, 0, -3), s.Series...)))
+			s.Sleep(time.Second / 4)
+		}
+		s.Less(questions, 20*seconds*len(s.Hosts), "20 a second for each node")
+	})
+}
+
+// The keepers ask each other for the rows they have lost. A question is no sign that the rows are on their way.
+func TestH9AHoleIsListedWhileKeepersAskInVain(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		s.handOver()
+		s.delay(20*time.Millisecond, func(p simnet.Packet) bool { return p.Method == "repair.offer" && !p.Reply })
+		s.loseEveryPart()
+		for range 50 {
+			s.NotEmpty(s.Holes(s.a).Holes)
+		}
+	})
+}
+
+// Five of six disks are lost, so no member knows of the rows that the last keeper has.
+func TestH4RowsThatOnlyOneKeeperHasAreReadAgain(t *testing.T) {
+	for name, away := range map[string]bool{"it is up": false, "it returns after the loss was accepted": true} {
+		t.Run(name, func(t *testing.T) {
+			playShelved(t, func(s *shelved) {
+				s.handOver()
+				writes := known(s.a)
+				if away {
+					s.z.Kill()
+				}
+				feed := s.starve(s.x, s.y)
+				s.wipeTogether(s.a, s.b, s.c, s.x, s.y)
+				s.Error(s.QueryAll(s.a, false))
+				s.Error(s.narrow(s.a))
+				if away {
+					s.NoError(s.Accept(s.a, adminapi.AcceptRequest{All: true}))
+					s.z.Start()
+				}
+				feed()
+				for _, h := range []*sim.Host{s.a, s.b, s.c} {
+					s.soon(time.Minute, "the member knows the writes", func() bool { return h.Serving() && known(h) == writes })
+				}
+			}, noSeals)
+		})
+	}
 }

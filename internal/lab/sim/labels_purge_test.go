@@ -121,3 +121,21 @@ func failLabelWrites(op simdisk.Op) error {
 	}
 	return nil
 }
+
+func TestTheSearchForAPurgedTenantFindsItsLabels(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.Sleep(indexWait)
+		s.c.Disk.SetHook(func(op simdisk.Op) error {
+			if op.Kind == simdisk.Remove && strings.HasSuffix(op.Name, labelfile.Suffix) {
+				return syscall.EPERM
+			}
+			return nil
+		})
+		s.NoError(s.DeleteTenant(deleteNow))
+		s.erasedInAMinute()
+		s.ErrorContains(s.reopen(), labelfile.Suffix)
+		s.c.Disk.SetHook(nil)
+		s.Sleep(time.Minute)
+		s.NoError(s.reopen())
+	})
+}

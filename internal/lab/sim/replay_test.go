@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/node"
 )
 
 func replayed(h *sim.Host) bool {
@@ -82,4 +84,24 @@ func TestARefilledNodeStaysColdUntilItHasItsLabelFiles(t *testing.T) {
 		s.Sleep(3 * time.Second)
 		s.False(cold())
 	}, idleCompactor, func(s *sim.Settings) { s.SeriesPerTenant = 1000 })
+}
+
+func TestAReplayThatAReadWaitsForDoesNotGiveWay(t *testing.T) {
+	play(t, func(s *story) {
+		const writes = 2000
+		for range writes {
+			s.NoError(s.Write(s.a, s.NewRows(s.World.Now(), s.Series[0])))
+		}
+		s.a.Kill()
+		s.a.AwaitServing()
+		replayed := func() bool { return s.a.Node.Store.Replayed(extent.All, extent.MinDay, extent.MaxDay) }
+		s.False(replayed())
+		before := s.a.Process.GaveWay()
+		s.NoError(s.a.Do(func(_ context.Context, n *node.Node) error {
+			n.Store.Snapshot(extent.All, extent.MinDay, extent.MaxDay).Close()
+			return nil
+		}))
+		s.True(replayed())
+		s.Less(s.a.Process.GaveWay()-before, writes/2)
+	}, busy, func(s *sim.Settings) { s.Tuning.FlushInterval = time.Hour })
 }

@@ -198,3 +198,83 @@ func TestWritesThatSlowToTwoSecondsUnderLoadAreNotHeldBackForLong(t *testing.T) 
 func TestWritesThatTakeNearlyThreeSecondsAreNotHeldBackForLong(t *testing.T) {
 	play(t, func(s *story) { s.slowUnderLoad(2850 * time.Millisecond) })
 }
+
+// Each sender has one request at a time. With 24 under way the others get their turn in time, and with 12 they would not.
+func TestSlowWritesOfFewSendersAreNotShed(t *testing.T) {
+	const senders = 40
+	play(t, func(s *story) {
+		s.save(s.a)
+		slowFrom := s.World.Elapsed() + 5*time.Second
+		s.delay(100*time.Millisecond, func(p simnet.Packet) bool { return p.Method == "ingest.replicate" && p.Reply })
+		s.delay(2100*time.Millisecond, func(p simnet.Packet) bool {
+			return p.Method == "ingest.replicate" && !p.Reply && s.World.Elapsed() > slowFrom
+		})
+		outcomes := s.offer(senders, 50*time.Millisecond, func(int) (err error) {
+			for err == nil && s.World.Elapsed() < slowFrom+time.Minute {
+				err = s.Write(s.a, s.NewRows(s.World.Now(), s.Series[0]))
+			}
+			return err
+		})
+		for i, o := range outcomes {
+			s.NoError(o.err, "sender %d", i)
+		}
+	})
+}
+
+// Far more requests are then under way than a router allows in an overload, yet the cluster can save them all.
+func TestRequestsThatAreSlowWithoutBeingTooManyAreNotHeldBack(t *testing.T) {
+	const seconds, perSecond, settling = 40, 60, 20
+	for name, slow := range map[string]func(*story){
+		"disks": func(s *story) {
+			for _, h := range s.Hosts {
+				h.Disk.SetFaults(simdisk.Faults{SyncDelay: 700 * time.Millisecond})
+			}
+		},
+		"one disk": func(s *story) { s.a.Disk.SetFaults(simdisk.Faults{SyncDelay: 1500 * time.Millisecond}) },
+		"peers": func(s *story) {
+			s.delay(1400*time.Millisecond, func(p simnet.Packet) bool { return p.Method == "ingest.replicate" && !p.Reply })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.save(s.a)
+				slow(s)
+				outcomes := s.offer(seconds*perSecond, time.Second/perSecond, func(int) error {
+					return s.Write(s.a, s.NewRows(s.World.Now(), s.Series[0]))
+				})
+				for i, o := range outcomes[settling*perSecond:] {
+					s.NoError(o.err, "request %d", i)
+				}
+			})
+		})
+	}
+}
+
+func TestAWriteThatWaitsForSilentPeersIsTriedAgainOnceItsShardHasMoved(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.drop(func(p simnet.Packet) bool {
+			return p.Method == "ingest.replicate" && !p.Reply && (p.To == s.b.Addr || p.To == s.c.Addr)
+		})
+		began := s.World.Elapsed()
+		saved := s.Go(func() { s.NoError(s.Write(s.a, s.Scrape())) })
+		s.NoError(s.Drain(s.c.ID, false))
+		saved()
+		s.Less(s.World.Elapsed()-began, 2500*time.Millisecond, "calls to peers time out after 3 s")
+	}, nodes(4))
+}
+
+// Until the stand-ins are seated, each write needs both members that are left, and a large tenant's request needs all its shards.
+func TestALargeTenantIsServedBesideASlowNodeWhenAZoneIsLost(t *testing.T) {
+	play(t, func(s *story) {
+		lost := s.spread()
+		zone := lost.Node.View.Zone
+		survivors := slices.DeleteFunc(slices.Clone(s.Hosts), func(h *sim.Host) bool { return zone(h.ID) == zone(lost.ID) })
+		slow, router := survivors[0], survivors[1]
+		s.delay(1600*time.Millisecond, func(p simnet.Packet) bool { return p.From == slow.Addr || p.To == slow.Addr })
+		s.cutZone(lost)
+		for _, o := range s.offer(25, 200*time.Millisecond, func(int) error { return s.Write(router, s.Scrape()) }) {
+			s.NoError(o.err, "the large tenant's write failed")
+		}
+	}, wide, nodes(9))
+}

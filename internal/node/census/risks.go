@@ -1,10 +1,13 @@
 package census
 
 import (
+	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
 )
@@ -118,4 +121,48 @@ func (c *Census) shortOfQuorum(r *quorum.Record, stopping []quorum.NodeID) []str
 		return nil
 	}
 	return c.coldPartners(r, stopped[0])
+}
+
+// LostTimes returns the times that the rows of accepted losses may have, and whether every other saved row has three copies.
+func (t *Taker) LostTimes(ctx context.Context) (lost []extent.Period, accounted bool) {
+	c := t.TakeRested(ctx)
+	for _, r := range c.Table {
+		for _, l := range r.ShownLosses(c.Horizon) {
+			switch {
+			case !l.Extent.IsEmpty():
+				lost = append(lost, extent.Period{MinTime: l.Day.Start(), MaxTime: l.Day.End()})
+			case l.IsMark() || l.IsLasting():
+				lost = append(lost, l.Covers()...)
+			default: // a doubt, whose times may be an operator's guess
+				lost = append(lost, extent.Period{MinTime: math.MinInt64, MaxTime: math.MaxInt64})
+			}
+		}
+	}
+	return lost, c.ThreeCopies() && !c.hasHoles()
+}
+
+// Warmth says whether a node could take over a partner's requests.
+type Warmth uint8
+
+// The kinds of warmth.
+const (
+	Warm Warmth = iota + 1
+	// Replaying is a node that holds writes which it cannot read yet.
+	Replaying
+	// WarmingUp is one that has many series or rows, and whose requests go to its partners after a start or a heal.
+	WarmingUp
+)
+
+// coldPartners names the other members that cannot take over a member's requests yet.
+func (c *Census) coldPartners(r *quorum.Record, node quorum.NodeID) (reasons []string) {
+	for _, w := range c.Nodes {
+		switch {
+		case w.ID == node, r.Member(w.ID) == nil:
+		case w.Warmth == Replaying:
+			reasons = append(reasons, fmt.Sprintf("%s is still replaying its log", w.ID))
+		case w.Warmth == WarmingUp:
+			reasons = append(reasons, fmt.Sprintf("%s is still warming up after a start or a heal", w.ID))
+		}
+	}
+	return reasons
 }

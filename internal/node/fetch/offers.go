@@ -1,15 +1,18 @@
 package fetch
 
 import (
+	"context"
 	"encoding"
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // A heal of many small parts spent more on the CBOR of their offers than on writing them.
@@ -154,4 +157,26 @@ func sized(p *packer, value interface {
 	} else if length := p.in.Take(lengthBytes); p.in.Failed || value.UnmarshalBinary(p.in.Take(int(binary.LittleEndian.Uint32(length)))) != nil {
 		p.in.Fail()
 	}
+}
+
+// AwaitOffers waits at most offersWait, and looks every offersPoll, which is well within minRetry.
+const offersWait, offersPoll = 100 * time.Millisecond, 2 * time.Millisecond
+
+// AwaitOffers waits briefly while writes on keys, other than those to ignore, are Arriving only in that holders
+// have been asked for them. A node that has lost rows asks again and again, even if nobody has them.
+func (f *Fetcher) AwaitOffers(ctx context.Context, keys extent.Range, ignore extent.ByDay) {
+	for end := f.rt.Uptime() + offersWait; f.rt.Uptime() < end && f.unoffered(keys, ignore); {
+		if !sched.Sleep(ctx, f.rt, offersPoll) {
+			return
+		}
+	}
+}
+
+func (f *Fetcher) unoffered(keys extent.Range, ignore extent.ByDay) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.ContainsFunc(f.queue.cycles, func(c *cycle) bool {
+		asking, idle := c.ends == 0, c.underWay == 0 && len(c.jobs) == 0
+		return (asking || idle) && !ignore.On(c.want.Day).Contains(c.want.Extent.Clip(keys))
+	})
 }

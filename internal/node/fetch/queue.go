@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -306,4 +307,47 @@ func (q *queue) endBatch(b *batch, now time.Duration) {
 // dropJobsOf leaves what a source has yet to do to a later cycle.
 func (c *cycle) dropJobsOf(node quorum.NodeID) {
 	c.jobs = slices.DeleteFunc(c.jobs, func(j job) bool { return j.from.node == node })
+}
+
+// bulkBurst is how much of the bulk rate may start at once.
+const bulkBurst = 500 * time.Millisecond
+
+// throttle paces bulk copying. It keeps the bytes that are owed rather than a time to sleep until,
+// so that a new rate from control also applies to what was copied under the old one.
+type throttle struct {
+	owed float64       // bytes
+	paid time.Duration // the uptime for which owed holds
+	rate int64         // bytes a second since then; 0 is unlimited
+}
+
+// settle pays off what the time since the last call has earned, and takes the rate from now on.
+func (t *throttle) settle(now time.Duration, rate int64) {
+	t.owed = max(t.owed-float64(t.rate)*(now-t.paid).Seconds(), 0)
+	t.paid, t.rate = now, rate
+	if rate == 0 {
+		t.owed = 0
+	}
+}
+
+// burst returns how many bytes may start at once.
+func (t *throttle) burst() int64 {
+	if t.rate == 0 {
+		return math.MaxInt64
+	}
+	return int64(float64(t.rate) * bulkBurst.Seconds())
+}
+
+func (t *throttle) charge(bytes int64) {
+	if t.rate > 0 {
+		t.owed += float64(bytes)
+	}
+}
+
+// wait returns how long to hold bulk copying back before asking again, by when the rate may have changed.
+func (t *throttle) wait() time.Duration {
+	if t.owed == 0 {
+		return 0
+	}
+	seconds := min(t.owed/float64(t.rate), maxRetry.Seconds())
+	return time.Duration(math.Ceil(seconds * float64(time.Second)))
 }

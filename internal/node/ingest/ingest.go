@@ -198,3 +198,8 @@ func (r *Router) peer(id quorum.NodeID) *peer {
 	}
 	return p
 }
+
+// ProbeLocks returns unless the write path is deadlocked. It waits for no disk and no peer.
+func (r *Router) ProbeLocks() {
+	sched.ProbeLocks(&r.mu, &r.streams, &r.admission.mu, &r.senders.mu, &r.relayPools.mu, &r.ticking.mu, &r.bundles.mu)
+}

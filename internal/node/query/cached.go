@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
@@ -221,3 +222,74 @@ func runsOf(plan *pushdown.Plan, marked []bool) (runs []leg) {
 
 // ForgetResults empties this node's share of the cache, whose keys name no tenant.
 func (r *Reader) ForgetResults() { r.results.Clear() }
+
+// Expression is a range query that its caller evaluates, and whose answer is cached like a plan's result.
+type Expression struct {
+	// Name has all that decides a step's result, but for the tenant, the step's time and the rows.
+	Name      string
+	Selectors [][]*labels.Matcher
+	// Windows has only the steps, and the times at which any selector looks for each. It names no function.
+	Windows pushdown.Plan
+	// Evaluate adds some steps to the table, and must read within ctx. It fails with pushdown.ErrDeclined if a table cannot hold their result.
+	Evaluate func(ctx context.Context, first, steps int, table *pushdown.Accumulator) (Gaps, error)
+}
+
+// Recall returns an expression's answer, having had only those steps evaluated that the cache lacks.
+// It fails with pushdown.ErrDeclined if the cache is of no use.
+func (r *Reader) Recall(ctx context.Context, req Request, e *Expression) (*pushdown.Accumulator, Gaps, error) {
+	req.skip = extent.Ranges{extent.All}
+	for _, matchers := range e.Selectors {
+		req.skip = req.skip.Subtract(Request{Tenant: req.Tenant, Matchers: matchers}.keys())
+	}
+	ru := r.newRollup(req, &e.Windows)
+	ru.expression = e.Name
+	gaps, err := ru.cached(ctx, func(ctx context.Context, runs []leg) (gaps Gaps, _ error) {
+		if !ru.caches {
+			return gaps, pushdown.ErrDeclined
+		}
+		for _, run := range runs {
+			more, err := e.Evaluate(ctx, run.first, run.plan.Steps, ru.table)
+			if gaps.Merge(more); err != nil {
+				return gaps, err
+			}
+		}
+		return gaps, nil
+	})
+	return ru.table, gaps, err
+}
+
+// stretchShare is the part of its steps, by its denominator, with which a plan that was too slow is tried again.
+const stretchShare = 4
+
+// evaluate adds a leg to the table. The keys for which a replica finds it too slow are evaluated afterwards, a stretch of
+// steps at a time, so that other reads have their turn between the stretches.
+func (ru *rollup) evaluate(ctx context.Context, req Request, l leg) (gaps Gaps, _ error) {
+	// rest is some steps on some keys. No two overlap.
+	type rest struct {
+		skip     extent.Ranges
+		from, to int
+	}
+	var series seriesTally
+	for todo, most := []rest{{req.skip, 0, l.plan.Steps}}, l.plan.Steps; len(todo) > 0; todo = todo[1:] {
+		next := todo[0]
+		if end := next.from + most; end < next.to {
+			todo, next.to = append(todo, rest{next.skip, end, next.to}), end
+		}
+		own, plan := req, l.plan.Slice(next.from, next.to)
+		plan.Sliced = l.plan.Sliced // a replica that may join twins may go on doing so
+		own.MinTime, own.MaxTime = plan.Times()
+		own.skip, own.Charge = next.skip, series.charging(next.from, req.charge)
+		more, postponed, err := ru.evaluateSome(ctx, own, leg{plan, l.first + next.from})
+		if gaps.Merge(more); err != nil {
+			return gaps, err
+		}
+		if len(postponed) > 0 {
+			if plan.Steps == 1 {
+				return gaps, scan.ErrMalformed
+			}
+			next.skip, most = extent.Ranges{extent.All}.Subtract(postponed), (plan.Steps+stretchShare-1)/stretchShare
+			todo = append(todo, next)
+		}
+	}
+	return gaps, nil
+}

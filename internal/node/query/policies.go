@@ -7,11 +7,13 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // The horizon and a tenant's policy hide rows by their time, and this node's copy of either may be old: it would then show
@@ -200,4 +202,18 @@ func (q *run) checkPolicy(polled bool) error {
 // refuseWhole reports whether the gaps would refuse an answer that must be whole.
 func (g Gaps) refuseWhole() bool {
 	return g.Omitted > 0 || slices.ContainsFunc(g.List, func(gap Gap) bool { return !gap.Accepted })
+}
+
+// startPause is how often a waiting query looks whether the node has started.
+const startPause = 5 * time.Millisecond
+
+// AwaitStart waits, for a few seconds at most, until the node has learnt the shards and the time, from control or a peer.
+// Its port is open before that, and it should not refuse a query that any other node would answer.
+func (r *Reader) AwaitStart(ctx context.Context) {
+	deadline := r.rt.Uptime() + silencePatience
+	for len(r.cfg.View.Shards(extent.All)) == 0 && r.rt.Uptime() < deadline {
+		if !sched.Sleep(ctx, r.rt, startPause) {
+			return
+		}
+	}
 }

@@ -14,14 +14,19 @@ package query
 import (
 	"cmp"
 	"context"
+	"regexp"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query/results"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
@@ -128,4 +133,63 @@ func New(cfg Config) *Reader {
 	readMethod.Handle(cfg.Endpoint, catching(r.rt, r.admitRead))
 	pingMethod.Handle(cfg.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 	return r
+}
+
+// Read is what AsOneRead keeps, for a caller that reads several tenants and so needs one for each. The zero value is ready.
+type Read struct{ sight sharedSight }
+
+// In returns a context whose selections are part of the read.
+func (r *Read) In(ctx context.Context) context.Context {
+	return context.WithValue(ctx, sharedSightKey{}, &r.sight)
+}
+
+// A request that met a bug would be hedged to the other replicas, and sent again by its client. So it must end no process.
+
+// caught returns what read does, or its mistake.
+func caught[T any](rt sched.Runtime, read func() (T, error)) (result T, err error) {
+	err = sched.Catch(rt, func() error {
+		result, err = read()
+		return err
+	})
+	return result, err
+}
+
+// catching is caught for the handler of a call.
+func catching[Req, Reply any](rt sched.Runtime, serve func(context.Context, Req) (Reply, error)) func(context.Context, Req) (Reply, error) {
+	return func(ctx context.Context, req Req) (Reply, error) {
+		return caught(rt, func() (Reply, error) { return serve(ctx, req) })
+	}
+}
+
+type unlimitedKey struct{}
+
+// Unlimited marks a query as the node's own work, to which its tenant's limits on samples and series do not apply.
+// The node's memory, the timeout and the tenant's share of the processors still do.
+func Unlimited(ctx context.Context) context.Context {
+	return context.WithValue(ctx, unlimitedKey{}, true)
+}
+
+// IsUnlimited reports whether a context is from Unlimited.
+func IsUnlimited(ctx context.Context) bool { return ctx.Value(unlimitedKey{}) != nil }
+
+// ClusterRequest selects some metrics of the cluster's own annex. With up to 256, only their keys are read.
+func ClusterRequest(metrics ...string) Request {
+	matcher := labels.MustNewMatcher(labels.MatchEqual, rows.MetricName, metrics[0])
+	if len(metrics) > 1 {
+		matcher = OneOf(rows.MetricName, metrics)
+	}
+	return Request{
+		Tenant: rows.AnnexOf(rows.ClusterTenant), MinTime: extent.LastingDay.Start(), MaxTime: extent.LastingDay.End(),
+		Matchers: []*labels.Matcher{matcher},
+	}
+}
+
+// OneOf matches the series that have one of some values for a label.
+func OneOf(name string, values []string) *labels.Matcher {
+	quoted := make([]string, len(values))
+	for i, v := range values {
+		quoted[i] = regexp.QuoteMeta(v)
+	}
+	slices.Sort(quoted)
+	return labels.MustNewMatcher(labels.MatchRegexp, name, strings.Join(slices.Compact(quoted), "|"))
 }

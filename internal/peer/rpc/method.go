@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -186,3 +187,35 @@ func Encode(v any) ([]byte, error) { return cbor.Marshal(v) }
 
 // Decode is the inverse of Encode.
 func Decode[T any](encoded []byte) (*T, error) { return decode[T](encoded, nil) }
+
+// largeReply is the size, in bytes, from which a reply takes long enough to decode that requests go first.
+const largeReply = 32 << 10
+
+// isBackground reports whether no client's request ever waits for a method, and nobody's health is judged by it.
+func isBackground(method string) bool {
+	switch service, _, _ := strings.Cut(method, "."); service {
+	case "repair", "keep", "admin", "verify", "backup", "salvage":
+		return true
+	}
+	return false
+}
+
+// yield lets requests go first between the stages of a background call, whose messages may be large.
+func (m Method[Req, Reply]) yield(e *Endpoint) {
+	if e.Yield != nil && isBackground(m.name) {
+		e.Yield()
+	}
+}
+
+// compactMark comes before a compact message. No CBOR item begins with it.
+const compactMark = 0xff
+
+// Compact is a message that is sent so often that it pays to code its usual case by hand. Any other case is
+// sent as CBOR, which is also how a release adds a field. A change to the compact form needs a new cluster version.
+type Compact interface {
+	// IsUsual reports whether the compact form has all that the message says.
+	IsUsual() bool
+	AppendCompact(buf []byte) []byte
+	// ReadCompact fills an empty message, which may keep the cursor's bytes.
+	ReadCompact(c *fields.Cursor)
+}

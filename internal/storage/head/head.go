@@ -279,3 +279,32 @@ func (h *Head) entriesIn(keys extent.Range, yield func()) []entry {
 	h.sortArrivals(1)
 	return h.order().within(h.series, keys, yield)
 }
+
+// EndsWithin reports whether the row of a series that came last lies from minT to maxT. It decodes nothing.
+func (h *Head) EndsWithin(s rows.Name, minT, maxT int64) bool {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	id, ok := h.columns.find(s)
+	return ok && minT <= h.columns.at(id).time && h.columns.at(id).time <= maxT
+}
+
+// Pieces tiles keys with up to n ranges that have about equally many of the head's series.
+// It looks only at a sample of those that are sorted already, so it is quick however large the head is.
+func (h *Head) Pieces(keys extent.Range, n int) (pieces []extent.Range) {
+	const samplesPerPiece = 16
+	var sample []extent.Key
+	stride := max(int(h.SeriesCount())/(n*samplesPerPiece), 1)
+	for _, run := range h.order().runs {
+		for i := stride / 2; i < len(run); i += stride {
+			sample = append(sample, h.series(run[i].ID).Key)
+		}
+	}
+	slices.SortFunc(sample, extent.Key.Compare)
+	for i := 1; i < n && len(sample) > 0; i++ {
+		if at := sample[i*len(sample)/n]; keys.First.Less(at) && keys.Contains(at) {
+			pieces = append(pieces, extent.Range{First: keys.First, Last: at.Prev()})
+			keys.First = at
+		}
+	}
+	return append(pieces, keys)
+}

@@ -90,3 +90,34 @@ func (s *Store) Expire(_ context.Context, horizon extent.Day) error {
 		s.wakeFlusher.Notify()
 	}})
 }
+
+// Disowned returns the keys and the times at which the writes that Disown has dropped from a day may have had rows.
+// Some of those can live on, unclaimed, in a part that repair picked out of a merged one.
+func (s *Store) Disowned(day extent.Day) (keys extent.Ranges, periods extent.Periods) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	d := s.dayIfAny(day)
+	return d.disowned.Keys, d.disowned.Periods
+}
+
+// ErrPurged refuses a write that the store would drop, so that it never counts as a copy.
+var ErrPurged = errors.New("this node has purged the day of the rows")
+
+// PurgeLine returns the first day that the store has not purged.
+func (s *Store) PurgeLine() extent.Day {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.horizon
+}
+
+// OldestDay returns the first day, not before from, of which the store knows a write or has a file.
+func (s *Store) OldestDay(from extent.Day) (extent.Day, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, d := range s.daysIn(from, extent.MaxDay) {
+		if len(d.parts) > 0 || !d.settle(extent.All).known.Extent.IsEmpty() {
+			return d.number, true
+		}
+	}
+	return 0, false
+}

@@ -215,20 +215,3 @@ func (s *Store) SetProofs(proofs []quorum.Proof) error {
 	defer hold(s.sealing)()
 	return s.sealFile.SetProofs(proofs)
 }
-
-// SetShelves is SetMeta for a second value, so that a change of either does not write both.
-func (s *Store) SetShelves(_ context.Context, shelves []byte) error {
-	if !s.isRunning() {
-		return ErrClosed
-	}
-	return s.edit(&pendingEdit{Edit: &index.Edit{Shelves: &shelves, Bulk: true}}) // a rebuild begins with these
-}
-
-// SetMeta durably stores bytes for the next Boot.
-func (s *Store) SetMeta(_ context.Context, meta []byte) error {
-	if !s.isRunning() {
-		return ErrClosed
-	}
-	meta = append([]byte{}, meta...)
-	return s.edit(&pendingEdit{Edit: &index.Edit{Meta: &meta}})
-}

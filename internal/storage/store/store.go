@@ -29,6 +29,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -230,3 +231,15 @@ func (s *Store) day(n extent.Day) *day {
 	}
 	return s.days[i]
 }
+
+// CountIn has a pool count the store's heads, and resize its cache.
+func (s *Store) CountIn(pool *memory.Pool) {
+	pool.Cache("blocks", 2*s.cfg.CacheBytes, s.cache.Bytes, s.cache.Resize)
+	pool.Count("heads", s.cfg.MaxHeadBytes, func() (bytes int64) {
+		s.locked(func() { bytes = s.headBytes })
+		return bytes
+	})
+}
+
+// ProbeLocks returns unless the store is deadlocked. It waits for no disk and no bucket.
+func (s *Store) ProbeLocks() { sched.ProbeLocks(&s.mu) }

@@ -31,7 +31,7 @@ var diskBugs = []bug{
 		{"sys/disk/errors.go", "syscall.EMFILE, ", ""},
 	}},
 	{"disks: the scrub reads the cache", "TestRotBeneathTheCacheIsHealedBeforeAPowerCutShowsIt", []edit{
-		{"storage/store/afresh.go", "return disk.Uncached(local), nil", "return local, nil"},
+		{"storage/store/readers.go", "return disk.Uncached(local), nil", "return local, nil"},
 	}},
 	{"disks: the reserve is never used", "TestAllDisksAreFullAndTheNodesRestart", []edit{
 		{"storage/store/room.go", "return disk.HalveReserve(r.dir, keep)", "return false"},

@@ -27,7 +27,7 @@ var fetchBugs = []bug{
 		{"node/fetch/relieve.go", "if b.state != waiting {", "if true {"},
 	}},
 	{"fetch: a throttled copy sleeps through a new rate", "TestAThrottledCopyWakesAtANewRate", []edit{
-		{"node/fetch/throttle.go", "t.owed = max(t.owed-float64(t.rate)*(now-t.paid).Seconds(), 0)", `
+		{"node/fetch/queue.go", "t.owed = max(t.owed-float64(t.rate)*(now-t.paid).Seconds(), 0)", `
 			if t.owed = max(t.owed-float64(t.rate)*(now-t.paid).Seconds(), 0); t.owed > 0 {
 				t.paid = now
 				return

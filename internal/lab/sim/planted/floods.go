@@ -24,7 +24,7 @@ var floodBugs = []bug{
 		{"node/ingest/route.go", "awaitsFlush(err)", "false"},
 	}},
 	{"floods: each refused write has its survey", "TestRefusedWritesSetOffNoFloodOfSurveys", []edit{
-		{"node/repair/cadence.go", "if newRecords {", "if true {"},
+		{"node/repair/partner.go", "if newRecords {", "if true {"},
 	}},
 	{"floods: each write that waits has its ping", "TestWritesThatWaitShareTheirPings", []edit{
 		{"node/ingest/link.go", "l.rt, pingPatience/2)", "l.rt, 0)"},
@@ -43,10 +43,10 @@ var floodBugs = []bug{
 		{"node/vitals/vitals.go", " && !m.othersAreCold()", ""},
 	}},
 	{"followers: none is sent any write", "TestAZoneHasItsCopiesLongBeforeItsSeats", []edit{
-		{"node/ingest/followers.go", "; to.follows(p.record) {", "; false {"},
+		{"node/ingest/replica.go", "; to.follows(p.record) {", "; false {"},
 	}},
 	{"followers: a follower's commit saves a write", "TestAFollowersCopyDoesNotSaveAWrite", []edit{
-		{"node/ingest/followers.go", "done: func(error) {}}", "done: p.done}"},
+		{"node/ingest/replica.go", "done: func(error) {}}", "done: p.done}"},
 	}},
 	{"followers: status takes a follower's word for what it has missed since", "TestAFollowerThatMissesAWriteIsNoThirdCopy", []edit{
 		{"node/repair/glance.go", "bool { return !d.Extent.IsEmpty() }) {", "bool { return false }) {"},

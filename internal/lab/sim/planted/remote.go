@@ -9,13 +9,13 @@ var remoteBugs = []bug{
 		{"storage/bucket/breaker.go", "_ = read.Close()", "_ = read"},
 	}},
 	{"remote: the bucket is not checked when it is back", "TestAPartLostDuringAnOutageIsNoticedAfterIt", []edit{
-		{"storage/store/away.go", "s.relist(ctx) == nil", "true"},
+		{"storage/store/bucket_away.go", "s.relist(ctx) == nil", "true"},
 	}},
 	{"remote: a presumed label is believed", "TestAStartWithoutItsBucketChangesNothingInAnothers", []edit{
 		{"storage/owner/guard.go", "case !own.sameHolder(current):", "case false:"},
 	}},
 	{"remote: a damaged index starts without its parts", "TestADamagedIndexWaitsForItsBucket", []edit{
-		{"storage/store/away.go", "s.boot.Damaged || s.boot.Behind(start.Commits)", "s.boot.Behind(start.Commits)"},
+		{"storage/store/bucket_away.go", "s.boot.Damaged || s.boot.Behind(start.Commits)", "s.boot.Behind(start.Commits)"},
 	}},
 	{"remote: a member without its bucket counts as whole", "TestOtherReplicasAnswerForOneWithoutItsBucket", []edit{
 		{"node/census/risks.go", "case c.lacksBucket(m.Node):", "case false:"},

@@ -33,7 +33,7 @@ var statusBugs = []bug{
 		{"storage/store/day.go", "if len(d.stale) > 0 {", "if d.stale.Covers(extent.All) && d.inParts.IsEmpty() {"},
 	}},
 	{"followers: none is sent late rows", "TestAFollowerIsSentLateRowsToo", []edit{
-		{"node/ingest/followers.go", `seat.For == ""`, `seat.For == "" || p.write.Day < extent.DayOf(r.rt.Now().UnixMilli())-1`},
+		{"node/ingest/replica.go", `seat.For == ""`, `seat.For == "" || p.write.Day < extent.DayOf(r.rt.Now().UnixMilli())-1`},
 	}},
 	{"status: a seat's return counts as a shortage", "TestStatusOutwaitsASeatsReturn", []edit{
 		{"node/census/moves.go", " && !r.Joining(m.For)", ""},

@@ -23,6 +23,6 @@ var upgradeBugs = []bug{
 		{"control/upgrade.go", "d.raise(id.ClusterVersion)", ""},
 	}},
 	{"upgrade: the index is not barred to the previous release", "TestTheIndexRecordsTheFinish", []edit{
-		{"storage/wal/raise.go", "if w.header.version >= version {", "if true {"},
+		{"storage/wal/format.go", "if w.header.version >= version {", "if true {"},
 	}},
 }

@@ -221,3 +221,55 @@ func Dump(w io.Writer, file disk.File) error {
 		return string(text)
 	})
 }
+
+// replacing is the directory as one who replaces the index sees it.
+type replacing struct {
+	disk.Dir
+	file *File
+}
+
+// Rename puts a new index in the place of the old. An unread one is moved aside at the last moment, so that
+// the directory is hardly ever without one. One whose inode is corrupt cannot be moved or replaced, so the new one takes the next name.
+func (d replacing) Rename(from, _ string) error {
+	f := d.file
+	if f.unread {
+		if err := d.Dir.Rename(f.name(), UnreadName); err != nil && !errors.Is(err, fs.ErrNotExist) && !disk.BadInode(err) {
+			return err
+		}
+		f.unread = false
+	}
+	err := d.Dir.Rename(from, f.name())
+	if disk.BadInode(err) && disk.HasBadInode(d.Dir, f.name()) {
+		f.spare++
+		err = d.Dir.Rename(from, f.name())
+	}
+	return err
+}
+
+func (f *File) name() string { return disk.SpareName(FileName, f.spare) }
+
+// The format's version in the file's header is the node's record of the cluster version.
+// It keeps a release that does not support that out of the whole directory.
+
+func formatAt(v compat.Version) uint32 {
+	switch {
+	case v >= compat.V8:
+		return wal.IndexFormatV8
+	case v == compat.V7:
+		return wal.IndexFormatV7
+	}
+	return wal.IndexFormatUnheard
+}
+
+func versionOf(format uint32) compat.Version {
+	switch format {
+	case wal.IndexFormatV8:
+		return compat.V8
+	case wal.IndexFormatV7:
+		return compat.V7
+	}
+	return compat.Unheard
+}
+
+// Raise has the file say that the cluster is at version v, before any edit of a later Commit is in it.
+func (f *File) Raise(v compat.Version) { f.format = max(f.format, formatAt(v)) }

@@ -105,3 +105,7 @@ Clients still miss the goal of twice the calm. In the first row, small tenants' 
 After those, the slowest write of each second took 5 to 56 ms. Nothing was changed for it.
 
 Sixty nodes of 50 MB did not come to rest in four minutes on those four cores, so **their speed is still not measured.** With only 4 MB each, a dead one was rebuilt in 1.5 s, and the proof by wiping read all 53,328 rows back.
+
+## The second run
+
+The changes to the tail are shown only on models. This run has the first one's layout, and asks what they gain on real nodes, and whether the proof by wiping now ends.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -52,16 +53,27 @@ func (p speed) secondsFor(bytes int64) float64 {
 	return max(p.waited, time.Millisecond).Seconds() * float64(bytes) / float64(max(p.bytes-p.credit, 1))
 }
 
-// isOutpaced reports whether so many bytes of a cycle are better left for another source than asked of this one.
+// isOutpaced reports whether a job is better left for another source that has its rows than asked of this one.
 // Once the idle ones have had their chance to take the work over, only a busy one is waited for.
-func (d *deal) isOutpaced(c *cycle, from *source, bytes int64) bool {
+func (d *deal) isOutpaced(j job, from *source) bool {
 	own := d.recordOf(from.node).speed
-	return own.isKnown() && slices.ContainsFunc(c.sources, func(s *source) bool {
+	return own.isKnown() && slices.ContainsFunc(j.cycle.sources, func(s *source) bool {
 		other := d.recordOf(s.node).speed
 		if s.node == from.node || s.slow || !other.isKnown() || d.relieved && d.copies[s.node] == 0 || other.secondsFor(1) >= own.secondsFor(1) {
 			return false
 		}
 		theirs := d.backlogs[s.node]
-		return other.secondsFor(theirs.begun+theirs.waiting) < own.secondsFor(d.backlogs[from.node].begun+bytes)
+		return other.secondsFor(theirs.begun+theirs.waiting) < own.secondsFor(d.backlogs[from.node].begun+j.bytes) && d.offers(s, j)
 	})
+}
+
+// offers reports whether a source's blocks have all that a job brings.
+func (d *deal) offers(s *source, j job) bool {
+	if d.covered == nil {
+		d.covered = map[*source]extent.Extent{}
+	}
+	if _, ok := d.covered[s]; !ok {
+		d.covered[s] = s.covered()
+	}
+	return d.covered[s].Contains(j.brings())
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -172,6 +173,8 @@ type deal struct {
 	// small is the bytes in the flight, by urgency.
 	small    [Bulk + 1]int64
 	backlogs map[quorum.NodeID]*backlog
+	// covered remembers source.covered, which reads every offered block.
+	covered map[*source]extent.Extent
 	// relieved says that the sources with room have taken over what they can.
 	relieved bool
 }
@@ -232,7 +235,7 @@ func (d *deal) hand(perSource, inAll int) {
 
 // give starts a job, and reports whether it could.
 func (d *deal) give(j job, perSource, inAll int) bool {
-	if !d.allows(j.cycle) || j.kind() == copying && j.patience == 0 && d.isOutpaced(j.cycle, j.from, j.bytes) {
+	if !d.allows(j.cycle) || j.kind() == copying && j.patience == 0 && d.isOutpaced(j, j.from) {
 		return false
 	}
 	b := d.batchFor(j, perSource, inAll)

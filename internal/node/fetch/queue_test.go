@@ -244,3 +244,16 @@ func TestAFasterSourceThatLacksTheRowsIsNotWaitedFor(t *testing.T) {
 	q.planned(1, TwoCopies, 1, sourceOf("busy", offered(1, 1, 1)), sourceOf("free"))
 	require.Len(t, jobsOf(q.start(0)), 1)
 }
+
+// One call that timed out makes a source seem endlessly slow, and only another batch can correct that.
+func TestTheOnlyCopyDoesNotWaitForABusySourceThatLacksIt(t *testing.T) {
+	q := newQueue()
+	q.recordOf("only").speed = speed{bytes: callCostBytes, took: 5 * time.Second, waited: 5 * time.Second, credit: callCostBytes}
+	q.recordOf("fast").speed = speed{bytes: mebibyte, took: time.Second, waited: time.Second}
+	for day := range extent.Day(1000) {
+		q.planned(day+1, TwoCopies, 1, sourceOf("fast", offered(1, 1, 1)))
+	}
+	require.NotEmpty(t, q.start(time.Hour))
+	q.planned(0, OneCopy, 1, sourceOf("only", offered(1, 1, 1)), sourceOf("fast"))
+	require.Contains(t, daysOf(q.start(time.Hour)), extent.Day(0))
+}

@@ -31,12 +31,12 @@ func (q *queue) relieve(now time.Duration, d *deal) (gave bool) {
 		if len(c.jobs) == 0 || now < c.settledTill || !d.allows(c) || !d.fitsFlight(c.jobs[0]) {
 			continue
 		}
-		bytes, enough := c.jobs[0].bytes, int64(maxSliceBytes)
-		if c.jobs[0].smallBytes() > 0 {
+		first, enough := c.jobs[0], int64(maxSliceBytes)
+		if first.smallBytes() > 0 {
 			enough = min(enough, q.flight.limit()/batchesInFlight)
 		}
 		for _, s := range c.sources {
-			if d.copies[s.node] >= batchesPerSource || taken[s.node] >= enough || !q.mayRelieve(s, now) || d.isOutpaced(c, s, bytes) {
+			if d.copies[s.node] >= batchesPerSource || taken[s.node] >= enough || !q.mayRelieve(s, now) || d.isOutpaced(first, s) {
 				continue
 			}
 			c.settledTill = now + reliefEvery

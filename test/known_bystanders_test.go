@@ -45,8 +45,13 @@ func (f *fixture) requireServedIn(d deluge, perSecond float64) {
 	if d.tenantSenders == 0 { // or all its requests may have timed out
 		require.Positive(f.t, large.Ledger.Rows())
 	}
-	for _, s := range []loadgen.Summary{f.d.Writes.Summarize(nil), f.d.Queries.Summarize(nil)} {
+	summaries := []loadgen.Summary{f.d.Writes.Summarize(nil), f.d.Queries.Summarize(nil)}
+	for _, s := range summaries {
 		f.t.Logf("%+v", s)
+		// These words are not the symptom of any mark, so none excuses a collapse.
+		require.Greater(f.t, s.Served(), 0.9, "the other tenants were starved")
+	}
+	for _, s := range summaries {
 		require.Zero(f.t, s.Failed, "other tenants' requests failed")
 	}
 }

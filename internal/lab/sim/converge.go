@@ -335,7 +335,7 @@ func (c *Cluster) settleSince(began time.Duration) {
 	for _, h := range slices.Clone(c.Hosts) {
 		sent := c.randomRows()
 		err := c.Write(h, sent)
-		if err != nil && strings.Contains(err.Error(), store.ErrPurged.Error()) {
+		if err != nil && c.replaced != nil && strings.Contains(err.Error(), store.ErrPurged.Error()) {
 			// A replaced control may have had days purged that the present one only hides. The HTTP front rejects their rows.
 			sent = slices.DeleteFunc(sent, func(r *Row) bool { return r.day() < h.Node.View.Horizon() })
 			err = c.Write(h, sent)

@@ -5,13 +5,13 @@
 | Gap | The measurement | What to try |
 |---|---|---|
 | A dense heal takes 1.5 to 1.7 s after a kill, and a plain copy of its 2.5 GB 1.2 s. One after a pause took 8 s, [probably for the machine's fresh memory](a-slow-return.md#the-pause) | [The receiver's cores are 80% busy](shipping-the-log.md#at-full-size), about half of that with live rows whose series are all new to it | Fewer bytes, or cheaper first rows. Direct writes and halving the largest cell did not help. |
-| The node is warm after 18 to 21 s, and after 37 s from a wipe. The roofline is about 16 s | [Its cores are full throughout](warming-up.md#where-the-time-goes-at-full-size), and the profile is flat | Less fresh memory. Replay in steps of several writes, which a starved node needs. |
+| The node is warm after 18 to 21 s, and after 37 s from a wipe. The roofline is about 16 s | [Its cores are full throughout](warming-up.md#where-the-time-goes-at-full-size), and the profile is flat | Less fresh memory. |
 | The write p99 in a heal is 1.5 to 2.8 times the calm's, and once was 63 times | All nodes of the benchmark share a disk, and in that run another benchmark did too | Measure with a disk for each node. Four missed hours and the messy case are not measured at full size. |
-| On 102 dense nodes, the largest tenant is refused through a zone's cut or restart, and one slow node holds three copies back for minutes | [Two runs](the-target.md) | [Five causes, in order](the-target.md#what-is-left-the-largest-first). |
-| A rebuild among 408 nodes goes at 56 disks' speed, where 75 is required | [Its tail, and uneven sources](rebuild-at-400.md) | Even out the sources, and deal again only where receivers are slow. |
+| On 102 dense nodes, some of the largest tenant's requests are refused in a zone's cut or restart | [Four runs](the-target.md) | [Five causes, in order](the-target.md#what-is-left-the-largest-first). |
+| A small rebuild among 408 nodes goes at 33 disks' speed, and its middle at 85, where 75 is required | [Its tail](rebuild-at-400.md#the-second-run) | Trace the members that lack writes of the open day at its end. |
 | 1,000 small nodes take 99 s to three copies, and routes grow with the square of the fleet | [One run, on full cores](a-thousand-nodes.md) | Repeat it with cores to spare. |
 | In a dense zone's cut, p99s rise 2 to 7 times at 34% busy, and the largest tenant has queries refused at 56% | [The worst seconds](a-dense-zones-queries.md#at-full-size) are those in which stand-ins learn their series or a node collects garbage | Make a stand-in's first rows cheaper. Trace the first tenth of a second of a flood of writes. |
-| A large new tenant swamps the three nodes of its first shard | [A harder start](where-the-time-goes.md#a-harder-start) | [Fixed on 24 nodes](starting-at-full-load.md). On 102, its writes still [need two minutes](the-target.md#the-second-run). |
+| A large new tenant swamps the three nodes of its first shard | [A harder start](where-the-time-goes.md#a-harder-start) | [Fixed on 24 nodes](starting-at-full-load.md). On 102, its writes still [need 100 s](the-target.md#the-fourth-run). |
 
 Two failures of the simulator showed on a schedule that no commit has, and each now has an aimed test and a fix. A new node whose registration was repeated counted as having lost its data, if the cluster had formed or another controller taken over in between. Control now stores the first answer.
 And nodes stayed split between two controls that took themselves to have the same addresses, since each node called only the one that answered it. A node whose peers go on showing records of another era now tries the other addresses. The schedules are lost, so it is not certain that these were their causes.

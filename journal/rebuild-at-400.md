@@ -55,7 +55,7 @@ The planner's model lets each receiver draw on all its sources as they are free,
 A tenth of its sets share a source with another, so its sources allow a speed of 72 to 81. It gave 56, with a busiest source at 1.86 of a receiver's share, which is what the machines had shown.
 A receiver took half of each shelf from each source, unless one was four times as slow. So a source in two sets ended with a queue of several seconds, while its partners idled.
 
-Now a source gets no job that would end after a faster one could have brought all that is left. These are medians of five layouts, and their ranges. **None of it has been run on 400 nodes, and the model stays below 75.**
+Now a source gets no job that would end after a faster one could have brought all that is left. These are medians of five layouts, and their ranges. **The model stays below 75,** and so do [the machines](#the-second-run).
 
 | Disks' speed | Before | After | The busiest source |
 |---|---|---|---|
@@ -109,3 +109,21 @@ Sixty nodes of 50 MB did not come to rest in four minutes on those four cores, s
 ## The second run
 
 The changes to the tail are shown only on models. This run has the first one's layout, and asks what they gain on real nodes, and whether the proof by wiping now ends.
+
+The build was 0f7b53cb, and the run took 83 core-hours, of which a fill that overflowed the disks wasted 18. Three nodes were killed in turn, and stayed dead. No request failed in the third rebuild.
+
+| | Caps of 300 kB/s | 1 MB/s | 1 MB/s again |
+|---|---|---|---|
+| Lost and fetched, MB | 795, 910 | 832, 1,019 | 763, 780 |
+| Seconds from the deal to 5%, 50% and 95%, by the nodes' counters | 4, 19, 36 | 3, 11, 20 | 3, 5, 12 |
+| Seconds to three copies, by status | 137 | About 49 | 23 |
+| **Disks' speed** to that, of a target of 75 | **19** | **17** | **33** |
+| The speed from 5% to 95% | 75 | 44 | 85 |
+| Shelves dealt again; times that a node was called unwell | 151; 720 | 184; 76 | 1; 3 |
+
+**The target is missed, and only the last column is a clean run.** At 300 kB/s, writes to the disks timed out all over the fleet before the rebuild had begun, as they did at 200 kB/s in the first run. Which write is that large was not traced. The second began before the fleet had recovered.
+
+In the clean run one shelf was dealt again, where the first run had 66. The past days were back after about 12 s. The other 11 s went on four shards whose members lacked writes of the open day, which is not traced, and on statuses that took 5 s each.
+Small tenants' worst write p99 was 105 ms against 49 in the calm, and their queries' 121 ms against 89.
+
+Then all nodes were killed, two zones were wiped, and all were started again. **All 51 samples were read back right,** with 244,000 rows: 50 within a minute, and the largest tenant's after 206 s.

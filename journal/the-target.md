@@ -97,7 +97,7 @@ Many changes came between the runs, on other machines, so no gain can be put dow
 
 **The whole target was not run,** since a quarter does not hold.
 
-### What is left, the largest first
+### What it left
 
 1. **The largest tenant's queries fall into a state that feeds itself.** After its seats have moved or its nodes have started, their series are not in the label index yet, and a query reads every series of its metric.
    Such scans need one of a few places, and 500 waited for those on single nodes. They used as much CPU as the indexing that would have ended them. Their callers gave up after 30 s, and new ones had taken their places.
@@ -113,8 +113,66 @@ Many changes came between the runs, on other machines, so no gain can be put dow
 ## The third run
 
 The first two left two questions, which only the same layout can answer. How much of their failure came from the starved machines? And what refuses the largest tenant's writes in the first 40 s of a cut?
-So this run has 6e0d6e2a, leaves out the machines whose hosts withhold the most, and keeps every node's stacks and counters during the cut. It ends after the zone's return.
+So this run has 6e0d6e2a, leaves out the machines whose hosts withhold the most, and keeps every node's stacks and counters during the cut.
+
+Of 114 machines, 12 were left out by what their hosts withheld in a busy loop of 8 s. The rest then lost 0.2 of a core on average, and one to five of them over 1.5. The largest tenant's senders began last, 8 s apart.
+The run took ten minutes and 118 core-hours. No answer was wrong, and all 24 senders read back their samples, of 29 million rows.
+
+From here on, a p99 is the median, over the senders, of the worst second's p99 in ten seconds, which is harsher than the measure above. Requests that were caught on a lost node are left out.
+
+| Phase, at its worst | The largest tenant's writes: failed; p99 | Its queries | Others' writes | Their queries |
+|---|---|---|---|---|
+| The start | 36%; 17 s | **88%; 30 s** | 0.03%; 1.6 s | None; 630 ms |
+| A zone is cut off, before those queries had recovered | 5%; 5.6 s | 37%; 30 s | None; 2.1 s | None; 2.0 s |
+| Its return | None; 1.3 s | 0.4%; 30 s | None; 170 ms | None; 270 ms |
+| One zone is restarted | 0.3%; 2.5 s | 0.08%; 19 s | 0.03%; 1.6 s | 0.04%; 1.1 s |
+| A minute of calm, after all that | None; 240 ms | None; 150 ms | None; 77 ms | None; 100 ms |
+
+The calm saved 137,000 rows for a CPU-second. Status first said `three_copies` 25 s after the zone's return, and then lapsed a few times.
+
+**Starved machines were most of the cut's failed writes, and none of the queries' collapse.** Over 1% of the largest tenant's queries failed for 260 s, while the mean node used under half of its cores. The stacks led to three fixes.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| Ten nodes had 500 scans waiting each | Parts were indexed at the lowest priority, which gave way to the scans that waited for them | [Parts that queries miss are indexed at once](missed-parts.md) |
+| Routers with idle cores refused writes as over the tenant's share | Their pacing went by wall time | [The pace has a floor](pacing-with-a-floor.md) |
+| Six returned nodes waited to be followed | A survey from the time of the cut had failed, and dropped them | [A follower that has just asked is kept](a-slow-return.md) |
+
+The guess that a starved node's replay holds three copies back was wrong: with a tenth of a core, a node had them in 2.2 s.
 
 ## The fourth run
 
-It asks whether the fixes that the third led to have ended the collapse of queries and the refusals of writes, and adds the killed node and a real power cut.
+It asks whether those fixes have ended the collapse and the refusals, and adds the killed node and the loss of power. The build was 426a7dc7, and the machines were chosen in the same way.
+**Their hosts were worse,** and withheld 0.4 to 0.8 of a core on average, and over 1.5 from about ten machines. So this run lies between the second and the third, and no small difference from either means anything.
+It took 18 minutes and 188 core-hours. No answer was wrong, and after the loss of power all 24 senders read back their samples, of 52 million rows.
+
+| Phase, at its worst | The largest tenant's writes: failed; p99 | Its queries | Others' writes | Their queries |
+|---|---|---|---|---|
+| The start | 47%; 21 s | 85%; 30 s | 0.4%; 3.1 s | None; 880 ms |
+| Calm: the median of 50 s | None; 290 ms | None; 220 ms | None; 114 ms | None; 124 ms |
+| A node is killed for a minute, and returns | None; 540 ms | None; 2.3 s | None; 420 ms | None; 420 ms |
+| A zone is cut off for two minutes | 14%; 6.9 s | 27%; 30 s | 0.6%; 3.2 s | 0.02%; 2.2 s |
+| Its return, and the first flush | None; 1.1 s | None; 13 s | None; 580 ms | None; 680 ms |
+| One zone is restarted | 1.8%; 3.3 s | 0.04%; 17 s | 0.01%; 2.7 s | 0.06%; 1.6 s |
+
+Over 1% of the largest tenant's queries failed for 130 s of its start, which ended 40 s after its writes had recovered. In the third run that took three minutes more. After the loss of power they recovered with its writes, where in the second run 15% still failed after five minutes.
+As before, every process was killed and the seals and page caches were emptied, but the disks kept what was not synced.
+
+| At the target | Must | The fourth run |
+|---|---|---|
+| Rows for a CPU-second | 200,000 | **145,000** in the calm, and 130,000 at the end |
+| Calm p99: other tenants; the largest | 50 ms; 250 ms | **124 ms; 290 ms** |
+| A killed node: three copies; p99 ÷ calm | 5 s; 2 | **4.6 to 7.3 s,** between the asking and the answer of a status; **1.9, 10, 3.7 and 3.4** |
+| A zone: served; p99 ÷ calm; three copies | 99.9%; 3; 30 s | **No; over 18;** first at 25 to 28 s, and **without a lapse from 36 s**. All but 8 MB of 12.4 GB were back after 12 s |
+| From the start after a loss of power, until clients are served as before | 2 minutes | Under 1% of any kind failed from 124 s on, and the p99s were back after **165 s** |
+| A rolling restart | No failure | **Failures,** in the one zone that was tried |
+
+**The whole target was not run,** since a quarter still does not hold.
+
+## What is left, the largest first
+
+1. **New series on a few nodes.** A start and the first seats of stand-ins each give some nodes millions of series at once. Their cores fill, and since each of the largest tenant's requests needs every shard, all of them wait. Series are still created before a write is logged.
+2. **A scan that waits for an index is not refused.** It holds its query for the client's whole 30 s. A router could read from a replica that has its index.
+3. **`three_copies` lapses while seats return,** for a few bytes or a shard that is moving, long after the bulk is back.
+4. **Every sender has a p99 of 2 s at the first moment of a cut.** That is probably the wait before a lost node is passed over.
+5. **The cost of a row.** The tunnels and the hosts are part of it, and how much is not known.

@@ -4,7 +4,10 @@ package test
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -12,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
@@ -65,12 +69,15 @@ func TestANewNodeThatDiesMarksTheUsageAlthoughTheOthersRestart(t *testing.T) {
 	c.serveAndVanish(added[0], f.Nodes[:3]...)
 }
 
-func TestANodeThatServesAndDiesWhileControlIsDownMarksTheUsage(t *testing.T) {
+// serveWithoutControl has a node start while control is down, answer a query and die. It comes back with what change leaves of its disk.
+func serveWithoutControl(t *testing.T, change func(f *fixture, before string) error) {
 	f := start(t, harness.Config{}, loadgen.Config{})
 	c, n := newCustomers(f), f.victim
 	c.send(f.Nodes...)
 	c.settled()
 	f.must(n.Stop(f.ctx))
+	before := filepath.Join(t.TempDir(), "disk")
+	f.must(n.Backup(before))
 	for _, control := range f.Control {
 		f.must(control.Kill(f.ctx))
 	}
@@ -78,9 +85,54 @@ func TestANodeThatServesAndDiesWhileControlIsDownMarksTheUsage(t *testing.T) {
 	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.NoError(t, n.Healthy(f.ctx)) }, time.Minute, 10*time.Millisecond)
 	f.expect("acme", n, "/api/v1/query?query=m", "", http.StatusOK)
 	f.must(n.Kill(f.ctx))
+	f.must(change(f, before))
 	for _, control := range f.Control {
 		f.must(control.Start())
 	}
+	f.must(n.Run(f.ctx))
+	f.converge()
+	require.Contains(t, c.bill().notes(), "may lack what "+n.ID)
+}
+
+func TestANodeThatServesAndDiesWhileControlIsDownMarksTheUsage(t *testing.T) {
+	serveWithoutControl(t, func(*fixture, string) error { return nil })
+}
+
+func TestANodeThatServesWithoutControlAndReturnsEmptyMarksTheUsage(t *testing.T) {
+	serveWithoutControl(t, func(f *fixture, _ string) error { return f.victim.Wipe(f.ctx) })
+}
+
+func TestKnownANodeThatServesWithoutControlAndIsRolledBackMarksTheUsage(t *testing.T) {
+	known.Fails(t, "usage-of-a-lost-start", `does not contain "may lack what`, func(t *testing.T) {
+		serveWithoutControl(t, func(f *fixture, before string) error { return f.victim.RollBack(before) })
+	})
+}
+
+// Control gives the start that was lost and the next one the same number.
+func TestANodeThatReturnsEmptyToAnOldControlMarksTheUsage(t *testing.T) {
+	f := start(t, harness.Config{}, loadgen.Config{})
+	c, n, copies := newCustomers(f), f.victim, t.TempDir()
+	whileControlIsDown := func(change func(dir, backup string) error) {
+		for _, control := range f.Control {
+			f.must(control.Kill(f.ctx))
+		}
+		for _, control := range f.Control {
+			f.must(change(control.Dir, filepath.Join(copies, control.ID)))
+			f.must(control.Start())
+		}
+	}
+	c.send(f.Nodes...)
+	c.settled()
+	whileControlIsDown(func(dir, backup string) error { return os.CopyFS(backup, os.DirFS(dir)) })
+	f.converge()
+	f.restart(n)
+	f.converge()
+	c.send(n)
+	f.must(n.Kill(f.ctx))
+	whileControlIsDown(func(dir, backup string) error {
+		return errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(backup)))
+	})
+	f.must(errors.Join(n.Wipe(f.ctx), n.DropSeal()))
 	f.must(n.Run(f.ctx))
 	f.converge()
 	require.Contains(t, c.bill().notes(), "may lack what "+n.ID)

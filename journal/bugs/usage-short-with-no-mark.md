@@ -35,3 +35,20 @@ No release has these bugs. An independent test found them by reading the code, a
 - **Cause.** Only a round listed the cluster's nodes, and a new process ignores those that are already forgotten.
 - **Fix.** A stop lists them too.
 - **Test.** `TestANewNodeThatDiesMarksTheUsageAlthoughTheOthersRestart`.
+
+## Three more ways, and their rules
+
+A test of real processes found the first two, and a reading the third.
+
+| How it shows | Cause | Rule | Test |
+|---|---|---|---|
+| A report just after a new node's first write lacks it, in 3 of 5 tries. | The other nodes hear of a new one only seconds later. | A report of the present asks control for the nodes, and is marked if one is unheard or control does not say. | `TestUsageIsMarkedForANodeThatOnlyControlKnows` |
+| A node restarts, serves and dies in its first minute. Control is put back, and the node returns empty. 15 rows were confirmed, and 6 reported. | Control gave the same number twice, so the chain looked unbroken. | A start that has lost its disk follows no other, whatever its number. | `TestANodeThatReturnsEmptyToAnOldControlMarksTheUsage` |
+| A node comes, dies and is forgotten while no book can be saved for three minutes. | A round that could not save listed no nodes. | Every round lists them. | `TestUsageIsMarkedForANodeThatCameAndWentWhileNoneCouldBeSaved` |
+
+Since news of a node comes late, the day before counts as the present for three minutes after midnight.
+
+- **Cost.** More needless marks: today's while control is away, the day on which a cleanly stopped node gets a new disk, and the day before if a node joins within three minutes of midnight.
+- **Not chosen.** Never calling today complete would put a note on every report of this month so far, and operators would learn to pass over notes. Control's generation beside the start's number shows only a rollback that control has noticed.
+- **Limits.** A process that lives under a minute still leaves no trace if nothing remembers its start: control never counted it and the disk was full or is put back, or control was put back together with that disk, or before any other node had heard of a new one.
+  That is the known issue `usage-of-a-lost-start`.

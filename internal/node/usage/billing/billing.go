@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -35,8 +36,9 @@ const (
 	saveTimeout              = 10 * time.Second
 	// stopTimeout is how long a node that is stopping tries to save its last counts.
 	stopTimeout = 2 * time.Second
-	// forgottenFor is how long books still list a node that has been forgotten. It may have come and gone between two rounds.
-	forgottenFor = 3 * time.Minute
+	// lately is how long books still list a node that has been forgotten, and how long before it was heard of a node may have served.
+	// It may have come and gone between two rounds.
+	lately = 3 * time.Minute
 )
 
 var (
@@ -52,7 +54,11 @@ type Config struct {
 	Dir  disk.Dir
 	// Sample counts every tenant's active series and stored bytes, and reports whether it has left nothing out.
 	Sample func(context.Context) (_ map[string]Level, whole bool)
-	Log    *slog.Logger
+	// Overview asks control, which knows of a new node before the others do.
+	Overview func(context.Context) (*wire.Overview, error)
+	// DiskLost reports whether this start found its disk empty, old or damaged. It is asked once the start has registered.
+	DiskLost func() bool
+	Log      *slog.Logger
 }
 
 // Service is one node's part. It is safe for concurrent use.
@@ -91,7 +97,7 @@ func New(cfg Config) *Service {
 		accounts: newAccounts(rt.Uint64), owing: map[quorum.NodeID]bool{},
 	}
 	if s.findUncounted() {
-		s.meter.skipped = 1
+		s.meter.skipFirst()
 	}
 	s.sampler.wanted = sched.NewSignal()
 	s.follow(cfg.View.Self())
@@ -147,12 +153,22 @@ func (s *Service) serveTake(ctx context.Context, req *takeRequest) (*batch, erro
 	if err != nil {
 		return nil, err
 	}
-	b := s.meter.take(now, s.cfg.View.Start(), req)
+	b := s.take(now, req)
 	// A collector that asks again may never hear this node, which must then collect for itself.
 	if req.Collector != s.meter.life && req.Want != wantOwed && !b.Repeated {
 		s.follow(rpc.Caller(ctx))
 	}
 	return &b, nil
+}
+
+// take is the meter's. A control that was put back gives a start's number again, and only the node's disk would show that.
+// So a start that has lost its disk follows no other.
+func (s *Service) take(now int64, req *takeRequest) batch {
+	start := s.cfg.View.Start()
+	if start > 1 && s.cfg.DiskLost() {
+		s.meter.skipFirst()
+	}
+	return s.meter.take(now, start, req)
 }
 
 // Run collects whenever no other node does, until ctx ends. The node must have registered with control.
@@ -190,11 +206,11 @@ func (s *Service) Stop(ctx context.Context) {
 	s.meter.stop(now)
 	self := s.cfg.View.Self()
 	for again := true; again; {
-		b := s.meter.take(now, s.cfg.View.Start(), &takeRequest{Collector: s.meter.life, Got: s.accounts.got[self], Want: wantNews})
+		b := s.take(now, &takeRequest{Collector: s.meter.life, Got: s.accounts.got[self], Want: wantNews})
 		s.accounts.enter(self, &b)
 		again = b.Repeated
 	}
-	s.accounts.expect(extent.DayOf(now), s.members()) // the next process ignores those that are forgotten by then
+	s.accounts.expect(now, s.members()) // the next process ignores those that are forgotten by then
 	if err := s.save(ctx, now); err != nil {
 		s.cfg.Log.Warn("could not save the last of the tenants' usage", "error", err)
 	}
@@ -211,24 +227,27 @@ func (s *Service) collect(ctx context.Context, w want) (*round, error) {
 	}
 	members := s.members()
 	now, err := s.now()
-	if err == nil {
-		err = s.save(ctx, now)
-	}
 	if err != nil {
 		return nil, err
 	}
-	r := s.takeAll(ctx, w)
-	s.sampler.enter(&s.accounts)
+	var r *round
+	if err = s.save(ctx, now); err == nil {
+		r = s.takeAll(ctx, w)
+		s.sampler.enter(&s.accounts)
+	}
 	if w != wantOwed {
 		s.accounts.of(extent.DayOf(now))
 	}
-	s.accounts.expect(extent.DayOf(now), members)
+	s.accounts.expect(now, members) // even if nothing can be saved, which may go on for longer than a forgotten node is listed
+	if err != nil {
+		return nil, err
+	}
 	return r, s.save(ctx, now)
 }
 
 // members returns the nodes that may have served lately.
 func (s *Service) members() (members []quorum.NodeID) {
-	roster, now, grace := s.cfg.View.Roster(), s.cfg.Runtime.Uptime(), forgottenFor
+	roster, now, grace := s.cfg.View.Roster(), s.cfg.Runtime.Uptime(), lately
 	if s.listedUntil == nil && len(roster) > 0 {
 		s.listedUntil, grace = map[quorum.NodeID]time.Duration{}, 0
 	}

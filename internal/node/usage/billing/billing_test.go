@@ -89,7 +89,7 @@ func TestNoRowCountsTwiceAndNoneIsMissingUnmarked(t *testing.T) {
 			}
 		}
 		save := func(c *running, rs Rows) {
-			c.expect(extent.DayOf(now), roster)
+			c.expect(now, roster)
 			for _, day := range slices.Sorted(maps.Keys(c.books)) { // in order, so that a seed repeats
 				if b := c.books[day]; b.unsaved {
 					_ = rs.save(ctx, b)
@@ -234,7 +234,7 @@ func TestACrashAroundMidnightMarksBothDays(t *testing.T) {
 		if restart != 0 {
 			run(&meter{node: "n1", life: 3}, max(restart.Start()+30_000, midnight-10_000), 2)
 		}
-		a.expect(firstDay+1, []quorum.NodeID{"n0", "n1"})
+		a.expect((firstDay + 1).End(), []quorum.NodeID{"n0", "n1"})
 		for _, b := range a.books {
 			b.enterSample(nil, wholeSample)
 			require.NoError(t, all.save(t.Context(), b))
@@ -350,4 +350,24 @@ func BenchmarkMonth(b *testing.B) {
 		require.NoError(b, err)
 	}
 	b.ReportMetric(float64(stored.bytes), "bytes/version")
+}
+
+func TestASkippedSheetBreaksTheChainOnceAndLosesNoCount(t *testing.T) {
+	m, a, now := &meter{node: "n0", life: 1}, newAccounts(rand.Uint64), firstDay.Start()
+	for range 3 {
+		m.note(now, "a", counts{Rows: 1})
+		m.skipFirst()
+		a.enter(m.node, new(m.take(now, 1, &takeRequest{Got: a.got[m.node], Want: wantAll})))
+	}
+	all := a.of(firstDay).all
+	require.Equal(t, []int64{3}, all.Columns[colRows])
+	require.Equal(t, []string{"it may lack what n0 served before 00:00:00Z"}, gapsOf(nil, all.Spans, nil, a.got))
+}
+
+func TestANodeThatIsHeardOfJustAfterMidnightIsExpectedOnBothDays(t *testing.T) {
+	a, midnight := newAccounts(rand.Uint64), firstDay.End()+1
+	yesterday := a.of(firstDay)
+	a.expect(midnight+lately.Milliseconds(), []quorum.NodeID{"n1"})
+	a.expect(midnight+60_000, []quorum.NodeID{"n0"})
+	require.Equal(t, []quorum.NodeID{"n0"}, yesterday.all.Nodes)
 }

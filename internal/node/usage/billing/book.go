@@ -172,10 +172,15 @@ func (a *accounts) of(day extent.Day) *book {
 	return a.books[day]
 }
 
-// expect lists the cluster's nodes in today's book, and in any other that has news.
-func (a *accounts) expect(today extent.Day, nodes []quorum.NodeID) {
+// recent reports whether a day is the present one, or has only lately ended.
+func recent(day extent.Day, now int64) bool {
+	return day == extent.DayOf(now) || day == extent.DayOf(now-lately.Milliseconds())
+}
+
+// expect lists the cluster's nodes in the books of recent days, and in any other that has news.
+func (a *accounts) expect(now int64, nodes []quorum.NodeID) {
 	for day, b := range a.books {
-		if day != today && !b.unsaved {
+		if !recent(day, now) && !b.unsaved {
 			continue
 		}
 		for _, node := range nodes {

@@ -121,16 +121,31 @@ type handover struct {
 type meter struct {
 	node quorum.NodeID
 	life uint32
-	// skipped is 1 if an earlier process may have served unheard. The missing first sheet stands for that.
-	skipped uint64
 
 	mu sync.Mutex
+	// skipped is 1 if an earlier process may have served unheard. The missing first sheet stands for that.
+	skipped uint64
 	// open is nil until the first count or handover. cut has the sheets that wait for a collector.
 	open    *sheet
 	tenants map[string]*counts // those of open
 	cut     []*sheet
 	handed  []handover
 	stopped bool
+}
+
+// skipFirst numbers the sheets from 2, unless the first has been handed over.
+func (m *meter) skipFirst() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.skipped = 1; m.open == nil {
+		return
+	}
+	if waiting := append(slices.Clip(m.cut), m.open); waiting[0].Span.First == 1 {
+		for _, s := range waiting {
+			s.Span.First++
+			s.Span.Last++
+		}
+	}
 }
 
 // note adds to a tenant's counts.

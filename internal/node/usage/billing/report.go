@@ -76,13 +76,38 @@ func (s *Service) Report(ctx context.Context, req Request) (*Report, error) {
 			return nil, err
 		}
 	}
-	var silent []string
-	for _, n := range s.cfg.Nodes() {
-		if _, answered := latest.Got[n.ID]; !answered {
-			silent = append(silent, fmt.Sprintf("%s did not answer, so it may lack what that node has served lately", n.ID))
+	known := map[extent.Day][]string{}
+	if recent(report.To, now) {
+		if known[today] = s.unheard(ctx, latest); recent(today-1, now) {
+			known[today-1] = known[today]
 		}
 	}
-	return report, s.cfg.Rows.fill(ctx, report, req, latest.Got, map[extent.Day][]string{today: silent})
+	return report, s.cfg.Rows.fill(ctx, report, req, latest.Got, known)
+}
+
+// unheard returns a note for each node that a round lacks. Only control is sure to know of one that has just joined.
+func (s *Service) unheard(ctx context.Context, r *round) (notes []string) {
+	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, takeTimeout)
+	defer cancel()
+	var nodes []quorum.NodeID
+	for _, n := range s.cfg.Nodes() {
+		nodes = append(nodes, n.ID)
+	}
+	if o, err := s.cfg.Overview(ctx); err != nil || !o.Formed || o.Rebuilding {
+		notes = append(notes, "control did not name the nodes, so it may lack what a new one has served")
+	} else {
+		for _, n := range o.Nodes {
+			if !n.Node.Forgotten {
+				nodes = append(nodes, n.Node.ID)
+			}
+		}
+	}
+	for _, node := range slices.Compact(slices.Sorted(slices.Values(nodes))) {
+		if _, answered := r.Got[node]; !answered {
+			notes = append(notes, fmt.Sprintf("%s did not answer, so it may lack what that node has served lately", node))
+		}
+	}
+	return notes
 }
 
 // begin returns a report that has only its days.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/storage/compact"
@@ -98,28 +99,40 @@ func requireUnexpanded(t *testing.T, p *store.Part) {
 	}
 }
 
-// The second flush's files list the series that is asked for. Its part lacks that, and has a namesake's beyond its extent.
-func TestARowBeyondAPartsExtentIsNotTakenForAnotherTenants(t *testing.T) {
-	play(t, func(s *story) {
-		s.flushPods(0, 50, noon)
-		s.flushPods(2, 50, noon+1)
-		snapshot := s.a.Store.SnapshotParts(extent.All, extent.MinDay, extent.MaxDay)
-		defer snapshot.Close()
-		parts := snapshot.Days[0].Parts
-		second := parts[slices.IndexFunc(parts, func(p *store.Part) bool { return p.MinTime == noon+1 })]
-		all := []*rows.Series{rows.NewSeries(stranger, seriesOf("up", 1).Labels)}
-		for pod := 2; pod < 50; pod++ {
-			all = append(all, seriesOf("up", pod))
+// askBesideARowOf asks for a series that the second flush's files list. Its part lacks that, and has a row of another series beyond its extent.
+func (s *story) askBesideARowOf(other *rows.Series) {
+	s.flushPods(0, 50, noon)
+	s.flushPods(2, 50, noon+1)
+	snapshot := s.a.Store.SnapshotParts(extent.All, extent.MinDay, extent.MaxDay)
+	defer snapshot.Close()
+	parts := snapshot.Days[0].Parts
+	second := parts[slices.IndexFunc(parts, func(p *store.Part) bool { return p.MinTime == noon+1 })]
+	all := []*rows.Series{other}
+	for pod := 2; pod < 50; pod++ {
+		all = append(all, seriesOf("up", pod))
+	}
+	slices.SortFunc(all, rows.Compare)
+	cuts := []extent.Range{second.Extent.Hull()}
+	require.NoError(s.t, s.a.Store.Rewrite(context.Background(), second.Day, []*store.Part{second}, cuts, func(_ int, w *part.Writer) (err error) {
+		for _, series := range all {
+			err = errors.Join(err, w.Add(series, &rows.Samples{Times: []int64{noon + 1}, Values: []uint64{1}}))
 		}
-		slices.SortFunc(all, rows.Compare)
-		cuts := []extent.Range{second.Extent.Hull()}
-		require.NoError(t, s.a.Store.Rewrite(context.Background(), second.Day, []*store.Part{second}, cuts, func(_ int, w *part.Writer) (err error) {
-			for _, series := range all {
-				err = errors.Join(err, w.Add(series, &rows.Samples{Times: []int64{noon + 1}, Values: []uint64{1}}))
-			}
-			return err
-		}))
-		s.Write(scrape("up", 2, noon+2))
-		require.Len(t, s.whole(s.a, onePod("1")), 2)
+		return err
+	}))
+	s.Write(scrape("up", 2, noon+2))
+	require.Len(s.t, s.whole(s.a, onePod("1")), 2, "the answer has a row of another series")
+}
+
+func TestARowBeyondAPartsExtentIsNotTakenForAnotherTenants(t *testing.T) {
+	play(t, func(s *story) { s.askBesideARowOf(rows.NewSeries(stranger, seriesOf("up", 1).Labels)) })
+}
+
+func TestKnownARowBeyondAPartsExtentIsNotTakenForItsTwins(t *testing.T) {
+	known.Fails(t, "same-hash-sample", `but has 3[\s\S]*a row of another series`, func(t *testing.T) {
+		play(t, func(s *story) {
+			twin := seriesOf("up", 100_000)
+			twin.Key = seriesOf("up", 1).Key
+			s.askBesideARowOf(twin)
+		})
 	})
 }

@@ -130,7 +130,7 @@ From here on, a p99 is the median, over the senders, of the worst second's p99 i
 
 The calm saved 137,000 rows for a CPU-second. Status first said `three_copies` 25 s after the zone's return, and then lapsed a few times.
 
-**Starved machines were most of the cut's failed writes, and none of the queries' collapse.** Over 1% of the largest tenant's queries failed for 260 s, while the mean node used under half of its cores. The stacks led to three fixes.
+**Starved machines were most of the cut's failed writes, and none of the queries' collapse.** Over 1% of the largest tenant's queries failed for 280 s, the cut included, while the mean node used under half of its cores. The stacks led to three fixes.
 
 | Seen | Cause | Fix |
 |---|---|---|
@@ -155,7 +155,7 @@ It took 18 minutes and 188 core-hours. No answer was wrong, and after the loss o
 | Its return, and the first flush | None; 1.1 s | None; 13 s | None; 580 ms | None; 680 ms |
 | One zone is restarted | 1.8%; 3.3 s | 0.04%; 17 s | 0.01%; 2.7 s | 0.06%; 1.6 s |
 
-Over 1% of the largest tenant's queries failed for 130 s of its start, which ended 40 s after its writes had recovered. In the third run that took three minutes more. After the loss of power they recovered with its writes, where in the second run 15% still failed after five minutes.
+Over 1% of the largest tenant's queries failed for 130 s of its start, which ended 30 s after its writes had recovered. In the third run, 11% still failed 90 s after that, when the cut began. After the loss of power they recovered with its writes, where in the second run 15% still failed after five minutes.
 As before, every process was killed and the seals and page caches were emptied, but the disks kept what was not synced.
 
 | At the target | Must | The fourth run |

@@ -66,3 +66,14 @@ A story and a unit test show the relief. The run of 400 s under a throttle that 
 
 Every node then found itself cut off, and a load balancer was left with none. The answer to a ping now says whether most of that node's echoes fail too. A node whose peers mostly say so goes on serving.
 The first try asked whether the peer reached nobody. Idle nodes send echoes only to those in trouble, so half of them said no.
+
+## Idle nodes vouched for each other by pings
+
+When every link of six nodes passed only small packets, one node left its load balancer in 7 of 60 seeds. In the seed that was traced, three nodes were idle,
+and so sent echoes only to the three that were healing. They answered each other's pings, which made it credible that the other three were silent.
+Half of the nodes then had the fault, so none was evicted, until two of them lost a large heartbeat and stopped counting. Control evicted the third.
+
+| Option | Outcome |
+|---|---|
+| A node ignores the verdict while most that it watches have its fault | Not built. Control would still evict it. With one bad zone of three, about one of its nodes in eleven would by chance watch mostly its like, and keep serving. |
+| A node that watches one whose links carry only pings has all that it watches echo | Chosen: 0 of 60 seeds fail. While that lasts, each watcher sends up to four more echoes a second. |

@@ -53,7 +53,7 @@ func (m *Monitor) alone() bool {
 
 // linksFailAll reports whether most watched nodes have the same fault as this one: links that carry only pings. The caller holds m.mu.
 func (m *Monitor) linksFailAll() bool {
-	return m.mostWatched(func(p *peer) bool { return p.pingsOnly && p.othersPingOnly })
+	return m.mostWatched((*peer).carriesOnlyPings)
 }
 
 func (m *Monitor) mostWatched(test func(*peer) bool) bool {

@@ -66,6 +66,9 @@ func (p *peer) isNewlySilent() bool { return p.isSilent() && p.missed < oldNewsA
 
 func (p *peer) answers() bool { return p.answered > 0 && p.missed == 0 }
 
+// carriesOnlyPings reports whether the node has failed an echo, and finds the same of most nodes that it watches.
+func (p *peer) carriesOnlyPings() bool { return p.pingsOnly && p.othersPingOnly }
+
 // answersIn returns how long the node takes to answer, as far as that can be no chance.
 func (p *peer) answersIn() time.Duration {
 	if p.stalls.lossy() {
@@ -121,12 +124,14 @@ func (m *Monitor) checkPeers(ctx context.Context, round int) {
 	m.peers, m.nodes = slices.Concat(watched, examined[:min(len(examined), maxExamined/every)]), len(others)+1
 	m.peersWell = len(late) == 0 && !slices.ContainsFunc(m.peers, inDoubt)
 
+	// When a node's links carry only pings, so may this one's. The answers that make its silence credible must then be echoes.
+	mayShareFault := slices.ContainsFunc(watched, (*peer).carriesOnlyPings)
 	for i, p := range m.peers {
 		itsTurn := i == round%len(watched)
 		if itsTurn && !m.disk.idle {
 			p.turns++
 		}
-		if itsTurn && p.turns > 0 && len(late) > 0 || p.turns == turnsPerEcho || m.isUnreachable(p.node.ID) {
+		if itsTurn && p.turns > 0 && len(late) > 0 || p.turns == turnsPerEcho || m.isUnreachable(p.node.ID) || p.watched && mayShareFault {
 			p.echoesDue, p.turns = max(p.echoesDue, 1), 0
 		}
 		undecided := p.watched && !p.isSilent() && (p.answered == 0 || p.missed > 0)

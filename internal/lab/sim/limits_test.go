@@ -57,20 +57,30 @@ func TestEstablishedSeriesKeepTheirPlacesWhicheverNodeLosesItsDisk(t *testing.T)
 	}, oneLargeTenant)
 }
 
+// Each member admits a series while none reaches another's counter. The counter reads the store after it has admitted its own,
+// so only when its turn comes before another's does it have to learn that it has missed something.
 func TestSeriesThatWereAdmittedWithoutACountKeepTheirPlaces(t *testing.T) {
-	play(t, func(s *story) {
-		s.Equal(2, s.admit(s.a, s.Series[:2]))
-		lift := s.drop(func(p simnet.Packet) bool { return p.Method == "quota.judge" })
-		for i, h := range []*sim.Host{s.a, s.b, s.c} {
-			s.Equal(1, s.admit(h, s.Series[2+i:][:1]))
-		}
-		lift()
-		s.Sleep(5 * time.Second)
-		for _, h := range []*sim.Host{s.a, s.b, s.c} {
-			s.Equal(5, s.admit(h, s.Series[5:]))
-			s.Equal(5, s.admit(h, s.Series[:5]))
-		}
-	}, oneLargeTenant)
+	t.Parallel()
+	for turn, name := range []string{"counter first", "counter second", "counter last"} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.Equal(2, s.admit(s.a, s.Series[:2]))
+				members, counter := []*sim.Host{s.a, s.b, s.c}, s.a.Node.Quota.Members(s.Series[0].Tenant)[0]
+				at := slices.IndexFunc(members, func(h *sim.Host) bool { return h.ID == counter })
+				members[turn], members[at] = members[at], members[turn]
+				lift := s.drop(func(p simnet.Packet) bool { return p.Method == "quota.judge" })
+				for i, h := range members {
+					s.Equal(1, s.admit(h, s.Series[2+i:][:1]))
+				}
+				lift()
+				s.Sleep(5 * time.Second)
+				for _, h := range members {
+					s.Equal(5, s.admit(h, s.Series[5:]))
+					s.Equal(5, s.admit(h, s.Series[:5]))
+				}
+			}, oneLargeTenant)
+		})
+	}
 }
 
 func TestLimitsFromAPartialBackupRejectNothingUntilTheyAreSettled(t *testing.T) {

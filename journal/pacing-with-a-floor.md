@@ -65,8 +65,28 @@ Runs of one build differ more than neighbouring rows do, so only the sum of the 
 
 The longer calls and the waiting refusals (ffdd3c0a) were then taken out. A sender is meant to hear of a refusal within a second, and they did not end the issue. So the release is nearest to the row with 15 to 38 failures.
 
+## Beside a backfill of decades
+
+With all of the above, `TestKnownOthersAreServedBesideAndAfterABackfillOfDecades` failed once: three small writes met the replicas' memory guard. Its large tenant sends three rows a day for 7,000 days.
+Each day begins a head and a part on three replicas, and counted for 0.2 ms, like a write to an open head. So neither clock held the backfill back, and memory ran short. It had run short before the clock too, but the others waited less.
+
+Three nodes and the load shared four cores, on a busy machine. Each figure is one run. No small tenant's request failed in these.
+
+| Build | The others' write p99, ms | Times that memory became tight | The backfill's rows saved |
+|---|---|---|---|
+| Before the clock | 832, 1,357 | 5 in the second | 231,000 in the second, which lasted 17 s longer |
+| All of the above | 3,597, and 6,218 in the run that failed | Not counted | Not counted |
+| With no floor for such writes | 3,504 | 7 | 189,000 |
+| With no passing on the links to replicas | 3,755 | 7 | 210,000 |
+| **Each day of a request beyond eight counts for 1 ms more, on both clocks** | 287 to 369 in nine runs | 0 | 189,000 in the three that counted them |
+| The same on three cores | 554 | 0 | 189,000 |
+
+A router of two cores now sends such a tenant's days at about 830 a second, if other tenants are present. The charge is for each day and not each cell, so that it adds at most a quarter of a second to a span's 8 s.
+It misses a backfill whose requests have eight days or fewer, and a request that is pooled, since that is cut later.
+
 ## Wrong guesses
 
+- **That the floor let the backfill through.** It was no better without one. The estimate itself was too low.
 - **That relays refused the rows.** At these rates routers pool, and few rows pass through a relay.
 - **That a saved write waited for its third copy.** It waits for its coordinator and the first peer. Series are created as a shipment is decoded, before the log, and that was not changed.
 

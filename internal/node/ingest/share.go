@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -24,6 +26,9 @@ const (
 	// However slow the router is, a row counts in the long run for no more than mostRowTime, and mostByteTime for each
 	// of its bytes. That is more than a new series takes, and comes to about 30,000 rows a second for each core of the router.
 	mostRowTime, mostByteTime = 10 * time.Microsecond, 40 * time.Nanosecond
+	// Each day of a request beyond fewDays counts for dayTime more, at the floor too. However few its rows are,
+	// the replicas begin a head for it, and flush that to a part.
+	fewDays, dayTime = 8, time.Millisecond
 	// sampledRows is about how many rows of a piece tell their size.
 	sampledRows = 8
 	// sliceRows is the most rows in one of a heavy tenant's writes, since others' writes queue behind each.
@@ -75,8 +80,9 @@ func (r *Router) dispatch(ctx context.Context, t *ticket, pieces []piece, save f
 		perRow += parseFactor * (t.parsed + t.turn.Took()) / time.Duration(t.rows)
 	}
 	mostPerRow := mostRowTime + mostByteTime*time.Duration(meanBytes(pieces))
+	heads := dayTime * time.Duration(extraDays(pieces))
 	work := func(rows, pieces int) pace.Work {
-		writes := time.Duration(pieces) * pieceTime
+		writes := time.Duration(pieces)*pieceTime + heads*time.Duration(rows)/time.Duration(t.rows)
 		return pace.Work{Likely: time.Duration(rows)*perRow + writes, Most: time.Duration(rows)*mostPerRow + writes}
 	}
 	if r.cfg.Shares.Standing(t.tenant) != pace.Heavy {
@@ -120,6 +126,17 @@ func meanBytes(pieces []piece) int {
 		}
 	}
 	return bytes / max(count, 1)
+}
+
+// extraDays returns how many days the pieces have beyond fewDays.
+func extraDays(pieces []piece) int {
+	days := make([]extent.Day, 0, fewDays)
+	for _, p := range pieces {
+		if at, found := slices.BinarySearch(days, p.day); !found {
+			days = slices.Insert(days, at, p.day)
+		}
+	}
+	return max(len(days)-fewDays, 0)
 }
 
 // slice cuts pieces into ones of at most so many rows.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
@@ -64,6 +65,31 @@ func TestOnlyAHeavyTenantBesideOthersIsSentInPacedSlices(t *testing.T) {
 		require.Len(t, writes, 101)
 		require.InDelta(t, float64(100*(sliceRows*rowTime+pieceTime)), float64(last), float64(11*time.Millisecond), "the pace is the processors', and not the disk's")
 	})
+}
+
+func TestAHeavyTenantIsPacedByTheDaysThatItWrites(t *testing.T) {
+	const cells = cellsAtOnce
+	for days, want := range map[int]time.Duration{fewDays: cells * pieceTime, cells: cells*pieceTime + (cells-fewDays)*dayTime} {
+		onTwoProcessors(t, func(d door) {
+			d.send("light", 1)
+			pieces := make([]piece, cells)
+			for i := range pieces {
+				pieces[i] = piece{day: extent.Day(i % days), batch: rows.NewBatch(1)}
+				pieces[i].batch.Add(&rows.Series{}, 0, 0, "")
+			}
+			const disk = time.Second
+			began := time.Now()
+			require.NoError(t, d.admitted(d.t.Context(), "flood", cells, func(t *ticket) error {
+				d.dispatch(d.t.Context(), t, pieces, func(piece) error {
+					time.Sleep(disk)
+					return nil
+				})
+				return nil
+			}))
+			const unspent = 110 * time.Millisecond // what it may make up for after a pause
+			require.InDelta(t, float64(want), float64(time.Since(began)-disk), float64(unspent), "%d days", days)
+		})
+	}
 }
 
 // A host that withholds the router's cores makes parsing seem dear.

@@ -1,10 +1,10 @@
 package member
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
-	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -140,22 +140,22 @@ func (r *Routes) OverhearTenants(news *tenant.News) { r.view().OverhearTenants(n
 
 // rememberTenants keeps the policies on the node's disk, so that control can be rebuilt from them.
 func (s *Session) rememberTenants(ctx context.Context) {
-	v, onDisk := s.View, s.rememberedTenants
+	// Encodings are compared, since queries fill in parts of a policy as they use it.
+	v := s.View
+	onDisk, _ := cbor.Marshal(s.rememberedTenants) // without it, they are stored again
 	for ctx.Err() == nil {
 		changed, policies := v.TenantsChanged(), v.ToldTenants()
-		if !reflect.DeepEqual(policies, onDisk) {
-			encoded, err := cbor.Marshal(policies)
-			if err == nil {
-				err = s.persevere(ctx, "store the tenants' policies", func() error { return s.storeTenants(ctx, encoded) })
-			}
-			if err != nil {
-				return // the node is stopping
-			}
+		encoded, err := cbor.Marshal(policies)
+		if err == nil && !bytes.Equal(encoded, onDisk) {
+			err = s.persevere(ctx, "store the tenants' policies", func() error { return s.storeTenants(ctx, encoded) })
+		}
+		if err != nil {
+			return // the node is stopping
 		}
 		if s.persevere(ctx, "update the seal", func() error { return s.Store.SealPolicies(policies.Version) }) != nil {
 			return
 		}
-		onDisk = policies
+		onDisk = encoded
 		s.reportTenants(policies.Stamp())
 		s.rt.Wait(ctx, changed, sched.Forever)
 	}

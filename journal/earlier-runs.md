@@ -516,3 +516,42 @@ These loads are harder. VictoriaMetrics' median is in brackets.
 | `small-tenants`: 12,000 of them, 50 rows a request | 82, 97, 93 (43) | 7.3, 9.2, 31 (7.4) | 2.1 (5.7) | 2.2 (6.9) |
 | `churn` | 173, 180, 218 (26) | 6.6, 6.8, 5.9 (1,742) | 4.8 (17) | 6.3 (10.6) |
 | `backfill` | 421, 384, 509 (77) | 5.2, 6.2, 5.1 (9.7) | 2.8 (3.7) | 2.2 (6.5) |
+
+## By development builds of 0.8.0
+
+### A dense kill
+
+A development build and 0.7.1 ran in turn, three times each, with `--after 20s --requests 300` added. No request failed. The host was short of CPU in the last run of 0.7.1.
+
+| Build | Seconds to three copies | Seconds until warm | Write p99 in ms: calm, healing, until warm | Query p99, likewise |
+|---|---|---|---|---|
+| 4ea1c8dd | 1.5 | 19 | 4.9, 7.8, 6.6 | 5.5, 6.4, 5.5 |
+| | 1.6 | 18 | 4.2, 8.6, 6.3 | 4.9, 6.3, 5.1 |
+| | 1.7 | 21 | 4.7, 13, 12 | 4.9, 12, 14 |
+| 0.7.1 | 10.3 | 28 | 5.9, 49, 27 | 6.6, 73, 39 |
+| | 7.7 | 23 | 4.2, 7.3, 7.3 | 5.2, 7.6, 7.7 |
+| | 10.9 | 31 | 9.3, 22, 13 | 9.7, 23, 14 |
+
+### A wiped disk among 60 nodes
+
+These are single runs of the case `stemma bench recover lost-disk` on 32 cores, with every node's metrics read each second and without the final proof. The second began from a stopped copy of the filled cluster.
+
+| Build | Lost | Cap | Seconds | Disk speeds | Write p99, and the calm's |
+|---|---|---|---|---|---|
+| aefab6ed | 79 MB | 400 kB/s | 22.8 | 8.7 | 184 ms, 81 ms |
+| c72a345c | 79 MB | 400 kB/s | 21.3 | 9.3 | 264 ms, 82 ms |
+
+The load alone takes nearly a third of each cap. In the seconds after the rebuild, the write p99 reached 1.3 and 0.8 s. One run of an earlier build [took 45 s](rebuild-on-slow-disks.md#sixty-nodes).
+
+### Floods of writes
+
+Beside `stemma bench fair series --calm 3s --duration 7s`, one run of ac124eff raised the other tenants' write p99 from 2.5 to 28 ms, and their query p99 from 3.7 to 46.
+
+Build e7736429 ran `burst` three times, with the load on other cores. In it, 200 senders write 100,000 series as fast as they can, and were served 3.3 to 3.5 M rows a second.
+The others' write p99 rose from about 2.5 ms to 20, 24 and 36. Their query p99 rose from 3 or 4 ms to 27, 33 and 20, and all their requests were served.
+
+Build 6e0d6e2a ran in turn with the manual's runs. Beside `series` its write p99s were 19, 15 and 18 ms, and its query p99s 189, 42 and 50. Beside `burst` they were 17, 19 and 16, and 11, 19 and 11.
+
+### The cost of a row
+
+At 180,000 rows a second, `stemma bench fleet cost --sticky` [gave](fewer-wake-ups.md) 142, 163 and 151 thousand, where 0.7.1 gave 91, 102 and 94. With about 120 rows a request, `stemma bench ingest small-requests` gave 191 to 200 thousand, against 173 to 180.

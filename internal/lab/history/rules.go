@@ -22,7 +22,7 @@ const (
 	rulesPath   = "/prometheus/config/v1/rules/history"
 	// steadyGroups is enough that nearly every member of the tenant's shard evaluates some.
 	steadyGroups = 8
-	// countedRows is how many rows a steady group counts, each of another metric, and ruleInterval how often.
+	// countedRows is how many rows a steady group counts, two of each metric, and ruleInterval how often.
 	countedRows, ruleInterval = 40, 2 * time.Second
 
 	steadyGroup = `name: steady%[3]d
@@ -61,9 +61,11 @@ func (s *session) rule(ctx context.Context, tokens Tokens) (stop func()) {
 		return request{method: method, path: rulesPath + path, tenant: ruledTenant, token: tokens.Read, contentType: "application/yaml", body: body}
 	}
 	write := request{method: http.MethodPost, path: "/api/v1/import", tenant: ruledTenant, token: tokens.Write, contentType: "application/json"}
-	for i := range countedRows {
-		const row = `{"metric":{"__name__":"counted_%d","n":"%[1]d","job":"counted"},"values":[1],"timestamps":[%d]}` + "\n"
-		write.body = fmt.Appendf(write.body, row, i, time.Now().Add(-time.Minute).UnixMilli())
+	// Each series has two rows. A lone one counts as rarely scraped, and then recordings wait for 130 s after a long outage.
+	for i := range countedRows / 2 {
+		const row = `{"metric":{"__name__":"counted_%d","n":"%[1]d","job":"counted"},"values":[1,1],"timestamps":[%d,%d]}` + "\n"
+		at := time.Now().Add(-time.Minute)
+		write.body = fmt.Appendf(write.body, row, i, at.Add(-time.Second).UnixMilli(), at.UnixMilli())
 	}
 	setUp := []request{write}
 	for i := range steadyGroups {

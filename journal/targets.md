@@ -3,7 +3,67 @@
 The [manual](../docs/performance.md) and [the earlier runs](earlier-runs.md) have each figure's method, build and runs, and no targets: its readers never saw them. This page keeps the score. A *must* was
 required, and an *aim* hoped for. Misses of a must are in bold, and link to what is known of the cause. Figures marked † are a10462f's, and have not been measured since.
 
-## The current targets
+## The targets of 0.8.0
+
+Where a measure is also among the older targets, these replace them. A ratio to calm is that of the p99s, whose times are in the manual.
+
+### A dense node
+
+| Measure | Must | Aim | Figure |
+|---|---|---|---|
+| Three copies after a kill and 300 M missed rows | 2.8 s | 1 s | 1.7 to 1.9 s in three runs, in turn with 0.7.1's 7.9 to 11.9 |
+| After a minute's outage | 1.5 s | 0.5 s | 0.77 s in one run of an earlier build |
+| After four hours | 15 s | | Not measured |
+| Ratio to calm until warm | 2 | 1.3 | After a kill, writes 1.4, 1.6 and **2.2**, and queries at most 1.2. In single runs, 1.9 after a pause and **2.1** after a wipe |
+| A rolling restart | No failure; 50 ms | Twice the calm | No failure; **[50 to 70 ms](a-slow-return.md)** in the worst ten seconds |
+| Warm after a restart | No slower | 5 s | 18 to 20 s, against 25 to 29 |
+| Disks, and links, at 150 MB/s | No slower | | 18.9 s against 18.8, and 7.2 against 7.9, in single runs of earlier builds |
+| The reference heal's ratio to calm | 2 | 1.3 | Writes 1.7, **5.4 and 2.5**, at 6e0d6e2a or shortly before |
+| `cells` at full size | 2 | 1.3 | Not measured |
+| Rows for a CPU-second in that calm | No worse | | 79,000 to 88,000, against 85,000 to 88,000 |
+
+### A lost zone
+
+| Measure | Must | Aim | Figure |
+|---|---|---|---|
+| Survivors' CPU ÷ calm | 1.65 | 1.5 | **1.67,** 1.46 and 1.32, at 34, 56 and 72% busy, in cuts of 38 s |
+| Every kind's ratio to calm, at 40% busy | 2.5 | 1.5 | **[2.3 to 7.3](a-dense-zones-queries.md#at-full-size)** at 34% |
+| Everything is served, up to | 55% busy | 65% | **34%.** At 56%, some of the largest tenant's queries were refused |
+| At 70% busy | Every write; 99.9% of others' queries | | **1,326 writes were refused** at first; 203 of the others' queries |
+| Three copies after the return, at 50% busy | 15 s | 5 s | 3.3 s at 56% |
+| The queries that queued: the calm's p99; the event's | 250 ms; 2 s | 50 ms | 17 to 23 ms; 86 to 167 ms |
+| Others' ratio to calm beside a flood of writes | 5 | 2 | **[4 to 8](pacing-with-a-floor.md)** beside a burst, and **7 to 19** beside new series |
+| 1,000 nodes lose a zone: status | 3 s | | **[78 s](a-thousand-nodes.md),** and three copies after 99 s, on full cores |
+
+### A dead disk or machine
+
+| Measure | Must | Aim | Figure |
+|---|---|---|---|
+| From death to three copies, on six small nodes | 100 s | 70 s | 60 s |
+| Speed on 60 nodes | 11 | 13 | **8.3 and 8.0;** 13.5 and 12.1 from 5% to 95% |
+| Speed on 400 nodes | 75 | 90 | **[33](rebuild-at-400.md#the-second-run)** at caps of 1 MB/s; 85 from 5% to 95% |
+| An aged fleet, by the planner: the median; the worst bound | 83; 70 | 90; 80 | [86; 81](using-the-whole-zone.md) |
+| From death to three copies of 5 TB | 9 minutes | 7 | Not shown: 8 to 11 by extrapolation, with the wait |
+| Ratio to calm meanwhile | 2 | 1.3 | **4 to 7** on 60 nodes, and **2.1** on 408 |
+| A machine of four nodes: share of its roofline | 75% | 90% | **[68 and 57%](machines-and-roles.md#a-machine-of-four-nodes-among-nine)** in small runs; 85% of the disks' caps in [one larger](healing-0.8.md#a-dead-machine) |
+
+### The cost of a row
+
+The ratios are to 0.7.1, from the two of three rounds in which it kept up. [The target's own table](the-target.md#the-fourth-run) is missed in every row, on a quarter of the fleet.
+
+| Measure | Must | Aim | Figure |
+|---|---|---|---|
+| Rows for a CPU-second | 1.6 | 2.5 | 1.73 and 1.74 |
+| With few queries | 2 | 3 | 2.17 and 2.10 |
+| Small requests | 1.5 | 2 | **1.22 and 1.09** |
+| Round robin ÷ sticky | 0.85 | 0.95 | **0.76 to 0.80** |
+| A batched threshold alert | 0.25 ms | 0.15 ms | **0.26 to 0.30 ms,** at 6e0d6e2a or shortly before |
+
+### Deletions and slow queries
+
+With 100 deletions, 19 of 20 kinds of query took at most 1.41 times as long, and **one 1.81 times,** where 1.5 is the most. An erasure of 100 GB was not measured. Neither were the targets for the slowest ordinary queries, whose work was not done.
+
+## The targets of 0.7
 
 Where a measure is also among the [earlier targets](#earlier-targets), these replace them. The figures of heals are from [pooled runs](pooled-heals.md), and most others from the manual.
 Many are one or two runs of earlier builds, so their verdicts are as last measured.

@@ -1,10 +1,12 @@
-# Two doubts that the simulator could not explain (one explained)
+# Doubts that the simulator could not explain
 
-The simulator fails a run if a doubt names nodes whose faults do not account for it. Two runs have failed so. A doubt refuses answers, so at worst these are needless alarms.
+The simulator fails a run if a doubt names nodes whose faults do not account for it. Three runs have failed so. A doubt refuses answers, so at worst these are needless alarms.
 
 - **`TestSeeds`, seed 501227, at 677e7f37.** The doubt was right. The run has no seals, n2 was rolled back while n3 was down, and n3 restarted before n2 could be proven, which is rule 14's case.
   The simulator noted unproven starts in a task of its own, and missed this one. It now also notes them as the start ends, and with that one line the seed passes at that commit.
 - **`TestSeedsWithRivalControls`, seed 4,** on a build with another change that was not kept. Control had lost its data, and could not tell n2's disk from an old copy. Without that build it cannot be replayed.
+- **`TestSeeds`, seed 534235449, at 7be267a2.** The doubt is right. All three members were wiped and forgotten within nine seconds, the last before the first replacement had recovered.
+  The doubt names two replacements, which no fault touched, so the simulator finds no harm to them. The check is unchanged, and the seed still fails.
 
 ## Control restored twice
 

@@ -335,9 +335,13 @@ func (c *Cluster) settleSince(began time.Duration) {
 	for _, h := range slices.Clone(c.Hosts) {
 		sent := c.randomRows()
 		err := c.Write(h, sent)
-		if err != nil && c.replaced != nil && strings.Contains(err.Error(), store.ErrPurged.Error()) {
-			// A replaced control may have had days purged that the present one only hides. The HTTP front rejects their rows.
-			sent = slices.DeleteFunc(sent, func(r *Row) bool { return r.day() < h.Node.View.Horizon() })
+		if err != nil && strings.Contains(err.Error(), store.ErrPurged.Error()) {
+			// The HTTP front rejects the rows of hidden days. One may have been purged while the write was under way.
+			line := h.Node.View.PurgeLine()
+			if c.replaced != nil { // that control may have had days purged that the present one only hides
+				line = h.Node.View.Horizon()
+			}
+			sent = slices.DeleteFunc(sent, func(r *Row) bool { return r.day() < line })
 			err = c.Write(h, sent)
 		}
 		if errors.Is(err, errDeletedMeanwhile) { // this write has told the node of the deletion, so its repetition is saved

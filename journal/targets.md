@@ -26,7 +26,7 @@ Where a measure is also among the older targets, these replace them. A ratio to 
 
 | Measure | Must | Aim | Figure |
 |---|---|---|---|
-| Survivors' CPU ÷ calm | 1.65 | 1.5 | **1.67,** 1.46 and 1.32, at 34, 56 and 72% busy, in cuts of 38 s |
+| Survivors' CPU ÷ calm | 1.65 | 1.5 | **1.67,** 1.46 and 1.32, at 34, 56 and 72% busy, in cuts of 38 s. **2.0** in the return from one of two minutes |
 | Every kind's ratio to calm, at 40% busy | 2.5 | 1.5 | **[2.3 to 7.3](a-dense-zones-queries.md#at-full-size)** at 34% in a cut of 38 s, and **16 to 117** in one of two minutes, on a host that was short of CPU |
 | Everything is served, up to | 55% busy | 65% | **Not even 34%** in a cut of two minutes, in which 367 of the largest tenant's queries were refused. A cut of 38 s had all served at that load |
 | At 70% busy | Every write; 99.9% of others' queries | | **1,326 writes were refused** at first; 203 of the others' queries |

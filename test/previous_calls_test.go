@@ -79,9 +79,8 @@ func TestLimitsAndMimirsCallsWorkBesideThePreviousRelease(t *testing.T) {
 		upgrade(n.Process)
 	}
 	f.converge()
-	refuse(t, f.operator("tenants", "usage"), "stemma upgrade finish")
 	succeed(t, f.operator("upgrade", "finish"))
-	require.Contains(t, succeed(t, f.operator("tenants", "usage")), "Incomplete", "the day of the finish")
+	require.Contains(t, succeed(t, f.operator("tenants", "usage")), "capped")
 	for _, n := range f.Nodes {
 		f.expect("capped", n, path, numbered("more", 6), http.StatusBadRequest, "saved 0 rows")
 		f.expect("capped", n, path, numbered("steady", 6)+numbered("flood", 4), http.StatusNoContent)

@@ -42,19 +42,19 @@ func TestAnEmptyControlProcessOfThePreviousReleaseDoesNotJoinAfterTheFinish(t *t
 	require.NotContains(t, string(out), "voting member")
 }
 
-// runningAtVersion6 returns a cluster of the last release whose upgrade was never finished.
-func runningAtVersion6(t *testing.T) *upgraded {
-	u := unpackReleased(t, releases(t)["0.6.0"], "stopped")
+// runningAtVersion7 returns a cluster of the last release whose upgrade was never finished.
+func runningAtVersion7(t *testing.T) *upgraded {
+	u := unpackReleased(t, releases(t)["0.7.1"], "stopped")
 	u.restartAs(previousRelease(t), slices.Concat(u.plan.Control, u.plan.Nodes)...)
-	u.requireVersion6()
+	u.requireVersion7()
 	return u
 }
 
-func (u *upgraded) requireVersion6() {
+func (u *upgraded) requireVersion7() {
 	u.t.Helper()
 	u.checkReplicas()
 	u.await("every process to be ready for the finish", func(context.Context) error {
-		if status := u.operate("upgrade", "status"); !strings.Contains(status, "raises it from 6") {
+		if status := u.operate("upgrade", "status"); !strings.Contains(status, "raises it from 7") {
 			return errors.New(status)
 		}
 		return nil
@@ -94,12 +94,12 @@ func (u *upgraded) requireRefused(p launch.Process) {
 		return files
 	}
 	before := contents()
-	refuse(u.t, stemma(u.ctx, p.Command[1:]...), "upgrade every process to 0.7.1, and run `stemma upgrade finish`")
+	refuse(u.t, stemma(u.ctx, p.Command[1:]...), "upgrade every process to 0.8.0, and run `stemma upgrade finish`")
 	require.True(u.t, maps.Equal(before, contents()), "the files of %s have changed", p.ID)
 }
 
-func TestARollingUpgradeFromVersion6IsRefusedUntilThatIsFinished(t *testing.T) {
-	u := runningAtVersion6(t)
+func TestARollingUpgradeFromVersion7IsRefusedUntilThatIsFinished(t *testing.T) {
+	u := runningAtVersion7(t)
 	node, control := u.plan.Nodes[1], u.plan.Control[1]
 	for _, wipe := range []bool{false, true} {
 		for _, p := range []launch.Process{node, control} {
@@ -112,22 +112,22 @@ func TestARollingUpgradeFromVersion6IsRefusedUntilThatIsFinished(t *testing.T) {
 			})
 			u.requireRefused(p)
 			u.start(p)
-			u.requireVersion6()
+			u.requireVersion7()
 		}
 	}
 
 	u.stop(u.plan.Control...) // only the nodes are left to tell
 	u.requireRefused(u.plan.Control[0])
 	u.start(u.plan.Control...)
-	u.requireVersion6()
+	u.requireVersion7()
 
-	require.Contains(t, u.operate("upgrade", "finish", "--wait=1m"), "at version 7")
+	require.Contains(t, u.operate("upgrade", "finish", "--wait=1m"), "at version 8")
 	u.restartAs(binary, control, node)
 	u.checkReplicas()
 }
 
-func TestAnEmptyControlIsNotRebuiltFromNodesThatRunAtVersion6(t *testing.T) {
-	u := runningAtVersion6(t)
+func TestAnEmptyControlIsNotRebuiltFromNodesThatRunAtVersion7(t *testing.T) {
+	u := runningAtVersion7(t)
 	u.stop(u.plan.Control...)
 	for _, p := range u.plan.Control {
 		require.NoError(t, os.RemoveAll(p.Dir))
@@ -135,12 +135,12 @@ func TestAnEmptyControlIsNotRebuiltFromNodesThatRunAtVersion6(t *testing.T) {
 	u.restartAs(binary, u.plan.Control...)
 	u.awaitLogged(u.plan.Control, "not rebuilding control from nodes of an earlier release")
 	u.restartAs(previousRelease(t), u.plan.Control...)
-	u.requireVersion6()
+	u.requireVersion7()
 }
 
 // The nodes start after the control processes with disks have looked for them, and the empty one knows of none.
-func TestControlDoesNotTakeOverFromNodesThatRunAtVersion6(t *testing.T) {
-	u := runningAtVersion6(t)
+func TestControlDoesNotTakeOverFromNodesThatRunAtVersion7(t *testing.T) {
+	u := runningAtVersion7(t)
 	for _, p := range slices.Concat(u.plan.Nodes, u.plan.Control) {
 		u.stop(p)
 		require.NoError(t, os.Truncate(p.Log, 0))
@@ -155,7 +155,7 @@ func TestControlDoesNotTakeOverFromNodesThatRunAtVersion6(t *testing.T) {
 	u.restartAs(binary, u.plan.Control[0])
 	u.awaitLogged(u.plan.Control, "an earlier release runs on")
 	u.restartAs(previousRelease(t), u.plan.Control...)
-	u.requireVersion6()
+	u.requireVersion7()
 }
 
 // awaitLogged waits until one of the processes has logged a text.

@@ -44,6 +44,9 @@ func testRestoringAReleasedBackup(t *testing.T, archive string) {
 		f.must(err)
 		expected[name] = rowsOf(t, string(export))
 	}
+	if export, err := os.ReadFile(filepath.Join(root, "expected", "fixed.jsonl")); err == nil {
+		expected["fixed"] = rowsOf(t, string(export))
+	}
 	f.restoresExactly(filepath.Join(root, "backups"), expected)
 	if want := (&upgraded{t: t, expected: filepath.Join(root, "expected")}); hasSettings(want.expected) {
 		require.YAMLEq(t, want.file("rules.yml"), succeed(t, f.operator("rules", "get", "--tenant", releasedTenants[0])))
@@ -108,7 +111,7 @@ func (f *fixture) restoresExactly(backups string, expected map[string][]string) 
 	succeed(f.t, stemma(f.ctx, "backup", "verify", backups))
 	succeed(f.t, f.operator("restore", backups))
 	f.converge()
-	for _, name := range releasedTenants {
+	for name := range expected {
 		request, err := http.NewRequestWithContext(f.ctx, http.MethodGet, f.peers[0].URL+"/api/v1/export?match[]=%7Bowner=~%22.%2B%22%7D", nil)
 		f.must(err)
 		request.Header.Set("X-Scope-OrgID", name)

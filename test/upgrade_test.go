@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -41,8 +42,8 @@ const (
 // exportAll asks for every row that an archive holds.
 const exportAll = "export?match[]=%7Bowner=~%22.%2B%22%7D"
 
-// releasedSettingRows is how many rows store the versions of the rule groups and the limits, by release.
-var releasedSettingRows = map[string]int{"0.7.0": 17, "0.7.1": 24}
+// releasedSettingRows is how many rows store the versions of the rule groups and the limits, or correct a deleted one, by release.
+var releasedSettingRows = map[string]int{"0.7.0": 17, "0.7.1": 24, "0.8.0": 25}
 
 var releasedTenants = []string{"payments", "search", "ads"}
 
@@ -156,8 +157,12 @@ func (u *upgraded) finish() {
 func (u *upgraded) operate(args ...string) string { return u.operateWith("admin.token", args...) }
 
 func (u *upgraded) operateWith(tokenFile string, args ...string) string {
+	return succeed(u.t, u.command(tokenFile, args...))
+}
+
+func (u *upgraded) command(tokenFile string, args ...string) *exec.Cmd {
 	ca := filepath.Join(creds.Authority(u.plan.Config.Credentials).NodeDir(), creds.CAFile)
-	return succeed(u.t, stemma(u.ctx, append(args, "--addr", u.plan.Nodes[0].URL, "--token", u.file(tokenFile), "--ca", ca)...))
+	return stemma(u.ctx, append(args, "--addr", u.plan.Nodes[0].URL, "--token", u.file(tokenFile), "--ca", ca)...)
 }
 
 // upgraded is a released build's cluster, to be run by this build on new ports.
@@ -411,6 +416,13 @@ func (u *upgraded) checkSettings() {
 	require.ErrorContains(u.t, err, "is deleted")
 	export, _ := u.call("gone.read", exportAll, "")
 	require.Empty(u.t, export)
+	if u.release >= "0.8.0" {
+		export, err = u.call("fixed.read", exportAll, "")
+		require.NoError(u.t, err)
+		require.Equal(u.t, rowsOf(u.t, u.file("fixed.jsonl")), rowsOf(u.t, export), "only the corrected row is left")
+		require.Contains(u.t, u.operate("audit"), "delete_series")
+		require.Contains(u.t, u.operate("tenants", "usage", "--from", "2027-01-10", "--to", "2027-01-10"), releasedTenants[0])
+	}
 }
 
 // rowsOf describes each row of an export, in sorted order. It does not use the parser under test.

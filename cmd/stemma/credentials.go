@@ -93,7 +93,7 @@ func (c *credentialsTokenCmd) Run() error {
 	}
 	fmt.Println(tokens[0])
 	if at := c.Expires.at; !at.IsZero() {
-		fmt.Fprintf(os.Stderr, "It expires at %s. Processes of a release before 0.8.0 refuse it.\n", at.Format(time.RFC3339))
+		fmt.Fprintf(os.Stderr, "It expires at %s.\n", at.Format(time.RFC3339))
 	}
 	c.done(fmt.Sprintf("Its id is %s.", grants[0].ID))
 	return nil

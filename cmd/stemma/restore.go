@@ -74,7 +74,7 @@ func (c *restoreCmd) abandon(ctx context.Context, req backup.Request) error {
 		return backup.Abandon(ctx, client.Backups(), req.Tenant, c.Gaps)
 	})
 	if err == nil && ended.Shards == 0 && c.Gaps {
-		return errors.New("no such mark was ended; see `stemma holes`. With --gaps, control and the node must run 0.8.0 or later")
+		return errors.New("no such mark was ended; see `stemma holes`")
 	} else if err == nil && ended.Shards == 0 {
 		return errors.New("no such restore is under way; see `stemma holes`")
 	}

@@ -1,5 +1,5 @@
 apiVersion: v2
 name: stemma
 description: A replicated metrics store
-version: 0.8.0
-appVersion: 0.8.0
+version: 0.9.0
+appVersion: 0.9.0

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"maps"
 	"net"
 	"net/http"
@@ -17,7 +16,6 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/api/prom"
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/audit"
@@ -188,8 +186,5 @@ func (s *server) listAudit(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	listing, err := s.ListAudit(r.Context(), filter)
-	if errors.Is(err, compat.ErrUnfinished) {
-		err = adminapi.Refuse(http.StatusConflict, "%v", err)
-	}
 	adminapi.WriteJSON(w, listing, err)
 }

@@ -22,7 +22,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/api"
 	"github.com/corvane-telemetry/stemma/internal/api/rulesapi"
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
 	"github.com/corvane-telemetry/stemma/internal/lab/routetest"
@@ -39,11 +38,10 @@ const formType = "application/x-www-form-urlencoded"
 // audited is a front with an audit. Its handlers parse the form, and then call serve.
 type audited struct {
 	*front
-	t       *testing.T
-	path    string
-	log     *audit.Log
-	serve   http.HandlerFunc
-	version atomic.Uint32
+	t     *testing.T
+	path  string
+	log   *audit.Log
+	serve http.HandlerFunc
 	// stuck has writes hang.
 	stuck atomic.Bool
 
@@ -53,7 +51,6 @@ type audited struct {
 
 func newAudited(t *testing.T) *audited {
 	a := &audited{t: t, path: t.TempDir(), serve: func(http.ResponseWriter, *http.Request) {}}
-	a.version.Store(uint32(compat.V8))
 	a.restart()
 	return a
 }
@@ -63,7 +60,6 @@ func (a *audited) restart() {
 	require.NoError(a.t, err)
 	a.log = audit.NewLog(audit.Config{
 		Runtime: sched.Real, Self: "n1", Dir: dir, Log: slog.New(slog.DiscardHandler), Write: a.write,
-		Version: func() compat.Version { return compat.Version(a.version.Load()) },
 	})
 	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		assert.NoError(a.t, r.ParseForm())
@@ -274,24 +270,5 @@ func TestAnOperatorsCommandWorksWithNeitherRowsNorADisk(t *testing.T) {
 		a.stuck.Store(false)
 		time.Sleep(20 * time.Second)
 		require.Len(t, a.take(), 1)
-	})
-}
-
-func TestTheAuditBeginsWithTheFinishOfTheUpgrade(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		a := newAudited(t)
-		go a.log.Run(t.Context())
-		a.version.Store(uint32(compat.V7))
-		requireReply(t, a.post(rulesapi.Prefix+"/x", nil), http.StatusOK)
-		require.Empty(t, a.files())
-		time.Sleep(time.Minute)
-		a.post("/admin/v1/upgrade/finish", nil) // which this node hears of last
-		time.Sleep(3 * time.Second)
-		require.Empty(t, a.take())
-		a.version.Store(uint32(compat.V8))
-		time.Sleep(3 * time.Second)
-		entries := a.take()
-		require.Len(t, entries, 1)
-		require.Equal(t, "POST /admin/v1/upgrade/finish", entries[0].Call)
 	})
 }

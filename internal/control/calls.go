@@ -182,9 +182,6 @@ func (t *term) beat(ctx context.Context, hb *wire.Heartbeat) (*wire.Update, erro
 	if err == nil {
 		err = s.admit(hb.Identity)
 	}
-	if err == nil {
-		err = t.relabel(ctx, s, hb)
-	}
 	if err != nil {
 		return nil, err
 	}

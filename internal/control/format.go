@@ -30,8 +30,8 @@ const (
 
 	valueMagic = "STMC"
 	// Version 1 lacks the shelves and the committed time, and version 2 the digest. Their other fields mean the same.
-	// Version 4 is written at cluster version 7, and version 5 from 8 on. Each only keeps earlier releases out.
-	digestVersion, formatV7, formatVersion = 3, 4, 5
+	// Versions 4, 5 and 6 are those of cluster versions 7, 8 and 9. Each only keeps earlier releases out.
+	digestVersion, formatV8, formatVersion = 3, 5, 6
 
 	headerBytes   = len(valueMagic) + 1
 	checksumBytes = 8
@@ -87,8 +87,8 @@ func decodeEntry(e Entry) (any, error) {
 // finish returns the entries to commit and the state that they make. It brings sums up to date with them.
 func (d *draft) finish(sums *checksums) ([]Entry, *state) {
 	format := byte(formatVersion)
-	if d.version() < compat.V8 {
-		format = formatV7
+	if d.version() < compat.V9 {
+		format = formatV8
 	}
 	var entries []Entry
 	for _, key := range slices.Sorted(maps.Keys(d.writes)) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
@@ -27,8 +26,8 @@ func CheckStart(ctx context.Context, peers wire.Client, stored []Entry) error {
 	if err != nil {
 		return err
 	}
-	if s.Version >= compat.Oldest { // release 0.7.0 has that version too, but lacks what this one relies on
-		return checkStopped(ctx, peers.Runtime, peers.Endpoint, s.presentNodes(func(b compat.Build) bool { return strings.HasPrefix(b.Release, "0.7.0") }))
+	if s.Version >= compat.Oldest {
+		return nil
 	}
 	if len(peers.Addrs) > 0 {
 		switch o, err := peers.Overview(ctx); {
@@ -39,13 +38,13 @@ func CheckStart(ctx context.Context, peers wire.Client, stored []Entry) error {
 			return fmt.Errorf("the cluster has not reached version %d: %w", compat.Oldest, compat.ErrFarBehind)
 		}
 	}
-	return checkStopped(ctx, peers.Runtime, peers.Endpoint, s.presentNodes(nil))
+	return checkStopped(ctx, peers.Runtime, peers.Endpoint, s.presentNodes())
 }
 
-// presentNodes returns the nodes that are not forgotten. If ran is set, their last build must pass it.
-func (s *state) presentNodes(ran func(compat.Build) bool) (nodes []quorum.Node) {
+// presentNodes returns the nodes that are not forgotten.
+func (s *state) presentNodes() (nodes []quorum.Node) {
 	for _, id := range s.ids {
-		if entry := s.nodes[id]; !entry.Node.Forgotten && entry.Node.Addr != "" && (ran == nil || ran(entry.Build)) {
+		if entry := s.nodes[id]; !entry.Node.Forgotten && entry.Node.Addr != "" {
 			nodes = append(nodes, entry.Node)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
@@ -18,9 +17,6 @@ const maxClusterSeriesBytes = 4 << 20
 
 // actOnSeries is act for the actions on deletions of series.
 func (t *term) actOnSeries(d *draft, c *wire.TenantChange, r *tenant.Policy) error {
-	if err := d.version().Require(compat.V8, "deleting series"); err != nil {
-		return fmt.Errorf("%w: %w", wire.ErrRefused, err)
-	}
 	switch c.Action {
 	case wire.DeleteSeries, wire.RepeatPurge:
 		for _, scope := range c.Series {

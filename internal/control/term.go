@@ -107,7 +107,7 @@ func takeOver(ctx context.Context, cfg Config, m *metrics, resume bool) (*term, 
 		return nil, ErrLaterVersion
 	}
 	if s.isOutdated() {
-		if err := checkStopped(ctx, cfg.Runtime, cfg.Endpoint, s.presentNodes(nil)); err != nil {
+		if err := checkStopped(ctx, cfg.Runtime, cfg.Endpoint, s.presentNodes()); err != nil {
 			return nil, err
 		}
 	}

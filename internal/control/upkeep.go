@@ -218,7 +218,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 		p, entry := u.presence(id), s.nodes[id]
 		away, looping := p.quiet(now)
 		n := placement.Node{
-			ID: id, Zone: entry.Node.Zone, Machine: entry.Node.Machine, Role: s.roleOf(id), Live: p.live(now) && p.beat != nil && !looping, Overdue: max(now-p.liveUntil, 0), Quiet: away, Unsteady: p.isUnsteady(),
+			ID: id, Zone: entry.Node.Zone, Machine: entry.Node.Machine, Role: entry.Node.Role, Live: p.live(now) && p.beat != nil && !looping, Overdue: max(now-p.liveUntil, 0), Quiet: away, Unsteady: p.isUnsteady(),
 			Draining: entry.Draining && !slices.Contains(needed, id), Forgotten: entry.Node.Forgotten, Wiped: entry.Wiped, Mending: u.keepers.mending[id],
 			Start: entry.Start, Stopped: entry.Stop != nil, Drained: s.drained(id), Committing: now-p.committedAt < u.Policy.MoveTimeout,
 		}

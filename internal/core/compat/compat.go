@@ -11,22 +11,23 @@ import (
 )
 
 // Release is this build's number. The minor number is the newest cluster version that it supports.
-const Release = "0.8.0"
+const Release = "0.9.0"
 
 // Version is a cluster version.
 type Version uint32
 
-// The versions that this build supports.
+// The versions that a disk can record. This build supports those from Oldest on.
 const (
 	V7 Version = 7
 	V8 Version = 8
+	V9 Version = 9
 
-	Oldest = V7
-	Newest = V8
+	Oldest = V8
+	Newest = V9
 )
 
 // Unheard is what a process says until it has heard its cluster's version, from its disk or from another process.
-// Data that was stored before Oldest counts as that too. Saying more would raise a cluster that is not ready for it.
+// Data that was stored before V7 counts as that too. Saying more would raise a cluster that is not ready for it.
 const Unheard Version = 6
 
 // ErrUnfinished refuses a feature that needs a later cluster version. A method whose callers act on it lists it as a sentinel.
@@ -34,7 +35,7 @@ var ErrUnfinished = errors.New("the upgrade is not finished")
 
 // ErrFarBehind refuses a start beside a running cluster that this release cannot be part of.
 var ErrFarBehind = errors.New("release " + Release + " cannot join this cluster while it runs, and has changed no data: " +
-	"go back to the previous binary, upgrade every process to 0.7.1, and run `stemma upgrade finish`; " +
+	"go back to the previous binary, upgrade every process to 0.8.0, and run `stemma upgrade finish`; " +
 	"or stop every node and control process before you start this release on any")
 
 // OrOldest returns v, or Oldest if that is later.
@@ -42,11 +43,11 @@ func (v Version) OrOldest() Version { return max(v, Oldest) }
 
 // Require returns nil if a cluster at v has a feature that came with version since, and otherwise tells the operator what to do.
 func (v Version) Require(since Version, feature string) error {
-	if v.OrOldest() >= since {
+	if v >= since {
 		return nil
 	}
 	return fmt.Errorf("%w: %s needs cluster version %d, and the cluster is at %d; upgrade every process, then run `stemma upgrade finish`",
-		ErrUnfinished, feature, since, v.OrOldest())
+		ErrUnfinished, feature, since, v)
 }
 
 // Build describes the program that a process runs. The zero Build is one that has not said.
@@ -60,7 +61,7 @@ type Build struct {
 func This() Build { return Build{Release, Newest} }
 
 // Previous returns the build of the last release, which can run beside this one.
-func Previous() Build { return Build{"0.7.1", V7} }
+func Previous() Build { return Build{"0.8.0", V8} }
 
 // OrThis returns b, or the running build if b is zero.
 func (b Build) OrThis() Build {

@@ -275,8 +275,7 @@ func TestAFlappingPeerCostsItsPartnersFewFlushes(t *testing.T) {
 		s.LessOrEqual(parts, 5)
 	}
 	fewSeries := func(s *sim.Settings) { s.SeriesPerTenant = 2 }
-	t.Run("before the finish", func(t *testing.T) { play(t, tell, idleCompactor, fewSeries, beforeTheFinish) })
-	t.Run("after it", func(t *testing.T) { play(t, tell, idleCompactor, fewSeries) })
+	play(t, tell, idleCompactor, fewSeries)
 }
 
 func TestANodeThatIsUnreadyForReachingNoPeerIsNotHealthy(t *testing.T) {

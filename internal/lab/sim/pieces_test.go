@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -14,27 +13,23 @@ import (
 
 func largeHeads(s *sim.Settings) { s.SeriesPerTenant, s.Tuning.RepairFlushRows = 400, 5 }
 
-// playFlushed plays a story in which c has its sources flush, at both cluster versions.
-// At the newer, c has so much room on its disk, which is enough for the parts and too little for the log.
+// playFlushed plays a story in which c has its sources flush. It has so much room on its disk,
+// which is enough for the parts and too little for the log.
 func playFlushed(t *testing.T, roomBytes int64, tell func(*story), changes ...setting) {
 	t.Helper()
-	t.Parallel()
-	t.Run("before the finish", func(t *testing.T) { play(t, tell, append(slices.Clip(changes), beforeTheFinish)...) })
-	t.Run("after it", func(t *testing.T) {
-		play(t, func(s *story) {
-			s.drop(func(p simnet.Packet) bool {
-				if calls(s.c, "repair.offer")(p) { // a start undoes it
-					s.c.Disk.SetFaults(simdisk.Faults{Capacity: s.c.Disk.Used() + roomBytes})
-				}
-				return false
-			})
-			parcels := s.countCalls("repair.parcel")
-			tell(s)
-			s.Zero(*parcels)
-			s.heal()
-			s.c.Disk.SetFaults(simdisk.Faults{})
-		}, changes...)
-	})
+	play(t, func(s *story) {
+		s.drop(func(p simnet.Packet) bool {
+			if calls(s.c, "repair.offer")(p) { // a start undoes it
+				s.c.Disk.SetFaults(simdisk.Faults{Capacity: s.c.Disk.Used() + roomBytes})
+			}
+			return false
+		})
+		parcels := s.countCalls("repair.parcel")
+		tell(s)
+		s.Zero(*parcels)
+		s.heal()
+		s.c.Disk.SetFaults(simdisk.Faults{})
+	}, changes...)
 }
 
 func rowsInParts(h *sim.Host) (rows int) {

@@ -51,7 +51,7 @@ func TestACommandOutlivesItsControlAndARivalsChangeOfTheSamePolicy(t *testing.T)
 }
 
 var (
-	versions = map[string]setting{"@7": beforeTheFinish, "@8": func(*sim.Settings) {}}
+	versions = map[string]setting{"@8": beforeTheFinish, "@9": func(*sim.Settings) {}}
 
 	endsOfControl = map[string]func(*story){
 		"control restarts":        func(s *story) { s.Control.Kill(); s.Control.Start() },

@@ -47,7 +47,7 @@ func (s *shelved) awaitLayout(members, keepers []*sim.Host) {
 	s.whole(s.Hosts[0])
 }
 
-func TestAClusterMovesToRolesOnceItsUpgradeIsFinished(t *testing.T) {
+func TestARunningClusterMovesToRoles(t *testing.T) {
 	playRoles(t, func(s *shelved) {
 		members, keepers := s.Hosts[:3], s.Hosts[3:]
 		for i, h := range s.Hosts {
@@ -55,16 +55,12 @@ func TestAClusterMovesToRolesOnceItsUpgradeIsFinished(t *testing.T) {
 			s.restartAs(h, compat.Build{})
 			s.Converge()
 		}
-		s.Sleep(time.Minute)
-		s.NotEmpty(s.PastDays().Shelves.KeptBy(members[0].ID))
-		s.Equal([]string{"--role has no effect until `stemma upgrade finish`"}, s.Status(s.a).Warnings)
 		stop := s.StartClients()
-		s.FinishUpgrade()
 		s.Sleep(5 * time.Second)
 		stop()
 		s.awaitLayout(members, keepers)
 		s.Empty(s.Status(s.a).Warnings)
-	}, nodes(6), beforeTheFinish)
+	}, nodes(6))
 }
 
 func TestAZoneWithNoKeeperKeepsItsHistoryOnAMember(t *testing.T) {

@@ -429,21 +429,6 @@ func TestASlowReceiverIsSentAFlush(t *testing.T) {
 	}, shipsAll, func(s *sim.Settings) { s.Tuning.RepairCycleBytes = 4000 })
 }
 
-func TestNothingIsShippedBeforeTheFinish(t *testing.T) {
-	play(t, func(s *story) {
-		s.missWrites(1) // which is flushed as the outage begins
-		s.missWrites(5)
-		parcels := s.countCalls("repair.parcel")
-		s.heal()
-		s.awaitHealed()
-		s.Zero(*parcels)
-
-		s.FinishUpgrade()
-		s.missWrites(5)
-		s.shipped()
-	}, shipsAll, beforeTheFinish)
-}
-
 func TestAnAdoptedSegmentStaysUntilItIsFlushed(t *testing.T) {
 	play(t, func(s *story) {
 		s.missWrites(5)

@@ -72,13 +72,6 @@ func (a *Admin) checkLimitsChange(change adminapi.LimitsChange) error {
 	case len(change.Values) == 0:
 		return adminapi.Refuse(http.StatusBadRequest, "give at least one of the limits %v", quota.Names)
 	}
-	for _, limit := range quota.Names {
-		if change.Values[limit] != "" {
-			if err := a.cfg.View.ClusterVersion().Require(limit.Since(), "setting "+string(limit)+" by command"); err != nil {
-				return adminapi.Refuse(http.StatusConflict, "%v", err)
-			}
-		}
-	}
 	return nil
 }
 

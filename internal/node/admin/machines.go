@@ -9,7 +9,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
@@ -60,9 +59,6 @@ func (c censusView) sharedMachines() (lines []string) {
 func (c censusView) ignoredRoles() (lines []string) {
 	if c.Overview == nil || !slices.ContainsFunc(c.Overview.Nodes, func(o wire.NodeOverview) bool { return o.Node.Role != quorum.Both && !o.Node.Forgotten }) {
 		return nil
-	}
-	if c.Overview.Formed && c.Overview.Version < compat.V8 {
-		return []string{"--role has no effect until `stemma upgrade finish`"}
 	}
 	cast := make([]placement.Node, len(c.Overview.Nodes))
 	for i, o := range c.Overview.Nodes {

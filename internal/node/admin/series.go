@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
@@ -27,16 +26,9 @@ import (
 
 // This file has the calls with which a tenant deletes series. An operator's commands about them are in serieslist.go.
 
-func (a *Admin) checkSeriesVersion() error {
-	if err := a.cfg.View.ClusterVersion().Require(compat.V8, "deleting series"); err != nil {
-		return adminapi.Refuse(http.StatusConflict, "%v", err)
-	}
-	return nil
-}
-
 // scopeOf returns a request's Scope, under a new id. The call has begun by now, so no row that was saved before it is exempt.
 func (a *Admin) scopeOf(req adminapi.SeriesRequest) (*tenant.Scope, error) {
-	if err := cmp.Or(checkTenantNames([]string{req.Tenant}), a.cfg.View.Unready(), a.checkSeriesVersion()); err != nil {
+	if err := cmp.Or(checkTenantNames([]string{req.Tenant}), a.cfg.View.Unready()); err != nil {
 		return nil, err
 	}
 	id := tenant.DeletionID(max(a.cfg.Runtime.Uint64(), 1))

@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
@@ -124,9 +123,6 @@ func (a *Admin) RepeatPurge(ctx context.Context, name string, as place.Reopening
 		return adminapi.Tenants{}, adminapi.Refuse(http.StatusConflict, "the backups are of the cluster with the identity %.40q, and this one has %s", as.Cluster, own)
 	}
 	change := wire.TenantChange{Action: wire.RepeatPurge, Names: []string{name}, Floor: as.Floor, AnnexFloor: as.AnnexFloor, Series: as.Series, DryRun: dryRun}
-	if err := a.checkSeriesVersion(); err != nil && len(as.Series) > 0 {
-		return adminapi.Tenants{}, err
-	}
 	return a.openTenant(ctx, change)
 }
 
@@ -152,11 +148,8 @@ func (a *Admin) getUsage(ctx context.Context, f *form) (any, error) {
 		return nil, err
 	}
 	report, err := a.Billing.Report(ctx, req)
-	switch {
-	case errors.Is(err, billing.ErrBadRequest):
+	if errors.Is(err, billing.ErrBadRequest) {
 		return nil, adminapi.Refuse(http.StatusBadRequest, "%v", err)
-	case errors.Is(err, compat.ErrUnfinished):
-		return nil, adminapi.Refuse(http.StatusConflict, "%v", err)
 	}
 	return report, err
 }

@@ -68,11 +68,7 @@ func (c *Client) SetLimits(ctx context.Context, change LimitsChange) (Limits, er
 	if form.Set("defaults", strconv.FormatBool(change.Defaults)); len(change.Tenants) > 0 {
 		form.Set("tenant", strings.Join(change.Tenants, ","))
 	}
-	list, err := command[Limits](ctx, c, "tenants/limits", form)
-	if err != nil {
-		return list, err
-	}
-	return list, change.checkTaken(list)
+	return command[Limits](ctx, c, "tenants/limits", form)
 }
 
 // Print writes a table of the limits that most tenants have, with the defaults first, and then a line for each other limit that is set.

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
@@ -84,7 +83,7 @@ func NewLister(peers ask.Peers, reader *query.Reader, log *Log) *Lister {
 
 // List returns what can be had, and says what cannot.
 func (l *Lister) List(ctx context.Context, f Filter) (Listing, error) {
-	if err := cmp.Or(l.peers.View.Unready(), l.peers.View.ClusterVersion().Require(compat.V8, "the audit")); err != nil {
+	if err := l.peers.View.Unready(); err != nil {
 		return Listing{}, err
 	}
 	// The nodes come first. An entry that leaves one meanwhile is then among the rows.

@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -31,8 +30,6 @@ const (
 	diskPatience = 3 * time.Second
 	// The pause between tries to save what waits grows from firstRetry to lastRetry.
 	firstRetry, lastRetry = time.Second, 8 * time.Second
-	// finishLag is the longest that a node takes to hear of the finish of an upgrade.
-	finishLag = 10 * time.Second
 
 	// Once tenantsWaiting entries wait on a node, it refuses tenants' changes. Past maxWaiting, operators' entries are only logged.
 	tenantsWaiting, maxWaiting = 1000, 10_000
@@ -45,7 +42,6 @@ type Config struct {
 	Runtime sched.Runtime
 	Self    quorum.NodeID
 	Dir     disk.Dir
-	Version func() compat.Version
 	Write   func(context.Context, *rows.Batch) error
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
@@ -68,9 +64,6 @@ type Log struct {
 type Call struct {
 	Entry
 	log *Log
-	// early says that the node had not heard of cluster version 8, so nothing is stored unless it does within finishLag of ended.
-	early bool
-	ended time.Time
 	// filed is closed once the last change of its file is over. It is nil before the first.
 	filed chan struct{}
 }
@@ -92,15 +85,12 @@ func NewLog(cfg Config) *Log {
 // Open gives an entry its id, time and node.
 func (l *Log) Open(e Entry) *Call {
 	e.ID, e.Time, e.Node = fmt.Sprintf("%016x", l.rt.Uint64()), l.rt.Now().UTC().Truncate(time.Microsecond), l.cfg.Self
-	return &Call{Entry: e, log: l, early: l.cfg.Version() == compat.V7}
+	return &Call{Entry: e, log: l}
 }
 
 // Announce keeps the entry on the node's disk before the change is made. It refuses only a tenant's call.
 func (c *Call) Announce(ctx context.Context) error {
 	l := c.log
-	if c.early {
-		return nil
-	}
 	if c.Tenant != "" {
 		if len(l.snapshot()) >= tenantsWaiting {
 			return errors.New("nothing was changed, because the audit cannot be saved; send the change again later")
@@ -124,12 +114,8 @@ func (c *Call) Drop(ctx context.Context) {
 // End saves the entry, or else keeps it for later. It fails only for a tenant, whose change must then not be confirmed.
 func (c *Call) End(ctx context.Context) error {
 	l, ctx, patience := c.log, context.WithoutCancel(ctx), operatorPatience
-	if c.Entry, c.ended = c.bounded(), l.rt.Now(); c.Tenant != "" {
+	if c.Entry = c.bounded(); c.Tenant != "" {
 		patience = tenantPatience
-	}
-	if c.early = l.cfg.Version() == compat.V7; c.early {
-		l.postpone(c)
-		return nil
 	}
 	err := l.save(ctx, patience, c)
 	if err == nil {
@@ -172,7 +158,7 @@ func (l *Log) postpone(c *Call) {
 		l.waiting = append(l.waiting, c)
 	}
 	l.mu.Unlock()
-	if l.added.Notify(); !fits && !c.early {
+	if l.added.Notify(); !fits {
 		l.cfg.Log.Error("too many audit entries wait, so this one is saved only after a restart", "id", c.ID)
 	}
 }
@@ -186,9 +172,7 @@ func (l *Log) snapshot() []*Call {
 // Unsaved returns the entries that wait on this node.
 func (l *Log) Unsaved() (entries []Entry) {
 	for _, c := range l.snapshot() {
-		if !c.early || l.cfg.Version() >= compat.V8 {
-			entries = append(entries, c.Entry)
-		}
+		entries = append(entries, c.Entry)
 	}
 	return entries
 }
@@ -199,9 +183,6 @@ func rowTime(t time.Time) int64 {
 }
 
 func (l *Log) save(ctx context.Context, patience time.Duration, calls ...*Call) error {
-	if err := l.cfg.Version().Require(compat.V8, "the audit"); err != nil {
-		return err
-	}
 	batch := rows.NewBatch(len(calls))
 	for _, c := range calls {
 		text, err := json.Marshal(c.Entry)
@@ -223,11 +204,8 @@ func (l *Log) Run(ctx context.Context) {
 		case len(calls) == 0:
 			pause = firstRetry
 			l.rt.Wait(ctx, l.added, sched.Forever)
-		case l.cfg.Version() < compat.V8:
-			l.forget(ctx, func(c *Call) bool { return c.early && l.rt.Now().Sub(c.ended).Abs() > finishLag })
-			sched.Sleep(ctx, l.rt, firstRetry)
 		case l.save(ctx, tenantPatience, calls...) == nil:
-			l.forget(ctx, func(c *Call) bool { return slices.Contains(calls, c) })
+			l.forget(ctx, calls)
 		default:
 			sched.Sleep(ctx, l.rt, pause)
 			pause = min(2*pause, lastRetry)
@@ -235,14 +213,12 @@ func (l *Log) Run(ctx context.Context) {
 	}
 }
 
-func (l *Log) forget(ctx context.Context, done func(*Call) bool) {
-	gone := map[*Call]bool{}
-	for _, c := range l.snapshot() {
-		if gone[c] = done(c); gone[c] {
-			c.Drop(ctx)
-		}
+// forget removes the oldest calls that wait, which have been saved.
+func (l *Log) forget(ctx context.Context, saved []*Call) {
+	for _, c := range saved {
+		c.Drop(ctx)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.waiting = slices.DeleteFunc(l.waiting, func(c *Call) bool { return gone[c] })
+	l.waiting = slices.Delete(l.waiting, 0, len(saved))
 }

@@ -264,7 +264,7 @@ func (t *Taker) callRoll(ctx context.Context, terms *repair.Terms) []Witness {
 			glances[i], witnesses[i].bucketAway, witnesses[i].failed = present[i].Glances, present[i].BucketAway, present[i].Failed
 			witnesses[i].unchecked, witnesses[i].Faltered = present[i].Unchecked, present[i].Faltered
 			witnesses[i].RefusesWrites, witnesses[i].repairing = present[i].refusesWrites(), present[i].Repairing
-			witnesses[i].Warmth, witnesses[i].roll = cmp.Or(present[i].Warmth, t.guessWarmth(w.ID)), present[i].Roll
+			witnesses[i].Warmth, witnesses[i].roll = present[i].Warmth, present[i].Roll
 		}
 	}
 	for i, agreed := range repair.Agree(glances) {

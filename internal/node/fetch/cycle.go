@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
@@ -146,7 +145,7 @@ func (f *Fetcher) collectOffers(ctx context.Context, wants []Want) [][]*source {
 	for _, q := range inquiries {
 		tasks.Go(func() {
 			req := &offerRequest{Terms: q.terms(max(min(maxBytes, q.offerBytes)/int64(len(wants)), 1))}
-			req.Terms.Ship = f.view.ClusterVersion() >= compat.V8
+			req.Terms.Ship = true
 			for _, i := range q.wants {
 				req.Wants = append(req.Wants, f.asked(&wants[i]))
 			}

@@ -6,13 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"slices"
 	"strings"
 
 	"github.com/prometheus/common/model"
 	"go.yaml.in/yaml/v3"
-
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 )
 
 // Limits is what one tenant may do. A zero turns a write limit
@@ -90,14 +87,6 @@ var Names, fieldOf = func() (names []Limit, fields map[Limit][]int) {
 	}
 	return names, fields
 }()
-
-// Since returns the cluster version from which a command may set the limit. An older node would not enforce it.
-func (l Limit) Since() compat.Version {
-	if slices.Contains([]Limit{ActiveSeries, RowsPerSecond, BurstRows}, l) {
-		return compat.V7
-	}
-	return compat.V8
-}
 
 // IsList reports whether l names a limit whose value is a list.
 func (l Limit) IsList() bool { return fieldOf[l] != nil && l.None() == "[]" }

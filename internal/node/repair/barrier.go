@@ -41,14 +41,13 @@ func (r *Repairer) cutOnSilence(p *partner) {
 	var gap time.Duration
 	for cutAt := time.Duration(-1); r.rt.Wait(p.life, p.silence, sched.Forever) && p.life.Err() == nil; {
 		r.mu.Lock()
-		shared, answered := p.shared, p.contact.answeredAt
+		answered := p.contact.answeredAt
 		r.mu.Unlock()
 		if answered < cutAt {
 			continue // each member reports the same outage, and each cut is one more part to fetch
 		}
 		gap = nextCutGap(gap, r.rt.Uptime()-cutAt)
 		cutAt = r.rt.Uptime()
-		r.cutHeadsFor(p.id, shared)
 		cut := r.openCells(extent.All)
 		r.mu.Lock()
 		p.cut = cut

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -36,18 +35,14 @@ const (
 // followShards has the node follow each shard that awaits it, until ctx ends. It begins with all
 // at once: their sources only copy, and do that at the pace of their background budgets.
 func (r *Repairer) followShards(ctx context.Context) {
-	var spread followSpread
 	for ctx.Err() == nil {
 		changed := r.view.Changed()
 		awaiting := slices.DeleteFunc(r.view.Mine(), func(rec *quorum.Record) bool { return !rec.MayFollow(r.view.Self()) })
 		switch due := r.dueToFollow(awaiting); {
 		case len(awaiting) == 0:
-			spread = followSpread{}
 			r.rt.Wait(ctx, changed, sched.Forever)
 		case len(due) == 0:
 			r.rt.Wait(ctx, r.mayFollow, followLook)
-		case r.view.ClusterVersion() < compat.V8:
-			spread.followOne(ctx, r, due)
 		default:
 			r.beginToFollow(due...)
 		}
@@ -86,7 +81,7 @@ func (r *Repairer) beginToFollow(records ...*quorum.Record) {
 		r.following[rec.Keys] = catchingUp
 		for _, n := range rec.Voters() {
 			if p := r.partners[n]; p != nil {
-				if p.wake.Notify(); p.abandon != nil && r.view.ClusterVersion() >= compat.V8 {
+				if p.wake.Notify(); p.abandon != nil {
 					hanging = append(hanging, p.abandon)
 				}
 			}
@@ -118,7 +113,7 @@ func (r *Repairer) canWait(p *partner) bool {
 	if inTouch || r.awaitsAny(shared, p.id) || slices.ContainsFunc(shared, func(rec *quorum.Record) bool { return rec.Move != nil }) {
 		return false
 	}
-	return r.spreadsItsReturn() || !slices.ContainsFunc(shared, func(rec *quorum.Record) bool { return !rec.MayFollow(p.id) })
+	return !slices.ContainsFunc(shared, func(rec *quorum.Record) bool { return !rec.MayFollow(p.id) })
 }
 
 // followedKeys returns the keys of the shards that the node follows.

@@ -59,7 +59,7 @@ func (e *Endpoint) seal(env envelope, msg any) (Message, error) {
 	start = binary.AppendUvarint(start, e.generation.Load())
 	out := Message{Head: append(start, flags)}
 	var err error
-	if compact, ok := msg.(Compact); ok && allowsCompact(env.version) && compact.IsUsual() {
+	if compact, ok := msg.(Compact); ok && env.version >= compat.Oldest && compact.IsUsual() {
 		out.Head = compact.AppendCompact(append(out.Head, compactMark))
 	} else {
 		head := bytes.NewBuffer(out.Head)

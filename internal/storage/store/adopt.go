@@ -29,7 +29,7 @@ type Adoption struct {
 	hasWrites bool
 }
 
-// Adopt begins a segment for so many records, whose writes must lie in wants. It needs cluster version 8.
+// Adopt begins a segment for so many records, whose writes must lie in wants.
 func (s *Store) Adopt(ctx context.Context, wants extent.ByDay, records uint64) (*Adoption, error) {
 	if !s.isRunning() {
 		return nil, ErrClosed

@@ -297,3 +297,7 @@ func (z *zerosStep) took(d time.Duration) {
 		z.bytes = min(z.size()+z.size()/32, wal.MaxReserveBytes)
 	}
 }
+
+// headWait returns how long a head that begins now may wait for its flush. Jitter
+// keeps heads, and replicas, from all flushing at once.
+func (s *Store) headWait() time.Duration { return sched.Jitter(s.rt, s.cfg.FlushInterval) * 4 / 5 }

@@ -37,12 +37,8 @@ const (
 	distrusted
 )
 
-const (
-	// stillNeeded is the flushedAt of a segment that some head needs.
-	stillNeeded time.Duration = -1
-	// noOutage is the rowsBeforeOutage of a segment during which no peer began to miss writes.
-	noOutage int64 = -1
-)
+// stillNeeded is the flushedAt of a segment that some head needs.
+const stillNeeded time.Duration = -1
 
 // logSegment is one file of the log. Store.mu guards it.
 type logSegment struct {
@@ -51,8 +47,8 @@ type logSegment struct {
 	haste  haste
 	length int64
 	// startAt is the uptime from which its age counts, and flushedAt the one since which no head has needed it.
-	startAt, flushedAt     time.Duration
-	rows, rowsBeforeOutage int64
+	startAt, flushedAt time.Duration
+	rows               int64
 
 	// adopted says that this process has copied it from a peer, and pending that it still grows or has yet to be replayed.
 	adopted, pending bool
@@ -77,7 +73,7 @@ type logSegment struct {
 func newLogSegment(file *segment.Segment, at stage, length int64) *logSegment {
 	return &logSegment{
 		Segment: file, stage: at, length: length,
-		flushedAt: stillNeeded, rowsBeforeOutage: noOutage, firstCommit: math.MaxUint64,
+		flushedAt: stillNeeded, firstCommit: math.MaxUint64,
 	}
 }
 
@@ -85,8 +81,6 @@ func newLogSegment(file *segment.Segment, at stage, length int64) *logSegment {
 func (seg *logSegment) listed() bool { return seg.stage <= ended }
 
 func (seg *logSegment) flushed() bool { return seg.flushedAt != stillNeeded }
-
-func (seg *logSegment) sawOutage() bool { return seg.rowsBeforeOutage != noOutage }
 
 func (seg *logSegment) hurry(to haste) { seg.haste = max(seg.haste, to) }
 

@@ -105,7 +105,7 @@ func (s *Store) writerIsFull() bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return float64(rows) >= s.segments[len(s.segments)-1].rowLimit(float64(limit)*s.writerShare) || s.writer.Length() >= max(maxSegmentBytes, series*bytesPerSeries) || s.writer.Stale()
+	return float64(rows) >= float64(limit)*s.writerShare || s.writer.Length() >= max(maxSegmentBytes, series*bytesPerSeries) || s.writer.Stale()
 }
 
 // endSegment lets the active segment take no more writes. The caller holds s.logging.

@@ -29,7 +29,7 @@ func TestAStartRaisesTheVersionOfTheIndex(t *testing.T) {
 		n.powerCut()
 		require.EqualValues(t, 3, binary.LittleEndian.Uint32(n.disk.Bytes("data", "index")[4:]), "earlier releases would open it")
 
-		n.setIndexVersion(wal.IndexFormatV8 + 1)
+		n.setIndexVersion(wal.IndexFormatV9 + 1)
 		require.ErrorIs(t, n.tryOpen(), wal.ErrVersion)
 	})
 }

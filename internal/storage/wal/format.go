@@ -34,6 +34,7 @@ const (
 	IndexFormatUnheard = 3
 	IndexFormatV7      = 4
 	IndexFormatV8      = 5
+	IndexFormatV9      = 6
 )
 
 // version returns the one that is written unless another is asked for. It covers what the file's records mean, too.
@@ -48,7 +49,7 @@ func (m Magic) version() uint32 {
 func (m Magic) newest() uint32 {
 	switch m {
 	case IndexMagic:
-		return IndexFormatV8
+		return IndexFormatV9
 	case LogMagic:
 		return LogFormatAdopted
 	}

@@ -9,6 +9,7 @@
 # "backups" is a place with two backups, of which the newer has all those rows. 0.2.0 had no backups.
 # From 0.7.0 on, "expected" also has a tenant's rule groups and the limits, and the tokens of "gone", which is purged.
 # From 0.7.1 on, "marked" is the cluster once more, killed with an accepted loss on 10 March and with an alert that fires.
+# From 0.8.0 on, the tenant "fixed" has an erased deletion of series, and one row that was sent again after it.
 set -euo pipefail
 stemma=$(realpath "$1") out=$(realpath "$2")
 root=/tmp/stemma-released
@@ -65,6 +66,8 @@ write() {
 
 backup() { STEMMA_TOKEN_FILE=$root/expected/backup.token "$stemma" backup create $root/backups; }
 
+converge() { until "$stemma" status --wait 1m >/dev/null 2>&1; do sleep 1; done; }
+
 on() { for id in "${@:2}"; do "$stemma" "$1" "$id"; done; }
 
 # settle stores rule groups and limits, each with a superseded version, and purges a tenant.
@@ -83,6 +86,16 @@ settle() {
   (tenants=(gone) && write 0)
   on flush n0 n1 n2 n3
   "$stemma" tenants delete gone --now --reason "has left"
+  correct
+}
+
+# correct erases a series of two rows, and sends one of them again with another value.
+correct() {
+  call fixed write import -d '{"metric":{"__name__":"wrong","owner":"fixed"},"values":[1,2],"timestamps":[1709251200000,1709251201000]}'
+  call fixed delete admin/tsdb/delete_series -d 'match[]=wrong'
+  until call fixed delete admin/tsdb/clean_tombstones -X POST; do sleep 1; done
+  call fixed write import -d '{"metric":{"__name__":"wrong","owner":"fixed"},"values":[7],"timestamps":[1709251200000]}'
+  call fixed read export -d 'match[]=wrong' >$root/expected/fixed.jsonl
 }
 
 # keep copies the cluster, which is down.
@@ -96,20 +109,20 @@ keep() {
 # The retention keeps these rows of 2024 until 2074.
 "$stemma" up --nodes 4 --dir $live --port $port --credentials $secrets --retention 50y --stand-in-after 1h &
 up=$!
-until "$stemma" status --wait 1m >/dev/null 2>&1; do sleep 1; done
+converge
 kill $up
 wait $up
 seals=$(dirname "$(jq -r '.nodes[0].seal' $live/cluster.json)")
 cp $secrets/admin.token $root/expected
 "$stemma" credentials token $secrets --access backup >$root/expected/backup.token
-for tenant in "${tenants[@]}" gone; do
-  for access in read write rules; do
+for tenant in "${tenants[@]}" gone fixed; do
+  for access in read write rules delete; do
     "$stemma" credentials token $secrets --tenant "$tenant" --access $access >"$root/expected/$tenant.$access"
   done
 done
 
 for id in c0 c1 c2 n0 n1 n2 n3; do start $id; done
-"$stemma" status --wait 1m
+converge
 "$stemma" throttle 123MB
 for round in 0 1 2; do write $round; on flush n0 n1 n2 n3; done
 on compact n0 n1 n2
@@ -121,14 +134,14 @@ write 3
 on flush n0 n1 n2
 on compact n0 n1
 start n3
-"$stemma" status --wait 1m
+converge
 write 4
 on flush n0 n1 n2 n3
 backup
 
 # These rows are only in logs, and n3 lacks the last of them.
 write 5
-"$stemma" status --wait 1m
+converge
 end KILL n3
 write 6
 for tenant in "${tenants[@]}"; do
@@ -139,7 +152,7 @@ end KILL n0 n1 n2 c0 c1 c2
 keep killed
 
 for id in c0 c1 c2 n0 n1 n2 n3; do start $id; done
-"$stemma" status --wait 1m
+converge
 end TERM n0 n1 n2 n3
 end TERM c0 c1 c2
 keep stopped
@@ -148,10 +161,10 @@ rm -r $root/stopped/seals/*
 
 for id in c0 c1 c2; do start $id; done
 for id in n0 n1 n2 n3; do start $id --keep-log=1ms; done
-"$stemma" status --wait 1m
+converge
 call search write import -d '{"metric":{"__name__":"lost"},"values":[1],"timestamps":[1710028800000]}'
 on flush n0 n1 n2 n3
-"$stemma" status --wait 1m
+converge
 end TERM n0 n1 n2 n3
 find $live/n? -type f -path '*2024-03-10*' -delete
 for id in n0 n1 n2 n3; do start $id; done

@@ -8,9 +8,6 @@ var machineBugs = []bug{
 	{"machines: one has a disk's wait", "TestAMachineThatIsDestroyedHealsByItself", []edit{
 		{"control/placement/absence.go", "if a.withMachine {", "if false {"},
 	}},
-	{"roles: they count before the finish", "TestAClusterMovesToRolesOnceItsUpgradeIsFinished", []edit{
-		{"control/machine.go", "s.version() < compat.V8", "s.version() < compat.V7"},
-	}},
 	{"roles: none is waived", "TestAZoneWithNoKeeperKeepsItsHistoryOnAMember", []edit{
 		{"control/upkeep.go", "placement.Cast(fleet.Nodes)", ""},
 	}},

@@ -37,9 +37,6 @@ var shippingBugs = []bug{
 		{"storage/store/release.go", "h.keys.Overlaps(keys) && !released(h)", "h.keys.Overlaps(keys)"},
 	}},
 	{"shipping: a zone follows its shards one by one", "TestAZoneFollowsAllItsShardsAtOnceAndNobodyFlushesForIt", []edit{
-		{"node/repair/following.go", "r.view.ClusterVersion() < compat.V8", "r.view.ClusterVersion() <= compat.V8"},
-	}},
-	{"shipping: it begins before the finish", "TestNothingIsShippedBeforeTheFinish", []edit{
-		{"node/fetch/cycle.go", "f.view.ClusterVersion() >= compat.V8", "f.view.ClusterVersion() >= compat.V7"},
+		{"node/repair/following.go", "r.beginToFollow(due...)", "r.beginToFollow(due[0]); sched.Sleep(ctx, r.rt, time.Second)"},
 	}},
 }

@@ -7,7 +7,6 @@ package billing
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -18,7 +17,6 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
-	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
@@ -110,36 +108,30 @@ func New(cfg Config) *Service {
 	return s
 }
 
-// now returns the cluster's time, or says why nothing is counted yet.
-func (s *Service) now() (int64, error) {
-	if s.cfg.View.ClusterVersion() < compat.V8 {
-		return 0, errUnfinished
-	}
+// now returns the cluster's time.
+func (s *Service) now() int64 {
 	now, _ := s.cfg.View.Clock.Now() // one that is in doubt will do
 	if now.UnixMilli() <= 0 {
 		now = s.cfg.Runtime.Now() // a node that starts while control is down knows none, and still answers queries
 	}
-	return now.UnixMilli(), nil
+	return now.UnixMilli()
 }
-
-var errUnfinished = compat.V7.Require(compat.V8, "recording usage")
 
 // NoteRows counts rows that have been saved.
 func (s *Service) NoteRows(name string, rows int) {
-	if now, err := s.now(); err == nil && rows > 0 {
+	if rows > 0 {
 		s.noteUncounted()
-		s.meter.note(now, name, counts{Rows: int64(rows)})
+		s.meter.note(s.now(), name, counts{Rows: int64(rows)})
 	}
 }
 
 // NoteQuery counts a query. One across several tenants counts for each, and they share its time.
 func (s *Service) NoteQuery(names string, took time.Duration) {
-	if now, err := s.now(); err == nil {
-		s.noteUncounted()
-		share := took.Microseconds() / int64(strings.Count(names, tenant.Separator)+1)
-		for name := range strings.SplitSeq(names, tenant.Separator) {
-			s.meter.note(now, name, counts{Queries: 1, QueryMicros: share})
-		}
+	now := s.now()
+	s.noteUncounted()
+	share := took.Microseconds() / int64(strings.Count(names, tenant.Separator)+1)
+	for name := range strings.SplitSeq(names, tenant.Separator) {
+		s.meter.note(now, name, counts{Queries: 1, QueryMicros: share})
 	}
 }
 
@@ -149,11 +141,7 @@ func (s *Service) follow(collector quorum.NodeID) {
 }
 
 func (s *Service) serveTake(ctx context.Context, req *takeRequest) (*batch, error) {
-	now, err := s.now()
-	if err != nil {
-		return nil, err
-	}
-	b := s.take(now, req)
+	b := s.take(s.now(), req)
 	// A collector that asks again may never hear this node, which must then collect for itself.
 	if req.Collector != s.meter.life && req.Want != wantOwed && !b.Repeated {
 		s.follow(rpc.Caller(ctx))
@@ -187,7 +175,7 @@ func (s *Service) Run(ctx context.Context) {
 			want = wantNews
 		}
 		_, err := s.collect(ctx, want)
-		if err != nil && !failing && ctx.Err() == nil && !errors.Is(err, compat.ErrUnfinished) {
+		if err != nil && !failing && ctx.Err() == nil {
 			s.cfg.Log.Warn("could not save the tenants' usage, and keeps it in memory", "error", err)
 		}
 		failing = err != nil
@@ -198,8 +186,8 @@ func (s *Service) Run(ctx context.Context) {
 func (s *Service) Stop(ctx context.Context) {
 	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, stopTimeout)
 	defer cancel()
-	now, err := s.now()
-	if err != nil || s.collecting.Acquire(ctx) != nil {
+	now := s.now()
+	if s.collecting.Acquire(ctx) != nil {
 		return
 	}
 	defer s.collecting.Release()
@@ -226,12 +214,10 @@ func (s *Service) collect(ctx context.Context, w want) (*round, error) {
 		s.turn.Store(&turn{s.cfg.View.Self(), s.cfg.Runtime.Uptime() + roundEvery})
 	}
 	members := s.members()
-	now, err := s.now()
-	if err != nil {
-		return nil, err
-	}
+	now := s.now()
 	var r *round
-	if err = s.save(ctx, now); err == nil {
+	err := s.save(ctx, now)
+	if err == nil {
 		r = s.takeAll(ctx, w)
 		s.sampler.enter(&s.accounts)
 	}

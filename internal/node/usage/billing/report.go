@@ -61,10 +61,7 @@ type Note struct {
 
 // Report saves what the nodes have counted so far, if the request concerns that, and reads the usage.
 func (s *Service) Report(ctx context.Context, req Request) (*Report, error) {
-	now, err := s.now()
-	if err != nil {
-		return nil, err
-	}
+	now := s.now()
 	today := extent.DayOf(now)
 	report, err := req.begin(today)
 	if err != nil {

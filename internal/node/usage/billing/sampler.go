@@ -59,8 +59,8 @@ func (s *Service) runSampler(ctx context.Context) {
 		began := rt.Uptime()
 		ended, fresh := p.times()
 		due := s.turn.Load().collector == s.cfg.View.Self() && (ended == 0 || began-ended >= sampleEvery)
-		now, err := s.now()
-		if err != nil || !due && !wanted || began < fresh {
+		now := s.now()
+		if !due && !wanted || began < fresh {
 			continue
 		}
 		levels, whole := s.cfg.Sample(ctx)

@@ -253,7 +253,9 @@ func (f *File) name() string { return disk.SpareName(FileName, f.spare) }
 
 func formatAt(v compat.Version) uint32 {
 	switch {
-	case v >= compat.V8:
+	case v >= compat.V9:
+		return wal.IndexFormatV9
+	case v == compat.V8:
 		return wal.IndexFormatV8
 	case v == compat.V7:
 		return wal.IndexFormatV7
@@ -263,6 +265,8 @@ func formatAt(v compat.Version) uint32 {
 
 func versionOf(format uint32) compat.Version {
 	switch format {
+	case wal.IndexFormatV9:
+		return compat.V9
 	case wal.IndexFormatV8:
 		return compat.V8
 	case wal.IndexFormatV7:

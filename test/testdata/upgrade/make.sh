@@ -25,7 +25,7 @@ export STEMMA_ADDR=127.0.0.1:$port STEMMA_CA=$secrets/node/ca.pem STEMMA_TOKEN_F
 # start runs a process of cluster.json, with any more flags.
 start() {
   mapfile -t command < <(jq -r --arg id "$1" --arg host $peer_host '(.nodes + .control)[] | select(.id == $id) |
-    .command[], (select(.url) | "--peer-listen=" + (.peer | sub("127.0.0.1"; $host)))' $live/cluster.json)
+    (if .url then .peer else null end) as $peer | .command[] | if . == $peer then sub("127.0.0.1"; $host) else . end' $live/cluster.json)
   "${command[@]}" "${@:2}" 2>>"$live/logs/$1.log" &
 }
 

@@ -26,11 +26,15 @@ func TestDroppedRowsSucceedInEveryProtocolAndUseNoQuota(t *testing.T) {
 	requireReply(t, f.post("/api/v1/import", fmt.Appendf(nil, `{"metric":{"__name__":"hits","request_id":"x"},"values":[1],"timestamps":[%d]}`, now)), http.StatusNoContent)
 
 	reply := f.write(compressed(t, &writev2.Request{
-		Symbols:    []string{"", "__name__", "hits", "request_id", "x"},
-		Timeseries: []writev2.TimeSeries{{LabelsRefs: []uint32{1, 2, 3, 4}, Samples: []writev2.Sample{{Value: 1, Timestamp: now}}}},
+		Symbols: []string{"", "__name__", "hits", "request_id", "x"},
+		Timeseries: []writev2.TimeSeries{
+			{LabelsRefs: []uint32{1, 2, 3, 4}, Samples: []writev2.Sample{{Value: 1, Timestamp: now}}},
+			{LabelsRefs: []uint32{1, 2, 3, 4}, Exemplars: []writev2.Exemplar{{LabelsRefs: []uint32{3, 4}, Value: 1, Timestamp: now}}},
+		},
 	}), "Content-Type", "application/x-protobuf;proto=io.prometheus.write.v2.Request")
 	requireReply(t, reply, http.StatusNoContent)
 	require.Equal(t, "1", reply.Header().Get("X-Prometheus-Remote-Write-Samples-Written"))
+	require.Equal(t, "1", reply.Header().Get("X-Prometheus-Remote-Write-Exemplars-Written"))
 
 	all := pmetric.NewMetrics()
 	addGauge(newScope(all), "hits", "request_id", "x")
@@ -78,6 +82,17 @@ func TestDrawnSeriesAreStoredAsTheRelabellingSays(t *testing.T) {
 		require.Equal(rt, http.StatusNoContent, f.write(v1(t, sent...)).Code)
 		require.Equal(rt, want, f.saved)
 	})
+}
+
+func TestRulesReadTheTenantsNameAsInMimir(t *testing.T) {
+	tenant := row(now, "up").Tenant
+	f := limitedFront(t, "default: {metric_relabel_configs: [{source_labels: [__meta_tenant_id], target_label: team, action: keepequal}]}")
+	requireReply(t, f.write(v1(t, one(now, "up", "team", tenant), one(now, "up", "team", "x", "__meta_tenant_id", "x"))), http.StatusNoContent)
+	require.Equal(t, []rowstest.Row{row(now, "up", "team", tenant)}, f.saved)
+
+	f = limitedFront(t, "default: {metric_relabel_configs: [{source_labels: [__meta_tenant_id], target_label: team}]}")
+	requireReply(t, f.write(v1(t, one(now, "up", "__meta_tenant_id", "x"))), http.StatusNoContent)
+	require.Equal(t, []rowstest.Row{row(now, "up", "team", tenant)}, f.saved)
 }
 
 func TestARelabellingMergesNoSeriesInSilence(t *testing.T) {

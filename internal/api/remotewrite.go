@@ -58,14 +58,15 @@ func remoteWriteSchema(contentType string) string {
 
 // reportWritten sets the headers that 2.0 requires of every reply. They count
 // only the rows that are certainly saved, and the exemplars that were taken.
-// Rows that a relabelling has dropped count too, since Prometheus takes a success with none written for a failure.
+// Those that a relabelling has dropped count too, since Prometheus takes a success with none written for a failure.
 func (q *request) reportWritten(failure error) {
-	header, samples, histograms := q.response.Header(), q.samples, q.histograms
+	header, samples, histograms, exemplars := q.response.Header(), q.samples, q.histograms, q.exemplars
 	if failure == nil {
 		r := q.collector.Rejects()
 		samples, histograms = samples+r.Dropped-r.DroppedHistograms, histograms+r.DroppedHistograms
+		exemplars += r.DroppedExemplars
 	}
 	header.Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(samples))
 	header.Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(histograms))
-	header.Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(q.exemplars))
+	header.Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(exemplars))
 }

@@ -138,7 +138,11 @@ func (c *Collector) currentLabels() string { return fields.View(c.pending.labels
 func (c *Collector) addExemplar(own []labels.Label, t int64, value float64) {
 	series := c.currentLabels()
 	if c.limits.Quota.Relabels() {
-		series = fields.View(c.relabel(c.pending.labels[c.pending.count-1]))
+		stored := c.relabel(c.pending.labels[c.pending.count-1])
+		if series = fields.View(stored); stored == nil {
+			c.rejects.DroppedExemplars++
+			return
+		}
 	}
 	if _, why := checkLabels(series); why != nil || t < c.limits.MinTime || t > c.limits.MaxTime || runesOf(own) > exemplar.ExemplarMaxLabelSetLength {
 		return

@@ -52,6 +52,8 @@ const (
 type Rejects struct {
 	// Dropped counts the rows that the tenant's relabelling has left out, which are not bad. DroppedHistograms are among them.
 	Dropped, DroppedHistograms int
+	// DroppedExemplars counts those of the series that it has left out.
+	DroppedExemplars int
 
 	rows      [reasonCount]int
 	described [reasonCount]uint8

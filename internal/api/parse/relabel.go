@@ -47,7 +47,7 @@ func (c *Collector) relabel(sent []byte) []byte {
 		c.builder = labels.NewBuilder(labels.EmptyLabels())
 	}
 	c.builder.Reset(rows.DecodeLabels(fields.View(sent)))
-	if !c.limits.Quota.Apply(c.builder) {
+	if !c.limits.Quota.Apply(c.limits.Tenant, c.builder) {
 		return nil
 	}
 	start := len(c.pending.arena)

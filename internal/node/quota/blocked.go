@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"regexp"
 	"strings"
 
@@ -13,7 +14,13 @@ import (
 // Blocked is the queries that a tenant may not run.
 type Blocked struct{ List[blockedQuery] }
 
-// blockedQuery has Mimir's keys.
+// blockedKeys are Mimir's.
+type blockedKeys struct {
+	Pattern string `yaml:"pattern"`
+	Regex   bool   `yaml:"regex"`
+	Reason  string `yaml:"reason"`
+}
+
 type blockedQuery struct {
 	reason string
 	// A query is blocked if it has these words, or else matches this expression.
@@ -21,13 +28,11 @@ type blockedQuery struct {
 	regex *regexp.Regexp
 }
 
+func (blockedQuery) shape() reflect.Type { return reflect.TypeFor[blockedKeys]() }
+
 // UnmarshalYAML has the older form, which passes on the refusal of unknown keys.
 func (b *blockedQuery) UnmarshalYAML(unmarshal func(any) error) (err error) {
-	var given struct {
-		Pattern string `yaml:"pattern"`
-		Regex   bool   `yaml:"regex"`
-		Reason  string `yaml:"reason"`
-	}
+	var given blockedKeys
 	if err := unmarshal(&given); err != nil {
 		return err
 	}

@@ -102,8 +102,8 @@ func TestRule12AJoinerInheritsNoAbandonedWrite(t *testing.T) {
 }
 
 func TestRule12TestimonyOutlivesAReboot(t *testing.T) {
-	play(t, func(s *story) {
-		s.commitAlone(onceAbandoned) // until then, a reboot leaves nobody who can tell that the write was not saved
+	playAlone(t, func(s *story, after time.Duration) {
+		s.commitAlone(after)
 		s.catchUp(s.a)
 		s.catchUp(s.b)
 		s.loseParts(s.a)

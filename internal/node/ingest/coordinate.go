@@ -147,6 +147,7 @@ func (r *Router) saved(ctx context.Context, c *coordination) error {
 		return fmt.Errorf("%s: %w", r.view.Self(), err)
 	}
 	if err := r.awaitPeers(ctx, c); err != nil {
+		c.store.Abandon(c.write) // nobody can call it saved any more
 		return err
 	}
 	c.mu.Lock()

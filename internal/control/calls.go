@@ -146,7 +146,7 @@ func (t *term) register(ctx context.Context, reg *wire.Registration) (*wire.Regi
 	t.Log.Info("node registered", "node", id, "start", entry.Start, "sealed_shards", len(entry.Proofs))
 	held := t.Runtime.Uptime() - arrived
 	update := t.update(s, s.table, 0)
-	update.Time.Held = held
+	update.Time.Held, update.Suspension = held, s.suspension(id)
 	update.Tenants = s.tenants.After(0)
 	update.Tenure, update.Orders = s.tenureFor(), s.ordersAfter(0)
 	return &wire.Registered{
@@ -206,13 +206,14 @@ func (t *term) beat(ctx context.Context, hb *wire.Heartbeat) (*wire.Update, erro
 		}
 		records, left := s.newsFor(hb), deadline-t.Runtime.Uptime()
 		retold = retold || hb.TenantsVersion < s.TenantsVersion || hb.Tenure.Rank < s.tenureFor().Rank || s.ordersAfter(hb.Ordered) != nil
-		retold = retold || hb.ClusterVersion < s.Version
+		suspension := s.suspension(hb.Node)
+		retold = retold || hb.ClusterVersion < s.Version || (hb.Suspended && !suspension.Holds())
 		if len(records) > 0 || s.hasShelfNews(hb.Node, hb.Seen) || retold || readdressed || left <= 0 {
 			held := t.Runtime.Uptime() - arrived
 			u := t.updateFor(hb.Identity, s, records)
 			u.Time.Held = held
 			u.ShelvesHeard, u.Spared, u.Controls = t.shelvesHeard(hb.Identity), spared, t.Peers
-			u.GivenUp = s.nodes[hb.Node].GivenUp
+			u.GivenUp, u.Suspension = s.nodes[hb.Node].GivenUp, suspension
 			if u.Verdicts, u.VerdictsDigest = t.verdictsFor(hb); rpc.Caller(ctx) == wire.Name {
 				u.Active = t.Addr
 			}

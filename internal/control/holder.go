@@ -50,7 +50,7 @@ func (t *term) seekHolder(ctx context.Context, s *state, reg *wire.Registration)
 	}
 	ctx, cancel := t.Runtime.WithTimeout(ctx, searchTimeout)
 	defer cancel()
-	peers := s.peersOf(reg.Node.ID)
+	peers := s.peersOf(entry.Node)
 	var first atomic.Pointer[wire.Occupant]
 	_ = sched.Each(t.Runtime, len(peers)+1, len(peers)+1, func(i int) (err error) { // silence is an answer
 		var occupant *wire.Occupant
@@ -76,16 +76,14 @@ func (t *term) seekHolder(ctx context.Context, s *state, reg *wire.Registration)
 	return nil
 }
 
-// peersOf returns the other nodes that share a shard with id, sorted.
-func (s *state) peersOf(id quorum.NodeID) (peers []quorum.Node) {
-	var ids []quorum.NodeID
-	for _, r := range s.involving[id] {
-		ids = append(ids, r.Holders()...)
-	}
-	slices.Sort(ids)
-	for _, peer := range slices.Compact(ids) {
-		if peer != id {
-			peers = append(peers, s.nodes[peer].Node)
+// peersOf returns a node's witnesses, and the others that share a shard with it.
+func (s *state) peersOf(n quorum.Node) []quorum.Node {
+	peers := quorum.Witnesses(n, s.roster())
+	for _, r := range s.involving[n.ID] {
+		for _, id := range r.Holders() {
+			if peer := s.nodes[id].Node; id != n.ID && !slices.Contains(peers, peer) {
+				peers = append(peers, peer)
+			}
 		}
 	}
 	return peers

@@ -112,8 +112,8 @@ type nodeEntry struct {
 	HeardBy uint64 `cbor:"41,keyasint,omitempty"`
 	// Unsealed is the epoch of the node's last start with no seal, other than its first.
 	Unsealed quorum.Epoch `cbor:"42,keyasint,omitempty"`
-	// Open has those of such starts for which a partner is still to be heard.
-	Open []openStart `cbor:"43,keyasint,omitempty"`
+	// Open has those of such starts for which a witness is still to be heard.
+	Open []wire.OpenStart `cbor:"43,keyasint,omitempty"`
 	// GivenUp says that shelves were taken from it because it was away, and that control has yet to decide which it gets back.
 	GivenUp bool `cbor:"70,keyasint,omitempty"`
 	// Away is how long it had been waited for when that was last stored.
@@ -163,6 +163,15 @@ func (s *state) current(ref quorum.Ref) *quorum.Record {
 		return r
 	}
 	return nil
+}
+
+// roster returns every node, in the order of their ids.
+func (s *state) roster() []quorum.Node {
+	nodes := make([]quorum.Node, len(s.ids))
+	for i, id := range s.ids {
+		nodes[i] = s.nodes[id].Node
+	}
+	return nodes
 }
 
 // nodesSince returns the nodes that changed after an epoch.

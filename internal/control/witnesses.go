@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// A start with no seal does not wait for ever for the partners with which its node may have lodged a count.
-// Control asks the rest when they return, and then does what it would have done at that start (rules 9 and 14).
+// A start with no seal does not wait for the witnesses with which its node may have lodged a count. Control asks the rest when
+// they return, and then does what it would have done at that start (rules 9 and 14). While they may have every copy of a
+// count, the node is unwitnessed: it works, but takes no proof from a partner that may have lost the same writes.
 
 const (
 	// askWitnessesEvery is the pause between two rounds of questions, and witnessesAtOnce the width of one.
@@ -22,49 +22,72 @@ const (
 	witnessesAtOnce   = 64
 )
 
-// openStart is a start with no seal whose disk a partner may yet show to have been an old copy.
-type openStart struct {
-	// Last names the start before it, with the count of commits that this one found on the disk.
-	Last wire.LodgedCount `cbor:"1,keyasint"`
-	// Seen is the epoch that the disk remembered. Whatever it had lost was written later.
-	Seen    quorum.Epoch    `cbor:"2,keyasint"`
-	Unheard []quorum.NodeID `cbor:"3,keyasint,omitempty"`
-	// Lodged is the higher count that a partner has shown, or 0.
-	Lodged uint64 `cbor:"4,keyasint,omitempty"`
-	// Seats are those that the node had, less any that have been marked for it since.
-	Seats []pastSeat `cbor:"5,keyasint"`
-}
-
-// pastSeat is a shard as it was at a start.
-type pastSeat struct {
-	_       struct{} `cbor:",toarray"`
-	Keys    extent.Range
-	Members [quorum.Replicas]quorum.NodeID
-}
-
-func (o openStart) closed() bool { return len(o.Seats) == 0 || (o.Lodged == 0 && len(o.Unheard) == 0) }
-
 // openStarts returns those of a node, once it has made a start with no seal.
-func (s *state) openStarts(old *nodeEntry, reg *wire.Registration) []openStart {
+func (s *state) openStarts(old *nodeEntry, reg *wire.Registration) []wire.OpenStart {
 	id := reg.Node.ID
-	o := openStart{
+	o := wire.OpenStart{
 		Last: wire.LodgedCount{Node: id, Disk: reg.Disk, Generation: s.Generation, Start: old.Start, Commits: reg.Commits},
-		Seen: min(reg.Seen, s.Epoch), Unheard: reg.Unheard,
+		Seen: min(reg.Seen, s.Epoch), Unheard: slices.Clip(reg.Unheard),
+	}
+	for _, w := range quorum.Witnesses(reg.Node, s.roster()) { // an old disk has an old roster
+		if len(reg.Heard)+len(reg.Unheard) > 0 && !slices.Contains(reg.Heard, w.ID) && !slices.Contains(o.Unheard, w.ID) {
+			o.Unheard = append(o.Unheard, w.ID)
+		}
 	}
 	for _, r := range s.involving[id] {
 		if r.Member(id) != nil {
-			seat := pastSeat{Keys: r.Keys}
+			seat := wire.PastSeat{Keys: r.Keys}
 			for i, m := range r.Members {
 				seat.Members[i] = m.Node
 			}
 			o.Seats = append(o.Seats, seat)
 		}
 	}
-	// The earliest are kept, since a partner that stays away has no count from a later start.
-	if o.closed() || old.forgetting(reg) != "" || len(old.Open) >= wire.KeptStarts {
+	if o.Closed() || old.forgetting(reg) != "" || old.uncounted() { // such a start is marked anyway
 		return old.Open
 	}
-	return append(slices.Clip(old.Open), o)
+	open := append(slices.Clip(old.Open), o)
+	if len(open) <= wire.KeptStarts {
+		return open
+	}
+	// The latest goes, since a witness that stays away has no count from a later start. But one that suspends the node stays if it can.
+	drop := wire.KeptStarts
+	for i, o := range open {
+		if !s.suspends(o) {
+			drop = i
+		}
+	}
+	return slices.Delete(open, drop, drop+1)
+}
+
+// suspends reports whether an open start is known to have been on an old disk, or has unheard witnesses that may have every copy of a count.
+func (s *state) suspends(o wire.OpenStart) bool {
+	var silent []quorum.Node
+	for _, id := range o.Unheard {
+		if entry := s.nodes[id]; entry != nil && !entry.Node.Forgotten {
+			silent = append(silent, entry.Node)
+		}
+	}
+	return o.Lodged > 0 || !quorum.OneFaultSilences(silent, s.roster())
+}
+
+// suspension returns what keeps a node from proof.
+func (s *state) suspension(id quorum.NodeID) (held wire.Suspension) {
+	for _, o := range s.nodes[id].Open {
+		if s.suspends(o) {
+			held.Unwitnessed = append(held.Unwitnessed, o)
+		}
+	}
+	return held
+}
+
+// recallSuspension takes back, in a rebuild, the questions that a running node was told of.
+func (d *draft) recallSuspension(entry *nodeEntry, held wire.Suspension) {
+	for _, o := range held.Unwitnessed {
+		if !slices.ContainsFunc(entry.Open, func(own wire.OpenStart) bool { return own.Last == o.Last }) {
+			entry.Open, entry.Unsealed = append(slices.Clip(entry.Open), o), d.Epoch
+		}
+	}
 }
 
 // question asks a witness for the counts that a node has lodged with it.
@@ -127,35 +150,35 @@ func (t *term) questions(s *state) (questions []question, due bool) {
 }
 
 // hearWitness applies an answer to the starts that were open when it was asked for.
-func (d *draft) hearWitness(q question, asked []openStart) {
+func (d *draft) hearWitness(q question, asked []wire.OpenStart) {
 	entry := d.editNode(q.node)
 	entry.Open = slices.Clone(entry.Open)
 	for i, o := range entry.Open {
-		if !slices.ContainsFunc(asked, func(a openStart) bool { return a.Last == o.Last }) {
+		if !slices.ContainsFunc(asked, func(a wire.OpenStart) bool { return a.Last == o.Last }) {
 			continue
 		}
 		o.Unheard = slices.DeleteFunc(slices.Clone(o.Unheard), func(id quorum.NodeID) bool { return id == q.witness })
 		for _, count := range q.counts {
 			if count.SameStart(o.Last) && count.Commits > o.Last.Commits {
-				d.term.Log.Warn("a partner shows that a node has started on an old copy of its disk", "node", q.node, "partner", q.witness)
+				d.term.Log.Warn("a witness shows that a node has started on an old copy of its disk", "node", q.node, "witness", q.witness)
 				o.Lodged, o.Unheard = count.Commits, nil
 			}
 		}
 		entry.Open[i] = o
 	}
-	entry.Open = slices.DeleteFunc(entry.Open, openStart.closed)
+	entry.Open, d.told[q.node] = slices.DeleteFunc(entry.Open, wire.OpenStart.Closed), true
 }
 
 // markOldStarts acts on a node's starts that have turned out to be on an old disk. A record that may not change yet waits for a later call.
 func (d *draft) markOldStarts(id quorum.NodeID) {
 	open := d.nodes[id].Open
-	if !slices.ContainsFunc(open, func(o openStart) bool { return o.Lodged > 0 }) {
+	if !slices.ContainsFunc(open, func(o wire.OpenStart) bool { return o.Lodged > 0 }) {
 		return
 	}
 	open = slices.Clone(open)
 	var marked bool
 	for i, o := range open {
-		open[i].Seats = slices.DeleteFunc(slices.Clone(o.Seats), func(seat pastSeat) bool {
+		open[i].Seats = slices.DeleteFunc(slices.Clone(o.Seats), func(seat wire.PastSeat) bool {
 			records := slices.Clone(d.table.Overlapping(seat.Keys))
 			if o.Lodged == 0 || d.checkConfirmed(records...) != nil {
 				return false
@@ -168,13 +191,13 @@ func (d *draft) markOldStarts(id quorum.NodeID) {
 		})
 	}
 	if marked {
-		d.editNode(id).Open = slices.DeleteFunc(open, openStart.closed)
+		d.editNode(id).Open = slices.DeleteFunc(open, wire.OpenStart.Closed)
 	}
 }
 
 // markLate marks a member for an earlier start on an old disk. It may have been proven since by a partner that had lost the same writes.
 // So there is a doubt if a partner has had a start with no seal since the time of that disk.
-func (d *draft) markLate(r *quorum.Record, o openStart, seat pastSeat) {
+func (d *draft) markLate(r *quorum.Record, o wire.OpenStart, seat wire.PastSeat) {
 	const cause = "started on an old copy of its disk"
 	id := o.Last.Node
 	disk := quorum.Disk{Node: id, ID: o.Last.Disk, Start: o.Last.Start, Commits: o.Lodged}

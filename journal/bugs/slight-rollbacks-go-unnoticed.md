@@ -54,7 +54,7 @@ Fifteen seconds is also too little for machines that boot after a power cut. So 
 Three minutes were tried first. `TestAReleasedClusterOpensWhole` then stood still for that long, since its nodes come back at new ports and ask each other at the old ones. A node whose own address is new now keeps the 15 s.
 
 - **Cost:** such a start takes no writes for up to a minute, where it waited 15 s. An open start adds about 50 bytes a seat to the node's entry. With none open, control makes no call and no transaction.
-- **Left:** answers can be short from the end of the wait until a witness is back. A disk that was really old can make a needless doubt, if a partner's reboot came long before or after.
+- **Left:** answers can be short from the end of the wait until a witness is back, which [0.9.0 has ended](short-until-a-witness-returns.md). A disk that was really old can make a needless doubt, if a partner's reboot came long before or after.
 - **Tests:** those of `late_witnesses_test.go`. `TestRule9LateWitnessesAccuseNoIntactDisk` cuts the power twice, with intact disks, and needs no operator.
 
 ## A commit after hearing one partner

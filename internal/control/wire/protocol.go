@@ -110,10 +110,10 @@ type Registration struct {
 	Damaged       bool
 	Digest        extent.Digest
 	Seal          *quorum.Seal `cbor:"Mirror"`
-	// Lodged is the latest count that the node's partners have from it. Only a start with no seal asks them.
+	// Lodged is the latest count that the node's witnesses have from it. Only a start with no seal asks them.
 	Lodged LodgedCount `cbor:",omitzero"`
-	// Unheard has the partners that may have such a count, and have not answered.
-	Unheard []quorum.NodeID `cbor:",omitempty"`
+	// Unheard has those that have not answered, and Heard the rest.
+	Unheard, Heard []quorum.NodeID `cbor:",omitempty"`
 	// Adrift says that the disk has been away or been replaced since Seal was written.
 	Adrift bool `cbor:",omitempty"`
 	// Blank says that the disk, though it may have an id, has never had a record or a write.
@@ -188,6 +188,8 @@ type Heartbeat struct {
 	RemoteBucket bool
 	// Refilling says that it has lost rows with a disk, and that they are not restored yet.
 	Refilling bool `cbor:",omitempty"`
+	// Suspended says that it has a Suspension, and wants to hear at once of its end.
+	Suspended bool `cbor:",omitempty"`
 	// NewestShelf is the highest version that the node has seen of any shelf.
 	NewestShelf quorum.Epoch
 	// TenantsStored is the version of the tenants' policies that the node would remember after a restart.
@@ -270,6 +272,8 @@ type Update struct {
 	Spared bool
 	// GivenUp, in the answer to a heartbeat, says that the node may yet get its former shelves back, and is to delete nothing of them.
 	GivenUp bool `cbor:",omitempty"`
+	// Suspension is set in the answer to a registration or a heartbeat. Records has whatever came of one that has ended.
+	Suspension Suspension `cbor:",omitzero"`
 	// Controls, in the answer to a heartbeat, has the addresses of the control processes.
 	Controls []string
 	// Tenure is set in the answer to a call that named the node's own.
@@ -352,9 +356,12 @@ type Testimony struct {
 	// Records are those that involve the node.
 	Records []*quorum.Record
 	// Hints names what remains of such records, when the node has yet to hear what replaced them.
-	Hints  []quorum.Ref `cbor:",omitempty"`
-	Nodes  []quorum.Node
-	Orders Orders `cbor:",omitzero"`
+	Hints []quorum.Ref `cbor:",omitempty"`
+	// Nodes is the whole roster. Before release 0.9.0, a disk had only those that share a shard with the node.
+	Nodes []quorum.Node
+	// Suspension is that of a start that is running.
+	Suspension Suspension `cbor:",omitzero"`
+	Orders     Orders     `cbor:",omitzero"`
 	// Home is that of the node's Registration.
 	Home uint64 `cbor:",omitempty"`
 	// Admitted is the ID of the first tenure that a running start followed.
@@ -386,7 +393,7 @@ type Counted struct {
 	Unstored, Stuck bool `cbor:",omitempty"`
 }
 
-// LodgedCount is a count that a start left with its partners, because it could not reach control.
+// LodgedCount is a count that a start left with its witnesses, because it could not reach control.
 type LodgedCount struct {
 	Node                             quorum.NodeID
 	Disk, Generation, Start, Commits uint64
@@ -398,7 +405,7 @@ func (c LodgedCount) SameStart(o LodgedCount) bool {
 	return c == o
 }
 
-// KeptStarts is for how many of a node's starts a partner keeps a count, and control waits for one.
+// KeptStarts is for how many of a node's starts a witness keeps a count, and control waits for one.
 const KeptStarts = 8
 
 // Collect asks a node for the counts that another has lodged with it.

@@ -66,12 +66,19 @@ type Standing struct {
 	merged map[Ref][]NodeID
 	// unsure lists the records in which the node has needed a peer that has lost data.
 	unsure []Ref
+	// unwitnessed says that witnesses who could show the node's disk to be old are still to be heard (rule 9).
+	unwitnessed bool
+	// met lists the records in which it has merged from a peer that, for that reason, counts only toward commits.
+	met []Ref
 }
 
 // NewStanding returns the standing of a start, which is unproven except where it is sealed (rule 1).
 func NewStanding(self NodeID, sealed []Proof) *Standing {
 	return &Standing{self: self, proofs: slices.Clone(sealed), merged: map[Ref][]NodeID{}}
 }
+
+// Suspend says whether the node is unwitnessed. If so, an unproven peer may have lost the same writes, and gives it no proof.
+func (s *Standing) Suspend(unwitnessed bool) { s.unwitnessed = unwitnessed }
 
 // Proofs returns what a seal should list.
 func (s *Standing) Proofs() []Proof { return slices.Clone(s.proofs) }
@@ -85,7 +92,11 @@ func (s *Standing) MayVouch(r *Record) bool { return r.Counts(s.self) && s.Prove
 // MayCommit reports whether the node's commit counts toward a write. An unproven
 // member needs one peer's known (rule 3), and a forgetful one both (rule 8).
 func (s *Standing) MayCommit(r *Record) bool {
-	return r.Counts(s.self) && !r.Halted() && (s.Proven(r) || (len(s.merged[r.Ref()]) > 0 && !r.Member(s.self).Forgetful))
+	return r.Counts(s.self) && !r.Halted() && (s.Proven(r) || (s.hasMet(r) && !r.Member(s.self).Forgetful))
+}
+
+func (s *Standing) hasMet(r *Record) bool {
+	return len(s.merged[r.Ref()]) > 0 || slices.Contains(s.met, r.Ref())
 }
 
 // MayJoin reports whether the node is r's joiner and may finish the move (rule 6).
@@ -121,11 +132,20 @@ func (s *Standing) AwaitsOnlyForgotten(r *Record) bool {
 func (s *Standing) Merged(r *Record, peer NodeID, peerProven bool) {
 	switch me, other := r.Member(s.self), r.Member(peer); {
 	case !slices.Contains(s.Awaited(r), peer), me == nil && !peerProven:
-	case peerProven, !me.hides(other) && !other.hides(me):
+	case peerProven, !me.hides(other) && !other.hides(me) && !s.unwitnessed:
 		s.merged[r.Ref()] = append(s.merged[r.Ref()], peer)
-	case other.hides(me) && !slices.Contains(s.unsure, r.Ref()):
-		s.unsure = append(s.unsure, r.Ref())
+	case other.hides(me):
+		s.unsure = withRef(s.unsure, r.Ref())
+	case !me.hides(other):
+		s.met = withRef(s.met, r.Ref())
 	}
+}
+
+func withRef(refs []Ref, ref Ref) []Ref {
+	if slices.Contains(refs, ref) {
+		return refs
+	}
+	return append(refs, ref)
 }
 
 // hides reports whether m has lost what would show o's disk to be old, and o has no mark that says so (rule 14).
@@ -139,11 +159,14 @@ func (s *Standing) Unsure(r *Record) bool { return slices.Contains(s.unsure, r.R
 // whether Proofs changed.
 func (s *Standing) Settle(current []*Record) bool {
 	var proofs []Proof
-	var unsure []Ref
+	var unsure, met []Ref
 	merged := map[Ref][]NodeID{}
 	for _, r := range current {
 		if s.Unsure(r) {
 			unsure = append(unsure, r.Ref())
+		}
+		if slices.Contains(s.met, r.Ref()) {
+			met = append(met, r.Ref())
 		}
 		heard := s.merged[r.Ref()]
 		switch me := r.Member(s.self); {
@@ -157,7 +180,7 @@ func (s *Standing) Settle(current []*Record) bool {
 		}
 	}
 	changed := !slices.Equal(proofs, s.proofs)
-	s.proofs, s.merged, s.unsure = proofs, merged, unsure
+	s.proofs, s.merged, s.unsure, s.met = proofs, merged, unsure, met
 	return changed
 }
 

@@ -232,9 +232,6 @@ func (a auditor) excuse(err error) error {
 // epoch while neither knows of a saved row (P4, P7). It finds a short answer
 // without a client having to ask the right pair at the right moment.
 func (c *Cluster) CheckVouchers() {
-	if c.Unwitnessed {
-		return
-	}
 	type voucher struct {
 		host  *Host
 		cells []store.Cell

@@ -33,7 +33,7 @@ func (s *story) lodgeCounts() (putBack func(...*sim.Host)) {
 	}
 }
 
-// bootWithoutWitnesses cuts the power, and starts only control and one shard's members, until they have given up waiting.
+// bootWithoutWitnesses cuts the power, and starts only control and one shard's members, for longer than any of them waits.
 func (s *story) bootWithoutWitnesses() {
 	s.cutPower()
 	s.Control.Start()
@@ -46,7 +46,6 @@ func (s *story) bootWithoutWitnesses() {
 func (s *story) witnessesReturn() {
 	s.startAll(s.Hosts...)
 	s.Sleep(heededWithin)
-	s.Unwitnessed = false
 	s.CheckVouchers()
 	s.Sleep(time.Minute)
 	s.refused(s.Hosts...)
@@ -75,9 +74,10 @@ func TestRule9AWitnessThatStartsLateIsHeeded(t *testing.T) {
 func TestRule9AWitnessThatReturnsAfterTheWaitRaisesADoubt(t *testing.T) {
 	t.Parallel()
 	for name, meanwhile := range map[string]func(*story){
-		"nothing":               func(*story) {},
-		"another power cut":     (*story).bootWithoutWitnesses,
-		"an hour of new writes": func(s *story) { _ = s.Write(s.a, s.Scrape()); s.Sleep(time.Hour) },
+		"nothing":                func(*story) {},
+		"another power cut":      (*story).bootWithoutWitnesses,
+		"control loses its data": func(s *story) { s.loseControl(); s.Sleep(time.Minute); s.refused(s.a, s.b, s.c) },
+		"an hour of new writes":  func(s *story) { _ = s.Write(s.a, s.Scrape()); s.Sleep(time.Hour) },
 		"the later starts lodge their counts": func(s *story) {
 			lift := s.drop(func(p simnet.Packet) bool { // control's questions
 				return p.Method == "member.lodged" && !slices.ContainsFunc(s.Hosts, func(h *sim.Host) bool { return h.Addr == p.From })
@@ -95,8 +95,8 @@ func TestRule9AWitnessThatReturnsAfterTheWaitRaisesADoubt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(s *story) {
 				s.lodgeCounts()(s.a, s.b)
-				s.Unwitnessed = true
 				s.bootWithoutWitnesses()
+				s.refused(s.a, s.b, s.c)
 				s.Empty(s.Holes(s.a).Doubts)
 				meanwhile(s)
 				s.witnessesReturn()
@@ -202,4 +202,40 @@ func TestRule9WhereTwoRollbacksLookLikeAPowerCut(t *testing.T) {
 		tell(s, fate{})
 	})
 	require.ErrorContains(t, err, "would both vouch")
+}
+
+func TestRule9UnwitnessedMembersTakeWritesAndNeedNoOperator(t *testing.T) {
+	play(t, func(s *story) {
+		s.lodgeCounts()
+		s.bootWithoutWitnesses()
+		s.NoError(s.Write(s.a, s.NewRows(s.World.Now(), s.Series[0])))
+		s.Sleep(5 * time.Minute)
+		s.refused(s.a, s.b, s.c)
+		s.Empty(s.Holes(s.a).Doubts)
+		s.startAll(s.Hosts...)
+		s.soon(heededWithin, "they are proven", func() bool { return s.proven(s.a) && s.proven(s.b) && s.proven(s.c) })
+		s.unaided()
+	}, nodes(6), manyShards)
+}
+
+func TestRule9APowerCutAfterTheLossOfAZoneSuspendsNobody(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		lost := s.c.Node.View.Zone(s.c.ID)
+		var left []*sim.Host
+		for _, h := range s.Hosts {
+			if s.a.Node.View.Zone(h.ID) == lost {
+				h.PowerCut()
+			} else {
+				left = append(left, h)
+			}
+		}
+		s.Sleep(5 * time.Minute)
+		s.save(s.a)
+		s.cutPower()
+		s.Control.Start()
+		s.startAll(left...)
+		s.Sleep(15 * time.Second)
+		s.whole(left...)
+	}, nodes(6), manyShards)
 }

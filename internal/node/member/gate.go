@@ -96,9 +96,34 @@ func (v *View) begin(r *wire.Registered) {
 	v.seal = quorum.Seal{Generation: r.Seal.Generation, Start: r.Seal.Start}
 	v.endpoint.SetGeneration(r.Seal.Generation)
 	v.standing = quorum.NewStanding(v.Self(), r.Seal.Proofs)
+	v.suspendLocked(r.Update.Suspension)
 	v.active.Store(true)
 	v.mu.Unlock()
 	v.apply(&r.Update)
+}
+
+// Suspension returns what keeps this start from proof.
+func (v *View) Suspension() wire.Suspension {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.suspension
+}
+
+// suspend takes control's word on that. The records that came with it must have been applied.
+func (v *View) suspend(held wire.Suspension) {
+	if old := v.Suspension(); !old.Holds() && !held.Holds() {
+		return
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.suspendLocked(held); !held.Holds() {
+		v.changed.Notify()
+	}
+}
+
+func (v *View) suspendLocked(held wire.Suspension) {
+	v.suspension = held
+	v.standing.Suspend(len(held.Unwitnessed) > 0)
 }
 
 // end stops all further commits and vouching.

@@ -80,7 +80,7 @@ func (s *Session) beatOnce(ctx context.Context, calls *beatCalls) error {
 		Identity: s.identity(), Serial: s.beats.Add(1), Wait: wait, Clock: s.rt.Now().UnixMilli(), Commits: s.Store.Commits(),
 		FreeBytes: room.FreeBytes, TotalBytes: room.TotalBytes, RemoteBucket: s.RemoteBucket, Refilling: s.Disk().Loss != NoLoss,
 		Shards: shards, Shelves: shelves, Copying: copying, NewestShelf: s.View.newestShelf(), Time: s.timeReport(),
-		Machine: s.Self.Machine, Role: s.Self.Role,
+		Machine: s.Self.Machine, Role: s.Self.Role, Suspended: s.View.Suspension().Holds(),
 		VersionStored: compat.Version(s.versionStored.Load()),
 		EraStored:     era, Health: report, VerdictsHeard: s.verdictsHeard, OrdersStored: quorum.Epoch(s.ordersStored.Load()),
 		TenantsStored: policies.Version, TenantsStoredBy: policies.Tenure, OverhearsTenants: s.View.overhearsTenants(),
@@ -98,6 +98,7 @@ func (s *Session) beatOnce(ctx context.Context, calls *beatCalls) error {
 		s.answers.Add(1)
 		unformed := len(s.View.Table()) == 0
 		s.View.apply(update)
+		s.View.suspend(update.Suspension)
 		if unformed && quorum.Table(update.Records).Complete() {
 			s.routed.Store(uint64(update.Epoch)) // or every node of a new cluster would read them all again
 		}

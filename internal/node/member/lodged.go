@@ -5,7 +5,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -15,21 +14,17 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// A node whose count of commits does not reach control lodges it with a few partners, which store it.
+// A node whose count of commits does not reach control lodges it with a few witnesses, which store it.
 // Its next start collects it and shows it to control, so a disk from that time is known to be old (rule 9).
-// Control asks the partners that did not answer, once they are back.
+// Control asks the witnesses that did not answer, once they are back.
 
 const (
 	// lodgeAfter is how long control has to take a count.
 	lodgeAfter = time.Second
-	// A count goes to lodgings of the node's first maxLodgings partners. A start asks all of those.
-	lodgings, maxLodgings = 3, 8
+	// lodgings is how many of the node's witnesses get it. A start asks them all.
+	lodgings = 3
 	// lodgeTimeout bounds those calls, which a start and a stop wait for.
 	lodgeTimeout = 500 * time.Millisecond
-	// collectPatience is how long a start waits while partners in several zones are silent.
-	collectPatience = 15 * time.Second
-	// sitePatience takes its place while those are half of them or more, as when a site boots. Few of its shards could be proven anyway.
-	sitePatience = time.Minute
 )
 
 var lodgeCount = rpc.NewMethod[wire.LodgedCount, wire.Empty]("member.lodge")
@@ -71,7 +66,7 @@ func (l *lodgedCounts) encode() ([]byte, error) {
 // rememberLodged keeps the counts of other nodes on the disk, so that they outlive a power cut.
 func (s *Session) rememberLodged(ctx context.Context) {
 	for ctx.Err() == nil && s.rt.Wait(ctx, s.lodged.changed, sched.Forever) {
-		_ = s.persevere(ctx, "store the counts of partners", func() error { // it fails only if the node is stopping
+		_ = s.persevere(ctx, "store the counts of witnesses", func() error { // it fails only if the node is stopping
 			counts, err := s.lodged.encode()
 			if err != nil {
 				return err
@@ -106,7 +101,7 @@ func compareCounts(a, b wire.LodgedCount) int {
 	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Start, b.Start), cmp.Compare(a.Commits, b.Commits))
 }
 
-// lodge gives partners the counts that control has not stored, once it stops taking them.
+// lodge gives witnesses the counts that control has not stored, once it stops taking them.
 func (s *Session) lodge(ctx context.Context) {
 	var lodged uint64
 	for ctx.Err() == nil {
@@ -128,18 +123,18 @@ func (s *Session) lodgeOnce(ctx context.Context) uint64 {
 	defer cancel()
 	t := s.testimony()
 	count := &wire.LodgedCount{Node: t.Node, Disk: t.Disk, Generation: t.Generation, Start: t.Start, Commits: t.Commits}
-	var partners, suspects []quorum.Node
-	for _, n := range s.firstPartners(t) {
+	var well, suspects []quorum.Node
+	for _, n := range quorum.Witnesses(s.Self, t.Nodes) {
 		if !s.View.Suspect(n.ID) {
-			partners = append(partners, n)
+			well = append(well, n)
 		} else if !s.View.endpoint.Unreachable(n.ID) {
 			suspects = append(suspects, n)
 		}
 	}
-	partners = append(partners, suspects...)
-	took := make([]bool, min(len(partners), lodgings))
+	witnesses := append(quorum.Witnesses(s.Self, well), suspects...) // spread over the zones again
+	took := make([]bool, min(len(witnesses), lodgings))
 	_ = sched.Each(s.rt, len(took), lodgings, func(i int) error {
-		_, err := lodgeCount.Call(ctx, s.View.endpoint, rpc.Address(partners[i]), count)
+		_, err := lodgeCount.Call(ctx, s.View.endpoint, rpc.Address(witnesses[i]), count)
 		took[i] = err == nil
 		return nil
 	})
@@ -149,7 +144,7 @@ func (s *Session) lodgeOnce(ctx context.Context) uint64 {
 	return count.Commits
 }
 
-// collectLodged raises latest to what an earlier start has lodged with the unheard ones of all its partners, and returns those that did not answer.
+// collectLodged raises latest to what an earlier start has lodged with the unheard ones of all its witnesses, and returns those that did not answer.
 // Its patience counts from the uptime began.
 func (s *Session) collectLodged(ctx context.Context, unheard []quorum.Node, all int, latest *wire.LodgedCount, began time.Duration) []quorum.Node {
 	for pause := sched.Backoff(0); ; {
@@ -160,44 +155,22 @@ func (s *Session) collectLodged(ctx context.Context, unheard []quorum.Node, all 
 	}
 }
 
-// patienceFor is how long a start waits while some of all its partners are silent. A lost node or zone must not delay it.
-func (s *Session) patienceFor(silent []quorum.Node, all int) time.Duration {
-	// If this node has a new address, its partners probably have too, and would stay silent at their old ones.
-	stayed := slices.ContainsFunc(s.remembered.Nodes, func(n quorum.Node) bool { return n.ID == s.Self.ID && n.Addr == s.Self.Addr })
-	switch {
-	case all < quorum.Replicas: // with only two partners, proof waits for both anyway (rule 3)
-		return 0
-	case !slices.ContainsFunc(silent, func(n quorum.Node) bool { return !strings.EqualFold(n.Zone, silent[0].Zone) }):
-		return 0
-	case 2*len(silent) < all || !stayed:
-		return collectPatience
-	}
-	return sitePatience
-}
-
-func (s *Session) askLodged(ctx context.Context, partners []quorum.Node, latest *wire.LodgedCount) (silent []quorum.Node) {
+func (s *Session) askLodged(ctx context.Context, witnesses []quorum.Node, latest *wire.LodgedCount) (silent []quorum.Node) {
 	ctx, cancel := s.rt.WithTimeout(ctx, lodgeTimeout)
 	defer cancel()
 	var mu sync.Mutex
-	_ = sched.Each(s.rt, len(partners), maxLodgings, func(i int) error {
-		count, err := wire.Collect.Call(ctx, s.View.endpoint, rpc.Address(partners[i]), &s.Self.ID)
+	_ = sched.Each(s.rt, len(witnesses), quorum.MaxWitnesses, func(i int) error {
+		count, err := wire.Collect.Call(ctx, s.View.endpoint, rpc.Address(witnesses[i]), &s.Self.ID)
 		mu.Lock()
 		defer mu.Unlock()
 		if err != nil {
-			silent = append(silent, partners[i])
+			silent = append(silent, witnesses[i])
 		} else if compareCounts(count.LodgedCount, *latest) > 0 {
 			*latest = count.LodgedCount
 		}
 		return nil
 	})
 	return silent
-}
-
-// firstPartners returns the partners whose ids follow this node's.
-func (s *Session) firstPartners(t *wire.Testimony) []quorum.Node {
-	partners := slices.DeleteFunc(slices.Clone(t.Nodes), func(n quorum.Node) bool { return n.ID == s.Self.ID || n.Forgotten })
-	at := max(slices.IndexFunc(partners, func(n quorum.Node) bool { return n.ID > s.Self.ID }), 0)
-	return slices.Concat(partners[at:], partners[:at])[:min(len(partners), maxLodgings)]
 }
 
 // countGap is the least time between two reports of the commit count.

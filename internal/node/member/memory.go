@@ -103,20 +103,9 @@ func (s *Session) testimony() *wire.Testimony {
 	t := &wire.Testimony{Identity: s.identity(), Disk: s.disk, Home: s.Home, Calendar: s.View.Clock.Calendar()}
 	t.Records, t.Hints = s.View.recordsAndHints()
 	t.Commits, t.Orders = s.Store.Commits(), s.View.Orders()
-	t.Open = s.View.PastDays().Open
+	t.Open, t.Nodes = s.View.PastDays().Open, s.View.Roster()
 	for _, r := range t.Records {
 		t.Seen = max(t.Seen, r.Epoch)
-	}
-	named := map[quorum.NodeID]bool{s.Self.ID: true}
-	for _, r := range t.Records {
-		for _, id := range r.Involved() {
-			named[id] = true
-		}
-	}
-	for _, n := range s.View.Roster() {
-		if n.Forgotten || named[n.ID] {
-			t.Nodes = append(t.Nodes, n)
-		}
 	}
 	return t
 }
@@ -146,22 +135,10 @@ func (s *Session) testify() *wire.Testimony {
 	v.mu.Unlock()
 	t := s.testimony()
 	if t.Start > 0 {
-		t.Admitted = admitted
+		t.Admitted, t.Suspension = admitted, v.Suspension()
 		t.Shelves, t.Seen = wire.Shelves(v.MyShelves()), max(t.Seen, v.newestShelf())
-		t.Nodes = append(t.Nodes, v.spares()...)
 	}
 	return t
-}
-
-// spares returns the other nodes that no shard involves. A rebuild would not otherwise hear of them.
-func (v *View) spares() []quorum.Node {
-	holders := map[quorum.NodeID]bool{v.Self(): true}
-	for _, r := range v.Table() {
-		for _, id := range r.Holders() {
-			holders[id] = true
-		}
-	}
-	return slices.DeleteFunc(v.Nodes(), func(n quorum.Node) bool { return holders[n.ID] || n.Forgotten })
 }
 
 // testimonies returns a function to call once control has answered a heartbeat that

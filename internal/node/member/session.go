@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -163,15 +164,19 @@ func (s *Session) Join(ctx context.Context) error {
 	ctx, cancel := s.outlast(stopping, farewellTimeout)
 	defer cancel()
 	var registered *wire.Registered
-	partners, began := s.firstPartners(&s.remembered), s.rt.Uptime()
-	unheard := partners
+	witnesses, began := quorum.Witnesses(s.Self, s.remembered.Nodes), s.rt.Uptime()
+	unheard := witnesses
 	err := s.persevere(stopping, "register", func() (err error) {
 		if (boot.Seal == nil || boot.Adrift) && !req.Insists {
-			unheard = s.collectLodged(stopping, unheard, len(partners), &req.Lodged, began)
+			unheard = s.collectLodged(stopping, unheard, len(witnesses), &req.Lodged, began)
 		}
-		req.Unheard = nil
-		for _, n := range unheard {
-			req.Unheard = append(req.Unheard, n.ID)
+		req.Unheard, req.Heard = nil, nil
+		for _, n := range witnesses {
+			if slices.Contains(unheard, n) {
+				req.Unheard = append(req.Unheard, n.ID)
+			} else {
+				req.Heard = append(req.Heard, n.ID)
+			}
 		}
 		req.Nonce, req.Clock = s.nonce, s.rt.Now().UnixMilli()
 		registered, err = ask(ctx, s, wire.Register, req, callTimeout)
@@ -216,6 +221,9 @@ func (s *Session) Join(ctx context.Context) error {
 	s.noteTold(&registered.Update)
 	s.View.begin(registered)
 	s.Log.Info("registered", "start", registered.Seal.Start, "shards", len(s.View.Mine()), "sealed", len(registered.Seal.Proofs))
+	if (boot.Seal == nil || boot.Adrift) && len(unheard) > 0 && len(registered.Update.Suspension.Unwitnessed) > 0 {
+		s.Log.Warn("this start has no seal, and its witnesses are away; shards in which another member is unproven refuse queries until they are back or forgotten", "witnesses", req.Unheard)
+	}
 	if len(registered.Update.Records) == 0 {
 		s.Log.Warn(wire.Unformed)
 	}

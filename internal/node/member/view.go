@@ -39,7 +39,7 @@ type View struct {
 	unmet sched.Signal
 	// rivalled says that a peer has shown a record of an era that this node does not follow.
 	rivalled sched.Signal
-	// revision counts changes to mine and to the calendar, and stored those that are on the disk.
+	// revision counts changes to mine, the roster and the calendar, and stored those that are on the disk.
 	revision, stored atomic.Uint64
 	storedChanged    sched.Broadcast
 
@@ -62,6 +62,7 @@ type View struct {
 	standing      *quorum.Standing
 	seal          quorum.Seal // this start's generation and count
 	active        atomic.Bool // registered, and neither stopping nor superseded; every call reads it, without mu
+	suspension    wire.Suspension
 	bulk          Bulk
 	orders        wire.Orders
 	tenure        wire.Tenure // of the last reply from control
@@ -363,6 +364,8 @@ func (v *View) learnLocked(nodes []quorum.Node) {
 	if learnt {
 		v.roster = slices.SortedFunc(maps.Values(v.nodes), func(a, b quorum.Node) int { return cmp.Compare(a.ID, b.ID) })
 		v.endpoint.SetZones(v.roster)
+		v.revision.Add(1)
+		v.changed.Notify()
 	}
 }
 

@@ -75,7 +75,7 @@ var mishaps = func() []mishap {
 func (m model) allows(s *state, n int8, h mishap) bool {
 	others := nodes &^ search.Of(n)
 	switch {
-	case h.tenure != same && !m.tenures, h.disk == shownLate && (!m.late || !s.saved):
+	case h.tenure != same && !m.tenures, h.disk == shownLate && (!m.late || !s.saved), h.disk == rolledBack && m.suspends:
 		return false
 	case m.late && (h.ending != crash || h.memory == unmounted):
 		return false // with those, the search would take too much memory
@@ -245,10 +245,12 @@ func (m model) witnessSteps(s state, n int8, to visit) {
 		return
 	}
 	s.awaited.Put(n, false)
-	for epoch := range s.epoch + 1 {
-		s.records[epoch].unheeded = true
+	if !m.suspends {
+		for epoch := range s.epoch + 1 {
+			s.records[epoch].unheeded = true
+		}
+		s.read = read{}
 	}
-	s.read = read{}
 	if m.keeps(lateMark) {
 		m.mark(&s, n, false)
 	} else {
@@ -256,6 +258,9 @@ func (m model) witnessSteps(s state, n int8, to visit) {
 	}
 	if s.unsealed&^search.Of(n) != 0 && m.keeps(lateDoubt) {
 		s.records[s.epoch].doubted = true
+	}
+	if m.suspends { // the answer that ends its suspension has the record too
+		s.processes[n].epoch, s.processes[n].heard = s.epoch, 0
 	}
 	to(step{Format: "a witness shows that %d has started on an old disk", A: n}, s)
 }

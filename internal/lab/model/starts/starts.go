@@ -30,6 +30,7 @@ const (
 	markAgain        search.Clause = "14: beside a displaced peer, each unsealed start of a marked member is a doubt"
 	lateMark         search.Clause = "9: a witness that returns late marks the member"
 	lateDoubt        search.Clause = "9: it makes a doubt if a partner has started without a seal"
+	awaitWitnesses   search.Clause = "9: an unwitnessed member takes proof only from proven partners"
 )
 
 // A scenario bounds one search.
@@ -41,7 +42,8 @@ type scenario struct {
 	// new machine while the old one runs on. forgets lets an operator forget one node.
 	// tenures lets control restart, or be put back, between two starts.
 	// late lets a witness show a rollback only after the start. No read is checked until it has.
-	seals, twins, forgets, tenures, late bool
+	// With suspends, such a start is unwitnessed, every rollback has a witness, and every read is checked.
+	seals, twins, forgets, tenures, late, suspends bool
 }
 
 var (
@@ -51,11 +53,12 @@ var (
 	forgotten = scenario{name: "two starts and a forgotten node", starts: 2, seals: true, forgets: true}
 	refounded = scenario{name: "three starts, with a control that restarts or is put back", starts: 3, seals: true, tenures: true}
 	witnessed = scenario{name: "three starts, with witnesses that return late", starts: 3, seals: true, late: true}
+	suspended = scenario{name: "three starts, with witnesses that stay away", starts: 3, seals: true, late: true, suspends: true}
 )
 
 // Checks returns a search of each scenario, and one without each clause.
 func Checks() (checks []search.Check) {
-	for _, s := range []scenario{sealed, replaced, mixed, forgotten, refounded, witnessed} {
+	for _, s := range []scenario{sealed, replaced, mixed, forgotten, refounded, witnessed, suspended} {
 		checks = append(checks, search.Holds(s.name, model{scenario: s}, search.WholeAnswer, search.Doubted))
 	}
 	needs := func(s scenario, clauses ...search.Clause) {
@@ -72,6 +75,7 @@ func Checks() (checks []search.Check) {
 	needs(mixed, halt, emptyPeer)
 	needs(replaced, markAgain)
 	needs(witnessed, lateMark, lateDoubt)
+	needs(suspended, awaitWitnesses)
 	return checks
 }
 

@@ -17,7 +17,7 @@ func (m model) Steps(s state, onward visit) {
 		if s.processes[p].running {
 			s.epochSteps(p, to)
 			m.catchUpSteps(&s, p, to)
-			s.readSteps(p, to)
+			m.readSteps(&s, p, to)
 		}
 	}
 	m.writeSteps(s, to)
@@ -67,6 +67,9 @@ func (m model) catchUpSteps(s *state, p int8, to visit) {
 		if m.keeps(emptyPeer) && !peer.proven && (r.hides(nodeOf(p), nodeOf(q)) || r.hides(nodeOf(q), nodeOf(p))) {
 			continue
 		}
+		if m.suspends && m.keeps(awaitWitnesses) && s.awaited.Has(nodeOf(p)) && !peer.proven {
+			continue
+		}
 		next := *s
 		merged := &next.processes[p]
 		merged.knows = me.knows || peer.knows
@@ -108,11 +111,11 @@ func (m model) writeSteps(s state, to visit) {
 }
 
 // readSteps follows only the replies that lack the write, since any other makes the answer whole.
-func (s *state) readSteps(p int8, to visit) {
+func (m model) readSteps(s *state, p int8, to visit) {
 	me, next := s.processes[p], *s
 	st := step{Format: "process %d vouches", A: p}
 	switch {
-	case !s.saved || !me.proven || s.awaited != 0 || s.records[me.epoch].unheeded:
+	case !s.saved || !me.proven || (s.awaited != 0 && !m.suspends) || s.records[me.epoch].unheeded:
 		return
 	case s.records[me.epoch].doubted:
 		st.Shows = search.Doubted

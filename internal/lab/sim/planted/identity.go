@@ -18,7 +18,7 @@ var identityBugs = []bug{
 		{"control/rebuild_identity.go", " || len(b.byCluster[t.Cluster]) > len(b.byCluster[b.leading])", ""},
 	}},
 	{"identity: peers are not asked for the holder", "TestAnIDIsRefusedWhileItsHolderIsHeard", []edit{
-		{"control/holder.go", "if peer != id {", "if false {"},
+		{"control/holder.go", "peers := s.peersOf(entry.Node)", "peers := s.peersOf(entry.Node)[:0]"},
 	}},
 	{"identity: the holder's heartbeats do not count", "TestAnIDIsRefusedWhileItsHolderIsHeard", []edit{
 		{"control/holder.go", "case p.live(now):", "case false:"},

@@ -105,7 +105,8 @@ func TestADoubtOfForgottenKeysNamesNodesThatWereLost(t *testing.T) {
 }
 
 func TestASpareNodeThatMissedARebuildRaisesNoDoubt(t *testing.T) {
-	for name, witnessesKnowIt := range map[string]bool{"running witnesses name it": true, "no witness does": false} {
+	type history struct{ membersRestart, witnessesKnowIt bool }
+	for name, when := range map[string]history{"running witnesses name it": {false, true}, "their disks do": {true, true}, "no witness does": {true, false}} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(s *story) {
 				spare := s.outsiders()[0]
@@ -113,17 +114,22 @@ func TestASpareNodeThatMissedARebuildRaisesNoDoubt(t *testing.T) {
 				s.NoError(s.Drain(spare.ID, false))
 				s.Await("it has no seat", func() bool { return len(spare.Node.View.Mine())+len(spare.Node.View.MyShelves()) == 0 })
 				s.save(s.a)
-				spare.Isolate()
-				process := spare.Process
-				if !witnessesKnowIt {
+				if when.membersRestart {
 					for _, h := range members {
 						h.Kill()
 					}
 				}
+				if !when.witnessesKnowIt {
+					spare.Kill()
+					spare = s.AddHost()
+					spare.AwaitServing()
+				}
+				spare.Isolate()
+				process := spare.Process
 				s.loseControl()
 				s.startInTurn(members...)
 				s.awaitRebuilt(s.a)
-				if !witnessesKnowIt {
+				if when.membersRestart {
 					s.dismissNow()
 				}
 				s.Sleep(10 * time.Second)
@@ -134,7 +140,7 @@ func TestASpareNodeThatMissedARebuildRaisesNoDoubt(t *testing.T) {
 				s.heal()
 				s.Sleep(15 * time.Second)
 				s.unaided()
-				s.Equal(witnessesKnowIt, spare.Process == process, "it starts again only if control cannot place it")
+				s.Equal(when.witnessesKnowIt, spare.Process == process, "it starts again only if control cannot place it")
 			}, nodes(4))
 		})
 	}

@@ -71,6 +71,7 @@ func (s *state) newestPolicies(ts testimonies, v verdict) tenant.Policies {
 		current := slices.DeleteFunc(ts.witnesses(), func(w *wire.Testimony) bool { return !w.Current() })
 		joined = joined.Disputed(append(tablesOf(current), own), true).Disputed(tables, false)
 	}
+	joined = ts.withoutDeniedPurges(v, joined, own)
 	if !ts.recallEveryCommand(v) {
 		joined.List = slices.Clone(joined.List)
 		for i, r := range joined.List {

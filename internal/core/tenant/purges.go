@@ -94,6 +94,24 @@ func (rs Policies) Purges() (purges Purges) {
 	return purges
 }
 
+// GivesUp reports whether the policies have given up the rows of a purge.
+func (rs Policies) GivesUp(p Purge) bool {
+	r := rs.Of(p.Tenant)
+	return r.Floor > p.Bounds().MaxTime || p.Series != nil && r.Series.Find(p.Series.ID).Stage >= GivenUp
+}
+
+// Spared returns those purges of an earlier table whose rows this one keeps, or has yet to decide on.
+func (rs Policies) Spared(earlier Policies) Purges {
+	return slices.DeleteFunc(earlier.Purges(), func(p Purge) bool {
+		if rs.GivesUp(p) {
+			return true
+		}
+		// A deletion of series that has left no trace has expired with its rows.
+		r := rs.Of(p.Tenant)
+		return p.Series != nil && r.AllSeries().Find(p.Series.ID).Stage == 0 && !slices.Contains(r.UndoneSeries, p.Series.ID)
+	})
+}
+
 // In returns the purges whose keys overlap a range, as a slice of ps.
 func (ps Purges) In(keys extent.Range) Purges {
 	rest := ps[sort.Search(len(ps), func(i int) bool { return !ps[i].Keys().Last.Less(keys.First) }):]

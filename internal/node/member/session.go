@@ -218,6 +218,11 @@ func (s *Session) Join(ctx context.Context) error {
 	if err := s.persevere(ctx, "write to the disk", func() error { return s.Store.Begin(ctx, start) }); err != nil {
 		return err
 	}
+	if news := registered.Update.Tenants; news != nil {
+		if err := s.loseErased(ctx, news.Policies); err != nil {
+			return err
+		}
+	}
 	s.noteTold(&registered.Update)
 	s.View.begin(registered)
 	s.Log.Info("registered", "start", registered.Seal.Start, "shards", len(s.View.Mine()), "sealed", len(registered.Seal.Proofs))
@@ -260,6 +265,8 @@ func (s *Session) Run(ctx context.Context) error {
 		return nil
 	case s.misled.Load():
 		return fmt.Errorf("%w; start the node again", errFormedElsewhere)
+	case s.View.tenancy.spared.Load():
+		return fmt.Errorf("%w; start the node again", errSpared)
 	}
 	return wire.ErrSuperseded
 }

@@ -35,6 +35,8 @@ type tenancy struct {
 	// stored names the table that the node would remember after a restart.
 	stored  atomic.Pointer[tenant.Stamp]
 	members memberWord
+	// spared says that the start has ended because control keeps rows that it may have erased.
+	spared atomic.Bool
 }
 
 func policiesIn(p *atomic.Pointer[tenant.Policies]) tenant.Policies {
@@ -107,6 +109,11 @@ func (v *View) hearTenants(news *tenant.News) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	told := v.ToldTenants().Take(news)
+	if v.Active() && len(told.Spared(v.ToldTenants())) > 0 {
+		t.spared.Store(true) // only a start can be sure that no erasing is under way
+		v.end()
+		return
+	}
 	t.note(t.branches().With(told).Overhear(news), told) // a borrowed view is told by peers
 	t.told.Store(&told)
 	t.changed.Notify()
@@ -186,6 +193,19 @@ func (v *View) storedTenants() tenant.Stamp {
 
 // overhearsTenants reports whether peers have told the node of policies that control has not.
 func (v *View) overhearsTenants() bool { return !v.ToldTenants().Covers(v.Tenants()) }
+
+var errSpared = errors.New("control has taken back a purge, so this node has to fetch the rows that it has erased")
+
+// loseErased gives up the writes from which the disk may have erased rows that control's policies keep.
+// It must end before those are stored, since the remembered ones are the only evidence.
+func (s *Session) loseErased(ctx context.Context, told tenant.Policies) error {
+	spared := told.Spared(s.rememberedTenants)
+	if len(spared) == 0 {
+		return nil
+	}
+	s.Log.Warn("this disk has purged rows that the cluster keeps, and will fetch them again", "purges", len(spared), "first_tenant", spared[0].Tenant)
+	return s.persevere(ctx, "give up the erased rows", func() error { return s.Store.LoseErased(spared) })
+}
 
 // RememberedTenants returns the policies that an earlier start stored.
 func (s *Session) RememberedTenants() tenant.Policies { return s.rememberedTenants }

@@ -110,6 +110,9 @@ func (s *Store) losing(f finding) (index.Day, bool) {
 		edit.Removed = []lineage.PartID{p.file.id}
 	} else {
 		entry.Damage = &index.Damage{Cause: f.cause, Whole: p.whole()}
+		if p.erased() {
+			entry.Damage.Cause = causeErased
+		}
 		edit.Parts = []index.Part{entry}
 	}
 	return edit, true
@@ -130,7 +133,7 @@ func (s *Store) tombstoneForDamage(f finding) (index.Day, bool) {
 // can be read again, as after a good copy was put in its place.
 func (s *Store) regaining(f finding) (index.Day, bool) {
 	p := f.part
-	if !f.complete || !p.Quarantined || p.file.part != p {
+	if !f.complete || !p.Quarantined || p.erased() || p.file.part != p {
 		return index.Day{}, false
 	}
 	e := p.whole().ClipTo(p.whole().Keys().Subtract(f.bad))

@@ -59,8 +59,8 @@ func (n *nodeEntry) lapseIn(r *quorum.Record, reg *wire.Registration) lapse {
 	case !me.Forgetful && reg.Formed && !remembered:
 		// A member stores a record before it takes the seat. So it has since left and given up its rows, or has an old disk.
 		return lapse{cause: "started on a disk that does not remember the shard", lost: quorum.Disk{Node: me.Node}}
-	case me.Forgetful && slices.ContainsFunc(r.Members[:], func(m quorum.Member) bool { return m.Displaced && m.Node != me.Node }):
-		return unsealed(me.Node) // it may have saved writes with that member's old machine since their doubt was recorded
+	case besideDisplaced(r, me):
+		return unsealed(me.Node)
 	}
 	return l
 }

@@ -114,6 +114,8 @@ type nodeEntry struct {
 	Unsealed quorum.Epoch `cbor:"42,keyasint,omitempty"`
 	// Open has those of such starts for which a witness is still to be heard.
 	Open []wire.OpenStart `cbor:"43,keyasint,omitempty"`
+	// Postponed has the keys of the records that the start has yet to change. It needs cluster version 9.
+	Postponed extent.Ranges `cbor:"44,keyasint,omitempty"`
 	// GivenUp says that shelves were taken from it because it was away, and that control has yet to decide which it gets back.
 	GivenUp bool `cbor:"70,keyasint,omitempty"`
 	// Away is how long it had been waited for when that was last stored.

@@ -73,6 +73,7 @@ func (s *state) suspends(o wire.OpenStart) bool {
 
 // suspension returns what keeps a node from proof.
 func (s *state) suspension(id quorum.NodeID) (held wire.Suspension) {
+	held.Postponed = s.nodes[id].Postponed
 	for _, o := range s.nodes[id].Open {
 		if s.suspends(o) {
 			held.Unwitnessed = append(held.Unwitnessed, o)
@@ -83,6 +84,7 @@ func (s *state) suspension(id quorum.NodeID) (held wire.Suspension) {
 
 // recallSuspension takes back, in a rebuild, the questions that a running node was told of.
 func (d *draft) recallSuspension(entry *nodeEntry, held wire.Suspension) {
+	entry.Postponed = entry.Postponed.Union(held.Postponed)
 	for _, o := range held.Unwitnessed {
 		if !slices.ContainsFunc(entry.Open, func(own wire.OpenStart) bool { return own.Last == o.Last }) {
 			entry.Open, entry.Unsealed = append(slices.Clip(entry.Open), o), d.Epoch
@@ -97,7 +99,7 @@ type question struct {
 	counts        []wire.LodgedCount
 }
 
-// askWitnesses closes the open starts, as their witnesses return, until ctx ends.
+// askWitnesses closes the open starts, as their witnesses return, and makes the postponed changes, until ctx ends.
 func (t *term) askWitnesses(ctx context.Context) {
 	for sched.Sleep(ctx, t.Runtime, askWitnessesEvery) {
 		s := t.state.Load()
@@ -124,6 +126,7 @@ func (t *term) askWitnesses(ctx context.Context) {
 			}
 			for _, id := range d.ids {
 				d.markOldStarts(id)
+				d.makePostponed(id)
 			}
 			return nil
 		})
@@ -136,6 +139,7 @@ func (t *term) questions(s *state) (questions []question, due bool) {
 	defer t.mu.Unlock()
 	for _, id := range s.ids {
 		var unheard []quorum.NodeID
+		due = due || len(s.nodes[id].Postponed) > 0
 		for _, o := range s.nodes[id].Open {
 			unheard, due = append(unheard, o.Unheard...), due || o.Lodged > 0
 		}

@@ -1,6 +1,7 @@
-# A start waits for an absent node after a blackout (open)
+# A start waited for an absent node after a blackout
 
 - **Found by** `TestSeeds`, seed 80131534, at efb62420.
-- **How it shows.** Of three nodes, one has been replaced by an empty machine. A blackout then restarts control and the others, and one of those stays away. The third cannot register for as long as that lasts: control "cannot rule out that its own disks are old copies".
-  No row is lost and no answer is wrong. The message names the absent node, and says to start or forget it.
-- **Not decided.** Such a wait is meant when too few old disks vouch for control's own. The simulator excuses some, and not this one. Whether control or the simulator is too strict here was not traced, and the seed still fails.
+- **How it showed.** Of three nodes, one had been replaced by an empty machine. A blackout then restarted control and the others, and one of those stayed away. The third could not register, so the empty one could not copy its rows.
+- **Cause.** The third was marked, beside a displaced partner, so its start had to renew their doubt. That record may not change until the absent member is heard (rule 15). The wait was right for that shard, but it held up the whole node.
+- **Fix.** The node starts, and [the change is postponed](../suspending-proof.md#a-postponed-change). It needs cluster version 9, since an older partner would count the node's answers.
+- **Test.** `TestRule15AMarkedMemberStartsAndSuppliesRowsWhileAPartnerIsAway`.

@@ -35,7 +35,9 @@ func (o OpenStart) Closed() bool {
 type Suspension struct {
 	// Unwitnessed has the open starts for which the node takes proof only from proven partners (rule 9).
 	Unwitnessed []OpenStart `cbor:",omitempty"`
+	// Postponed has the keys on which it only supplies rows, until control may note the start in their records (rule 15).
+	Postponed extent.Ranges `cbor:",omitempty"`
 }
 
 // Holds reports whether anything is suspended.
-func (s Suspension) Holds() bool { return len(s.Unwitnessed) > 0 }
+func (s Suspension) Holds() bool { return len(s.Unwitnessed)+len(s.Postponed) > 0 }

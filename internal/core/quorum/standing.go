@@ -70,6 +70,8 @@ type Standing struct {
 	unwitnessed bool
 	// met lists the records in which it has merged from a peer that, for that reason, counts only toward commits.
 	met []Ref
+	// postponed has the keys whose records have yet to note this start (rule 15).
+	postponed extent.Ranges
 }
 
 // NewStanding returns the standing of a start, which is unproven except where it is sealed (rule 1).
@@ -77,8 +79,13 @@ func NewStanding(self NodeID, sealed []Proof) *Standing {
 	return &Standing{self: self, proofs: slices.Clone(sealed), merged: map[Ref][]NodeID{}}
 }
 
-// Suspend says whether the node is unwitnessed. If so, an unproven peer may have lost the same writes, and gives it no proof.
-func (s *Standing) Suspend(unwitnessed bool) { s.unwitnessed = unwitnessed }
+// Suspend says where the node is postponed, and whether it is unwitnessed: an unproven peer may then have lost the same writes, and gives it no proof.
+func (s *Standing) Suspend(unwitnessed bool, postponed extent.Ranges) {
+	s.unwitnessed, s.postponed = unwitnessed, postponed
+}
+
+// Postponed reports whether the node may neither earn proof in r, nor help a peer to it.
+func (s *Standing) Postponed(r *Record) bool { return s.postponed.Overlaps(r.Keys) }
 
 // Proofs returns what a seal should list.
 func (s *Standing) Proofs() []Proof { return slices.Clone(s.proofs) }
@@ -131,7 +138,7 @@ func (s *Standing) AwaitsOnlyForgotten(r *Record) bool {
 // Two unproven members do not count for each other while one hides the age of the other's disk.
 func (s *Standing) Merged(r *Record, peer NodeID, peerProven bool) {
 	switch me, other := r.Member(s.self), r.Member(peer); {
-	case !slices.Contains(s.Awaited(r), peer), me == nil && !peerProven:
+	case !slices.Contains(s.Awaited(r), peer), me == nil && !peerProven, s.Postponed(r):
 	case peerProven, !me.hides(other) && !other.hides(me) && !s.unwitnessed:
 		s.merged[r.Ref()] = append(s.merged[r.Ref()], peer)
 	case other.hides(me):
@@ -170,6 +177,7 @@ func (s *Standing) Settle(current []*Record) bool {
 		}
 		heard := s.merged[r.Ref()]
 		switch me := r.Member(s.self); {
+		case me != nil && s.Postponed(r):
 		case me != nil && len(s.Awaited(r)) == 0:
 			proofs = append(proofs, Proof{r.Keys, me.Since})
 		case r.IsHint():

@@ -109,6 +109,13 @@ func (v *View) Suspension() wire.Suspension {
 	return v.suspension
 }
 
+// Postponed reports whether this node's known may not count toward a peer's proof in rec.
+func (v *View) Postponed(rec *quorum.Record) bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.standing.Postponed(rec)
+}
+
 // suspend takes control's word on that. The records that came with it must have been applied.
 func (v *View) suspend(held wire.Suspension) {
 	if old := v.Suspension(); !old.Holds() && !held.Holds() {
@@ -116,14 +123,14 @@ func (v *View) suspend(held wire.Suspension) {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.suspendLocked(held); !held.Holds() {
+	if v.suspendLocked(held); v.standing.Settle(v.mine) || !held.Holds() {
 		v.changed.Notify()
 	}
 }
 
 func (v *View) suspendLocked(held wire.Suspension) {
 	v.suspension = held
-	v.standing.Suspend(len(held.Unwitnessed) > 0)
+	v.standing.Suspend(len(held.Unwitnessed) > 0, held.Postponed)
 }
 
 // end stops all further commits and vouching.

@@ -89,6 +89,8 @@ type shardReply struct {
 	Undecided extent.IDs `cbor:"8,keyasint,omitzero"`
 	// Closed is the peer's closedSummary.sum, unless the scope is openDays.
 	Closed uint64 `cbor:"9,keyasint,omitempty"`
+	// Postponed says that the answer counts toward no proof (rule 15). It needs cluster version 9.
+	Postponed bool `cbor:"20,keyasint,omitempty"`
 }
 
 // purpose is why a shard was surveyed.
@@ -207,6 +209,9 @@ func (r *Repairer) put(ctx context.Context, peer quorum.NodeID, questions []ques
 			again = append(again, q)
 			continue
 		}
+		if shard.Postponed && q.purpose >= catchUp {
+			q.purpose = comparison
+		}
 		*q.answer = &holding{
 			node: peer, record: q.record, purpose: q.purpose, proven: shard.Proven, followed: req.Followed.Covers(q.record.Keys),
 			open: req.Open, scope: q.scope, closed: shard.Closed, cells: cells, differing: shard.Cells,
@@ -262,7 +267,7 @@ func (r *Repairer) serveSurvey(ctx context.Context, req *surveyRequest) (*survey
 	var keys []extent.Range
 	for i, query := range req.Shards {
 		if rec, err := table.Match(query.Shard); err == nil && rec.Era == query.Era {
-			reply.Shards[i] = shardReply{Current: true, Proven: r.view.Proven(rec)}
+			reply.Shards[i] = shardReply{Current: true, Proven: r.view.Proven(rec), Postponed: r.view.Postponed(rec)}
 			keys, moving = append(keys, rec.Keys), moving || (query.Purpose >= catchUp && rec.Entering(asker))
 		}
 	}

@@ -32,7 +32,7 @@ func (d *draft) change(id quorum.NodeID, c wire.Change) {
 		d.edit(r, func(r *quorum.Record) {
 			me := r.Member(id)
 			me.Forgetful, me.Displaced, me.Excused = false, false, false
-			me.Unchecked, me.Lost = false, quorum.Disk{}
+			me.Unchecked, me.Lost, me.Alibi = false, quorum.Disk{}, nil
 		})
 	case c.Kind == wire.Excuse && me != nil && !me.Excused && gone >= 0:
 		d.edit(r, func(r *quorum.Record) {

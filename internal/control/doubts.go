@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
@@ -16,8 +17,9 @@ type lapse struct {
 	cause string
 	// lost is the disk that knew more, if control can name it.
 	lost quorum.Disk
-	// displaced and unchecked are those of quorum.Member.
+	// displaced, unchecked and alibi are those of quorum.Member.
 	displaced, unchecked bool
+	alibi                *quorum.Alibi
 }
 
 // lastDisk names the disk of the node's latest start, as far as control can.
@@ -70,7 +72,7 @@ func (n *nodeEntry) lapseIn(r *quorum.Record, reg *wire.Registration) lapse {
 func (d *draft) mark(r *quorum.Record, id quorum.NodeID, l lapse) {
 	me := r.Member(id)
 	noteLoss(me, l.lost)
-	me.Unchecked = l.unchecked && (me.Unchecked || !me.Forgetful)
+	me.Unchecked, me.Alibi = l.unchecked && (me.Unchecked || !me.Forgetful), l.alibi
 	me.Forgetful, me.Excused, me.Displaced = true, false, me.Displaced || l.displaced
 	// In the order of their ids, so that shards with the same members give one incident the same cause.
 	byID := func(a, b quorum.Member) int { return cmp.Compare(a.Node, b.Node) }
@@ -114,7 +116,11 @@ func (d *draft) doubt(r *quorum.Record, cause string, nodes ...quorum.NodeID) {
 	}
 	for seat, m := range r.Members {
 		if m.Forgetful || m.Forgotten {
-			doubt.Lost = append(doubt.Lost, quorum.LostDisk{Seat: seat, Disk: m.Lost, Unchecked: m.Unchecked && !m.Forgotten})
+			lost := quorum.LostDisk{Seat: seat, Disk: m.Lost}
+			if !m.Forgotten {
+				lost.Unchecked, lost.Alibi = m.Unchecked, m.Alibi
+			}
+			doubt.Lost = append(doubt.Lost, lost)
 		}
 	}
 	for _, open := range r.Doubts {
@@ -151,7 +157,7 @@ func unnamedDisks() []quorum.LostDisk {
 
 func addLost(doubt *quorum.Doubt, disks []quorum.LostDisk) {
 	for _, disk := range disks {
-		if !slices.Contains(doubt.Lost, disk) {
+		if !slices.ContainsFunc(doubt.Lost, func(own quorum.LostDisk) bool { return reflect.DeepEqual(own, disk) }) {
 			doubt.Lost = append(doubt.Lost, disk)
 		}
 	}

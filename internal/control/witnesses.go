@@ -99,7 +99,7 @@ type question struct {
 	counts        []wire.LodgedCount
 }
 
-// askWitnesses closes the open starts, as their witnesses return, and makes the postponed changes, until ctx ends.
+// askWitnesses closes the open starts, as their witnesses return, makes the postponed changes, and ends the doubts that alibis clear, until ctx ends.
 func (t *term) askWitnesses(ctx context.Context) {
 	for sched.Sleep(ctx, t.Runtime, askWitnessesEvery) {
 		s := t.state.Load()
@@ -128,6 +128,7 @@ func (t *term) askWitnesses(ctx context.Context) {
 				d.markOldStarts(id)
 				d.makePostponed(id)
 			}
+			d.clearDoubts()
 			return nil
 		})
 	}
@@ -137,6 +138,9 @@ func (t *term) askWitnesses(ctx context.Context) {
 func (t *term) questions(s *state) (questions []question, due bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	for _, r := range s.table {
+		due = due || slices.ContainsFunc(r.Doubts, func(doubt quorum.Doubt) bool { return t.cleared(s, doubt) })
+	}
 	for _, id := range s.ids {
 		var unheard []quorum.NodeID
 		due = due || len(s.nodes[id].Postponed) > 0

@@ -13,12 +13,11 @@ The simulator fails a run if a doubt names nodes whose faults do not account for
 0.7.0 listed needless doubts after two restores of control with a node cut off, and kept no steps. About 800 simulated runs of that raised none. They varied the cluster (3 to 5 nodes), which node was cut off and when,
 which backup was used each time, the pauses (0.5 s to a minute), and restarts before and between the restores.
 
-## Reproduced (open)
+## Reproduced, and fixed
 
 `TestSeedsWithRivalPolicies` empties and restores control about ten times while nodes miss its news. It restarts no node, so any doubt in it is needless. Of seeds 1 to 199, 163 and 172 end with one.
 
 - **Cause,** from the doubts' texts and the code: a rebuild marks a node that it does not hear, or whose start it cannot place before the copy came back (`testimonies.unchecked`). Two marks on a shard are a doubt. In both runs, control was restored and rebuilt without one of three nodes at least twice. Each such rebuild marks the absent node, and the mark stays in the records while that node is silent, so a later rebuild without another node adds the second.
-- **Not fixed:** those marks are what notices an old disk that an old control has admitted, so a wrong exception gives short answers. None was tried. It is not enough that the marked node proves to be the very process which the restored copy knows: that copy may itself be of an old control that admitted an old disk. The mark would have to name the tenure that it suspects.
+- **Fix:** the mark [names the tenures](../suspending-proof.md#a-mark-with-an-alibi) whose starts the rebuild would have trusted, and the doubt ends when the nodes show that they run such starts. An independent test had by then shown the bug on real processes.
 - **What no design can avoid:** while two members are silent, a restored control sees the same whether they have run on, or were put back and admitted by an old copy of its data. It cannot clear them during that silence.
-- **What is merely unfixed:** the doubt stays once they answer. A process that has run since before the copy was taken may tell the two histories apart, so nothing shows that this needs an operator.
-- **Test:** `TestKnownNodesThatNeverRestartedAreNotInDoubt` is expected to fail. A change to the code can redraw its schedule, so it may pass.
+- **Tests:** `TestSeedsWithRivalPolicies` no longer dismisses a doubt. 4 of seeds 1 to 400 had one, and none has now. `alibis_test.go` has the aimed story, and one in which the doubt must stay.

@@ -188,6 +188,8 @@ type Heartbeat struct {
 	RemoteBucket bool
 	// Refilling says that it has lost rows with a disk, and that they are not restored yet.
 	Refilling bool `cbor:",omitempty"`
+	// Admitted is that of its Testimony.
+	Admitted uint64 `cbor:",omitempty"`
 	// Suspended says that it has a Suspension, and wants to hear at once of its end.
 	Suspended bool `cbor:",omitempty"`
 	// NewestShelf is the highest version that the node has seen of any shelf.

@@ -47,6 +47,32 @@ type LostDisk struct {
 	Disk Disk `cbor:"2,keyasint"`
 	// Unchecked says that the seat has lost nothing, unless the disk that it has, or that was salvaged, is an old copy.
 	Unchecked bool `cbor:"3,keyasint,omitempty"`
+	// Alibi is that of the seat's mark.
+	Alibi *Alibi `cbor:"4,keyasint,omitempty"`
+}
+
+// Alibi is what would show a mark to be needless: the node still runs a start that one of some tenures of control admitted.
+type Alibi struct {
+	Node    NodeID   `cbor:"1,keyasint"`
+	Tenures []uint64 `cbor:"2,keyasint"`
+}
+
+// Within returns the alibi, which may be nil, with only those of its tenures that are among some others.
+func (a *Alibi) Within(tenures []uint64) *Alibi {
+	if a == nil {
+		return nil
+	}
+	return &Alibi{a.Node, slices.DeleteFunc(slices.Clone(a.Tenures), func(id uint64) bool { return !slices.Contains(tenures, id) })}
+}
+
+// Cleared reports whether alibis leave at most one seat's disk in doubt, and none that is known to have lost anything.
+// admitted returns the tenure that admitted a node's present start, or 0.
+func (d Doubt) Cleared(admitted func(NodeID) uint64) bool {
+	rest := slices.DeleteFunc(slices.Clone(d.Lost), func(lost LostDisk) bool {
+		return lost.Alibi != nil && slices.Contains(lost.Alibi.Tenures, admitted(lost.Alibi.Node))
+	})
+	return len(rest) < len(d.Lost) && d.Until != Endless && !severalSeats(rest) &&
+		!slices.ContainsFunc(rest, func(lost LostDisk) bool { return !lost.Unchecked })
 }
 
 // Dismissible reports whether the doubt is settled if no disk was put back to an old copy.

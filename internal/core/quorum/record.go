@@ -80,6 +80,8 @@ type Member struct {
 	Unchecked bool `cbor:"9,keyasint,omitempty"`
 	// Lost is the disk that a forgetful or forgotten member had, if control can name it.
 	Lost Disk `cbor:"10,keyasint,omitzero"`
+	// Alibi is set if a rebuild gave the member its only mark for not having heard it.
+	Alibi *Alibi `cbor:"11,keyasint,omitempty"`
 	// Partial says that the node came as a stand-in, and so of closed days inherited only the writes that
 	// just one of the other two knew. It stays until the node has inherited the rest.
 	Partial bool `cbor:"20,keyasint,omitempty"`

@@ -64,9 +64,8 @@ func (r *rivalry) rage() {
 }
 
 func (r *rivalry) run() {
-	if r.rage(); len(r.Holes(r.a).Doubts) > 0 { // an old copy of control cannot tell that no node has restarted
-		r.dismiss()
-	}
+	r.rage()
+	r.Empty(r.Holes(r.a).Doubts, "no node has restarted")
 	r.Converge()
 	for _, h := range r.Hosts {
 		r.check(h)

@@ -80,7 +80,7 @@ func (s *Session) beatOnce(ctx context.Context, calls *beatCalls) error {
 		Identity: s.identity(), Serial: s.beats.Add(1), Wait: wait, Clock: s.rt.Now().UnixMilli(), Commits: s.Store.Commits(),
 		FreeBytes: room.FreeBytes, TotalBytes: room.TotalBytes, RemoteBucket: s.RemoteBucket, Refilling: s.Disk().Loss != NoLoss,
 		Shards: shards, Shelves: shelves, Copying: copying, NewestShelf: s.View.newestShelf(), Time: s.timeReport(),
-		Machine: s.Self.Machine, Role: s.Self.Role, Suspended: s.View.Suspension().Holds(),
+		Machine: s.Self.Machine, Role: s.Self.Role, Suspended: s.View.Suspension().Holds(), Admitted: s.View.admittedBy(),
 		VersionStored: compat.Version(s.versionStored.Load()),
 		EraStored:     era, Health: report, VerdictsHeard: s.verdictsHeard, OrdersStored: quorum.Epoch(s.ordersStored.Load()),
 		TenantsStored: policies.Version, TenantsStoredBy: policies.Tenure, OverhearsTenants: s.View.overhearsTenants(),

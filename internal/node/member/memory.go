@@ -131,14 +131,20 @@ func (s *Session) testify() *wire.Testimony {
 	if v.Active() {
 		v.testified++
 	}
-	admitted := v.admitted
 	v.mu.Unlock()
 	t := s.testimony()
 	if t.Start > 0 {
-		t.Admitted, t.Suspension = admitted, v.Suspension()
+		t.Admitted, t.Suspension = v.admittedBy(), v.Suspension()
 		t.Shelves, t.Seen = wire.Shelves(v.MyShelves()), max(t.Seen, v.newestShelf())
 	}
 	return t
+}
+
+// admittedBy returns the ID of the first tenure that this start followed.
+func (v *View) admittedBy() uint64 {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.admitted
 }
 
 // testimonies returns a function to call once control has answered a heartbeat that

@@ -23,6 +23,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Disks that control cannot check, and disks that turn up](old-disks-and-salvage.md) |
 | | [Neither silence nor length shows that a disk is current](silence-and-length.md) |
 | | [Control's disk may accuse, and never acquit](control-never-acquits.md) |
+| | [Missing evidence suspends proof](suspending-proof.md) |
 | | [Everything stored has an owner, and an id has one holder](owners-and-holders.md) |
 | | [Two of three, without a leader](two-of-three.md) |
 | | [Control in its own processes](control-processes.md) |

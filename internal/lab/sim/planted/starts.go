@@ -14,6 +14,18 @@ var startBugs = []bug{
 	{"rule 15: running bystanders end a rebuild", "TestRule15RunningBystandersDoNotEndARebuild", []edit{
 		{"control/rebuild.go", "return len(ts.unsettled(v)) == 0", "return len(ts.unsettled(v)) == 0 || len(ts.running()) >= len(v.nodes)-2 && len(ts.absent(v)) == 1"},
 	}},
+	{"rule 9: two unwitnessed members prove each other", "TestSeedsWithAbsentWitnesses", []edit{
+		{"core/quorum/standing.go", " && !s.unwitnessed:", ":"},
+	}},
+	{"rule 15: a postponed member gives proof", "TestRule15AMarkedMemberStartsAndSuppliesRowsWhileAPartnerIsAway", []edit{
+		{"node/repair/survey.go", "if shard.Postponed && ", "if false && "},
+	}},
+	{"rule 15: any start has an alibi", "TestRule15ADoubtOfNodesThatAnOldControlAdmittedStays", []edit{
+		{"core/quorum/doubt.go", "slices.Contains(lost.Alibi.Tenures, admitted(lost.Alibi.Node))", "admitted(lost.Alibi.Node) != 0"},
+	}},
+	{"rule 17: a disk holds the rows that it has erased", "TestADiskFromAfterAPurgeNeitherRepeatsItNorHidesWhatItLacks", []edit{
+		{"node/member/tenants.go", "if len(spared) == 0 {", "if len(spared) >= 0 {"},
+	}},
 	{"hangs: one hung file fails the reads of all", "TestAPartThatHangsWhileItIsFetchedHarmsNoOther", []edit{
 		{"sys/disk/waiter.go", "if w.hung[name] > 0 {\n\t\terr = errHung", "if w.allHung > 0 {\n\t\terr = errHung"},
 	}},

@@ -275,7 +275,7 @@ func (r *rollout) shutOutPrevious(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, exitPatience)
 		defer cancel()
 		output, err := exec.CommandContext(ctx, r.Previous, p.Command[1:]...).CombinedOutput()
-		if err == nil || ctx.Err() != nil || !bytes.Contains(output, []byte("version 5")) {
+		if err == nil || ctx.Err() != nil || !bytes.Contains(output, []byte("version 6")) {
 			return fmt.Errorf("the previous release did not refuse the directory of %s: %s", p.ID, output)
 		}
 		after, err := checksums(p.Dir, p.Seal)

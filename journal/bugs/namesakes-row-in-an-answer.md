@@ -8,10 +8,15 @@
 - **Options that lost.** Nothing records whether a part has rows beyond its extent, and the parts that are stored could not be told apart. Reading every block's labels would undo [the prints](../label-deltas.md).
 - **Test.** `TestARowBeyondAPartsExtentIsNotTakenForAnotherTenants`.
 
-## Still open: two series of one tenant
+## Two series of one tenant
 
-Two series of one tenant and metric are still confused in such a part, if the 64-bit hashes of their labels are equal. That is the known issue `same-hash-sample`.
-`TestKnownARowBeyondAPartsExtentIsNotTakenForItsTwins` shows it with a forged key. Only a block's labels tell the two apart. Of these options, only the first was run:
+That fix left `same-hash-sample`: two series of one tenant and metric were still confused in such a part, if the 64-bit hashes of their labels are equal.
+Release 0.9.0 takes the last option below, which replaces the first fix. A flush marks its parts as exact, a compaction passes that on if all its inputs have it, and prints count only in exact parts.
+A maker of parts that says nothing makes them inexact, so a new one is safe by default. The mark is an optional key of the footer, which 0.8.0 ignores and drops.
+
+- **Tests.** `TestARowBeyondAPartsExtentIsNotTakenForItsTwins` shows it with a forged key, and failed before. The simulator's audit checks every mark against the part's rows, in runs without a restore.
+- **Cost.** Narrow queries of an open day pay the price of the first option in parts that 0.8.0 wrote or that a repair copied, and in those that are merged from them. A heal that ships the log keeps the prints.
+  An offer could say that its part is exact, which would spare the copies that are not sifted. That needs a new form of the packed offers, and is not built.
 
 | Option | Why not |
 |---|---|

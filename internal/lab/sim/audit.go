@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -198,6 +199,11 @@ func (a auditor) decodePart(reader *part.Reader, p *store.Part) error {
 			}
 		}
 	}
+	if reader.Footer().Exact {
+		if err := a.ledger.checkExact(claimed, found); err != nil {
+			return err
+		}
+	}
 	return a.credit(p.Day, claimed, found)
 }
 
@@ -308,7 +314,7 @@ type audited map[xxh3.Uint128][]*Row
 
 // fingerprintOf sums up the bytes of a part and what it claims. It reports false unless every block is intact.
 func fingerprintOf(reader *part.Reader, day extent.Day, claimed extent.Extent) (xxh3.Uint128, bool) {
-	all := claimed.Append([]byte(day.String()))
+	all := claimed.Append(strconv.AppendBool([]byte(day.String()), reader.Footer().Exact))
 	for run := range part.Runs(reader.Footer().Blocks) {
 		start, size := len(all), int(part.Bytes(run))
 		all = slices.Grow(all, size)[:start+size]

@@ -10,7 +10,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/storage/compact"
@@ -127,12 +126,10 @@ func TestARowBeyondAPartsExtentIsNotTakenForAnotherTenants(t *testing.T) {
 	play(t, func(s *story) { s.askBesideARowOf(rows.NewSeries(stranger, seriesOf("up", 1).Labels)) })
 }
 
-func TestKnownARowBeyondAPartsExtentIsNotTakenForItsTwins(t *testing.T) {
-	known.Fails(t, "same-hash-sample", `but has 3[\s\S]*a row of another series`, func(t *testing.T) {
-		play(t, func(s *story) {
-			twin := seriesOf("up", 100_000)
-			twin.Key = seriesOf("up", 1).Key
-			s.askBesideARowOf(twin)
-		})
+func TestARowBeyondAPartsExtentIsNotTakenForItsTwins(t *testing.T) {
+	play(t, func(s *story) {
+		twin := seriesOf("up", 100_000)
+		twin.Key = seriesOf("up", 1).Key
+		s.askBesideARowOf(twin)
 	})
 }

@@ -81,7 +81,11 @@ func (c *Compactor) rewritePinned(ctx context.Context, t task, inputs []*store.P
 		return errIndivisible
 	}
 	r := rewriter{Compactor: c, sources: sources}
+	exact := !slices.ContainsFunc(sources, func(s *source) bool { return !s.reader.Footer().Exact })
 	return into.Add(ctx, t.day, inputs, cuts, func(i int, w *part.Writer) error {
+		if exact {
+			w.MarkExact()
+		}
 		if err := r.fill(ctx, cuts[i], w); err != nil {
 			return err
 		}

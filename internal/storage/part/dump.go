@@ -25,6 +25,9 @@ func Dump(w io.Writer, r *Reader, withRows bool) error {
 		}
 		fmt.Fprintf(out, "tenants purged: %s before %s\n", p.Tenant, time.UnixMilli(p.Before).UTC().Format(time.RFC3339Nano))
 	}
+	if f.Exact {
+		fmt.Fprintln(out, "exact    it has no rows beyond its extent")
+	}
 	if f.Awaits > 0 {
 		fmt.Fprintf(out, "awaits   look %d\n", f.Awaits)
 	}

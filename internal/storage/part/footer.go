@@ -36,16 +36,17 @@ type provenance struct {
 	Claim  storedClaim
 }
 
-// storedClaim has the purges among the claim's keys, where a reader that does not know them passes over them.
+// storedClaim has more of the footer among the claim's keys, where a reader that does not know them passes over them.
 type storedClaim struct {
 	lineage.Claim
 	Purges []tenant.Purge `cbor:"7,keyasint,omitempty"`
 	Awaits uint32         `cbor:"8,keyasint,omitempty"`
+	Exact  bool           `cbor:"9,keyasint,omitempty"`
 }
 
 // encodeFooter encodes the footer and the trailer.
 func encodeFooter(f *Footer) ([]byte, error) {
-	record, err := cbor.Marshal(provenance{Extent: f.Extent, Claim: storedClaim{f.Claim, f.Purges, f.Awaits}})
+	record, err := cbor.Marshal(provenance{Extent: f.Extent, Claim: storedClaim{f.Claim, f.Purges, f.Awaits, f.Exact}})
 	if err != nil {
 		return nil, err
 	}
@@ -105,6 +106,7 @@ func decodeFooterWithin(name string, tail []byte, size int64) (*Footer, error) {
 		return nil, corruptFooter(name, size-int64(len(tail)), "malformed claim: "+err.Error())
 	}
 	f.Extent, f.Claim, f.Purges, f.Awaits = record.Extent, record.Claim.Claim, record.Claim.Purges, record.Claim.Awaits
+	f.Exact = record.Claim.Exact
 	return f, nil
 }
 

@@ -1,7 +1,6 @@
 package part
 
 import (
-	"cmp"
 	"io"
 	"iter"
 	"math"
@@ -12,7 +11,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
 // sectionBlocks is how many entries of a block table are read at once. They take about 2.5 kB of the file.
@@ -34,7 +32,7 @@ type Section struct {
 // little more than one. Sections of the table are read when they are needed. It is safe for concurrent use.
 type Outline struct {
 	*outline
-	reader Reader // whose footer has only the id and the day
+	reader Reader // whose footer has only the id, the day and Exact
 }
 
 // outline is what is remembered of a footer.
@@ -43,34 +41,15 @@ type outline struct {
 	sections []Section
 	// only has the blocks of a part with one section, which is not worth a read.
 	only []Block
-	// tenants are in the order of their keys.
-	tenants []placedTenant
 }
-
-// placedTenant is a tenant and the high half of its first key.
-type placedTenant struct {
-	at   uint64
-	name string
-}
-
-func placeTenant(name string) placedTenant {
-	return placedTenant{rows.TenantRange(name).First.Hi, name}
-}
-
-func (t placedTenant) compare(o placedTenant) int { return cmp.Compare(t.at, o.at) }
 
 // outlineOf sums up a verified footer. The format has one checksum for all of it, so each
 // section gets its own here, and its bytes are verified again whenever they are read.
 func outlineOf(f *Footer) *outline {
-	o := &outline{identity: Footer{Info: Info{ID: f.ID, Day: f.Day}}}
+	o := &outline{identity: Footer{Info: Info{ID: f.ID, Day: f.Day}, Exact: f.Exact}}
 	if len(f.Blocks) <= sectionBlocks {
 		o.only = f.Blocks
 	}
-	o.tenants = make([]placedTenant, len(f.Tenants))
-	for i, name := range f.Tenants {
-		o.tenants[i] = placeTenant(name)
-	}
-	slices.SortFunc(o.tenants, placedTenant.compare)
 	o.sections = make([]Section, 0, (len(f.Blocks)+sectionBlocks-1)/sectionBlocks)
 	var entries []byte
 	var tableBytes int64
@@ -94,9 +73,6 @@ func outlineOf(f *Footer) *outline {
 
 func (o *outline) memory() int64 {
 	bytes := int(unsafe.Sizeof(*o)) + len(o.sections)*int(unsafe.Sizeof(Section{}))
-	for _, t := range o.tenants {
-		bytes += int(unsafe.Sizeof(t)) + len(t.name)
-	}
 	return int64(bytes) + blockList(o.only).memory()
 }
 
@@ -105,17 +81,8 @@ func (o *Outline) On(file io.ReaderAt) *Outline {
 	return &Outline{o.outline, Reader{name: o.reader.name, file: file, footer: o.reader.footer, cache: o.reader.cache}}
 }
 
-// MayHaveNamesake reports whether the part may have rows of another tenant with the same keys as the given one.
-func (o *Outline) MayHaveNamesake(tenant string) bool {
-	own := placeTenant(tenant)
-	i, _ := slices.BinarySearchFunc(o.tenants, own, placedTenant.compare)
-	for ; i < len(o.tenants) && o.tenants[i].at == own.at; i++ {
-		if o.tenants[i].name != tenant {
-			return true
-		}
-	}
-	return false
-}
+// Exact is Footer.Exact.
+func (o *Outline) Exact() bool { return o.identity.Exact }
 
 // SectionsIn returns the sections whose ranges overlap keys.
 func (o *Outline) SectionsIn(keys extent.Range) []Section {

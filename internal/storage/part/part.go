@@ -72,6 +72,8 @@ type Footer struct {
 	Purges []tenant.Purge
 	// Awaits, in a backup's file, numbers the look at the members that must name any further purges. It is 0 if there are none.
 	Awaits uint32
+	// Exact says that at the keys of its extent the part has no rows but those of the extent's writes. A repair can bring others.
+	Exact bool
 	// Tenants is sorted, and includes every tenant with a row in the part.
 	Tenants []string
 	// Blocks is never empty. The blocks lie end to end from offset 0, and

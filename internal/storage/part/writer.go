@@ -33,6 +33,7 @@ type Writer struct {
 	size    int64
 	tenants []string // of added series
 	copied  []string // tenants of copied blocks
+	exact   bool
 
 	open *blockEncoder // nil between blocks
 	last Borrower      // the open block's last series
@@ -134,6 +135,9 @@ func (w *Writer) AddBlocks(blocks []Block, raw []byte) error {
 // AddTenants names the tenants of copied blocks. Finish drops any that lie outside the part.
 func (w *Writer) AddTenants(tenants []string) { w.copied = append(w.copied, tenants...) }
 
+// MarkExact promises that the part will be Exact.
+func (w *Writer) MarkExact() { w.exact = true }
+
 func (w *Writer) write(blocks []Block, raw []byte) error {
 	if err := w.list(blocks); err != nil {
 		return err
@@ -177,7 +181,7 @@ func (w *Writer) Finish(f Footer) (Footer, error) {
 	if err := w.endBlocks(f.Keys); err != nil {
 		return Footer{}, err
 	}
-	f.Blocks = w.blocks
+	f.Blocks, f.Exact = w.blocks, f.Exact || w.exact
 	f.total()
 	f.Tenants = slices.DeleteFunc(slices.Concat(f.Tenants, w.copied), func(t string) bool { return !rows.TenantRange(t).Overlaps(f.Keys) })
 	f.Tenants = slices.Compact(slices.Sorted(slices.Values(append(f.Tenants, w.tenants...))))

@@ -313,6 +313,7 @@ func (s *Store) writeHead(ctx context.Context, job *job, h *dayHead, writes exte
 	for !w.done {
 		id := s.newID()
 		err := job.write(ctx, id, func(out *part.Writer, written func() int64) (part.Footer, error) {
+			out.MarkExact()
 			keys, err := w.fill(ctx, out, written)
 			e := writes.Clip(keys)
 			claims = append(claims, s.rootClaim(lineage.Flush, id, e))

@@ -8,6 +8,12 @@ var labelBugs = []bug{
 	{"labels: a file is used for writes that it does not cover", "TestLabelFilesOutliveARestartAndCoverNoLaterWrite", []edit{
 		{"storage/labelindex/cover.go", "if !left.IsEmpty() {", "if left.Equal(p.Extent) {"},
 	}},
+	{"labels: prints count in a part that is not exact", "node/query.TestARowBeyondAPartsExtentIsNotTakenForItsTwins", []edit{
+		{"node/query/scan/source.go", "!src.reader.Exact()", "false"},
+	}},
+	{"labels: a fetched part is called exact", "TestSeeds", []edit{
+		{"storage/store/install.go", "keys := part.KeysOf(blocks)", "w.MarkExact(); keys := part.KeysOf(blocks)"},
+	}},
 	{"labels: a damaged file is kept", "TestDamagedLabelFilesChangeNoAnswerAndAreReplaced", []edit{
 		{"storage/labelindex/index.go", "lost && x.discard(r.stored)", "lost && false"},
 	}},

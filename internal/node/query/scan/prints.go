@@ -12,8 +12,8 @@ import (
 // It counts only if no other series of the part has its key. One flush's files say so themselves, but a part
 // that was merged from several has files that know nothing of each other. So those are asked for the keys that were found.
 //
-// A part may also have rows beyond its extent, which its files need not list. So prints do not count in a part
-// that names another tenant with the same keys: that one's series would have the key of any with the same labels.
+// A part may also have rows beyond its extent, which its files need not list. One of those could lie alone
+// at the key of a listed series. So prints count only in a part whose footer says that it is exact.
 
 // lookupsPerBlock is how many keys can be looked up in a label file for much less than it costs to expand a block's labels.
 const lookupsPerBlock = 32

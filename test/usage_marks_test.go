@@ -5,6 +5,7 @@ package test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -136,4 +137,26 @@ func TestANodeThatReturnsEmptyToAnOldControlMarksTheUsage(t *testing.T) {
 	f.must(n.Run(f.ctx))
 	f.converge()
 	require.Contains(t, c.bill().notes(), "may lack what "+n.ID)
+}
+
+func TestACleanStopBillsTheQueriesThatItCutsShort(t *testing.T) {
+	const queries = 6
+	f := start(t, harness.Config{}, loadgen.Config{})
+	c, n := newCustomers(f), f.victim
+	f.expect("acme", n, "/api/v1/import", numbered("m", 50), http.StatusNoContent)
+	// Each answer is far larger than a connection holds, and nobody reads it.
+	now := time.Now().Unix()
+	url := fmt.Sprintf("%s/api/v1/query_range?query=last_over_time(m[1d])&start=%d&end=%d&step=1", n.URL, now, now+10_000)
+	for range queries {
+		request, err := http.NewRequestWithContext(f.ctx, http.MethodGet, url, nil)
+		f.must(err)
+		request.Header = http.Header{"X-Scope-Orgid": {"acme"}, "Accept-Encoding": {"identity"}}
+		reply, err := http.DefaultClient.Do(request)
+		f.must(err)
+		defer reply.Body.Close()
+		require.Equal(t, http.StatusOK, reply.StatusCode)
+	}
+	f.restart(n)
+	f.converge()
+	require.EqualValues(t, queries, c.bill().Usage[0].Queries)
 }

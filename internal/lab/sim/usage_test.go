@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/ask"
@@ -153,5 +154,32 @@ func TestUsageIsMarkedForANodeThatCameAndWentWhileNoneCouldBeSaved(t *testing.T)
 		refusedAfter(4 * time.Minute)
 		failing = false
 		s.Contains(s.noted(notes()), "may lack what "+h.ID)
+	})
+}
+
+func TestRowsThatAreBeingMovedAreBilledOnce(t *testing.T) {
+	playSpread(t, func(s *spread) {
+		stored := func() (bytes int64) {
+			s.NoError(s.a.Do(func(ctx context.Context, n *node.Node) error {
+				levels, _ := n.Admin.Usage.Levels(ctx)
+				for _, l := range levels {
+					bytes += l.Bytes
+				}
+				return nil
+			}))
+			return bytes
+		}
+		before := stored()
+		s.Positive(before)
+		s.delay(time.Second, func(p simnet.Packet) bool { return p.Method == "keep.inventory" })
+		s.NoError(s.Drain(s.x.ID, false))
+		var highest int64
+		for len(closedRows(s.x)) > 0 {
+			highest = max(highest, stored())
+			s.Sleep(100 * time.Millisecond)
+		}
+		after := stored() // small parts take more when they are cut up
+		s.InEpsilon(before, after, 0.1)
+		s.LessOrEqual(highest, max(before, after))
 	})
 }

@@ -47,6 +47,8 @@ type request struct {
 	Recent bool `cbor:",omitempty"`
 	// Whole has the count fail unless it reads every saved row.
 	Whole bool `cbor:",omitempty"`
+	// Seats limits a count of bytes.
+	Seats *seats `cbor:",omitempty"`
 }
 
 // Usage is one tenant's.
@@ -55,7 +57,7 @@ type Usage struct {
 	RowsPerSecond float64 `json:"rows_per_second"`
 	// ActiveSeries have a row with a time in the last 20 minutes.
 	ActiveSeries int64 `json:"active_series"`
-	// StoredBytes is the tenant's share of all nodes' parts, so every copy counts. Rows that are only in logs do not.
+	// StoredBytes is the tenant's share of the parts on their present owners, so three copies count. Rows that are only in logs do not.
 	StoredBytes int64   `json:"stored_bytes"`
 	LastMinute  Traffic `json:"last_minute" cbor:"-"`
 }
@@ -94,7 +96,7 @@ type Counter struct {
 	budget *pace.Budget
 	// weighing lets one count of bytes run at a time, and guards weights.
 	weighing *sched.Semaphore
-	weights  map[lineage.PartID][]weight
+	weights  map[lineage.PartID]*weighed
 	// polling lets one count run for all who poll, and guards recent.
 	polling *sched.Semaphore
 	recent  recentCount
@@ -103,7 +105,7 @@ type Counter struct {
 
 // New returns a Counter, and registers the calls that it serves for other nodes.
 func New(peers ask.Peers, store *store.Store, labels *labelindex.Index, reader *query.Reader, budget *pace.Budget) *Counter {
-	c := &Counter{peers: peers, store: store, labels: labels, reader: reader, budget: budget, weights: map[lineage.PartID][]weight{}}
+	c := &Counter{peers: peers, store: store, labels: labels, reader: reader, budget: budget, weights: map[lineage.PartID]*weighed{}}
 	c.weighing, c.polling = sched.NewSemaphore(peers.Runtime, 1), sched.NewSemaphore(peers.Runtime, 1)
 	trafficMethod.Handle(peers.Endpoint, c.serveTraffic)
 	pingMethod.Handle(peers.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
@@ -154,7 +156,7 @@ func (c *Counter) countRows(ctx context.Context, keys extent.Ranges) (totals Tot
 	running, missing = c.rollCall(ctx, "the bytes on")
 	totals, uncounted := c.activity(ctx, request{Keys: keys}, running)
 	missing = append(missing, uncounted...)
-	stored, errs := ask.All(ctx, c.peers, storedMethod, running, &request{Keys: keys}, countTimeout)
+	stored, errs := c.stored(ctx, keys, running)
 	for i, err := range errs {
 		if err != nil {
 			missing = append(missing, fmt.Sprintf("the bytes on %s: %v", running[i], err))

@@ -182,8 +182,9 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-// Stop saves the node's last counts. It must come after the last request, and while the node can still write.
-func (s *Service) Stop(ctx context.Context) {
+// Stop saves the node's last counts, and must come while the node can still write.
+// quiet says that every request has been counted. Otherwise the chain of sheets stays open, which marks the day.
+func (s *Service) Stop(ctx context.Context, quiet bool) {
 	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, stopTimeout)
 	defer cancel()
 	now := s.now()
@@ -191,14 +192,16 @@ func (s *Service) Stop(ctx context.Context) {
 		return
 	}
 	defer s.collecting.Release()
-	s.meter.stop(now)
+	if quiet {
+		s.meter.stop(now)
+	}
 	self := s.cfg.View.Self()
 	for again := true; again; {
 		b := s.take(now, &takeRequest{Collector: s.meter.life, Got: s.accounts.got[self], Want: wantNews})
 		s.accounts.enter(self, &b)
 		again = b.Repeated
 	}
-	s.accounts.expect(now, s.members()) // the next process ignores those that are forgotten by then
+	s.accounts.expect(now, s.cfg.Endpoint.Cluster(), s.members()) // the next process ignores those that are forgotten by then
 	if err := s.save(ctx, now); err != nil {
 		s.cfg.Log.Warn("could not save the last of the tenants' usage", "error", err)
 	}
@@ -224,7 +227,7 @@ func (s *Service) collect(ctx context.Context, w want) (*round, error) {
 	if w != wantOwed {
 		s.accounts.of(extent.DayOf(now))
 	}
-	s.accounts.expect(now, members) // even if nothing can be saved, which may go on for longer than a forgotten node is listed
+	s.accounts.expect(now, s.cfg.Endpoint.Cluster(), members) // even if nothing can be saved, which may go on for longer than a forgotten node is listed
 	if err != nil {
 		return nil, err
 	}

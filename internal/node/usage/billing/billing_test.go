@@ -89,7 +89,7 @@ func TestNoRowCountsTwiceAndNoneIsMissingUnmarked(t *testing.T) {
 			}
 		}
 		save := func(c *running, rs Rows) {
-			c.expect(now, roster)
+			c.expect(now, 1, roster)
 			for _, day := range slices.Sorted(maps.Keys(c.books)) { // in order, so that a seed repeats
 				if b := c.books[day]; b.unsaved {
 					_ = rs.save(ctx, b)
@@ -234,7 +234,7 @@ func TestACrashAroundMidnightMarksBothDays(t *testing.T) {
 		if restart != 0 {
 			run(&meter{node: "n1", life: 3}, max(restart.Start()+30_000, midnight-10_000), 2)
 		}
-		a.expect((firstDay + 1).End(), []quorum.NodeID{"n0", "n1"})
+		a.expect((firstDay + 1).End(), 1, []quorum.NodeID{"n0", "n1"})
 		for _, b := range a.books {
 			b.enterSample(nil, wholeSample)
 			require.NoError(t, all.save(t.Context(), b))
@@ -367,7 +367,7 @@ func TestASkippedSheetBreaksTheChainOnceAndLosesNoCount(t *testing.T) {
 func TestANodeThatIsHeardOfJustAfterMidnightIsExpectedOnBothDays(t *testing.T) {
 	a, midnight := newAccounts(rand.Uint64), firstDay.End()+1
 	yesterday := a.of(firstDay)
-	a.expect(midnight+lately.Milliseconds(), []quorum.NodeID{"n1"})
-	a.expect(midnight+60_000, []quorum.NodeID{"n0"})
+	a.expect(midnight+lately.Milliseconds(), 1, []quorum.NodeID{"n1"})
+	a.expect(midnight+60_000, 1, []quorum.NodeID{"n0"})
 	require.Equal(t, []quorum.NodeID{"n0"}, yesterday.all.Nodes)
 }

@@ -30,6 +30,8 @@ type record struct {
 	Sampled quality `cbor:"4,keyasint,omitempty"`
 	// Nodes are those that may have served on the day, in order.
 	Nodes []quorum.NodeID `cbor:"5,keyasint,omitempty"`
+	// Cluster is the one that collected the book. A restore brings those of others. Release 0.8.0 names none.
+	Cluster quorum.ClusterID `cbor:"6,keyasint,omitempty"`
 }
 
 // quality is that of a sample. The numbers are stored.
@@ -177,12 +179,13 @@ func recent(day extent.Day, now int64) bool {
 	return day == extent.DayOf(now) || day == extent.DayOf(now-lately.Milliseconds())
 }
 
-// expect lists the cluster's nodes in the books of recent days, and in any other that has news.
-func (a *accounts) expect(now int64, nodes []quorum.NodeID) {
+// expect names the cluster and its nodes in the books of recent days, and in any other that has news.
+func (a *accounts) expect(now int64, cluster quorum.ClusterID, nodes []quorum.NodeID) {
 	for day, b := range a.books {
 		if !recent(day, now) && !b.unsaved {
 			continue
 		}
+		b.all.Cluster = cluster
 		for _, node := range nodes {
 			if i, listed := slices.BinarySearch(b.all.Nodes, node); !listed {
 				b.all.Nodes, b.unsaved = slices.Insert(b.all.Nodes, i, node), true

@@ -13,6 +13,7 @@ import (
 
 // A day is complete only if each of its nodes has an unbroken chain of sheets through it. A sheet follows the one before it in its
 // process, and a process's first follows the clean stop of the node's previous start. The chain ends at midnight, or at the present.
+// And some chain must come from the day before, since one that begins with a new node says nothing of the hours before it.
 
 // link names a sheet of some node.
 type link struct {
@@ -32,16 +33,40 @@ func (s span) seesMidnight() bool { return s.Closes && s.To == extent.DayOf(s.To
 
 func (s span) stops() bool { return s.Closes && !s.seesMidnight() }
 
+// chains says where some spans begin and end.
+type chains struct {
+	firsts, lasts map[link]bool
+	ended         map[start]bool
+}
+
+func chainsOf(spans []span) chains {
+	c := chains{map[link]bool{}, map[link]bool{}, map[start]bool{}}
+	for _, s := range spans {
+		c.firsts[s.sheet(s.First)], c.lasts[s.sheet(s.Last)] = true, true
+		if s.stops() {
+			c.ended[start{s.Node, s.Start}] = true
+		}
+	}
+	return c
+}
+
+// leadTo reports whether s follows one of the spans.
+func (c chains) leadTo(s span) bool {
+	if s.First > 1 {
+		return c.lasts[s.sheet(s.First-1)]
+	}
+	return c.ended[start{s.Node, s.Start - 1}]
+}
+
+// entersFrom reports whether one of a day's spans follows one of the day before.
+func entersFrom(before, spans []span) bool {
+	return slices.ContainsFunc(spans, chainsOf(before).leadTo)
+}
+
 // gapsOf names the breaks in the chains of a day's nodes. Before has the spans of the day before,
 // and present the last sheet of each node that has just been asked.
 func gapsOf(nodes []quorum.NodeID, spans, before []span, present map[quorum.NodeID]mark) (gaps []string) {
-	firsts, lasts, ended := map[link]bool{}, map[link]bool{}, map[start]bool{}
-	for _, s := range slices.Concat(before, spans) {
-		firsts[s.sheet(s.First)], lasts[s.sheet(s.Last)] = true, true
-		if s.stops() {
-			ended[start{s.Node, s.Start}] = true
-		}
-	}
+	all := chainsOf(slices.Concat(before, spans))
 	// told has the nodes whose chains reach the day's end, or have a note that says where they break off.
 	told := map[quorum.NodeID]bool{}
 	lacks := func(node quorum.NodeID, when string, times ...any) {
@@ -51,15 +76,15 @@ func gapsOf(nodes []quorum.NodeID, spans, before []span, present map[quorum.Node
 		return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Start, b.Start), cmp.Compare(a.Life, b.Life), cmp.Compare(a.First, b.First))
 	})
 	for _, s := range spans {
-		if s.First > 1 && !lasts[s.sheet(s.First-1)] || s.First == 1 && s.Start != 1 && !ended[start{s.Node, s.Start - 1}] {
+		if isNew := s.First == 1 && s.Start == 1; !isNew && !all.leadTo(s) {
 			lacks(s.Node, "before %s", clock(s.From))
 		}
 		switch now := present[s.Node]; {
 		case s.seesMidnight(), now.Life == s.Life && now.Number <= s.Last:
 			told[s.Node] = true
-		case !s.stops() && !firsts[s.sheet(s.Last+1)]:
+		case !s.stops() && !all.firsts[s.sheet(s.Last+1)]:
 			lacks(s.Node, "after %s, until it stopped or was next heard", clock(s.To))
-			told[s.Node], ended[start{s.Node, s.Start}] = true, true
+			told[s.Node], all.ended[start{s.Node, s.Start}] = true, true
 		}
 		nodes = append(nodes, s.Node)
 	}

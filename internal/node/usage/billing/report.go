@@ -145,18 +145,22 @@ func (t totals) add(tenant string, figures [columns]int64) {
 
 // dayBooks is what the books of one day have together.
 type dayBooks struct {
-	totals  totals
-	nodes   []quorum.NodeID
-	spans   []span
-	sampled quality
-	lacks   []string
-	crowded bool
+	totals   totals
+	nodes    []quorum.NodeID
+	clusters []quorum.ClusterID
+	spans    []span
+	sampled  quality
+	lacks    []string
+	crowded  bool
 }
 
 func (rs Rows) readDay(ctx context.Context, day extent.Day, wanted func(tenant string) bool) (d dayBooks, err error) {
 	d.totals = totals{}
 	d.lacks, err = rs.read(ctx, day, func(r *record) {
 		d.nodes, d.spans, d.sampled = append(d.nodes, r.Nodes...), append(d.spans, r.Spans...), max(d.sampled, r.Sampled)
+		if r.Cluster != 0 && !slices.Contains(d.clusters, r.Cluster) {
+			d.clusters = append(d.clusters, r.Cluster)
+		}
 		for i, tenant := range r.Tenants {
 			if wanted(tenant) {
 				var figures [columns]int64
@@ -177,11 +181,11 @@ func (rs Rows) readDay(ctx context.Context, day extent.Day, wanted func(tenant s
 }
 
 // notes returns all that the day may lack.
-func (d *dayBooks) notes(before []span, present map[quorum.NodeID]mark) []string {
+func (d *dayBooks) notes(before *dayBooks, present map[quorum.NodeID]mark) []string {
 	notes := d.lacks
 	switch {
 	case len(d.spans) == 0:
-		return append(notes, "no requests were recorded, as before a cluster has begun or finished its upgrade")
+		return append(notes, "no requests were recorded, as before a cluster has begun")
 	case d.sampled == noSample:
 		notes = append(notes, "active series and stored bytes were not counted")
 	case d.sampled == shortSample:
@@ -190,7 +194,14 @@ func (d *dayBooks) notes(before []span, present map[quorum.NodeID]mark) []string
 	if d.crowded {
 		notes = append(notes, fmt.Sprintf("the tenants past the first %d are counted as %s", maxTenants, Others))
 	}
-	return append(notes, gapsOf(d.nodes, d.spans, before, present)...)
+	if !entersFrom(before.spans, d.spans) {
+		notes = append(notes, "counting was not under way when the day began, so it lacks anything that was served earlier, as by a lost site")
+	}
+	// Nothing shows whether the source of a backup ran on. After a step back to 0.8.0 no book names a cluster.
+	if len(d.clusters) > 0 && slices.ContainsFunc(before.clusters, func(c quorum.ClusterID) bool { return !slices.Contains(d.clusters, c) }) {
+		notes = append(notes, "it may lack what another cluster served, whose restored usage ends on the day before")
+	}
+	return append(notes, gapsOf(d.nodes, d.spans, before.spans, present)...)
 }
 
 // fill gives a report its lines and notes, of which some are known already.
@@ -209,7 +220,7 @@ func (rs Rows) fill(ctx context.Context, r *Report, req Request, present map[quo
 		if err != nil {
 			return err
 		}
-		notes := slices.Concat(known[day], d.notes(last.spans, present))
+		notes := slices.Concat(known[day], d.notes(&last, present))
 		if r.note(day, notes); !req.Sum {
 			r.list(day.String(), d.totals, len(notes) == 0)
 		} else {

@@ -1,0 +1,111 @@
+package store_test
+
+import (
+	"bytes"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/storage/pack"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+)
+
+func TestKnownAStartKeepsTheInputsOfADamagedMerge(t *testing.T) {
+	known.Fails(t, "start-deletes-inputs-of-a-bad-merge", "acknowledged but not held", func(t *testing.T) {
+		simulate(t, 1, func(w *world) {
+			n := w.started(store.Config{})
+			n.flushed(2)
+			n.flushed(2)
+			inputs := map[string][]byte{}
+			for _, name := range n.files("bucket", ".part") {
+				inputs[name] = n.disk.Bytes("bucket", name)
+			}
+			require.NoError(t, n.compact(1))
+			output := n.Parts()[0].File
+			n.kill()
+			for name, data := range inputs { // the kill came before they were deleted
+				n.disk.Put("bucket", name, data)
+			}
+			n.disk.Flip("bucket", output, n.blocksOf(output)[0].Offset+1)
+
+			n.start()
+			w.sleep(time.Minute)
+			n.scrub()
+			w.sleep(time.Minute)
+			require.True(t, n.wants().IsEmpty(), "acknowledged but not held")
+		})
+	})
+}
+
+func TestKnownAMisreadTailIsKeptIfTheIndexNamesItsWrites(t *testing.T) {
+	known.Fails(t, "misread-tail-that-the-index-knows", "the tail was cut off", func(t *testing.T) {
+		simulate(t, 1, func(w *world) {
+			n := w.started(store.Config{})
+			n.write(10)
+			n.disk.Flip("data", "index", 70)
+			require.True(t, n.scrub().IndexRewritten)
+			n.kill()
+			name := n.files("data", ".log")[0]
+			mend := n.misread("data", name, func(b []byte) []byte { clear(b[len(bytes.TrimRight(b, "\x00"))/2:]); return b })
+			size := len(n.disk.Bytes("data", name))
+
+			require.NoError(t, n.tryOpen())
+			require.NoError(t, n.Begin(ctx, store.Start{Disk: 1, BehindSeal: n.BehindSeal(extent.Ranges{extent.All})}))
+			w.sleep(10 * time.Second)
+			cut := size - len(n.disk.Bytes("data", name))
+			require.Zero(t, cut, "the tail was cut off")
+			mend()
+			w.sleep(2 * time.Minute)
+			n.checkWhole()
+		})
+	})
+}
+
+func TestKnownARecheckLooksForPartsThatADamagedIndexForgot(t *testing.T) {
+	known.Fails(t, "holes-never-looks-for-parts", "acknowledged but not held", func(t *testing.T) {
+		simulate(t, 1, func(w *world) {
+			n, name, _ := w.onePart()
+			n.kill()
+			data := n.disk.Bytes("bucket", name)
+			n.disk.Delete("bucket", name)
+			n.disk.Flip("data", "index", 110)
+			require.True(t, n.restartSealed().Damaged)
+			w.sleep(time.Minute)
+			require.False(t, n.wants().IsEmpty())
+
+			n.disk.Put("bucket", name, data)
+			n.Recheck(ctx, extent.All, nil)
+			n.checkWhole()
+		})
+	})
+}
+
+func TestKnownAPartIsErasedFromAPackThatCannotBeWritten(t *testing.T) {
+	known.Fails(t, "copied-pack-is-never-erased", "the pack is still there", func(t *testing.T) {
+		simulate(t, 1, func(w *world) {
+			source, n := w.withParts(1), w.started(store.Config{})
+			require.NoError(t, source.compact(6))
+			require.NoError(t, n.fetchTogether(source))
+			name := n.files("bucket", pack.Suffix)[0]
+			n.disk.SetHook(func(op simdisk.Op) error {
+				if (op.Kind == simdisk.Write || op.Kind == simdisk.Truncate) && strings.HasPrefix(op.Name, name) {
+					return syscall.EACCES
+				}
+				return nil
+			})
+
+			keys := extent.All.Split(2)[0]
+			n.saved[today] = n.saved[today].Without(keys)
+			require.NoError(t, n.Release(ctx, keys, n.Cells(keys, today, today)))
+			w.sleep(time.Hour)
+			require.NotContains(t, n.files("bucket", ""), name, "the pack is still there")
+			n.checkWhole()
+		})
+	})
+}

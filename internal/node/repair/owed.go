@@ -20,7 +20,7 @@ type ownership struct {
 	owners []quorum.NodeID
 	// lost says that the records give reason to think that Terms.Loser had the rows.
 	lost bool
-	// seen is the writes that the owners which are away were last seen to have, so that those did not depend on Terms.Loser.
+	// seen is the writes that did not depend on Terms.Loser, such as those that the owners which are away were last seen to have.
 	seen extent.Extent
 }
 
@@ -57,12 +57,14 @@ func (r *Repairer) ownershipOfOpen(t *Terms, rec *quorum.Record) (o ownership) {
 	return o
 }
 
-// ownershipOfPast is that of some writes of a piece. Terms.Loser may have had late rows as a member, and a keeper that is away may never have got them.
-// They would then be on the other members too, which hides nothing unless those are keepers.
-func (r *Repairer) ownershipOfPast(t *Terms, p keep.Piece, day extent.Day, short extent.Extent) ownership {
-	hidden := !slices.ContainsFunc(p.Shard.Voters(), func(n quorum.NodeID) bool { return n != t.Loser && !t.away(n) && !p.Shelf.Keeps(n) })
-	involved := t.Loser != "" && (p.Shelf.Involves(t.Loser) || hidden && slices.Contains(p.Shard.Holders(), t.Loser))
-	o := ownership{owners: p.Shelf.Keepers[:], lost: involved || r.maySucceed(t, p.Shelf.Owners())}
+// ownershipOfPast is that of some writes of a piece. Terms.Loser may have had late rows as a member, and a keeper that is away may never
+// have got them. It answers for all but those that have two copies and have left the other members.
+func (r *Repairer) ownershipOfPast(t *Terms, p keep.Piece, day extent.Day, short extent.Extent, copies extent.Tally, shares []share) ownership {
+	o := ownership{owners: p.Shelf.Keepers[:], lost: t.Loser != "" && p.Shelf.Involves(t.Loser) || r.maySucceed(t, p.Shelf.Owners())}
+	var handedOver extent.Extent
+	if !o.lost && slices.Contains(p.Shard.Holders(), t.Loser) {
+		o.lost, handedOver = true, copies.Twice.Subtract(mayBeLate(t, p, short, shares))
+	}
 	if o.lost && !slices.Contains(o.owners, "") {
 		o.seen = short
 		for _, keeper := range o.owners {
@@ -70,8 +72,23 @@ func (r *Repairer) ownershipOfPast(t *Terms, p keep.Piece, day extent.Day, short
 				o.seen = o.seen.Intersect(r.cfg.Keeper.LastSeen(keeper, p.Shelf).On(day))
 			}
 		}
+		o.seen = o.seen.Union(handedOver)
 	}
 	return o
+}
+
+// mayBeLate returns those of some writes that the members may not have handed over: all, unless another member that is no keeper shows that it has.
+func mayBeLate(t *Terms, p keep.Piece, writes extent.Extent, shares []share) extent.Extent {
+	var held []extent.Extent
+	for _, n := range p.Shard.Voters() {
+		if n != t.Loser && !t.away(n) && !p.Shelf.Keeps(n) {
+			held = append(held, heldBy(t, shares, n))
+		}
+	}
+	if len(held) == 0 {
+		return writes
+	}
+	return extent.UnionAll(held...)
 }
 
 // maySucceed reports whether an owner that is away may have taken the place of a Terms.Loser that has left no trace.

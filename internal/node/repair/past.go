@@ -286,7 +286,7 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 		}
 		if c.Short = true; t.Itemize {
 			short := exposed.Subtract(pt.unsaved(d.Day))
-			owed, unmet := r.ownershipOfPast(t, p, d.Day, short).owed(t, short, tally, shares)
+			owed, unmet := r.ownershipOfPast(t, p, d.Day, short, tally, shares).owed(t, short, tally, shares)
 			c.owed, c.unmet = c.owed.With(d.Day, owed), c.unmet.With(d.Day, unmet)
 		}
 		saved := exposed.Intersect(p.Expected.On(d.Day)).Subtract(pt.unsaved(d.Day))

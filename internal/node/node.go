@@ -74,6 +74,8 @@ type Config struct {
 	OnCommit func(rows.Write)
 	// OnRestored, if set, is called as the node stops waiting for rows that it lost, with the nodes whose copies it did not wait for.
 	OnRestored func(away []quorum.NodeID)
+	// OnGiveUp is that of store.Config.
+	OnGiveUp func(extent.ByDay)
 	// Overloaded, if set, returns an error while the process has no memory for more rows.
 	Overloaded func() error
 	// Brake, if set, waits while it has none for a step of background work.
@@ -203,7 +205,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		RemoteBucket: cfg.RemoteBucket, BucketAway: places.BucketAway, BucketDir: cfg.BucketDir, ReserveBytes: cfg.ReserveBytes,
 		MaxHeadBytes: cfg.MaxHeadBytes, MaxPartBytes: cfg.MaxPartBytes, BlockBytes: cfg.BlockBytes,
 		CacheBytes: cfg.CacheBytes, CatalogClaims: cfg.CatalogClaims, Workers: cfg.Workers, Changed: changed.Notify,
-		Budget: n.Budget, ClusterVersion: n.View.ClusterVersion, OpenParts: cfg.OpenParts,
+		Budget: n.Budget, ClusterVersion: n.View.ClusterVersion, OpenParts: cfg.OpenParts, OnGiveUp: cfg.OnGiveUp,
 		Flushed: func(ctx context.Context, f store.Flush) { n.labeller.Flushed(ctx, f) },
 	})
 	if err != nil {
@@ -240,7 +242,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		Overloaded: cfg.Overloaded,
 	})
 	n.Keeper = keep.New(keep.Config{
-		Runtime: background, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Fetcher: n.Fetcher, Log: log,
+		Runtime: background, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Fetcher: n.Fetcher, Budget: n.Budget, Log: log,
 		InFlight: n.Router.InFlight, Propose: n.Session.Propose, Untidy: sched.NewSignal(),
 		SyncInterval: cmp.Or(cfg.SyncInterval, repair.DefaultSyncInterval),
 	})

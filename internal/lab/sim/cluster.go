@@ -218,6 +218,7 @@ func (c *Cluster) onPacket(p simnet.Packet) (delay time.Duration, drop bool) {
 	if kind, counted := countedCalls[p.Method]; counted && !p.Reply {
 		c.Stats.Events[kind]++
 	}
+	c.noteReadBack(p)
 	for _, f := range c.interceptors {
 		more, lose := (*f)(p)
 		delay, drop = delay+more, drop || lose

@@ -147,6 +147,9 @@ func (s *storm) rage() {
 		s.RivalControls = false
 		tasks.Go(s.rivalControls)
 	}
+	if s.HarmedReturns {
+		tasks.Go(s.returnHarmed)
+	}
 	if s.ZoneCuts {
 		tasks.Go(s.cutZones)
 	}

@@ -79,6 +79,7 @@ func (h *Host) notePart(name string) {
 func (h *Host) strike(hit func(*Row) bool) {
 	c := h.cluster
 	c.harm.struck |= h.bit()
+	h.readings.struck = c.World.Elapsed()
 	delete(c.harm.wiped, h.number)
 	var endangered []*Row
 	for _, r := range c.ledger.rows {

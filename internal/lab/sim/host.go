@@ -74,6 +74,7 @@ type Host struct {
 	scrapped   bool
 	outage     Outage
 	hungObject string
+	readings   readings
 }
 
 func (h *Host) String() string { return h.Addr }
@@ -157,6 +158,7 @@ func (h *Host) run(ctx context.Context, current *Host) error {
 	}
 	started := c.World.Elapsed()
 	cfg.OnRestored = func(away []quorum.NodeID) { c.checkRefill(h, started, away) }
+	cfg.OnGiveUp = func(writes extent.ByDay) { c.checkDeletion(h, writes) }
 	if c.Seals {
 		cfg.Seal = h.Memory.Dir(p, sealDir)
 	}

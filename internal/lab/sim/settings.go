@@ -30,6 +30,8 @@ type Settings struct {
 	RivalControls bool
 	// ZoneCuts has each storm cut whole zones off, beside its other faults.
 	ZoneCuts bool
+	// HarmedReturns has each storm keep one node away, and bring it back with a bucket that is rotten, empty or away.
+	HarmedReturns bool
 	// Seals says whether hosts have memory that outlives a process.
 	Seals bool
 	// RemoteBucket says whether their buckets stand for S3, and so may be away.

@@ -182,8 +182,7 @@ func (t *Taker) countOnce(ctx context.Context, terms repair.Terms) *Census {
 	zoning := ZonesOf(witnesses, overview)
 	terms.Unwell, terms.Zones, terms.Machines = unwell(overview), zoning.Wanted, zoning.Machines
 	for _, w := range witnesses {
-		cannotStepIn := w.bucketAway && len(terms.Leaving) > 0 // its copies are safe, but could not take the place of others
-		if (cannotStepIn || w.failed || w.unchecked) && !slices.Contains(terms.Unwell, w.ID) {
+		if (w.bucketAway || w.failed || w.unchecked) && !slices.Contains(terms.Unwell, w.ID) {
 			terms.Unwell = append(terms.Unwell, w.ID)
 		}
 	}

@@ -102,6 +102,9 @@ func (c *Census) WhyUnwell(id quorum.NodeID) string {
 	if slices.ContainsFunc(c.Nodes, func(w Witness) bool { return w.ID == id && w.unchecked }) {
 		return "has yet to check its parts"
 	}
+	if c.lacksBucket(id) {
+		return "cannot reach S3"
+	}
 	return "is not healthy"
 }
 

@@ -6,7 +6,8 @@
 // of rows which it has not seen on all three keepers keeps asking them what they hold
 // (ask.go), and tells them that they lack something. A keeper that hears this, or that has
 // started or found damage, asks every holder, and fetches what they have and it lacks
-// (wants.go). Whoever is no keeper deletes what all three have confirmed (release.go).
+// (wants.go). Whoever is no keeper deletes what all three have confirmed (release.go),
+// once they have read it back (readback.go).
 package keep
 
 import (
@@ -23,6 +24,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -42,6 +44,7 @@ type Config struct {
 	View     *member.View
 	Store    *store.Store
 	Fetcher  *fetch.Fetcher
+	Budget   *pace.Budget
 	// InFlight returns the ids on keys that this node may yet deliver to peer.
 	InFlight func(peer quorum.NodeID, keys extent.Ranges) extent.IDs
 	// Propose asks control for changes to records.
@@ -63,7 +66,8 @@ type Keeper struct {
 	// deleting is held from the last check of a release until its rows are gone.
 	deleting *sched.Semaphore
 	// start tells this process from the node's earlier and later ones.
-	start uint64
+	start  uint64
+	reader reader
 
 	mu sync.Mutex
 	// shelves has those that concern this node, in key order.
@@ -82,12 +86,13 @@ type Keeper struct {
 func New(cfg Config) *Keeper {
 	k := &Keeper{
 		Config: cfg, rt: cfg.Runtime, wake: sched.NewSignal(), chores: sched.NewSignal(), deleting: sched.NewSemaphore(cfg.Runtime, 1),
-		start: cfg.Runtime.Uint64(), calling: map[quorum.NodeID]*call{},
+		start: cfg.Runtime.Uint64(), calling: map[quorum.NodeID]*call{}, reader: reader{work: sched.NewSignal()},
 	}
 	inventoryMethod.Handle(cfg.Endpoint, k.serveInventory)
 	censusMethod.Handle(cfg.Endpoint, k.serveCensus)
 	searchMethod.Handle(cfg.Endpoint, k.serveSearch)
 	boundsMethod.Handle(cfg.Endpoint, k.serveBounds)
+	readBackMethod.Handle(cfg.Endpoint, k.serveReadBack)
 	return k
 }
 
@@ -105,6 +110,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		})
 	}
 	tasks.Go(func() { k.tendLoop(ctx) })
+	tasks.Go(func() { k.readLoop(ctx) })
 	w := &watch{Keeper: k}
 	for ctx.Err() == nil {
 		next := min(w.look(), k.examine(), k.dispatch(ctx, tasks))
@@ -169,4 +175,4 @@ func (k *Keeper) held(h quorum.PastDays, keys extent.Range) extent.ByDay {
 }
 
 // ProbeLocks returns unless the Keeper is deadlocked. It waits for no disk and no peer.
-func (k *Keeper) ProbeLocks() { sched.ProbeLocks(&k.mu) }
+func (k *Keeper) ProbeLocks() { sched.ProbeLocks(&k.mu, &k.reader.mu) }

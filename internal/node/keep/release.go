@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// confirmedFor is how long after a question its answer may be a reason to delete (rule H5).
-	confirmedFor = 2 * askTimeout
+	// ConfirmedFor is how long after a question its answer may be a reason to delete (rule H5).
+	ConfirmedFor = 2 * askTimeout
 	// quietIntervals, times the sync interval, is how long a member must have had no late row on a shelf
 	// before it flushes to delete them. Until then the usual flush is awaited, which makes fewer parts.
 	quietIntervals = 2
@@ -35,6 +35,8 @@ type departure struct {
 	// brought is what it held when it was first seen to be a former keeper at the version leftAt.
 	brought extent.ByDay
 	leftAt  quorum.Epoch
+	// unread is what it would have deleted at the last look, if the keepers had read it back.
+	unread extent.ByDay
 	// owed is all that the keepers held between them when they first answered at version.
 	owed    extent.ByDay
 	version quorum.Epoch
@@ -44,7 +46,7 @@ type departure struct {
 func (h heard) confirmed(pastDays quorum.PastDays, now time.Duration) (held extent.ByDay, ok bool) {
 	for i, node := range h.Keepers {
 		a := h.of(node)
-		if a.version != h.Version || a.open != pastDays.Open || now-a.asked > confirmedFor {
+		if a.version != h.Version || a.open != pastDays.Open || now-a.asked > ConfirmedFor {
 			return nil, false
 		}
 		if i == 0 {
@@ -134,18 +136,33 @@ func (r *releaser) flush(ctx context.Context, shelves []heard) error {
 	return errors.Join(errs...)
 }
 
-// drop deletes, in one edit, the writes that all three keepers of their shelves have confirmed (rules H5 and H7).
+// drop deletes, in one edit, the writes that all three keepers of their shelves have confirmed and read back (rules H5 and H7).
 func (r *releaser) drop(ctx context.Context, shelves []heard) error {
 	if len(shelves) == 0 {
 		return nil
 	}
+	pastDays, surplus := r.View.PastDays(), make([]Surplus, len(shelves))
+	for i, h := range shelves {
+		if confirmed, ok := h.confirmed(pastDays, r.rt.Uptime()); ok && !r.View.StaysForZone(h.Keepers[:]...) {
+			writes := r.custody(pastDays, h.Keys).Intersect(confirmed).Subtract(r.Store.Unflushed(h.Keys, pastDays.Open))
+			surplus[i] = Surplus{Keys: h.Keys, Version: h.Version, Writes: writes, Owners: h.Keepers[:]}
+		}
+	}
+	intact := r.ReadBack(ctx, pastDays.Open, surplus...)
+	for i, h := range shelves {
+		if d := r.leaving[h.Keys]; d != nil {
+			d.unread = surplus[i].Writes.Subtract(intact[i])
+		}
+	}
 	return r.Delete(ctx, func(pastDays quorum.PastDays) error {
 		var doomed []extent.ByDay
 		var keys []extent.Range
-		for _, h := range shelves {
-			confirmed, ok := h.confirmed(pastDays, r.rt.Uptime())
-			if ok && r.custody(pastDays, h.Keys).Overlaps(confirmed) && !r.View.StaysForZone(h.Keepers[:]...) {
-				doomed, keys = append(doomed, confirmed), append(keys, h.Keys)
+		for i, h := range shelves {
+			if len(intact[i]) == 0 {
+				continue
+			}
+			if _, ok := h.confirmed(pastDays, r.rt.Uptime()); ok {
+				doomed, keys = append(doomed, intact[i]), append(keys, h.Keys)
 			}
 		}
 		if len(doomed) == 0 {
@@ -184,7 +201,7 @@ func (r *releaser) mayLeave(pastDays quorum.PastDays, h heard) bool {
 		d.brought, d.leftAt = held.Subtract(r.Store.Unflushed(h.Keys, pastDays.Open)), h.Version
 	}
 	// A member may never be without late rows. Its shard's record answers for those, so they keep it on no shelf.
-	unconfirmed := held.Intersect(d.brought).Subtract(confirmed)
+	unconfirmed := held.Intersect(d.brought).Subtract(confirmed.Subtract(d.unread))
 	if !ok || r.Fetcher.Pending(h.Keys, pastDays.Open) || len(unconfirmed) > 0 || len(r.offRecord(held)) > 0 {
 		return false
 	}

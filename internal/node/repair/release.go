@@ -4,15 +4,17 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/keep"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
 // release deletes this node's copy of the open days of shards that it has left, once three proven members
-// hold all of it at one epoch (rule 11). Closed days go only on the keepers' word, in package keep (rule H7).
+// hold all of it at one epoch, and have read it back (rule 11). Closed days go only on the keepers' word, in package keep (rule H7).
 func (r *Repairer) release(ctx context.Context) error {
 	records := r.left()
 	if len(records) == 0 {
@@ -23,15 +25,19 @@ func (r *Repairer) release(ctx context.Context) error {
 		return err
 	}
 	var changes []wire.Change
+	var redundant []*finding
 	for _, f := range r.inquire(ctx, records) {
 		owed := r.owed(f)
 		if f.stray(owed) {
 			changes = append(changes, wire.Change{Kind: wire.Stray, Shard: f.record.Ref()})
 		}
-		if !f.redundant(owed) || r.staysForZone(f) {
-			continue
+		if f.redundant(owed) && !r.staysForZone(f) {
+			redundant = append(redundant, f)
 		}
-		released, err := r.releaseAt(ctx, f)
+	}
+	for _, d := range r.readBack(ctx, redundant...) {
+		f := d.finding
+		released, err := r.releaseAt(ctx, d)
 		if err != nil {
 			return err
 		}
@@ -112,14 +118,57 @@ func (r *Repairer) staysForZone(f *finding) bool {
 	return r.view.StaysForZone(f.record.Voters()...) && len(r.store.Held(f.record.Keys, f.pastDays.Open, extent.MaxDay)) > 0
 }
 
+// departure is a finding whose members have read back all that this node is to give up.
+type departure struct {
+	*finding
+	writes extent.ByDay
+	// asked is the uptime of the question that they answered so.
+	asked time.Duration
+}
+
+// readBack returns the departures that some findings of one inquiry allow. It has the members of the others read their copies.
+func (r *Repairer) readBack(ctx context.Context, findings ...*finding) (departures []departure) {
+	if len(findings) == 0 {
+		return nil
+	}
+	open, asked, surplus := findings[0].pastDays.Open, r.rt.Uptime(), make([]keep.Surplus, len(findings))
+	for i, f := range findings {
+		writes := r.store.Custody(f.record.Keys, open, extent.MaxDay).Apply(func(day extent.Day, e extent.Extent) extent.Extent {
+			return e.Intersect(f.confirmed(day))
+		})
+		surplus[i] = keep.Surplus{Keys: f.record.Keys, Version: f.record.Epoch, Writes: writes, Owners: f.proven()}
+	}
+	for i, intact := range r.cfg.Keeper.ReadBack(ctx, open, surplus...) {
+		if len(surplus[i].Writes.Subtract(intact)) == 0 {
+			departures = append(departures, departure{findings[i], intact, asked})
+		}
+	}
+	return departures
+}
+
+// stands reports whether the members have said in the last few seconds that they have a departure's writes. It asks again if need be.
+func (r *Repairer) stands(ctx context.Context, d departure) bool {
+	if r.rt.Uptime()-d.asked <= keep.ConfirmedFor {
+		return true
+	}
+	again := r.readBack(ctx, d.finding)
+	return len(again) > 0 && r.rt.Uptime()-again[0].asked <= keep.ConfirmedFor
+}
+
 // errOutdated ends a release whose finding no longer holds.
 var errOutdated = errors.New("the records have changed")
 
 // releaseAt deletes what the members have confirmed, and forgets the shard's writes, unless the records change first.
-func (r *Repairer) releaseAt(ctx context.Context, f *finding) (released bool, err error) {
+func (r *Repairer) releaseAt(ctx context.Context, d departure) (released bool, err error) {
+	f := d.finding
 	shelves := r.view.MyShelves().Overlapping(f.record.Keys)
-	permit := func(step func() error) error { return r.deleteAt(ctx, f, shelves, step) }
-	if cells := r.releasable(f); len(cells) == 0 {
+	permit := func(step func() error) error {
+		if !r.stands(ctx, d) {
+			return errOutdated
+		}
+		return r.deleteAt(ctx, f, shelves, step)
+	}
+	if cells := r.releasable(f, d.writes); len(cells) == 0 {
 		err = permit(func() error { return nil })
 	} else {
 		r.cfg.Log.Info("releasing a former copy", "keys", f.record.Keys)
@@ -151,14 +200,14 @@ func (r *Repairer) deleteAt(ctx context.Context, f *finding, shelves quorum.Shel
 	})
 }
 
-// releasable returns the writes to forget, and as Held those whose rows may go: what the members have confirmed of the open days.
+// releasable returns the writes to forget, and as Held those whose rows may go: what the members have read back of the open days.
 // Of the closed days it has only knowledge: the writes of which this node has no copy, outside the shelves that involve it.
-func (r *Repairer) releasable(f *finding) (cells []store.Cell) {
+func (r *Repairer) releasable(f *finding, intact extent.ByDay) (cells []store.Cell) {
 	shelved := r.view.MyShelves().Overlapping(f.record.Keys).Keys()
 	others := extent.Ranges{f.record.Keys}.Subtract(shelved)
 	custody := r.store.Custody(f.record.Keys, extent.MinDay, f.pastDays.Open-1)
 	for _, c := range f.own.cells {
-		if c.Held = f.confirmed(c.Day); f.pastDays.Closed(c.Day) {
+		if c.Held = intact.On(c.Day); f.pastDays.Closed(c.Day) {
 			c.Known.Extent, c.Held = c.Known.Extent.ClipTo(others).Subtract(custody.On(c.Day)), extent.Extent{}
 		}
 		if !c.Known.Extent.IsEmpty() {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
@@ -87,6 +88,8 @@ type Config struct {
 	BucketAway func() error
 	// Changed, if set, is called when damage is found or a part is adopted. It must not block.
 	Changed func()
+	// OnGiveUp, if set, sees the writes whose rows Drop or Release is about to delete. It must not block.
+	OnGiveUp func(extent.ByDay)
 	// Flushed, if set, is called as a part of each flush, before parts take the head's place.
 	// For a head with many series it runs while they are written, so the flush may still fail.
 	Flushed func(context.Context, Flush)
@@ -117,6 +120,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.BucketAway == nil {
 		c.BucketAway = func() error { return nil }
+	}
+	if c.OnGiveUp == nil {
+		c.OnGiveUp = func(extent.ByDay) {}
 	}
 	if c.Changed == nil {
 		c.Changed = func() {}

@@ -46,6 +46,8 @@ type file struct {
 	// retryAt is the uptime before which a deletion that has failed is not tried again. Each new piece
 	// of garbage wakes the janitor, and a disk that refuses everything makes much of that.
 	retryAt time.Duration
+	// freshTill is the uptime until which it counts as just written.
+	freshTill time.Duration
 	// overdue counts the reads that Recheck has stopped waiting for, and that have not ended.
 	overdue int
 	// cleanOf has the deletions of series of which it was found to have no row. That takes reading it, and stays true.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
@@ -110,7 +109,10 @@ func (j *job) list(footer *part.Footer) {
 	s := j.store
 	s.metrics.partBytes.WithLabelValues(footer.Claim.Kind.String()).Add(float64(footer.Size))
 	j.edit.Parts = append(j.edit.Parts, entryOf(footer))
-	s.locked(func() { j.edit.Tenants = append(j.edit.Tenants, s.unlisted(j.edit.Day, footer.Tenants)...) })
+	s.locked(func() {
+		j.edit.Tenants = append(j.edit.Tenants, s.unlisted(j.edit.Day, footer.Tenants)...)
+		s.fileOf(j.edit.Day, footer.ID).freshTill = s.rt.Uptime() + freshFor
+	})
 }
 
 type meteredWriter struct {
@@ -123,42 +125,4 @@ func (w *meteredWriter) Write(p []byte) (n int, err error) {
 	n, w.err = w.Writer.Write(p)
 	w.bytes += int64(n)
 	return n, w.err
-}
-
-// dropCovered removes the parts near e that other intact parts now cover. They
-// are harmless, so a failure is left for compaction to clear up.
-func (s *Store) dropCovered(day extent.Day, e extent.Extent) {
-	if len(s.coveredParts(day, e)) == 0 {
-		return
-	}
-	defer hold(s.shrinking)()
-	if covered := s.coveredParts(day, e); len(covered) > 0 {
-		_ = s.editDay(index.Day{Day: day, Removed: covered})
-	}
-}
-
-func (s *Store) coveredParts(day extent.Day, near extent.Extent) (covered []lineage.PartID) {
-	var pending bool
-	if s.locked(func() { pending = s.deletesPending }); pending || near.IsEmpty() {
-		return nil // the part that goes could be the only one that would have stayed
-	}
-	var list *partList
-	for _, d := range s.shown(day, day) {
-		list = d.view.Load().partList
-	}
-	if list == nil {
-		return nil
-	}
-	for _, p := range list.on(near.Hull()) {
-		if p.Quarantined || !p.Extent.Overlaps(near) {
-			continue
-		}
-		rivals := slices.DeleteFunc(list.on(p.Extent.Hull()), func(o *Part) bool {
-			return o == p || o.Quarantined || !o.Extent.Overlaps(p.Extent) || slices.Contains(covered, o.file.id)
-		})
-		if extentOf(rivals).Contains(p.Extent) {
-			covered = append(covered, p.file.id)
-		}
-	}
-	return covered
 }

@@ -189,7 +189,7 @@ func (s *Store) adopting(st *stray, covered map[extent.Day]extent.Extent) (index
 		covered[f.day] = extentOf(slices.DeleteFunc(slices.Clone(d.parts), func(p *Part) bool { return p.Quarantined }))
 	}
 	whole := st.footer.Extent
-	if covered[f.day].Contains(whole) && !s.mayOutliveCover(f) {
+	if covered[f.day].Contains(whole) && !s.mayOutliveCover(f, st.verified) {
 		return index.Day{Day: f.day, Removed: []lineage.PartID{f.id}}, f.part != nil
 	}
 	entry := entryOf(st.footer)

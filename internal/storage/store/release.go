@@ -49,6 +49,11 @@ func (s *Store) forget(keys extent.Range, upTo []Cell, heads []*dayHead) error {
 	for _, h := range heads {
 		tenants[h.day] = append(tenants[h.day], tenantsOf(h.HandlesIn(h.keys))...)
 	}
+	var going extent.ByDay
+	for _, c := range upTo {
+		going = going.With(c.Day, c.Held.Clip(keys))
+	}
+	s.cfg.OnGiveUp(going)
 	defer hold(s.shrinking)()
 	edit := new(index.Edit)
 	for _, c := range upTo {
@@ -124,6 +129,7 @@ func (s *Store) Drop(_ context.Context, writes extent.ByDay) error {
 	if !s.isRunning() {
 		return ErrClosed
 	}
+	s.cfg.OnGiveUp(writes)
 	defer hold(s.shrinking)()
 	edit := new(index.Edit)
 	for _, w := range writes {

@@ -18,7 +18,7 @@ func (s *Store) allLive(parts ...*Part) bool {
 	return !slices.ContainsFunc(parts, func(p *Part) bool { return p.file.part != p })
 }
 
-// Sweep deletes the quarantined files whose writes this node holds again, once everywhere reports that all three
+// Sweep deletes the quarantined files whose writes this node has read back elsewhere, once everywhere reports that all three
 // owners do. Good blocks that are not also in other parts here are first copied into new parts, unless they are
 // nearly all of the file: that one is kept, and goes back into use. A node that is no owner loses its files by Release or Drop.
 func (s *Store) Sweep(ctx context.Context, everywhere func(extent.Day, extent.Extent) bool) error {
@@ -37,7 +37,11 @@ func (s *Store) Sweep(ctx context.Context, everywhere func(extent.Day, extent.Ex
 			held = d.held.Contains(whole)
 		})
 		if held && everywhere(p.Day, whole) {
-			errs = append(errs, s.discard(ctx, p))
+			intact, err := s.hasIntactBeside(ctx, p, whole)
+			if intact {
+				err = s.discard(ctx, p)
+			}
+			errs = append(errs, err)
 		}
 	}
 	return errors.Join(errs...)

@@ -24,7 +24,7 @@ const simDir = "lab/sim"
 
 type edit struct{ file, from, to string }
 
-var bugs = slices.Concat(promiseBugs, joinBugs, diskBugs, timeBugs, repairBugs, regressionBugs, identityBugs, startBugs, recoveryBugs, oldDiskBugs, operationBugs, keeperBugs, queryBugs, labelBugs, healthBugs, shelvingBugs, machineBugs, statusBugs, signalBugs, fetchBugs, pieceBugs, shippingBugs, parkingBugs, remoteBugs, floodBugs, yieldBugs, replayBugs, tenantBugs, seriesBugs, upgradeBugs, usageBugs, backupBugs, rulerBugs, drawnBugs, limitBugs)
+var bugs = slices.Concat(promiseBugs, joinBugs, diskBugs, timeBugs, repairBugs, regressionBugs, identityBugs, startBugs, recoveryBugs, oldDiskBugs, operationBugs, keeperBugs, copyBugs, queryBugs, labelBugs, healthBugs, shelvingBugs, machineBugs, statusBugs, signalBugs, fetchBugs, pieceBugs, shippingBugs, parkingBugs, remoteBugs, floodBugs, yieldBugs, replayBugs, tenantBugs, seriesBugs, upgradeBugs, usageBugs, backupBugs, rulerBugs, drawnBugs, limitBugs)
 
 // promiseBugs break the rules of docs/guarantees.md, and the durability beneath them.
 var promiseBugs = []bug{
@@ -98,7 +98,7 @@ var promiseBugs = []bug{
 	}},
 	{"rule 11: a former holder does not compare what is held", "TestRule11AFormerHolderWaitsForThreeCopies", []edit{
 		{"node/repair/release.go", "return !f.confirmed(d.Day).Contains(d.Extent)", "return false"},
-		{"node/repair/release.go", "if c.Held = f.confirmed(c.Day); f.pastDays", "if f.pastDays"},
+		{"node/repair/release.go", "if c.Held = intact.On(c.Day); f.pastDays", "if f.pastDays"},
 	}},
 	{"rule 12: one peer's refusal abandons a write", "TestRule12OneRefusalAbandonsNothing", []edit{
 		{"node/ingest/coordinate.go", "if !c.acked && c.waiting == 0 {", "if !c.acked {"},

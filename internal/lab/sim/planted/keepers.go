@@ -17,9 +17,11 @@ var keeperBugs = []bug{
 	}},
 	{"H5: two keepers allow a release", "TestH5AReleaseNeedsThreeKeepers", []edit{
 		{"node/keep/release.go", "range h.Keepers {", "range h.Keepers[:2] {"},
+		noReadBack,
 	}},
 	{"H5: an old answer allows a release", "TestH5AnOldConfirmationDoesNotCount", []edit{
-		{"node/keep/release.go", " || now-a.asked > confirmedFor", ""},
+		{"node/keep/release.go", " || now-a.asked > ConfirmedFor", ""},
+		noReadBack,
 	}},
 	{"H6: rows that are being deleted confirm a release", "TestH6RowsOnTheirWayOutConfirmNothing", []edit{
 		{"node/keep/keep.go", "NewSemaphore(cfg.Runtime, 1)", "NewSemaphore(cfg.Runtime, 2)"},
@@ -28,12 +30,13 @@ var keeperBugs = []bug{
 	{"H6: answers at an older version allow a release", "TestH6AnswersCountAtOneVersion", []edit{
 		{"node/keep/release.go", "return held, pastDays.Shelves.Current(h.Shelf)", "return held, true"},
 		{"node/keep/watch.go", "s.Shelf, shelves[i] = record, s", "if shelves[i] = s; len(s.asking) == 0 {\ns.Shelf = record\n}"},
+		noReadBack,
 	}},
 	{"H6: a release of open days outlives their closing", "TestH6AReleaseOfAnOpenDayEndsWhenItCloses", []edit{
 		{"node/repair/release.go", " || pastDays.Open != f.pastDays.Open", ""},
 	}},
 	{"H7: the members' copies release a closed day", "TestH7TheMembersCopiesReleaseNoClosedDay", []edit{
-		{"node/repair/release.go", "if c.Held = f.confirmed(c.Day); f.pastDays.Closed(c.Day) {", "if c.Held = c.Known.Extent; false {"},
+		{"node/repair/release.go", "if c.Held = intact.On(c.Day); f.pastDays.Closed(c.Day) {", "if c.Held = c.Known.Extent; false {"},
 	}},
 	{"H8: a former keeper leaves before its copy is made up", "TestH8AWipedFormerKeeperStaysListedUntilItsCopyIsMadeUp", []edit{
 		{"node/keep/release.go", "return len(d.owed.Intersect(somewhere).Subtract(confirmed)) == 0", "return len(confirmed) >= 0"},

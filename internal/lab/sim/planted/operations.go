@@ -3,7 +3,7 @@ package main
 // operationBugs each remove one thing that makes a routine operation safe.
 var operationBugs = []bug{
 	{"zones: a former member deletes its zone's last copy", "TestAFormerHolderKeepsTheOnlyCopyInItsZone", []edit{
-		{"node/repair/release.go", " || r.staysForZone(f)", ""},
+		{"node/repair/release.go", " && !r.staysForZone(f)", ""},
 	}},
 	{"zones: a former keeper deletes its zone's last copy", "TestAFormerKeeperThatIsLetGoKeepsTheOnlyCopyInItsZone", []edit{
 		{"node/keep/release.go", " && !r.View.StaysForZone(h.Keepers[:]...)", ""},

@@ -19,6 +19,7 @@ var remoteBugs = []bug{
 	}},
 	{"remote: a member without its bucket counts as whole", "TestOtherReplicasAnswerForOneWithoutItsBucket", []edit{
 		{"node/census/risks.go", "case c.lacksBucket(m.Node):", "case false:"},
+		{"node/census/census.go", "(w.bucketAway ||", "(false ||"},
 	}},
 	{"remote: a part counts while a failed read of it is checked", "TestCopiesDoNotCountWhileAFailedReadIsChecked", []edit{
 		{"node/census/census.go", " || t.cfg.Store.Unconfirmed()", ""},
@@ -30,6 +31,6 @@ var remoteBugs = []bug{
 		{"node/ready.go", "case disk.Check == member.Unlisted:", "case disk.Check == member.Unlisted:\nreturn nil\ncase false:"},
 	}},
 	{"remote: a keeper without its bucket counts as a copy", "TestAKeeperMayNotStopWhileAnotherLacksItsBucket", []edit{
-		{"node/census/census.go", "w.bucketAway && len(terms.Leaving) > 0", "false"},
+		{"node/census/census.go", "(w.bucketAway ||", "(false ||"},
 	}},
 }

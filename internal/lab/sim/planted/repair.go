@@ -29,6 +29,7 @@ var repairBugs = []bug{
 	}},
 	{"repair: a release outlives its epoch", "TestAReleaseEndsWithItsEpoch", []edit{
 		{"node/repair/release.go", "r.view.Table().At(rec.Keys.First) != rec", "false"},
+		noReadBack,
 	}},
 	{"repair: a joiner inherits during its release", "TestAJoinerWaitsOutItsRelease", []edit{
 		{"node/repair/release.go", "r.releasing = true", ""},

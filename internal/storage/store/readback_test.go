@@ -1,0 +1,72 @@
+package store_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+)
+
+func TestAReadingBackLeavesOutWhatIsBadBeneathTheCache(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n, name, blocks := w.onePart()
+		n.disk.FlipBeneath("bucket", name, blocks[1].Offset)
+		intact, err := n.ReadBackParts(ctx, today, ids(1, 3).Clip(blocks[0].Keys))
+		require.NoError(t, err)
+		requireExtent(t, ids(1, 3).Clip(blocks[0].Keys), intact)
+		require.Zero(t, n.Stats().Quarantined, "it reads only the blocks that were asked about")
+
+		intact, err = n.ReadBackParts(ctx, today, ids(1, 4))
+		require.NoError(t, err)
+		requireExtent(t, ids(1, 3).Without(blocks[1].Keys), intact)
+		requireExtent(t, intact, n.cell(today).Held)
+	})
+}
+
+func TestAQuarantinedFileStaysIfWhatReplacedItHasRotted(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n, name, blocks := w.onePart()
+		peer := w.started(store.Config{})
+		peer.heal(n)
+		peer.flushed(1)
+		require.NoError(t, peer.compact(1))
+		n.disk.Flip("bucket", name, blocks[1].Offset)
+		n.scrub()
+		n.heal(peer) // which brings every block again
+		for _, other := range n.files("bucket", ".part") {
+			if other != name {
+				n.disk.Flip("bucket", other, n.blocksOf(other)[0].Offset)
+			}
+		}
+		require.NoError(t, n.Sweep(ctx, always))
+		n.scrub()
+		require.True(t, n.cell(today).Held.Contains(ids(1, 3).Clip(blocks[0].Keys)))
+	})
+}
+
+func TestAPartIsNotDroppedForAnOlderOneThatHasRotted(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n, name, blocks := w.onePart()
+		peer := w.started(store.Config{})
+		peer.heal(n)
+		peer.flushed(1)
+		require.NoError(t, peer.compact(1))
+		theirs := peer.blocksOf(peer.Parts()[0].File)
+		half := extent.UpTo(theirs[len(theirs)/2].Keys.Last)
+		_, err := n.fetch(peer, ids(4, 4).Clip(half), 1<<20)
+		require.NoError(t, err)
+		for _, other := range n.files("bucket", ".part") {
+			if other != name {
+				n.disk.Flip("bucket", other, n.blocksOf(other)[0].Offset)
+			}
+		}
+		w.sleep(time.Hour)
+		_, err = n.fetch(peer, ids(4, 4).Without(half), 1<<20)
+		require.NoError(t, err)
+		n.scrub()
+		require.True(t, n.cell(today).Held.Contains(ids(1, 3).Clip(blocks[0].Keys)))
+	})
+}

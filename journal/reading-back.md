@@ -1,0 +1,46 @@
+# A copy is read before another is deleted
+
+Up to 0.8.0 a holder deleted its copy once the three owners' indexes listed the rows. An index says what was written, which may be months ago.
+So [a node that returned with rot](bugs/returning-node-with-rot-deletes-last-copy.md), or [without its bucket](bugs/returning-keeper-without-bucket-deletes-copies.md), had a good copy deleted for a bad one.
+
+## Every path that deletes rows
+
+| Path | What goes | The evidence that it needs |
+|---|---|---|
+| `keep.releaser.drop`, by `Store.Drop` | A closed day, on a member or a former keeper. That covers hand-overs, moves, drains, returns and spares | All three keepers list the writes at one version, in the last six seconds, and have read them back at that version. Control has let the node go, and the copy is not its zone's last |
+| `repair.Repairer.release`, by `Store.Release` | The open days, on a former member or a stand-in | The same of three proven members at one epoch. Each step asks again if the answer is over six seconds old, which it did not before |
+| `Store.dropCovered` | A part whose writes a fetch or a flush has also put in other parts | Those were written in the last minute, or have just been read back. It used to trust the index |
+| `Store.Sweep` | A quarantined file | This node has read back all its writes from other parts or the log, and the owners list them. It used to trust the index |
+| `Store.adopt` | An unlisted file that listed parts cover | The index removed that file itself, or a scrub has just read the listed parts. A mere listing used to be enough, and now adopts the file |
+| `Rewriting.Commit` | The inputs of a merge or a split | It has read them with their checksums, and the outputs are durable |
+| Retiring a log segment | Rows that were flushed | The parts have just been written and synced |
+| `Store.DropUnread` | A file whose contents nobody knows | It still cannot be read, and a census shows three copies of every row. That census rests on indexes, since nobody can say which rows to read back |
+| `Store.Expire`, and the eraser | Rows past their retention, or deleted | The [purge line](hide-then-purge.md). No other copy is relied on |
+
+`Store.Disown` forgets writes that nobody holds, and a report of recovered rows ends an accepted loss. Neither deletes a byte.
+
+## What counts as having read
+
+| Option | Why not |
+|---|---|
+| Confirm nothing until a start has scrubbed | A frozen node has no start. The scrub would also hold up the hand-over of every other shelf for hours |
+| A time on each file, and a greatest age | A frozen node can lose its files within any age that a 5 TB reading can meet |
+| Only the returning owner reads | The successor's copy may be the only good one of four. It would go although the two that stayed had rotted |
+| Count a file that was just fetched as read | It saves a third of the reading in a move, but needs a time on each file, and trusts a disk that has not been read |
+| Flush, and read only parts | A zone's return would flush two thirds of the fleet. So the log is read for open days, and only late rows are flushed, since those would have it read all day |
+| **All three read, when a holder asks** | Chosen. The holder keeps no state, and the store needs none |
+
+An owner keeps a reading for one version of the shelf or shard, and for as long as some holder asks about it each minute. So the three members of a closing day share one reading.
+Damage that comes after the reading is not found, and could as well have come after the deletion.
+
+The reading has the scrub's weight at the disk, 2 against a repair's 48. Each of its steps also waits up to ten seconds while the node fetches or supplies a repair.
+Nothing that `three_copies` depends on waits for it.
+
+An owner that still runs 0.8.0 has no such method, and is believed. Keeping the copies instead would fill the members' disks for as long as a canary lasts.
+
+## What went wrong
+
+- The first version let a former keeper leave the record once its rows were listed, as before. Leaving raises the version, and so threw the reading away.
+- A reading that had failed was queued again without waking the reader, so nothing was deleted after an outage of S3. The new seeds found that at once.
+- Covered parts were first dropped only for parts of the same fetch. A heal in many small cycles then left the old part in place.
+- Reading back is a second confirmation, and takes time. Five planted bugs in the first confirmation were no longer caught, and now switch it off too.

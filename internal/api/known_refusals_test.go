@@ -1,0 +1,76 @@
+package api_test
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/api"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
+)
+
+func TestKnownOnlyARenewedRetentionRejectsARow(t *testing.T) {
+	known.Fails(t, "longer-retention-rejects-rows", "too_old: 1", func(t *testing.T) {
+		policy := tenant.Policy{Horizon: now - 7*24*time.Hour.Milliseconds()}
+		renew := func() { policy.Horizon = now - 30*24*time.Hour.Milliseconds() }
+		f := newFront(api.Config{
+			Tenant:        func(string) *tenant.Policy { return &policy },
+			RenewPolicy:   func(context.Context, *rows.Batch) error { renew(); return nil },
+			RenewDeletion: func(context.Context, string) error { renew(); return nil },
+		})
+		reply := f.write(v1(t, one(now-10*24*time.Hour.Milliseconds(), "up")))
+		require.NotEqual(t, http.StatusBadRequest, reply.Code, "%s", reply.Body)
+	})
+}
+
+func TestKnownABacklogKeepsPodsThatFollowEachOther(t *testing.T) {
+	known.Fails(t, "backlog-of-replaced-pods-refused", "merged_series: 1", func(t *testing.T) {
+		f := limitedFront(t, "default: {drop_labels: [pod]}")
+		at := now - time.Hour.Milliseconds()
+		for _, pod := range []string{"a", "b", "c"} {
+			at += 10 * time.Minute.Milliseconds()
+			requireReply(t, f.write(v1(t, one(at, "up", "pod", pod))), http.StatusNoContent)
+		}
+	})
+}
+
+func TestKnownAListKeepsBothServersOfAPair(t *testing.T) {
+	known.Fails(t, "failover-refused-without-replica-label", "merged_series: 1", func(t *testing.T) {
+		f := limitedFront(t, "default: {metric_relabel_configs: [{action: labelkeep, regex: __name__|job}]}")
+		requireReply(t, f.write(v1(t, one(now, "up", "__replica__", "a"))), http.StatusNoContent)
+		requireReply(t, f.write(v1(t, one(now+1, "up", "__replica__", "b"))), http.StatusNoContent)
+	})
+}
+
+func TestKnownAFilesEntryHoldsWhateverItsTenantsName(t *testing.T) {
+	known.Fails(t, "limits-file-drops-by-anothers-list", "its row was dropped", func(t *testing.T) {
+		for _, name := range []string{"1001", "null"} {
+			f := limitedFront(t, "default: {drop_series: [up]}\ntenants:\n  <<: {1001: {drop_series: [up]}}\n  1001: {drop_series: []}\n  null: {drop_series: []}")
+			requireReply(t, f.write(v1(t, one(now, "up")), "X-Scope-OrgID", name), http.StatusNoContent)
+			require.NotEmpty(t, f.saved, "%s: its row was dropped", name)
+		}
+	})
+}
+
+// The node's last look was before its pause.
+func TestKnownANodeThatMissedAListStoresNoRowThatItDrops(t *testing.T) {
+	known.Fails(t, "missed-list-stores-dropped-series", "the row was stored", func(t *testing.T) {
+		f, node := laggingFront(t, "default: {}")
+		node.latest = map[quota.Limit]quota.Value{quota.DropSeries: `["bad"]`}
+		f.write(v1(t, one(now, "bad")))
+		require.Empty(t, f.saved, "the row was stored")
+	})
+}
+
+func TestKnownARowOfADroppedSeriesIsNotRejected(t *testing.T) {
+	known.Fails(t, "dropped-row-is-rejected-by-name", `email="ann"`, func(t *testing.T) {
+		f := limitedFront(t, `default: {drop_series: ['{email!=""}']}`)
+		requireReply(t, f.write(v1(t, one(now+time.Hour.Milliseconds(), "up", "email", "ann"))), http.StatusNoContent)
+	})
+}

@@ -1,4 +1,4 @@
-# A release that waits for a slow flush deletes on an old answer (open)
+# A release that waited for a slow flush deleted on an old answer
 
 - **Found by** an independent test of every path that deletes a copy.
 - **How it shows.** A drained node deletes the last copy of an open day's rows, 40 s after the three other copies were destroyed.
@@ -9,6 +9,7 @@
   4. End the delay 40 s later. The node deletes its parts.
 
   If the disks are destroyed before it asks the members, it keeps its copy and the rows return.
-- **Cause.** `Store.Release` waits for replay and flushes between the members' answer and the deletion. `Repairer.deleteAt` then checks the epoch, the open day and the shelves, but not the answer's age. Closed days have such a limit, `confirmedFor` in package `keep`.
-- **A possible fix,** not tried. Give a finding the same limit, and ask again when it has passed.
-- **Test.** `TestKnownAReleaseThatWaitedForAFlushAsksAgain`.
+- **Cause.** `Store.Release` waits for replay and flushes between the members' answer and the deletion. `Repairer.deleteAt` then checks the epoch, the open day and the shelves, but not the answer's age. Closed days have such a limit, `ConfirmedFor` in package `keep`.
+- **Fix.** Each step of a release asks the members again if their answer is over six seconds old.
+- **Cost.** One more call to each member in a slow release.
+- **Test.** `TestAReleaseThatWaitedForAFlushAsksAgain`.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 )
 
 // In these stories an index lists a copy that is not there. The simulator reads the other disks at every deletion.
@@ -167,4 +168,26 @@ func TestAnEmptyMemberFetchesTheLateRowsThatAbsentKeepersLack(t *testing.T) {
 			}, roles(3, 3), partsOnly, twoWaits, patient)
 		})
 	}
+}
+
+func TestAReleaseThatWaitedForAFlushAsksAgain(t *testing.T) {
+	play(t, func(s *story) {
+		joiner := s.outsiders()[0]
+		s.saveParts(1, s.a, s.b, s.c)
+		s.save(s.a)
+		cure := s.a.HangCalls(func(op simdisk.Op) bool { return op.Dir == "bucket" && op.Kind == simdisk.Rename })
+		s.Go(func() { _ = s.a.Flush() })
+		s.NoError(s.Drain(s.a.ID, false))
+		s.Await("a has left", func() bool { return !s.seated(s.a) && s.proven(joiner) })
+		s.Sleep(5 * time.Second) // in which the members confirm
+
+		for _, h := range []*sim.Host{s.b, s.c, joiner} {
+			h.Kill()
+		}
+		s.Sleep(20 * time.Second)
+		s.Positive(held(s.a))
+		cure()
+		s.Sleep(10 * time.Second)
+		s.Positive(held(s.a), "the last copy was deleted, for all that its node could tell")
+	}, nodes(4), partsOnly, idleCompactor)
 }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,10 +23,12 @@ func TestACommandRelabelsAndLimitsOnEveryNode(t *testing.T) {
 		"--metric-relabel-configs", rules, "--max-global-series-per-metric", "3", "--query-series", "100"))
 	require.Contains(t, listed, `acme has drop_labels: ["pod","uid"]`)
 
-	f.expect("acme", f.Nodes[0], path, line(`"__name__":"old_up","pod":"a"`, 1), http.StatusNoContent)
+	first := line(`"__name__":"old_up","pod":"a"`, 1)
+	rival := strings.NewReplacer("old_up", "up", `"pod":"a"`, `"pod":"b"`, "[1]", "[2]").Replace(first) // at the same time
+	f.expect("acme", f.Nodes[0], path, first, http.StatusNoContent)
 	for _, n := range f.Nodes {
 		f.expect("acme", n, path, numbered("flood", 50), http.StatusNoContent)
-		f.expect("acme", n, path, line(`"__name__":"up","pod":"b"`, 2), http.StatusBadRequest, "merged_series")
+		f.expect("acme", n, path, rival, http.StatusBadRequest, "merged_series")
 		f.expect("acme", n, path, numbered("wide", 5), http.StatusBadRequest, "saved 3 rows", "max_global_series_per_metric=3")
 		f.expect("acme", n, "/api/v1/status/limits", "", http.StatusOK, `"query_series":100`, `"drop_labels":["pod","uid"]`)
 		f.expect("other", n, path, numbered("flood", 50), http.StatusNoContent)

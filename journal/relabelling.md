@@ -23,9 +23,26 @@ Only three limits could be set by command. The rest were in a file that had to b
 |---|---|
 | Let them merge, and warn in queries | The store warns only of two values at one time. Two counters that take turns give a wrong rate in silence. |
 | The first sender keeps the series until it is silent | Each replaced pod would lose minutes of rows, and replaced pods are the reason to drop a label. |
-| **A series may change hands, but not twice in three minutes** | Chosen. A replaced pod loses nothing. Of two that go on together, the later one takes over, and the earlier is refused from then on. |
+| A series may change hands, but not twice in three minutes | Chosen for 0.8.0, in the belief that a replaced pod lost nothing. It [lost three minutes](bugs/replaced-pod-loses-three-minutes.md) whenever the old pod's stale marker came with the new one's first row. |
+| The same, but with no contest at a first sighting or within a request | Not built. It mends three cases, but a correction of the past still takes the series from its live sender, and a quick failback is still refused. |
+| Take any row that is later than the last | Two live senders with different phases are always later than each other. |
+| **Keep the runs of each origin's rows, by their times** | Chosen. |
 
-The tenant's counter keeps the owners, in memory only. A new counter gives each series to whoever sends it first.
+A run is the rows that one origin has sent without a pause, with the step between them. A row inside another's run is refused. The hard case is a row that is later than the holder's last:
+
+| Its origin | Verdict | Why |
+|---|---|---|
+| Is new, or has missed a scrape | It takes over | A successor and a failback look like this. So does the first row of a second live sender, and nothing can tell them apart yet. |
+| Goes on at its own step | Refused, until the holder sends a stale marker or is overdue | It never paused, so the holder's rows lie between two of its scrapes. |
+| Is new, while another is being refused | The same | Otherwise 40 live senders, too many to remember, would each seem a successor. |
+
+The holder is overdue after its step and a half, and at least 10 s more than its step. Prometheus holds rows for up to 5 s, so with less slack two live senders would swap the series whenever one's batch came first.
+The price is that a sender which was being refused loses a row or two when the other dies without a stale marker.
+
+Drawn tests corrected three guesses. Judging one request's origins by their first times let a refused sender run past the holder, whose next rows were in the same request, so the holder goes first.
+Sixteen runs were too few for a backlog of a dozen failovers in one request, so a request may use 64. And making room by age alone forgot that anyone had been refused.
+
+The tenant's counter keeps the runs, in memory only. It forgets them at each deletion of series, which is how a correction gets into times that a pod had filled.
 
 ## Costs and limits
 

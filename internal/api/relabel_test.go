@@ -2,10 +2,12 @@ package api_test
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"github.com/stretchr/testify/require"
@@ -102,6 +104,22 @@ func TestARelabellingMergesNoSeriesInSilence(t *testing.T) {
 	requireReply(t, f.write(v1(t, one(now+1, "up"))), http.StatusBadRequest, "merged_series: 1")
 	requireReply(t, f.write(v1(t, one(now+2, "up", "pod", "a"))), http.StatusNoContent)
 	require.Equal(t, []rowstest.Row{row(now, "up"), row(now+2, "up")}, f.saved)
+}
+
+func TestAStaleMarkerEndsNoSuccessorsSeries(t *testing.T) {
+	f := limitedFront(t, "default: {drop_labels: [pod]}")
+	marker := func(at int64, pod string) prompb.TimeSeries {
+		s := one(at, "up", "pod", pod)
+		s.Samples[0].Value = math.Float64frombits(value.StaleNaN)
+		return s
+	}
+	requireReply(t, f.write(v1(t, one(now, "up", "pod", "a"))), http.StatusNoContent)
+	requireReply(t, f.write(v1(t, marker(now+1, "a"), one(now+1, "up", "pod", "b"))), http.StatusNoContent)
+	requireReply(t, f.write(v1(t, one(now+2, "up", "pod", "c"))), http.StatusNoContent)
+	requireReply(t, f.write(v1(t, marker(now+3, "b"))), http.StatusNoContent)
+	require.Equal(t, []rowstest.Row{row(now, "up"), row(now+1, "up"), row(now+2, "up")}, f.saved)
+	requireReply(t, f.write(v1(t, marker(now+4, "c"))), http.StatusNoContent)
+	require.Len(t, f.saved, 4)
 }
 
 func TestARelabellingRepairsNoSeriesThatIsInvalid(t *testing.T) {

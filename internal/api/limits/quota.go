@@ -52,15 +52,15 @@ func (q Quota) Wait() time.Duration {
 }
 
 // Admit counts a write's rows against the tenant's rate, and its series, from quota.AppendSeries, against its active ones.
-// It also asks whether the origins, from quota.AppendOrigin, may send their series.
-func (q Quota) Admit(ctx context.Context, rows int, series, origins []byte) quota.Verdict {
+// It also asks which of the claims, from quota.AppendClaim, would mix two series.
+func (q Quota) Admit(ctx context.Context, rows int, series, claims []byte) quota.Verdict {
 	if q.own != nil {
 		if wait := q.own.Take(q.now, q.RowsPerSecond, q.BurstRows, rows); wait > 0 {
 			return quota.Verdict{OverRate: true, Wait: wait}
 		}
 	}
 	req, ok := q.request(rows)
-	if req.Bytes, req.Origins = series, origins; !ok || req.Rows == 0 && len(series)+len(origins) == 0 {
+	if req.Bytes, req.Claims = series, claims; !ok || req.Rows == 0 && len(series)+len(claims) == 0 {
 		return quota.Verdict{}
 	}
 	defer ingest.Pause(ctx)() // the counter may need the tenant's only turn

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -26,9 +25,9 @@ type admission struct {
 	// keys has the series that are asked about, and firstRows where the rows of each begin.
 	keys      []byte
 	firstRows []int
-	// sources has every series, if the relabelling may make two equal, and origins what is asked of them.
+	// sources has every series, if the relabelling may make two equal, and claims what is asked of them.
 	sources []source
-	origins []byte
+	claims  []byte
 }
 
 type heldSeries struct{ firstRow, rows int }
@@ -69,18 +68,19 @@ func (c *Collector) hold(labels [][]byte, series []*rows.Handle) {
 }
 
 // Admit counts so many rows against the tenant's rate, and rejects the recent rows of series that are over its limits.
-// It also rejects the series that the relabelling has made equal to others.
+// It also rejects the rows by which the relabelling would mix two series.
 // If the tenant has no rows left, it changes nothing and returns how long to wait.
 func (c *Collector) Admit(ctx context.Context, count int) (wait time.Duration) {
 	a := &c.admission
-	a.keys, a.firstRows, a.origins = a.keys[:0], a.firstRows[:0], a.origins[:0]
+	a.keys, a.firstRows, a.claims = a.keys[:0], a.firstRows[:0], a.claims[:0]
 	if c.limits.Quota.CountsSeries() {
 		c.listActive()
 	}
 	for _, s := range a.sources {
-		a.origins = quota.AppendOrigin(a.origins, c.batch.Series[s.firstRow].Key, s.sentAs)
+		end := s.firstRow + s.rows
+		a.claims = quota.AppendClaim(a.claims, c.batch.Series[s.firstRow].Key, s.sentAs, c.batch.Times[s.firstRow:end], c.batch.Values[s.firstRow:end])
 	}
-	verdict := c.limits.Quota.Admit(ctx, count, a.keys, a.origins)
+	verdict := c.limits.Quota.Admit(ctx, count, a.keys, a.claims)
 	if verdict.OverRate {
 		return verdict.Wait
 	}
@@ -88,14 +88,11 @@ func (c *Collector) Admit(ctx context.Context, count int) (wait time.Duration) {
 		_, byMetric := slices.BinarySearch(verdict.ByMetric, i)
 		c.refuseSeries(a.firstRows[i], byMetric, verdict.Top)
 	}
-	for _, i := range verdict.Clashes {
-		s := a.sources[i]
-		c.refuseRows(s.firstRow, s.firstRow+s.rows, math.MinInt64, Merged, func() string {
-			return "the tenant's relabelling makes this series of two that are both being sent; keep a label that tells them apart, or drop one"
-		})
+	if len(verdict.Mixed) > 0 {
+		c.refuseMixed(verdict.Mixed)
 	}
 	c.enterHeld()
-	if len(verdict.Refused)+len(verdict.Clashes) > 0 {
+	if len(verdict.Refused)+len(verdict.Mixed) > 0 {
 		c.dropRefused()
 	}
 	a.truncate(0)
@@ -126,15 +123,16 @@ func (c *Collector) refuseSeries(first int, byMetric bool, top []quota.MetricCou
 	if byMetric {
 		reason, why = refuse(TooManyOfMetric, "a new series is over the limit max_global_series_per_metric=%d", c.limits.Quota.SeriesPerMetric)
 	}
-	c.refuseRows(first, end, c.limits.activeSince(), reason, why)
+	since := c.limits.activeSince()
+	c.refuseRows(first, end, func(row int) bool { return c.batch.Times[row] >= since }, reason, why)
 }
 
-// refuseRows takes their one series from those of some rows that still have it, from a time on.
-func (c *Collector) refuseRows(first, end int, since int64, reason Reason, why func() string) {
+// refuseRows takes their one series from those of some rows that still have it, and are chosen.
+func (c *Collector) refuseRows(first, end int, chosen func(row int) bool, reason Reason, why func() string) {
 	b, refused := &c.batch, 0
 	for row := first; row < end; row++ {
 		s := b.Series[row]
-		if s == nil || b.Times[row] < since {
+		if s == nil || !chosen(row) {
 			continue
 		}
 		if refused++; refused == 1 {

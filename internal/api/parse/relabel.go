@@ -4,9 +4,11 @@ import (
 	"context"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/zeebo/xxh3"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
 
@@ -77,6 +79,24 @@ func (c *Collector) countDropped(from, to int) {
 		if rows.IsHistogram(extra) {
 			c.rejects.DroppedHistograms++
 		}
+	}
+}
+
+// refuseMixed rejects some of the rows of the sources. It only drops a stale marker, which would end the series of its origin's successor.
+func (c *Collector) refuseMixed(mixed quota.RowSet) {
+	before := 0
+	for _, s := range c.admission.sources {
+		isMixed := func(row int) bool { return mixed.Has(before + row - s.firstRow) }
+		for row := s.firstRow; row < s.firstRow+s.rows; row++ {
+			if c.batch.Values[row] == value.StaleNaN && c.batch.Series[row] != nil && isMixed(row) {
+				c.batch.Series[row] = nil
+				c.countDropped(row, row+1)
+			}
+		}
+		c.refuseRows(s.firstRow, s.firstRow+s.rows, isMixed, Merged, func() string {
+			return "the tenant's relabelling makes this series of two that have rows at the same times; keep a label that tells them apart, or drop one"
+		})
+		before += s.rows
 	}
 }
 

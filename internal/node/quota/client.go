@@ -129,5 +129,5 @@ func (c *Client) Overrule(ctx context.Context, req Request) Verdict {
 	if !v.Uncounted {
 		c.uncounted.Add(1)
 	}
-	return Verdict{Uncounted: true, Clashes: v.Clashes}
+	return Verdict{Uncounted: true, Mixed: v.Mixed}
 }

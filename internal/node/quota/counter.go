@@ -55,6 +55,8 @@ type account struct {
 	seriesSet
 	// life is the highest Request.Life so far, which the set is of.
 	life int64
+	// deleted is the highest Request.Deleted so far, which the histories begin after.
+	deleted int64
 	// charged is its part of Counter.bytes.
 	charged int64
 	// asked is when the counter was last asked about series, and full when it last had no room for one.
@@ -112,7 +114,9 @@ func (c *Counter) Judge(_ context.Context, req *Request) (*Verdict, error) {
 	if len(req.Origins) > 0 && !v.Pending {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		c.claim(a, req.Origins, v)
+		c.claimByClock(a, req.Origins, v)
+	} else if len(req.Claims) > 0 && !v.Pending {
+		c.judgeClaims(a, req, v)
 	}
 	return v, nil
 }
@@ -206,7 +210,7 @@ func (c *Counter) forward(req Request, call func(*Request) (*Verdict, error)) (*
 	a.mu.Unlock()
 	req.Forwarded = true
 	v, err := call(&req)
-	if err == nil {
+	if err == nil && !v.Unreached {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.missed(c.rt.Uptime())
@@ -318,6 +322,7 @@ func (c *Counter) Sweep() {
 		at := tickAt(c.rt.Uptime())
 		a.forget(func(seen sighting) bool { return at-seen.at > tickAt(ActiveFor) })
 		a.forgetOwners(at)
+		a.forgetHistories(at)
 		a.top = nil
 		c.hasRoom(a)
 		a.mu.Unlock()

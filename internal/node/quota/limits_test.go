@@ -3,12 +3,9 @@ package quota_test
 import (
 	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/node/quota"
 )
 
@@ -55,34 +52,4 @@ func TestABadValueNamesItsFault(t *testing.T) {
 		_, err := quota.ParseValue(quota.Limit(typed[0]), typed[1])
 		require.ErrorContains(t, err, phrase, "%.80s", typed)
 	}
-}
-
-func TestASeriesPassesToANewOriginButTwoDoNotTakeTurns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newSite(t, 0)
-		refused := func(origins ...uint32) []int {
-			req := quota.Request{Tenant: "t"}
-			for _, origin := range origins {
-				req.Origins = quota.AppendOrigin(req.Origins, extent.Key{Lo: 1}, origin)
-			}
-			return s.client.Ask(t.Context(), req).Clashes
-		}
-		goOn := func(each func()) {
-			for range 10 {
-				time.Sleep(time.Minute)
-				s.counters["a"].Sweep()
-				each()
-			}
-		}
-		goOn(func() { require.Empty(t, refused(1)) })
-		require.Equal(t, []int{0}, refused(2, 1), "in one request, the owner keeps it")
-		goOn(func() { require.Empty(t, refused(1)) })
-		require.Empty(t, refused(2), "a new pod takes over at once")
-		goOn(func() {
-			require.Equal(t, []int{0}, refused(1))
-			require.Empty(t, refused(2))
-		})
-		time.Sleep(quota.OriginFor + 20*time.Second)
-		require.Empty(t, refused(1), "the owner has fallen silent")
-	})
 }

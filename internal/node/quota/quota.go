@@ -1,6 +1,6 @@
 // Package quota holds tenants to limits that count across the cluster.
 //
-// One member of a tenant's first shard is its counter, and the node that receives a write asks it once (client.go).
+// One member of a tenant's first shard is its counter, and the node that receives a write asks it once (client.go, route.go).
 // A counter stores nothing: it reads the tenant's active series back from the saved rows (counter.go). The limits
 // that an operator has set are rows too (settings.go), which every node follows (watch.go).
 // Whenever a count cannot be had, or a limit cannot be confirmed, the write is admitted.
@@ -12,17 +12,13 @@ import (
 	"errors"
 	"log/slog"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/zeebo/xxh3"
 
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
@@ -81,9 +77,10 @@ func New(life context.Context, cfg Config) *Service {
 	s.settings.Store(&Settings{})
 	s.look.Store(&look{err: errors.New("the node has just started"), failingSince: cfg.Runtime.Uptime(), standing: Unread})
 	s.counter = NewCounter(life, cfg.Runtime, s.readSeries, cmp.Or(cfg.MemoryBytes, defaultMemoryBytes))
-	s.client = &Client{Runtime: cfg.Runtime, Counters: s.Members, Call: s.call}
+	s.client = &Client{Runtime: cfg.Runtime, Counters: s.Members, Call: s.ask}
 	cfg.Memory.Count("limits", s.counter.maxBytes, s.counter.bytes.Load)
 	judgeMethod.Handle(cfg.Endpoint, s.serveJudge)
+	relayMethod.Handle(cfg.Endpoint, s.serveRelay)
 	changesMethod.Handle(cfg.Endpoint, s.serveChanges)
 	reloadMethod.Handle(cfg.Endpoint, func(ctx context.Context, none *struct{}) (*struct{}, error) {
 		_, err := s.Load(ctx)
@@ -111,66 +108,6 @@ func (s *Service) Run(ctx context.Context) {
 		s.client.sweep()
 	}
 	tasks.Wait()
-}
-
-func (s *Service) call(ctx context.Context, n quorum.NodeID, req *Request) (*Verdict, error) {
-	s.date(req)
-	began := s.cfg.Runtime.Uptime()
-	v, err := judgeMethod.Call(ctx, s.cfg.Endpoint, s.cfg.View.Addr(n), req)
-	if err != nil && s.cfg.Runtime.Uptime()-began > callTimeout/10 {
-		s.timedOut.Store(n, true)
-	} else if ctx.Err() == nil {
-		s.timedOut.Delete(n)
-	}
-	return v, err
-}
-
-// date adds to a request what this node knows of its tenant's deletions.
-func (s *Service) date(req *Request) {
-	req.Life = max(req.Life, s.cfg.View.Tenant(req.Tenant).AnnexFloor)
-}
-
-// hangs reports whether a call to a node would probably have to wait. One that fails at once is always
-// tried, so that all go back to it the moment that it has restarted.
-func (s *Service) hangs(n quorum.NodeID) bool {
-	silence, failed := s.cfg.Endpoint.Silence(n)
-	_, timedOut := s.timedOut.Load(n)
-	return failed && timedOut || !failed && silence > callTimeout/2
-}
-
-// serveJudge passes a request on to a member that ranks higher, if this one can reach it. Two counters would each admit up to the limit.
-func (s *Service) serveJudge(ctx context.Context, req *Request) (*Verdict, error) {
-	s.date(req)
-	if counters := s.Members(req.Tenant); !req.Forwarded && len(counters) > 0 && counters[0] != s.cfg.View.Self() {
-		ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, callTimeout*3/4)
-		defer cancel()
-		call := func(req *Request) (*Verdict, error) { return s.call(ctx, counters[0], req) }
-		if v, err := s.counter.forward(*req, call); err == nil {
-			return v, nil
-		}
-	}
-	return s.counter.Judge(ctx, req)
-}
-
-// Members returns those of the shard in which a tenant's keys begin. Every node ranks them alike, but puts last those that hang.
-func (s *Service) Members(tenant string) []quorum.NodeID {
-	key := rows.TenantRange(tenant).First
-	rec := s.cfg.View.Table().At(key)
-	if rec == nil {
-		return nil
-	}
-	return s.ranked(rec, key)
-}
-
-func (s *Service) ranked(rec *quorum.Record, key extent.Key) []quorum.NodeID {
-	rank := func(n quorum.NodeID) uint64 {
-		rank := xxh3.HashStringSeed(string(n), key.Hi) >> 1
-		if s.hangs(n) {
-			rank |= 1 << 63
-		}
-		return rank
-	}
-	return slices.SortedFunc(slices.Values(rec.Voters()), func(a, b quorum.NodeID) int { return cmp.Compare(rank(a), rank(b)) })
 }
 
 func (s *Service) seriesRequest(tenant string) query.Request {

@@ -26,8 +26,10 @@ type seriesSet struct {
 	// ofAlerts has the series of alerts that only readings have found. Rules write those
 	// past the limit, so they take no room in it. One that a client sends is established, and counts from then on.
 	ofAlerts map[uint64]sighting
-	// owners has the origins of a tenant that is relabelled.
-	owners map[uint64]owner
+	// histories has the origins of a tenant that is relabelled, and room for so many runs. owners stands for it before cluster version 9.
+	histories map[uint64]history
+	runs      int
+	owners    map[uint64]owner
 }
 
 func isOfAlerts(metric string) bool { return metric == "ALERTS" || metric == "ALERTS_FOR_STATE" }
@@ -48,7 +50,8 @@ const tickLength = 10 * time.Second
 func tickAt(uptime time.Duration) tick { return tick(uptime / tickLength) }
 
 func (s *seriesSet) bytes() int64 {
-	return int64(len(s.byHash)+len(s.ofAlerts)+len(s.owners))*seriesBytes + int64(len(s.metrics))*metricBytes
+	return int64(len(s.byHash)+len(s.ofAlerts)+len(s.owners))*seriesBytes + int64(len(s.metrics))*metricBytes +
+		int64(len(s.histories))*historyBytes + int64(s.runs)*runBytes
 }
 
 // add adds a series that the set lacks.

@@ -182,7 +182,7 @@ func (s *Service) changes(ctx context.Context) (either, both extent.Extent, _ er
 
 // askTwo returns what the first two members that vouch know.
 func (s *Service) askTwo(ctx context.Context, rec *quorum.Record) (known []extent.Extent, err error) {
-	for _, n := range s.ranked(rec, rec.Keys.First) {
+	for _, n := range s.hangingLast(ranked(rec.Voters(), rec.Keys.First)) {
 		asking, cancel := s.cfg.Runtime.WithTimeout(ctx, callTimeout)
 		reply, failure := changesMethod.Call(asking, s.cfg.Endpoint, s.cfg.View.Addr(n), &struct{}{})
 		if cancel(); failure != nil {

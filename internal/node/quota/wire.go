@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
 var (
 	judgeMethod   = rpc.NewMethod[Request, Verdict]("quota.judge")
+	relayMethod   = rpc.NewMethod[Request, Verdict]("quota.relay")
 	changesMethod = rpc.NewMethod[struct{}, extent.Extent]("quota.changes")
 	reloadMethod  = rpc.NewMethod[struct{}, struct{}]("quota.reload")
 )
@@ -41,8 +43,14 @@ type Request struct {
 	Life int64 `cbor:"11,keyasint,omitempty"`
 	// SeriesPerMetric is a further limit on the same series, and so needs ActiveSeries.
 	SeriesPerMetric uint32 `cbor:"12,keyasint,omitempty"`
-	// Origins has every series of a tenant whose relabelling may make two equal, from AppendOrigin.
+	// Origins stands for Claims before cluster version 9.
 	Origins []byte `cbor:"13,keyasint,omitempty"`
+	// Claims has every row of a tenant whose relabelling may make two series equal, from AppendClaim.
+	Claims []byte `cbor:"14,keyasint,omitempty"`
+	// Deleted is when the latest of the tenant's deletions of series was asked for.
+	Deleted int64 `cbor:"15,keyasint,omitempty"`
+	// RelayTo is the counter that the request is for, in a call of relayMethod.
+	RelayTo quorum.NodeID `cbor:"16,keyasint,omitempty"`
 	// Payload has the series.
 	rpc.Payload `cbor:"-"`
 }
@@ -87,6 +95,10 @@ type Verdict struct {
 	ByMetric []int `cbor:"8,keyasint,omitempty"`
 	// Clashes has the positions, in Origins, of the series that belong to another origin.
 	Clashes []int `cbor:"9,keyasint,omitempty"`
+	// Mixed has the rows, of those in Claims, that would mix with another origin's.
+	Mixed RowSet `cbor:"10,keyasint,omitempty"`
+	// Unreached answers a call of relayMethod in place of a verdict.
+	Unreached bool `cbor:"11,keyasint,omitempty"`
 }
 
 // MetricCount is how many of a tenant's active series one metric has.

@@ -2,9 +2,12 @@ package limits_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -104,6 +107,38 @@ func TestATenantsOwnLimitGoesBeforeADefaultAndTheClustersBeforeTheFiles(t *testi
 	for tenant, want := range map[string]uint32{"filed": 2, "both": 0, "other": 3, "unnamed": 3} {
 		require.Equal(t, want, registry.Of(tenant).ActiveSeries, tenant)
 	}
+}
+
+func TestTenantsShareOneCompiledList(t *testing.T) {
+	var selectors []string
+	for i := range 100 {
+		selectors = append(selectors, fmt.Sprintf(`{job=~\"a%d-(b|c)[0-9]+\"}`, i))
+	}
+	list := `["` + strings.Join(selectors, `","`) + `"]`
+	file, set := "tenants:\n  first: {drop_series: &list "+list+"}\n", settings{quota.Defaults: {quota.DropSeries: quota.Value(list)}}
+	for i := range 100 {
+		file += fmt.Sprintf("  filed%d: {drop_series: *list}\n", i)
+		set[fmt.Sprint("set", i)] = map[quota.Limit]quota.Value{quota.ActiveSeries: "1"}
+	}
+	before := liveBytes()
+	registry, _, err := load(t, file)
+	require.NoError(t, err)
+	registry.Cluster = set
+	var all []quota.Limits
+	for tenant := range set {
+		all = append(all, registry.Of(tenant))
+	}
+	require.Less(t, liveBytes()-before, int64(4<<20))
+	for _, one := range append(all, registry.Of("filed0")) {
+		require.True(t, one.Relabels())
+	}
+}
+
+func liveBytes() int64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return int64(m.HeapAlloc)
 }
 
 func TestALargeRequestPassesAndIsPaidForAfterwards(t *testing.T) {

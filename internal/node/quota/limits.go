@@ -119,6 +119,9 @@ func (l *Limits) Set(limit Limit, text string) error {
 	if fieldOf[limit] == nil {
 		return fmt.Errorf("there is no limit %.40q", limit)
 	}
+	if list, ok := l.field(limit).Addr().Interface().(interface{ reuse(string) bool }); ok && list.reuse(text) {
+		return nil
+	}
 	document, err := OnlyDocument([]byte(text))
 	if err != nil {
 		return err

@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
+	"weak"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -17,6 +20,33 @@ import (
 type List[T item] struct {
 	items []T
 	text  string
+	// shared keeps its entry in compiled alive.
+	shared *List[T]
+}
+
+// compiled has a weak pointer to each List that is in use, by its listKey. A list's regular expressions
+// take a hundred times the memory of its text, and thousands of tenants may have the same one.
+var compiled sync.Map
+
+type listKey[T item] string
+
+// reuse makes l the list with some JSON, if that is compiled already.
+func (l *List[T]) reuse(text string) bool {
+	entry, _ := compiled.Load(listKey[T](text))
+	pointer, _ := entry.(weak.Pointer[List[T]])
+	shared := pointer.Value()
+	if shared != nil {
+		*l = List[T]{shared.items, shared.text, shared}
+	}
+	return shared != nil
+}
+
+func (l *List[T]) share(items []T, text string) {
+	shared, key := &List[T]{items: items, text: text}, listKey[T](text)
+	pointer := weak.Make(shared)
+	compiled.Store(key, pointer)
+	runtime.AddCleanup(shared, func(key listKey[T]) { compiled.CompareAndDelete(key, pointer) }, key)
+	*l = List[T]{items, text, shared}
 }
 
 // item is one of a List. Its shape is the type that its YAML is decoded into.
@@ -42,6 +72,9 @@ func (l *List[T]) UnmarshalYAML(n *yaml.Node) error {
 	)
 	err := w.value(n, reflect.SliceOf(one.shape()))
 	if err == nil {
+		if l.reuse(string(w.text)) {
+			return nil
+		}
 		decoder := yaml.NewDecoder(bytes.NewReader(w.text))
 		decoder.KnownFields(true)
 		err = decoder.Decode(&items)
@@ -49,7 +82,7 @@ func (l *List[T]) UnmarshalYAML(n *yaml.Node) error {
 	if err != nil {
 		return fmt.Errorf("the list at line %d: %s", n.Line, strings.ReplaceAll(err.Error(), "line 1: ", ""))
 	}
-	*l = List[T]{items, string(w.text)}
+	l.share(items, string(w.text))
 	return nil
 }
 

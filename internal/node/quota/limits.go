@@ -119,7 +119,7 @@ func (l *Limits) Set(limit Limit, text string) error {
 	if fieldOf[limit] == nil {
 		return fmt.Errorf("there is no limit %.40q", limit)
 	}
-	if list, ok := l.field(limit).Addr().Interface().(interface{ reuse(string) bool }); ok && list.reuse(text) {
+	if list, ok := reflect.TypeAssert[interface{ reuse(string) bool }](l.field(limit).Addr()); ok && list.reuse(text) {
 		return nil
 	}
 	document, err := OnlyDocument([]byte(text))

@@ -29,33 +29,27 @@ func TestKnownOnlyARenewedRetentionRejectsARow(t *testing.T) {
 	})
 }
 
-func TestKnownABacklogKeepsPodsThatFollowEachOther(t *testing.T) {
-	known.Fails(t, "backlog-of-replaced-pods-refused", "merged_series: 1", func(t *testing.T) {
-		f := limitedFront(t, "default: {drop_labels: [pod]}")
-		at := now - time.Hour.Milliseconds()
-		for _, pod := range []string{"a", "b", "c"} {
-			at += 10 * time.Minute.Milliseconds()
-			requireReply(t, f.write(v1(t, one(at, "up", "pod", pod))), http.StatusNoContent)
-		}
-	})
+func TestABacklogKeepsPodsThatFollowEachOther(t *testing.T) {
+	f := limitedFront(t, "default: {drop_labels: [pod]}")
+	at := now - time.Hour.Milliseconds()
+	for _, pod := range []string{"a", "b", "c"} {
+		at += 10 * time.Minute.Milliseconds()
+		requireReply(t, f.write(v1(t, one(at, "up", "pod", pod))), http.StatusNoContent)
+	}
 }
 
-func TestKnownAListKeepsBothServersOfAPair(t *testing.T) {
-	known.Fails(t, "failover-refused-without-replica-label", "merged_series: 1", func(t *testing.T) {
-		f := limitedFront(t, "default: {metric_relabel_configs: [{action: labelkeep, regex: __name__|job}]}")
-		requireReply(t, f.write(v1(t, one(now, "up", "__replica__", "a"))), http.StatusNoContent)
-		requireReply(t, f.write(v1(t, one(now+1, "up", "__replica__", "b"))), http.StatusNoContent)
-	})
+func TestAListKeepsBothServersOfAPair(t *testing.T) {
+	f := limitedFront(t, "default: {metric_relabel_configs: [{action: labelkeep, regex: __name__|job}]}")
+	requireReply(t, f.write(v1(t, one(now, "up", "__replica__", "a"))), http.StatusNoContent)
+	requireReply(t, f.write(v1(t, one(now+1, "up", "__replica__", "b"))), http.StatusNoContent)
 }
 
-func TestKnownAFilesEntryHoldsWhateverItsTenantsName(t *testing.T) {
-	known.Fails(t, "limits-file-drops-by-anothers-list", "its row was dropped", func(t *testing.T) {
-		for _, name := range []string{"1001", "null"} {
-			f := limitedFront(t, "default: {drop_series: [up]}\ntenants:\n  <<: {1001: {drop_series: [up]}}\n  1001: {drop_series: []}\n  null: {drop_series: []}")
-			requireReply(t, f.write(v1(t, one(now, "up")), "X-Scope-OrgID", name), http.StatusNoContent)
-			require.NotEmpty(t, f.saved, "%s: its row was dropped", name)
-		}
-	})
+func TestAFilesEntryHoldsWhateverItsTenantsName(t *testing.T) {
+	for _, name := range []string{"1001", "null"} {
+		f := limitedFront(t, "default: {drop_series: [up]}\ntenants:\n  <<: {1001: {drop_series: [up]}}\n  1001: {drop_series: []}\n  null: {drop_series: []}")
+		requireReply(t, f.write(v1(t, one(now, "up")), "X-Scope-OrgID", name), http.StatusNoContent)
+		require.NotEmpty(t, f.saved, "%s: its row was dropped", name)
+	}
 }
 
 // The node's last look was before its pause.
@@ -68,9 +62,7 @@ func TestKnownANodeThatMissedAListStoresNoRowThatItDrops(t *testing.T) {
 	})
 }
 
-func TestKnownARowOfADroppedSeriesIsNotRejected(t *testing.T) {
-	known.Fails(t, "dropped-row-is-rejected-by-name", `email="ann"`, func(t *testing.T) {
-		f := limitedFront(t, `default: {drop_series: ['{email!=""}']}`)
-		requireReply(t, f.write(v1(t, one(now+time.Hour.Milliseconds(), "up", "email", "ann"))), http.StatusNoContent)
-	})
+func TestARowOfADroppedSeriesIsNotRejected(t *testing.T) {
+	f := limitedFront(t, `default: {drop_series: ['{email!=""}']}`)
+	requireReply(t, f.write(v1(t, one(now+time.Hour.Milliseconds(), "up", "email", "ann"))), http.StatusNoContent)
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
@@ -120,6 +121,20 @@ func TestAStaleMarkerEndsNoSuccessorsSeries(t *testing.T) {
 	require.Equal(t, []rowstest.Row{row(now, "up"), row(now+1, "up"), row(now+2, "up")}, f.saved)
 	requireReply(t, f.write(v1(t, marker(now+4, "c"))), http.StatusNoContent)
 	require.Len(t, f.saved, 4)
+}
+
+func TestRulesKeepTheServersOfAPairApart(t *testing.T) {
+	f := limitedFront(t, "default: {metric_relabel_configs: [{action: labelkeep, regex: __name__}]}")
+	requireReply(t, f.write(v1(t, one(now, "up", "__replica__", "a", "job", "x"), one(now, "up", "__replica__", "b", "job", "x"))), http.StatusNoContent)
+	require.Equal(t, []rowstest.Row{row(now, "up", "__replica__", "a"), row(now, "up", "__replica__", "b")}, f.saved)
+}
+
+func TestARejectionQuotesNothingThatAListDrops(t *testing.T) {
+	f, ahead := limitedFront(t, "default: {drop_series: [private], drop_labels: [email]}"), now+time.Hour.Milliseconds()
+	requireReply(t, f.write(v1(t, one(ahead, "private", "email", "ann"))), http.StatusNoContent)
+	reply := f.write(v1(t, one(ahead, "up", "email", "ann")))
+	requireReply(t, reply, http.StatusBadRequest, "too_new")
+	require.NotContains(t, reply.Body.String(), "email")
 }
 
 func TestARelabellingRepairsNoSeriesThatIsInvalid(t *testing.T) {

@@ -51,6 +51,7 @@ func parse(text []byte) (*config, error) {
 	var entries struct {
 		Tenants map[string]yaml.Node `yaml:"tenants"`
 	}
+	quoteKeys(document)
 	if err := document.Decode(&entries); err != nil {
 		return nil, err
 	}
@@ -64,4 +65,14 @@ func parse(text []byte) (*config, error) {
 		c.tenants[name] = e
 	}
 	return c, nil
+}
+
+// quoteKeys makes each key under n a string. YAML would skip a tenant named null, and would let a merged 1001 override the file's own.
+func quoteKeys(n *yaml.Node) {
+	for i, child := range n.Content {
+		if n.Kind == yaml.MappingNode && i%2 == 0 && child.Kind == yaml.ScalarNode && child.Tag != "!!merge" {
+			child.Tag = "!!str"
+		}
+		quoteKeys(child)
+	}
 }

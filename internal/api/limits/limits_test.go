@@ -52,6 +52,14 @@ func TestAFileIsReadHoweverItWasSaved(t *testing.T) {
 	}
 }
 
+func TestATenantsNameIsTextHoweverItLooks(t *testing.T) {
+	registry, _, err := load(t, "tenants: {<<: {1001: {active_series: 1}}, 1001: {active_series: 2}, null: {active_series: 2}, true: {active_series: 2}}")
+	require.NoError(t, err)
+	for _, name := range []string{"1001", "null", "true"} {
+		require.EqualValues(t, 2, registry.Of(name).ActiveSeries, name)
+	}
+}
+
 func TestBadFilesNameTheFault(t *testing.T) {
 	for text, phrase := range map[string]string{
 		"":                                   "empty",

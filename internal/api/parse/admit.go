@@ -124,11 +124,11 @@ func (c *Collector) refuseSeries(first int, byMetric bool, top []quota.MetricCou
 		reason, why = refuse(TooManyOfMetric, "a new series is over the limit max_global_series_per_metric=%d", c.limits.Quota.SeriesPerMetric)
 	}
 	since := c.limits.activeSince()
-	c.refuseRows(first, end, func(row int) bool { return c.batch.Times[row] >= since }, reason, why)
+	c.refuseRows(first, end, anyOrigin, func(row int) bool { return c.batch.Times[row] >= since }, reason, why)
 }
 
-// refuseRows takes their one series from those of some rows that still have it, and are chosen.
-func (c *Collector) refuseRows(first, end int, chosen func(row int) bool, reason Reason, why func() string) {
+// refuseRows takes their one series from those of some rows that still have it, and are chosen. The exemplars of their origin go with them.
+func (c *Collector) refuseRows(first, end int, sentAs uint32, chosen func(row int) bool, reason Reason, why func() string) {
 	b, refused := &c.batch, 0
 	for row := first; row < end; row++ {
 		s := b.Series[row]
@@ -137,6 +137,7 @@ func (c *Collector) refuseRows(first, end int, chosen func(row int) bool, reason
 		}
 		if refused++; refused == 1 {
 			c.rejects.add(reason, 0, func() string { return describeSeries(s.Labels()) + ": " + why() })
+			c.memos.refuse(s, sentAs)
 		}
 		b.Series[row] = nil
 		if i, ok := slices.BinarySearchFunc(c.admission.points, row, func(p pointRow, row int) int { return p.row - row }); ok {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/memo"
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
 
@@ -48,10 +49,41 @@ type memos struct {
 	// last is the latest metadata met, which neighbouring series repeat. Its strings lie in the body.
 	last  memo.Metadata
 	noted map[memo.Metadata]bool
+	// sentAs has the origin of each exemplar's series, and refused the series that have lost rows to the tenant's limits.
+	sentAs  []uint32
+	refused map[sentSeries]bool
+}
+
+type sentSeries struct {
+	labels string
+	sentAs uint32
+}
+
+// anyOrigin is no series' own, since those are odd or 0.
+const anyOrigin = 2
+
+func (m *memos) refuse(s *rows.Handle, sentAs uint32) {
+	if len(m.Exemplars) == 0 {
+		return
+	} else if m.refused == nil {
+		m.refused = map[sentSeries]bool{}
+	}
+	m.refused[sentSeries{s.Labels(), sentAs}] = true
 }
 
 // Memos returns the metadata and exemplars collected. They stay valid after Close.
-func (c *Collector) Memos() memo.Batch { return c.memos.Batch }
+func (c *Collector) Memos() memo.Batch {
+	m, kept := &c.memos, c.memos.Batch
+	if len(m.refused) > 0 {
+		kept.Exemplars = nil
+		for i, e := range m.Exemplars {
+			if !m.refused[sentSeries{e.Series, m.sentAs[i]}] && !m.refused[sentSeries{e.Series, anyOrigin}] {
+				kept.Exemplars = append(kept.Exemplars, e)
+			}
+		}
+	}
+	return kept
+}
 
 func (c *Collector) addMetadata(m memo.Metadata) {
 	if c.limits.WantsMetadata == nil || m == c.memos.last {
@@ -136,11 +168,17 @@ func (c *Collector) currentLabels() string { return fields.View(c.pending.labels
 
 // addExemplar adds one to the current series, whose labels must be canonical by now.
 func (c *Collector) addExemplar(own []labels.Label, t int64, value float64) {
-	series := c.currentLabels()
+	series, sentAs := c.currentLabels(), uint32(0)
 	if c.limits.Quota.Relabels() {
-		stored := c.relabel(c.pending.labels[c.pending.count-1])
-		if series = fields.View(stored); stored == nil {
+		var stored []byte
+		if stored, sentAs = c.relabelCurrent(); stored == nil {
 			c.rejects.DroppedExemplars++
+			return
+		}
+		series = fields.View(stored)
+	}
+	if limits := c.limits.Quota.LabelLimits; limits != (quota.LabelLimits{}) {
+		if _, why := checkLabelLimits(series, limits); why != nil {
 			return
 		}
 	}
@@ -158,7 +196,7 @@ func (c *Collector) addExemplar(own []labels.Label, t int64, value float64) {
 		}
 	}
 	e := memo.Exemplar{Series: strings.Clone(series), Labels: string(encoded), Time: t, Value: math.Float64bits(value)}
-	c.memos.Exemplars = append(c.memos.Exemplars, e)
+	c.memos.Exemplars, c.memos.sentAs = append(c.memos.Exemplars, e), append(c.memos.sentAs[:len(c.memos.Exemplars)], sentAs)
 	c.charge(e.Bytes())
 }
 

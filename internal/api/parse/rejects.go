@@ -116,7 +116,15 @@ func (r *Rejects) add(reason Reason, rows int, describe func() string) {
 
 // rejectRow rejects one row of the current series.
 func (c *Collector) rejectRow(reason Reason, why func() string) {
-	c.rejects.add(reason, 1, func() string { return describeSeries(fields.View(c.pending.labels[c.pending.count-1])) + ": " + why() })
+	series := c.currentLabels()
+	if c.limits.Quota.Relabels() { // the reply must not quote what a list drops
+		stored, _ := c.relabelCurrent()
+		if series = fields.View(stored); stored == nil {
+			c.rejects.Dropped++
+			return
+		}
+	}
+	c.rejects.add(reason, 1, func() string { return describeSeries(series) + ": " + why() })
 }
 
 // describeSeries prints labels, which may be invalid or huge, on a short line.

@@ -20,24 +20,36 @@ func (c *Collector) relabelPending() {
 		if row += p.rows[i]; sent == nil {
 			continue
 		}
-		if p.raw[i] && !isCanonical(fields.View(sent)) {
-			c.readLabelFields(sent)
-			sent = c.encodePairs()
-		}
-		stored := c.relabel(sent)
-		p.labels[i], p.raw[i], p.sentAs[i] = stored, false, 0
-		switch {
-		case stored == nil:
+		p.labels[i], p.sentAs[i] = c.relabelSent(sent, p.raw[i])
+		if p.raw[i] = false; p.labels[i] == nil {
 			c.countDropped(first, row)
-		case string(stored) != string(sent):
-			p.sentAs[i] = uint32(xxh3.Hash(sent)) | 1
-		default:
-			continue
-		}
-		if c.relabelledBy == nil {
-			c.relabelledBy = new(c.limits.Quota)
 		}
 	}
+}
+
+// relabelSent returns the labels to store, or nil if their series is dropped, and a hash of those that were sent, or 0 if they are the same.
+func (c *Collector) relabelSent(sent []byte, raw bool) (stored []byte, sentAs uint32) {
+	if raw && !isCanonical(fields.View(sent)) {
+		c.readLabelFields(sent)
+		sent = c.encodePairs()
+	}
+	if stored = c.relabel(sent); stored != nil && string(stored) == string(sent) {
+		return stored, 0
+	}
+	if c.relabelledBy == nil {
+		c.relabelledBy = new(c.limits.Quota)
+	}
+	return stored, uint32(xxh3.Hash(sent)) | 1
+}
+
+// relabelCurrent is relabelSent for the current series, which it leaves pending as it is.
+func (c *Collector) relabelCurrent() (stored []byte, sentAs uint32) {
+	p := &c.pending
+	if !p.current.relabelled {
+		p.current.stored, p.current.sentAs = c.relabelSent(p.labels[p.count-1], p.raw[p.count-1])
+		p.current.relabelled = true
+	}
+	return p.current.stored, p.current.sentAs
 }
 
 // relabel returns the labels to store for canonical ones, or nil if their series is dropped. It leaves those that are to be refused as they are.
@@ -93,7 +105,7 @@ func (c *Collector) refuseMixed(mixed quota.RowSet) {
 				c.countDropped(row, row+1)
 			}
 		}
-		c.refuseRows(s.firstRow, s.firstRow+s.rows, isMixed, Merged, func() string {
+		c.refuseRows(s.firstRow, s.firstRow+s.rows, s.sentAs, isMixed, Merged, func() string {
 			return "the tenant's relabelling makes this series of two that have rows at the same times; keep a label that tells them apart, or drop one"
 		})
 		before += s.rows

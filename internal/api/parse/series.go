@@ -32,6 +32,12 @@ type chunk struct {
 	origins [rows.ChunkSeries]origin
 	// sentAs is a hash of the labels that the relabelling has changed, or 0.
 	sentAs [rows.ChunkSeries]uint32
+	// current has what the relabelling makes of the last series, if a row or an exemplar has needed that before it is settled.
+	current struct {
+		relabelled bool
+		stored     []byte
+		sentAs     uint32
+	}
 	// sought says that the labels have been looked up, and are valid. found has the outcome.
 	sought [rows.ChunkSeries]bool
 	found  [rows.ChunkSeries]*rows.Handle
@@ -69,6 +75,7 @@ func (c *Collector) makeRoom() {
 func (p *chunk) push(labels []byte, raw bool) {
 	p.labels[p.count], p.raw[p.count], p.rows[p.count] = labels, raw, 0
 	p.points[p.count], p.sought[p.count], p.found[p.count] = 0, false, nil
+	p.current.relabelled = false
 	p.count++
 }
 

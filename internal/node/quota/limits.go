@@ -122,6 +122,9 @@ func (l *Limits) Set(limit Limit, text string) error {
 	if list, ok := reflect.TypeAssert[interface{ reuse(string) bool }](l.field(limit).Addr()); ok && list.reuse(text) {
 		return nil
 	}
+	if json.Valid([]byte(text)) {
+		text = jsonAsYAML(text)
+	}
 	document, err := OnlyDocument([]byte(text))
 	if err != nil {
 		return err

@@ -11,9 +11,10 @@ import (
 
 func TestAValueIsStoredAsItIsMeant(t *testing.T) {
 	for typed, want := range map[[2]string]quota.Value{
-		{"active_series", "5e5"}:      "500000",
-		{"query_timeout", "90s"}:      `"1m30s"`,
-		{"drop_labels", "- a\n- 007"}: `["a","007"]`,
+		{"active_series", "5e5"}:          "500000",
+		{"drop_labels", "[\"a\u0085b\"]"}: `["a\u0085b"]`,
+		{"query_timeout", "90s"}:          `"1m30s"`,
+		{"drop_labels", "- a\n- 007"}:     `["a","007"]`,
 		{"metric_relabel_configs", "- &r {target_label: a, replacement: ''}\n- *r\n- {action: hashmod, modulus: 3, target_label: b}"}: `[{"target_label":"a","replacement":""},` +
 			`{"target_label":"a","replacement":""},{"action":"hashmod","modulus":3,"target_label":"b"}]`,
 	} {

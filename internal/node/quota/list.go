@@ -122,16 +122,22 @@ func resolve(n *yaml.Node) *yaml.Node {
 	return n
 }
 
-// quote also escapes what JSON allows in a string, and YAML refuses or takes for the end of a line.
 func (w *listWriter) quote(text string) {
 	quoted, _ := json.Marshal(text) // a string cannot fail
-	for _, r := range string(quoted) {
-		if r <= 0xffff && !unicode.IsGraphic(r) {
-			w.text = fmt.Appendf(w.text, `\u%04x`, r)
+	w.text = append(w.text, jsonAsYAML(string(quoted))...)
+}
+
+// jsonAsYAML escapes what JSON allows in a string, and YAML refuses or takes for the end of a line.
+func jsonAsYAML(text string) string {
+	var escaped strings.Builder
+	for _, r := range text {
+		if r > '~' && r <= 0xffff && !unicode.IsGraphic(r) {
+			fmt.Fprintf(&escaped, `\u%04x`, r)
 		} else {
-			w.text = append(w.text, string(r)...)
+			escaped.WriteRune(r)
 		}
 	}
+	return escaped.String()
 }
 
 func (w *listWriter) sequence(n *yaml.Node, shape reflect.Type) error {

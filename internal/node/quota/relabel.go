@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -10,6 +11,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/relabel"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
 )
 
 // Relabelling is what is done to each series that a client sends, in the order of its fields.
@@ -39,27 +42,37 @@ func (r *Relabelling) Same(o *Relabelling) bool {
 // tenantLabel has the tenant's name while the rules run, as in Mimir.
 const tenantLabel = "__meta_tenant_id"
 
-// Apply changes the labels in a builder, and reports whether their series is kept.
-func (r *Relabelling) Apply(tenant string, series *labels.Builder) (keep bool) {
-	for _, matchers := range r.DropSeries.items {
+// Apply changes the labels in a builder by the Relabelling, and reports whether their series is kept.
+func (l *Limits) Apply(tenant string, series *labels.Builder) (keep bool) {
+	for _, matchers := range l.DropSeries.items {
 		if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(series.Get(m.Name)) }) {
 			return false
 		}
 	}
-	if len(r.Rules.items) > 0 {
-		sent := series.Get(tenantLabel)
-		series.Set(tenantLabel, tenant)
-		for _, rule := range r.Rules.items {
-			if !relabel.ProcessBuilder(series, rule.config) {
-				return false
-			}
-		}
-		if series.Del(tenantLabel); sent != "" && !r.MayMerge() { // nothing would check the series that then became equal
-			series.Set(tenantLabel, sent)
+	if len(l.Rules.items) > 0 && !l.applyRules(tenant, series) {
+		return false
+	}
+	for _, name := range l.DropLabels.items {
+		series.Del(string(name))
+	}
+	return true
+}
+
+func (l *Limits) applyRules(tenant string, series *labels.Builder) (keep bool) {
+	replicaLabel := cmp.Or(string(l.ReplicaLabel), pairs.DefaultLabel)
+	sent, replica := series.Get(tenantLabel), series.Get(replicaLabel)
+	series.Set(tenantLabel, tenant)
+	for _, rule := range l.Rules.items {
+		if !relabel.ProcessBuilder(series, rule.config) {
+			return false
 		}
 	}
-	for _, name := range r.DropLabels.items {
-		series.Del(string(name))
+	if series.Del(tenantLabel); sent != "" && !l.MayMerge() { // nothing would check the series that then became equal
+		series.Set(tenantLabel, sent)
+	}
+	// Mimir has chosen one server of a pair before its rules run, so they need not keep the label. Here queries choose by it.
+	if replica != "" && !l.SeparateReplicas && series.Get(replicaLabel) == "" && series.Get(model.MetricNameLabel) != "" {
+		series.Set(replicaLabel, replica)
 	}
 	return true
 }

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/prompb"
@@ -108,4 +111,18 @@ func TestADeletionThatIsInDoubtIsRefused(t *testing.T) {
 	require.Len(t, d.asked[0].Selectors, 2)
 	d.asked[0].Selectors = nil
 	require.Equal(t, adminapi.SeriesRequest{Tenant: "acme", MinTime: math.MinInt64, MaxTime: 5500}, d.asked[0])
+}
+
+func TestALongExpressionOfADeletionIsRefusedBeforeItIsCompiled(t *testing.T) {
+	d := new(deleter)
+	f := newFront(api.Config{Deletes: prom.Deletes(d)})
+	post := func(selector string) *httptest.ResponseRecorder {
+		return f.post("/api/v1/admin/tsdb/delete_series?"+url.Values{"match[]": {selector}}.Encode(), nil)
+	}
+	long := strings.Repeat("x.", tenant.MaxSelectorBytes/2+1)
+	for _, before := range []string{"=~", "!~", "=~ # why\n"} {
+		requireReply(t, post(`m{a`+before+`"`+long+`"}`), http.StatusBadRequest, "the regular expressions take")
+	}
+	require.Empty(t, d.asked)
+	requireReply(t, post(`m{a="`+long+`"}`), http.StatusNoContent) // a redacted value is stored as its hash
 }

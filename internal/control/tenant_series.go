@@ -64,6 +64,9 @@ func (t *term) addSeries(d *draft, c *wire.TenantChange, r *tenant.Policy, scope
 	case len(all) > tenant.MaxSeriesDeletions || all.Bytes() > tenant.MaxSeriesBytes:
 		return fmt.Errorf("%w: a tenant can have %d deletions of series, with %d KiB of selectors. %s",
 			wire.ErrRefused, tenant.MaxSeriesDeletions, tenant.MaxSeriesBytes>>10, until)
+	case scope.Expressions() > 0 && all.Expressions() > tenant.MaxExpressions:
+		return fmt.Errorf("%w: a tenant's deletions of series can have %d regular expressions, so name the values instead. %s",
+			wire.ErrRefused, tenant.MaxExpressions, until)
 	case total > maxClusterSeriesBytes:
 		return fmt.Errorf("%w: the cluster's deletions of series can have %d MiB of selectors. %s", wire.ErrRefused, maxClusterSeriesBytes>>20, until)
 	}

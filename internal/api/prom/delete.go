@@ -12,6 +12,10 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
@@ -131,14 +135,45 @@ func parseDeletion(w http.ResponseWriter, r *http.Request) (req adminapi.SeriesR
 	if len(texts) == 0 {
 		return req, false, badRequest(errors.New("no match[] parameter provided"))
 	}
-	err := engine.CheckSelectors(texts)
-	if err == nil {
-		req.Selectors, err = engine.Parser.ParseMetricSelectors(texts)
-	}
+	var err error
+	req.Selectors, err = parseSelectors(r.Context(), texts)
 	if err != nil {
 		return req, false, badParam("match[]", err)
 	}
 	return req, dryRun, nil
+}
+
+// compiling lets one deletion's selectors be parsed at a time. No pool is charged for that, and it can take 50 MB.
+var compiling = semaphore.NewWeighted(1)
+
+func parseSelectors(ctx context.Context, texts []string) ([][]*labels.Matcher, error) {
+	if length := expressionBytes(texts); length > tenant.MaxSelectorBytes {
+		return nil, fmt.Errorf("the regular expressions take %d bytes, over the limit of %d for one deletion", length, tenant.MaxSelectorBytes)
+	}
+	if err := compiling.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer compiling.Release(1)
+	if err := engine.CheckSelectors(texts); err != nil {
+		return nil, err
+	}
+	return engine.Parser.ParseMetricSelectors(texts)
+}
+
+// expressionBytes measures the regular expressions of some selectors, and compiles none.
+func expressionBytes(texts []string) (length int) {
+	for _, text := range texts {
+		var item parser.Item
+		for lexer, isNext := parser.Lex(text), false; item.Typ != parser.EOF && item.Typ != parser.ERROR; {
+			if lexer.NextItem(&item); item.Typ == parser.COMMENT {
+				continue
+			} else if isNext {
+				length += len(item.Val)
+			}
+			isNext = item.Typ == parser.EQL_REGEX || item.Typ == parser.NEQ_REGEX
+		}
+	}
+	return length
 }
 
 // parseDeletionEnd refuses an end in some finer unit, which would delete up to the present.

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
@@ -25,6 +26,8 @@ const (
 	MaxSelectorBytes = 64 << 10
 	// maxScopeTerms bounds its regular expressions, which writes and erasures run with no chance to stop.
 	maxScopeTerms = 1024
+	// MaxExpressions bounds the regular expressions of all of a tenant's deletions, since each new series may meet every one.
+	MaxExpressions = 1000
 	// longestValue is that of any label.
 	longestValue = 64 << 10
 	// redactedBytes of a value's hash are kept.
@@ -68,8 +71,8 @@ type Scope struct {
 
 // compiled is a Scope's selectors, ready for use.
 type compiled struct {
-	selectors [][]*labels.Matcher
-	byLabel   postings[[]*labels.Matcher]
+	selectors [][]pattern.Stored
+	byLabel   postings[[]pattern.Stored]
 	// names are those of the labels that they test.
 	names []string
 	// metrics has all that they can select, unless it is nil.
@@ -163,7 +166,7 @@ func redactLabels(salt uint64, encoded string, names []string) string {
 func (s *Scope) ready() *compiled {
 	s.compiling.Do(func() {
 		c, named := &s.compiled, s.Salt == 0
-		c.selectors, _ = selectorParser.ParseMetricSelectors(s.Selectors)
+		c.selectors = parseStored(s.Selectors)
 		for _, matchers := range c.selectors {
 			c.byLabel.add(keyOf(matchers), matchers)
 			metric := ""
@@ -182,6 +185,31 @@ func (s *Scope) ready() *compiled {
 	return &s.compiled
 }
 
+// parseStored returns nil unless all the selectors parse. It holds one's compiled expressions at a time.
+func parseStored(texts []string) [][]pattern.Stored {
+	selectors := make([][]pattern.Stored, len(texts))
+	for i, text := range texts {
+		matchers, err := selectorParser.ParseMetricSelector(text)
+		if err != nil {
+			return nil
+		}
+		for _, m := range matchers {
+			selectors[i] = append(selectors[i], pattern.Stored{Type: m.Type, Name: m.Name, Value: m.Value})
+		}
+	}
+	return selectors
+}
+
+// Expressions counts the regular expressions in its selectors.
+func (s *Scope) Expressions() (n int) {
+	for _, m := range slices.Concat(s.ready().selectors...) {
+		if m.IsExpression() {
+			n++
+		}
+	}
+	return n
+}
+
 // Selects reports whether the Scope has the series with some encoded labels.
 func (s *Scope) Selects(encoded string) bool {
 	c := s.ready()
@@ -191,7 +219,7 @@ func (s *Scope) Selects(encoded string) bool {
 // selects is Selects for labels whose values are as the selectors have them.
 func (c *compiled) selects(encoded string) bool {
 	for matchers := range c.byLabel.candidates(encoded) {
-		if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(rows.LabelValue(encoded, m.Name)) }) {
+		if !slices.ContainsFunc(matchers, func(m pattern.Stored) bool { return !m.Matches(rows.LabelValue(encoded, m.Name)) }) {
 			return true
 		}
 	}
@@ -200,23 +228,18 @@ func (c *compiled) selects(encoded string) bool {
 
 // Matchers returns the selectors for a search among some series, given all the values that those have of each label.
 func (s *Scope) Matchers(valuesOf func(name string) iter.Seq[string]) [][]*labels.Matcher {
-	c := s.ready()
-	if s.Salt == 0 {
-		return c.selectors
-	}
-	plain := map[string]string{}
-	for _, name := range c.names {
-		for value := range valuesOf(name) {
-			plain[redact(s.Salt, value)] = strings.Clone(value)
+	c, plain := s.ready(), map[string]string{}
+	if s.Salt != 0 {
+		for _, name := range c.names {
+			for value := range valuesOf(name) {
+				plain[redact(s.Salt, value)] = strings.Clone(value)
+			}
 		}
 	}
 	all := make([][]*labels.Matcher, len(c.selectors))
 	for i, matchers := range c.selectors {
 		for _, m := range matchers {
-			if value, found := plain[m.Value]; found {
-				m = &labels.Matcher{Type: m.Type, Name: m.Name, Value: value}
-			}
-			all[i] = append(all[i], m)
+			all[i] = append(all[i], labels.MustNewMatcher(m.Type, m.Name, cmp.Or(plain[m.Value], m.Value)))
 		}
 	}
 	return all

@@ -1,7 +1,9 @@
 package tenant_test
 
 import (
+	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/corvane-telemetry/stemma/internal/core/pattern"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
@@ -155,4 +158,28 @@ func TestAJoinKeepsEveryPurgeAndLeavesWhatOneBranchDeletesUnconfirmed(t *testing
 		require.Equal(t, []tenant.SeriesStage{hidden, hidden, purged, givenUp, givenUp}, stagesOf(policy.Series))
 	}
 	require.Empty(t, a.WithdrawUnseenPurges([]tenant.Policies{b}).Purges(), "no witness has that purge")
+}
+
+// Release 0.8.0 has stored such deletions. Each expression is another class of 256 characters, which Prometheus would list.
+func TestStoredDeletionsTakeBoundedMemory(t *testing.T) {
+	const deletions, each = 50, 140
+	liveBytes := func() int64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return int64(m.HeapAlloc)
+	}
+	before, sieve := liveBytes(), &tenant.Sieve{}
+	for d := range deletions {
+		scope := &tenant.Scope{ID: tenant.DeletionID(1 + d)}
+		for i := range each {
+			first := rune(0x100 + d*each + i)
+			scope.Selectors = append(scope.Selectors, fmt.Sprintf(`{a=~"[%c-%c]"}`, first, first+255))
+		}
+		sieve.Scopes = append(sieve.Scopes, scope)
+	}
+	require.Empty(t, sieve.Selecting(rows.EncodeLabels(labels.FromStrings("a", "x"))))
+	require.Equal(t, sieve.Scopes[:1], sieve.Selecting(rows.EncodeLabels(labels.FromStrings("a", "\u0100"))))
+	require.Less(t, liveBytes()-before, int64(pattern.StoredBytes+4<<20))
+	require.Equal(t, each, sieve.Scopes[0].Expressions())
 }

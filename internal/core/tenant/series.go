@@ -93,6 +93,14 @@ func (ds SeriesDeletions) Any(stage SeriesStage) bool {
 	return slices.ContainsFunc(ds, func(d SeriesDeletion) bool { return d.Stage == stage })
 }
 
+// Expressions counts the regular expressions in all their selectors.
+func (ds SeriesDeletions) Expressions() (n int) {
+	for _, d := range ds {
+		n += d.Expressions()
+	}
+	return n
+}
+
 // Bytes returns the size of all their selectors.
 func (ds SeriesDeletions) Bytes() (n int) {
 	for _, d := range ds {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/corvane-telemetry/stemma/internal/core/pattern"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
@@ -25,16 +26,16 @@ type valuesOf[T any] struct {
 }
 
 // keyOf returns a matcher that names the value which a selector requires, or nil. A metric's name tells the fewest series apart.
-func keyOf(matchers []*labels.Matcher) (key *labels.Matcher) {
-	for _, m := range matchers {
+func keyOf(matchers []pattern.Stored) (key *pattern.Stored) {
+	for i, m := range matchers {
 		if m.Type == labels.MatchEqual && m.Value != "" && (key == nil || key.Name == rows.MetricName) {
-			key = m
+			key = &matchers[i]
 		}
 	}
 	return key
 }
 
-func (p *postings[T]) add(key *labels.Matcher, item T) {
+func (p *postings[T]) add(key *pattern.Stored, item T) {
 	if key == nil {
 		p.rest = append(p.rest, item)
 		return

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
@@ -29,6 +30,9 @@ func TestTheShippedNginxKeepsOnlyServingNodesInUse(t *testing.T) {
 	site := strings.Replace(string(text), "proxy_read_timeout 150s", "proxy_read_timeout 1s", 1)
 	for i, shipped := range []string{"127.0.0.1:9400", "127.0.0.1:9401", "127.0.0.1:9402"} {
 		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost {
+				assert.Equal(t, "127.0.0.1", r.Header.Get("X-Forwarded-For"), "the audit needs the client's address")
+			}
 			switch {
 			case r.URL.Path == "/api/v1/read":
 				<-r.Context().Done()

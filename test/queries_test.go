@@ -120,6 +120,11 @@ func TestAnOperatorSeesKillsAndBlocksAQuery(t *testing.T) {
 		f.expect("acme", n, "/api/v1/query?query=count(long)", "", http.StatusOK)
 	}
 
+	f.expect("gone", f.Nodes[0], "/api/v1/import", numbered("m", 1), http.StatusNoContent)
+	succeed(t, f.operator("tenants", "delete", "gone", "--reason", "test"))
+	f.expect("acme|gone", f.Nodes[0], "/api/v1/query?query=max(max_over_time(long[3h]))", "", http.StatusOK)
+	require.Contains(t, succeed(t, f.operator("queries", "top")), "acme|gone", "it has read the live tenant's rows")
+
 	succeed(t, f.operator("tenants", "delete", "acme", "--reason", "test"))
 	require.NotContains(t, succeed(t, f.operator("queries", "top")), "acme")
 	f.must(f.Nodes[3].Kill(f.ctx))

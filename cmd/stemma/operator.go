@@ -14,6 +14,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+	"unicode"
+	"unicode/utf16"
 
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
@@ -55,9 +57,26 @@ func (o operator) print(reply printer) error {
 		reply.Print(os.Stdout)
 		return nil
 	}
-	out := json.NewEncoder(os.Stdout)
-	out.SetIndent("", "  ")
-	return out.Encode(reply)
+	text, err := json.MarshalIndent(reply, "", "  ")
+	if err == nil {
+		_, err = fmt.Println(escapeUnprintable(string(text)))
+	}
+	return err
+}
+
+// escapeUnprintable keeps tenants' control characters from the terminal. The JSON means the same.
+func escapeUnprintable(text string) string {
+	var out strings.Builder
+	for _, r := range text {
+		if r == '\n' || unicode.IsPrint(r) {
+			out.WriteRune(r)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, r) {
+			fmt.Fprintf(&out, `\u%04x`, unit)
+		}
+	}
+	return out.String()
 }
 
 func (o operator) client() (client *adminapi.Client, err error) {

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"io"
 	"maps"
+	"mime"
 	"net"
 	"net/http"
 	"net/url"
@@ -27,6 +29,9 @@ import (
 
 // stepsEvery is how long one entry stands for the like steps of a restore or a salvage.
 const stepsEvery = 10 * time.Minute
+
+// maxPeekedBytes is the largest form that any call takes.
+const maxPeekedBytes = 1 << 20
 
 // These list paths under adminapi.Prefix.
 var (
@@ -71,16 +76,28 @@ func (s *server) serveAudited(w http.ResponseWriter, r *http.Request, need creds
 	ctx, isStep := r.Context(), slices.Contains(steps, adminPath(r))
 	call := s.Audit.Open(audit.Entry{
 		Token: grant.ID, TokenName: grant.Name, Access: grant.Access, Tenant: tenant.From(ctx), Call: r.Method + " " + r.URL.EscapedPath(),
-		Address: r.RemoteAddr, ForwardedFor: strings.Join(r.Header.Values("X-Forwarded-For"), ", "),
+		Address: r.RemoteAddr, ForwardedFor: prom.ForwardedFor(r),
 	})
-	if call.Arguments, _ = arguments(adminPath(r), r.URL.Query(), false); !isStep {
+	remarks, reply := &audit.Remarks{Arguments: url.Values{}}, &heldReply{ResponseWriter: w}
+	if !isStep {
+		params, err := peekParams(r, need)
+		if err != nil {
+			deny(w, r, fail(http.StatusBadRequest, "the request's body cannot be read: %v", err))
+			return
+		}
+		call.Arguments, _ = arguments(adminPath(r), params, false)
 		if err := call.Announce(ctx); err != nil {
 			deny(w, r, unavailable("%v", err))
 			return
 		}
+		if call.Tenant == "" { // a load of rules notes each of its groups, which would cost a sync each
+			remarks.Noted = func() {
+				maps.Copy(call.Arguments, remarks.Arguments)
+				_ = call.Announce(ctx) // refuses only a tenant
+			}
+		}
 	}
 
-	remarks, reply := &audit.Remarks{Arguments: url.Values{}}, &heldReply{ResponseWriter: w}
 	r = r.WithContext(audit.WithRemarks(ctx, remarks))
 	next.ServeHTTP(reply, r)
 	call.Status = cmp.Or(reply.status, http.StatusOK)
@@ -107,6 +124,22 @@ func (s *server) serveAudited(w http.ResponseWriter, r *http.Request, need creds
 	}
 	w.WriteHeader(call.Status)
 	_, _ = reply.body.WriteTo(w) // fails only if the client has gone
+}
+
+// peekParams returns a call's parameters, those of a form included, and leaves the body to be read again.
+// The body of a change of rules is no form, whatever curl calls it.
+func peekParams(r *http.Request, need creds.Access) (url.Values, error) {
+	kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
+	if kind != "application/x-www-form-urlencoded" || need == creds.Rules {
+		return r.URL.Query(), nil
+	}
+	start, err := io.ReadAll(io.LimitReader(r.Body, maxPeekedBytes))
+	r.Body = struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(bytes.NewReader(start), r.Body), r.Body}
+	params, _ := url.ParseQuery(string(start) + "&" + r.URL.RawQuery) // the handler refuses what is malformed
+	return params, err
 }
 
 // arguments returns the parameters as the audit keeps them, and whether it hid any. Selectors stay only if the caller

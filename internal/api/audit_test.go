@@ -272,3 +272,33 @@ func TestAnOperatorsCommandWorksWithNeitherRowsNorADisk(t *testing.T) {
 		require.Len(t, a.take(), 1)
 	})
 }
+
+// What is on the disk during a call is all that a crash leaves.
+func TestEveryChangeIsOnTheDiskWithItsArgumentsBeforeItIsMade(t *testing.T) {
+	for _, request := range everyRequest() {
+		method, path := request[0], request[1]
+		if method != http.MethodPost || strings.Contains(path, "/config/") || strings.Contains(path, "/rules") { // these bodies are no forms
+			continue
+		}
+		a, during := newAudited(t), ""
+		a.serve = func(_ http.ResponseWriter, r *http.Request) {
+			audit.Note(r.Context(), "found", "by-the-handler")
+			during = a.files()
+		}
+		a.post(path+"?m=in-the-url", []byte("n=in-the-body"), "Content-Type", formType+"; charset=utf-8")
+		if entries := a.take(); len(entries) > 0 && during != "" {
+			require.Equal(t, "in-the-body", entries[0].Arguments.Get("n"), "the handler of %s has read the form too", path)
+			require.Contains(t, during, "in-the-url", path)
+			require.Contains(t, during, "in-the-body", path)
+			require.Equal(t, entries[0].Tenant == "", strings.Contains(during, "by-the-handler"), path)
+		}
+	}
+}
+
+func TestAClientCannotPushItsAddressOutOfTheAudit(t *testing.T) {
+	a := newAudited(t)
+	a.post("/admin/v1/drain", nil, "X-Forwarded-For", strings.Repeat("10.1.2.3, ", 200)+"127.0.0.9")
+	var table strings.Builder
+	adminapi.Audit{Listing: audit.Listing{Entries: a.take()}}.Print(&table)
+	require.Regexp(t, `for ….*, 127\.0\.0\.9 `, table.String())
+}

@@ -4,6 +4,7 @@ package prom
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -124,6 +125,9 @@ func (a *API) answer(path string, w http.ResponseWriter, r *http.Request, serve 
 	}))(c.client, c.r)
 	if c.sending && (!c.spare() || err != nil) || c.IsCutOff() {
 		panic(http.ErrAbortHandler) // so that the client cannot take what it has for all
+	}
+	if errors.Is(err, context.Canceled) {
+		return c.Failure(ctx, err) // such as a kill
 	}
 	return err
 }

@@ -8,9 +8,18 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
 	"github.com/corvane-telemetry/stemma/internal/node/inflight"
 	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 )
+
+// maxProxiedBytes is room for any one address.
+const maxProxiedBytes = 60
+
+// ForwardedFor returns the addresses that a request says it has come by. Only the last is a proxy's own word.
+func ForwardedFor(r *http.Request) string {
+	return strings.Join(r.Header.Values("X-Forwarded-For"), ", ")
+}
 
 // enlist shows operators a call, which stop cancels, until end is called.
 func (a *API) enlist(path string, c *call, stop context.CancelCauseFunc) (end func()) {
@@ -29,6 +38,9 @@ func (a *API) enlist(path string, c *call, stop context.CancelCauseFunc) (end fu
 	q := inflight.Query{
 		Tenant: tenant.From(r.Context()), Call: path, Text: strings.Join(c.Texts, " "), Start: millis("start"), End: millis("end"),
 		Token: a.TokenID(r), Dashboard: r.Header.Get("X-Dashboard-Uid"), Panel: r.Header.Get("X-Panel-Id"), Address: r.RemoteAddr,
+	}
+	if proxied := ForwardedFor(r); proxied != "" {
+		q.Address += " for " + phrase.End(proxied, maxProxiedBytes)
 	}
 	if step, err := param(r, "step", time.Duration(0), parseDuration); err == nil {
 		q.Step = step.Milliseconds()

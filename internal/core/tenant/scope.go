@@ -104,7 +104,7 @@ func (s *Scope) Select(selectors [][]*labels.Matcher) error {
 						"and put no wildcard inside a group that has one beside it", maxScopeTerms)
 				}
 			}
-			texts[i] = m.String()
+			texts[i] = strings.ReplaceAll(m.String(), "\ufffd", `\ufffd`) // PromQL's lexer takes the bare character for bad UTF-8
 		}
 		s.Selectors = append(s.Selectors, "{"+strings.Join(texts, ",")+"}")
 	}

@@ -183,3 +183,8 @@ func TestStoredDeletionsTakeBoundedMemory(t *testing.T) {
 	require.Less(t, liveBytes()-before, int64(pattern.StoredBytes+4<<20))
 	require.Equal(t, each, sieve.Scopes[0].Expressions())
 }
+
+func TestASelectorWithTheReplacementCharacterIsStored(t *testing.T) {
+	s := scopeOf(t, 1, `{"c\ufffd"="M\ufffdnchen"}`)
+	require.True(t, s.Selects(rows.EncodeLabels(labels.FromStrings("c\ufffd", "M\ufffdnchen"))))
+}

@@ -58,7 +58,7 @@ func (a Audit) Print(w io.Writer) {
 	for _, e := range a.Entries {
 		address := e.Address
 		if e.ForwardedFor != "" {
-			address += fmt.Sprintf(" for %.60s", e.ForwardedFor)
+			address += " for " + phrase.End(e.ForwardedFor, 60)
 		}
 		table.row(e.Time.Format(toMillis), actorOf(e), address, strings.TrimPrefix(e.Call, "POST "+Prefix), argumentsOf(e), resultOf(e))
 	}

@@ -94,7 +94,7 @@ func (l Limits) Print(w io.Writer) {
 	}
 	table.flush()
 	for _, line := range others {
-		fmt.Fprintln(w, line)
+		fmt.Fprintln(w, Printable(line))
 	}
 	for _, line := range l.Warnings {
 		fmt.Fprintln(w, "warning:", line)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
 
@@ -54,7 +55,8 @@ type Entry struct {
 
 // bounded returns the entry as it may be stored: of a limited size, and with no token in its texts.
 func (e Entry) bounded() Entry {
-	for _, text := range []*string{&e.ForwardedFor, &e.Call, &e.Result} {
+	e.ForwardedFor = phrase.End(creds.HideTokens(e.ForwardedFor), maxTextBytes/maxEscapeBytes) // only that is the proxy's
+	for _, text := range []*string{&e.Call, &e.Result} {
 		*text, _ = clip(*text, maxTextBytes)
 	}
 	all, left := e.Arguments, maxArgumentBytes
@@ -99,6 +101,8 @@ type Remarks struct {
 	Arguments url.Values
 	// Unchanged says that the call asked for what was so already.
 	Unchanged bool
+	// Noted, if set, is called after each Note, so that the argument can be kept before the change is made.
+	Noted func()
 }
 
 type remarksKey struct{}
@@ -111,7 +115,9 @@ func WithRemarks(ctx context.Context, r *Remarks) context.Context {
 // Note adds an argument to the entry of the call that is being served.
 func Note(ctx context.Context, name string, values ...string) {
 	if r, ok := ctx.Value(remarksKey{}).(*Remarks); ok {
-		r.Arguments[name] = append(r.Arguments[name], values...)
+		if r.Arguments[name] = append(r.Arguments[name], values...); r.Noted != nil {
+			r.Noted()
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -47,7 +48,8 @@ func (f Filter) takes(e Entry) bool {
 	case f.Tenant == "" || e.Tenant != "":
 		return f.Tenant == "" || f.Tenant == e.Tenant
 	}
-	return slices.ContainsFunc(e.Arguments["tenant"], names) || e.Clipped && e.Arguments.Has("tenant")
+	forAll, _ := strconv.ParseBool(e.Arguments.Get("defaults"))
+	return forAll || slices.ContainsFunc(e.Arguments["tenant"], names) || e.Clipped && e.Arguments.Has("tenant")
 }
 
 // Listing is some entries, oldest first.

@@ -124,12 +124,11 @@ func (r *Run) End() {
 	}
 }
 
-// lifeOf returns a number that changes when one of some tenants is deleted for good, and whether none of them is deleted now.
+// lifeOf returns a number that changes when one of some tenants is deleted for good, and whether any of them is not deleted now.
 func (s *Service) lifeOf(tenants string) (life int64, shown bool) {
-	shown = true
 	for name := range strings.SplitSeq(tenants, tenant.Separator) {
 		policy := s.peers.View.Tenant(name)
-		life, shown = life+policy.AnnexFloor, shown && policy.From() != math.MaxInt64
+		life, shown = life+policy.AnnexFloor, shown || policy.From() != math.MaxInt64
 	}
 	return life, shown
 }

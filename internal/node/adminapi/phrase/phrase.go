@@ -89,3 +89,11 @@ func (t *Tally) Lines() []string {
 	}
 	return lines
 }
+
+// End returns at most so many of a text's last bytes, as valid UTF-8, after a mark if it leaves any out.
+func End(text string, bytes int) string {
+	if len(text) <= bytes {
+		return strings.ToValidUTF8(text, "\ufffd")
+	}
+	return "…" + strings.ToValidUTF8(text[len(text)-bytes:], "")
+}

@@ -212,6 +212,8 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 		w.Floored = seat != nil && seat.For != "" && atRisk.IsEmpty() && w.Extent.Overlaps(mine.Known.Extent)
 		if w.Extent.IsEmpty() && seat != nil && (seat.For == "" || why.overdue && !mayGoBack(rec, seat, copies)) {
 			w.Extent, w.Urgency = pastDays, fetch.Bulk
+		} else if w.Extent.IsEmpty() {
+			w.Extent, w.Urgency = pastDays.Intersect(leftBehind(rec, copies, day)), fetch.Bulk
 		}
 		if !w.Extent.IsEmpty() {
 			wants = append(wants, w)
@@ -220,6 +222,17 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 	seat := rec.Member(self)
 	l.deferred = seat != nil && seat.For != "" && len(wants) == 0
 	return wants, l
+}
+
+// leftBehind returns the writes of a day that former holders keep only until the members have them. A stand-in does not defer those:
+// they may be on an earlier stand-in in the wrong zone, or on a disk that is nearly full.
+func leftBehind(rec *quorum.Record, copies []copyOf, day extent.Day) (left extent.Extent) {
+	for _, c := range copies {
+		if c.reliance == present && slices.Contains(rec.Former, c.node) && !rec.Awaits(c.node) {
+			left = left.Union(store.CellOn(c.cells, day).Held)
+		}
+	}
+	return left
 }
 
 // mayGoBack reports whether a stand-in's seat can return to the node that it awaits. That takes the other two members too.

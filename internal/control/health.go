@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
 // fullBelow is the share of a disk that is free, under which a node whose disk has failed stays evicted.
@@ -22,7 +23,7 @@ const exhaustedBelow = 64 << 10
 const refillPatience = 15 * time.Minute
 
 // review has the judge weigh the nodes' latest reports, and sets each node's health. The caller holds u.mu.
-func (u *upkeep) review(nodes []placement.Node, passed time.Duration) {
+func (u *upkeep) review(s *state, nodes []placement.Node, passed time.Duration) {
 	var evidence []health.Node
 	for _, n := range nodes {
 		if n.Forgotten {
@@ -30,6 +31,7 @@ func (u *upkeep) review(nodes []placement.Node, passed time.Duration) {
 		}
 		e := health.Node{ID: n.ID, Zone: n.Zone, Machine: n.Machine, Role: n.Role, Full: float64(n.FreeBytes) < fullBelow*float64(n.TotalBytes)}
 		e.Exhausted = e.Full && n.FreeBytes < exhaustedBelow
+		e.Vacated, e.Seatless = n.Vacated, !slices.ContainsFunc(s.involving[n.ID], func(r *quorum.Record) bool { return r.Member(n.ID) != nil })
 		if n.Live {
 			e.Report, e.Refilling = &u.presence(n.ID).beat.Health, u.refilling(n)
 		} else {

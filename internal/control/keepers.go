@@ -99,14 +99,8 @@ func (u *upkeep) observeShelves(s *state, seats placement.Fleet, copying map[quo
 	if u.braked {
 		k.calmAt = now + afterBrakeSettles*u.Policy.Settle
 	}
-	// Until a node that was given up has its shelves back, it seems empty, and balance would give it others.
-	returning := slices.ContainsFunc(seats.Nodes, func(n placement.Node) bool { return s.nodes[n.ID].GivenUp && n.Works() })
-	if returning { // and then its successors' unmerged copies distort the weights, until they are deleted
-		k.changed = now
-	}
-	fleet.MendOnly = now < k.calmAt || returning || !k.reshaping.mayImprove(now, len(seats.Nodes))
-	news.mendOnly, u.reshaping = fleet.MendOnly, k.reshaping.holds(now)
 	var standings []shelving.Standing
+	var returning bool
 	for _, plain := range seats.Nodes {
 		p := u.presence(plain.ID)
 		n := shelving.Node{Node: plain, Report: p.shelves, SeatBytes: copying[plain.ID]}
@@ -117,11 +111,20 @@ func (u *upkeep) observeShelves(s *state, seats placement.Fleet, copying map[quo
 		givenUp, back := s.nodes[n.ID].GivenUp, plain.Works() && !plain.Unsteady && p.shelvesStart == s.nodes[n.ID].Start
 		// One that is to get no shelves back need not wait.
 		n.Returned = p.returnee.observe(now, n.Quiet, u.Policy.StandInAfter, givenUp, back) || givenUp && n.Live && (n.Draining || n.Cramped())
+		// A probation may last for hours, so the fleet carries on without the node.
+		n.Evicted = n.Evicted || givenUp && !n.Returned && p.returnee.probation > 0
+		// Until a node that was given up has its shelves back, it seems empty, and balance would give it others.
+		returning = returning || givenUp && n.Works()
 		if n.Cramped() {
 			news.cramped++
 		}
 		fleet.Nodes, standings = append(fleet.Nodes, n), append(standings, n.Standing(u.Policy))
 	}
+	if returning { // and then its successors' unmerged copies distort the weights, until they are deleted
+		k.changed = now
+	}
+	fleet.MendOnly = now < k.calmAt || returning || !k.reshaping.mayImprove(now, len(seats.Nodes))
+	news.mendOnly, u.reshaping = fleet.MendOnly, k.reshaping.holds(now)
 	waited := now - k.planned
 	due = !slices.Equal(standings, k.standings) || waited >= idlePlans*routineEvery ||
 		(news != k.news && waited >= restPerShelf*time.Duration(len(s.shelves)))
@@ -196,15 +199,16 @@ func (u *upkeep) takeShelves(ctx context.Context, s *state, fleet shelving.Fleet
 	if len(plan.Steps)+len(dealt)+len(decided) == 0 {
 		return
 	}
+	allowed := u.allowedShelves(fleet.Nodes, plan.Steps)
 	var taken map[string]int
 	_, err := u.amend(ctx, func(d *draft) error {
 		// A step that no longer fits may be one that gives a shelf back, so the next plan decides again.
-		if !slices.ContainsFunc(plan.Steps, d.isStale) {
+		if len(allowed) == len(plan.Steps) && !slices.ContainsFunc(allowed, d.isStale) {
 			for _, id := range decided {
 				d.editNode(id).GivenUp, d.told[id] = false, true
 			}
 		}
-		taken = d.takeShelves(plan.Steps)
+		taken = d.takeShelves(allowed)
 		for _, id := range dealt {
 			if d.nodes[id].Start == s.nodes[id].Start {
 				d.editNode(id).Wiped = false
@@ -265,4 +269,20 @@ func (s *state) shelvesByNode() (kept, former map[quorum.NodeID]int) {
 		}
 	}
 	return kept, former
+}
+
+// vacated returns the nodes that have no seat and no shelf, and for which no seat is kept.
+func (s *state) vacated() map[quorum.NodeID]bool {
+	vacated := map[quorum.NodeID]bool{}
+	for _, id := range s.ids {
+		if !slices.ContainsFunc(s.involving[id], func(r *quorum.Record) bool { return r.Member(id) != nil || r.Joining(id) || r.Awaits(id) }) {
+			vacated[id] = true
+		}
+	}
+	for i := 0; i < len(s.shelves) && len(vacated) > 0; i++ {
+		for _, id := range s.shelves[i].Keepers {
+			delete(vacated, id)
+		}
+	}
+	return vacated
 }

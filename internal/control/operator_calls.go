@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
@@ -83,7 +82,7 @@ func (t *term) overview(context.Context, *wire.Empty) (*wire.Overview, error) {
 	kept, former := s.shelvesByNode()
 	for _, id := range s.ids {
 		n := t.presence(id).overview(s, id, t.Runtime.Uptime())
-		n.HoldsZone = placement.Node{Quiet: n.Quiet, Draining: n.Draining, Forgotten: n.Node.Forgotten}.HoldsZone(t.Policy)
+		n.HoldsZone = !n.Draining && !n.Node.Forgotten
 		n.Shelves, n.FormerShelves, n.Changes = kept[id], former[id], s.nodes[id].changes()
 		o.Nodes = append(o.Nodes, n)
 	}

@@ -50,8 +50,9 @@ type presence struct {
 	evictedFor time.Duration
 	// evictedBefore is for how long an earlier term had evicted it. That is forgotten if it is not evicted at the uptime rejudgedBy, or later.
 	evictedBefore, rejudgedBy time.Duration
-	// patience is that of its placement.Node.
-	patience time.Duration
+	// patience and writtenOff are those of its placement.Node.
+	patience   time.Duration
+	writtenOff bool
 	// reachedAt is the last address at which other nodes are known to have reached it, or nil.
 	reachedAt *string
 	// news is notified when a record that involves it changes.
@@ -78,7 +79,7 @@ func (p *presence) overview(s *state, id quorum.NodeID, now time.Duration) wire.
 	o := wire.NodeOverview{Node: s.nodes[id].Node, Live: p.live(now), Draining: s.nodes[id].Draining}
 	o.Quiet, _ = p.quiet(now)
 	o.Build = p.build(s.nodes[id])
-	o.Health, o.EvictedFor, o.Patience = p.verdict, p.evictedFor, p.patience
+	o.Health, o.EvictedFor, o.Patience, o.WrittenOff = p.verdict, p.evictedFor, p.patience, p.writtenOff
 	if p.beat != nil {
 		o.FreeBytes, o.TotalBytes = p.beat.FreeBytes, p.beat.TotalBytes
 	}

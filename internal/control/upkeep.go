@@ -105,7 +105,7 @@ func (u *upkeep) round(ctx context.Context, s *state) {
 	u.shareBulk(s, copying)
 	u.noteProgress(fleet, len(copying) > 0)
 	u.noteStuck(s, stuck)
-	u.takeSeats(ctx, s, steps, due)
+	u.takeSeats(ctx, s, u.allowedSeats(fleet.Nodes, steps), due)
 	u.takeShelves(ctx, s, shelves, plan)
 	u.returnSeats(ctx, s, fleet.Nodes)
 	u.storeWaits(ctx, s, fleet.Nodes)
@@ -211,20 +211,20 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 	now := u.Runtime.Uptime()
 	passed := now - u.lastRound
 	u.countConfirmedTime(s, passed)
-	u.excuseOutage(s, now)
 	var quiet, cramped int
-	needed := u.neededDespiteDrain(s)
+	needed, vacated := u.neededDespiteDrain(s), s.vacated()
+	u.excuseOutage(s, vacated, now)
 	for _, id := range s.ids {
 		p, entry := u.presence(id), s.nodes[id]
 		away, looping := p.quiet(now)
 		n := placement.Node{
 			ID: id, Zone: entry.Node.Zone, Machine: entry.Node.Machine, Role: entry.Node.Role, Live: p.live(now) && p.beat != nil && !looping, Overdue: max(now-p.liveUntil, 0), Quiet: away, Unsteady: p.isUnsteady(),
 			Draining: entry.Draining && !slices.Contains(needed, id), Forgotten: entry.Node.Forgotten, Wiped: entry.Wiped, Mending: u.keepers.mending[id],
-			Start: entry.Start, Stopped: entry.Stop != nil, Drained: s.drained(id), Committing: now-p.committedAt < u.Policy.MoveTimeout,
+			Start: entry.Start, Stopped: entry.Stop != nil, Drained: s.drained(id), Vacated: vacated[id], Committing: now-p.committedAt < u.Policy.MoveTimeout,
 		}
 		if p.beat != nil {
 			n.FreeBytes, n.TotalBytes, n.RemoteBucket = p.beat.FreeBytes, p.beat.TotalBytes, p.beat.RemoteBucket
-			n.Refilling, n.DiskFails = p.beat.Refilling, p.beat.Health.Disk.Failure != ""
+			n.Refilling, n.DiskFails, n.BucketAway = p.beat.Refilling, p.beat.Health.Disk.Failure != "", p.beat.Health.BucketAway
 			if n.Quiet < u.Policy.StandInAfter { // it beats late
 				n.SwampedBy, n.Cores = p.beat.Health.SwampedBy, p.beat.Health.Cores
 			}
@@ -238,7 +238,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 		fleet.Nodes = append(fleet.Nodes, n)
 	}
 	placement.Cast(fleet.Nodes)
-	u.review(fleet.Nodes, passed)
+	u.review(s, fleet.Nodes, passed)
 	u.resumeEvictions(fleet.Nodes, now)
 	u.doubtAddresses(s, fleet.Nodes)
 	placement.CompareDisks(fleet.Nodes)
@@ -247,8 +247,10 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 	}
 	u.outages.Spare(fleet.Nodes, now, u.Policy)
 	u.absences.Time(fleet.Nodes, u.Policy)
+	placement.Recast(fleet.Nodes)
 	for _, n := range fleet.Nodes {
-		u.presence(n.ID).patience = n.Patience
+		p := u.presence(n.ID)
+		p.patience, p.writtenOff = n.Patience, n.WrittenOff
 	}
 	u.arrivals = placement.FadeArrivals(u.arrivals, passed)
 	fleet.Shards = make([]placement.Shard, len(s.table))
@@ -282,11 +284,11 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 	return fleet, due
 }
 
-// excuseOutage stops every node's timer if control itself was paused, or is cut off from most nodes.
-func (u *upkeep) excuseOutage(s *state, now time.Duration) {
+// excuseOutage stops every node's timer if control itself was paused, or is cut off from most nodes. Those that have been replaced do not count.
+func (u *upkeep) excuseOutage(s *state, vacated map[quorum.NodeID]bool, now time.Duration) {
 	var live, all int
 	for _, id := range s.ids {
-		if !s.nodes[id].Node.Forgotten && !s.drained(id) {
+		if !s.nodes[id].Node.Forgotten && !s.drained(id) && (!vacated[id] || u.presence(id).live(now)) {
 			all++
 			if u.presence(id).live(now) {
 				live++

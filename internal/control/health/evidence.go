@@ -31,6 +31,8 @@ type Node struct {
 	Exhausted bool
 	// Refilling says that it is busy making up for a lost disk, its own or another's, which fills its disk and its link, and so explains slowness.
 	Refilling bool
+	// Seatless says that it is no member of any shard. Vacated says that it has no shelf either, and that no seat is kept for it.
+	Seatless, Vacated bool
 }
 
 // finding is what the evidence of one moment says of a node.

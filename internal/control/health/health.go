@@ -60,6 +60,8 @@ type Report struct {
 	// SwampedBy has the keys of the tenant that sends it more rows than it can save, if any does.
 	SwampedBy *extent.Range `cbor:",omitempty"`
 	Cores     Cores         `cbor:",omitzero"`
+	// BucketAway says that it cannot read its parts. That is no fault of its own.
+	BucketAway bool `cbor:",omitempty"`
 }
 
 // Cores is how the cores of a node's machine have lately fared. It is zero until that is known.

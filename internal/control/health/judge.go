@@ -51,6 +51,8 @@ type nodeCase struct {
 	swamping   swamping
 	// overloaded says that its load explains any slowness.
 	overloaded bool
+	// seatless and vacated are those of its Node.
+	seatless, vacated bool
 }
 
 // Review takes in the evidence after some more time has passed. A node is evicted once it has been unwell for evictAfter, or at once if only its disk hangs.
@@ -68,6 +70,7 @@ func (j *Judge) Review(nodes []Node, passed, evictAfter time.Duration) []Verdict
 			c = resume(n, evictAfter)
 		}
 		j.cases[n.ID], c.site, c.role = c, n.site(), n.Role
+		c.seatless, c.vacated = n.Seatless, n.Vacated
 		if c.Evicted {
 			c.evictedFor += passed
 		}
@@ -178,10 +181,12 @@ func (c *nodeCase) hear(f finding, step, evictAfter time.Duration) {
 // evict chooses which of the nodes in touch are out. If there are too many, those that do not work at all come first.
 // In a congested fleet none is newly evicted for being slow: requests already avoid it, and moving its seats would slow the next.
 func evict(cases []*nodeCase, allowed allowance, evictAfter time.Duration, congested bool) {
+	// Nodes that have been replaced say nothing of what ails the fleet now.
+	current := slices.DeleteFunc(slices.Clone(cases), func(c *nodeCase) bool { return c.Evicted && c.vacated })
 	var due []*nodeCase
 	for _, c := range cases {
 		excused := c.State == OK || c.State == Slow && (congested || c.overloaded)
-		if c.Evicted || (!excused && (c.unwellFor >= evictAfter || c.hangsAlone(cases)) && !c.sharesFault(cases)) {
+		if c.Evicted || (!excused && (c.unwellFor >= evictAfter || c.hangsAlone(current)) && !c.sharesFault(current)) {
 			due = append(due, c)
 		}
 	}
@@ -258,10 +263,19 @@ func allowanceFor(nodes []Node) allowance {
 	return a
 }
 
+// isDealtWith reports whether an evicted node has stopped counting toward the tenth: it has been replaced, or has a fault that
+// load cannot cause and has lost its seats. One that is slow or hangs may be the first of many that an overload brings down.
+func (c *nodeCase) isDealtWith() bool {
+	return c.Evicted && (c.vacated || c.seatless && !c.State.Works() && !c.Hung)
+}
+
 // take reports whether a node may be evicted too, and counts it if so.
 func (a *allowance) take(c *nodeCase) bool {
 	const rounding = 1e-9
 	share := 1 / float64(a.sizes[c.site])
+	if c.isDealtWith() {
+		share = 0
+	}
 	if a.nodes <= 0 || a.members <= 0 && c.role == quorum.MemberOnly || share > a.machines+rounding {
 		return false
 	}

@@ -289,3 +289,24 @@ func TestNoneOfThreeMembersIsEvicted(t *testing.T) {
 	f.disk(0).Failure, f.disk(4).Failure = "read-only", "read-only"
 	require.Equal(t, []quorum.NodeID{"n4"}, f.after(60))
 }
+
+func TestANodeThatHasBeenDealtWithUsesUpNoAllowance(t *testing.T) {
+	for name, c := range map[string]struct {
+		disk           health.Disk
+		seatlessIsDone bool
+	}{
+		"failed": {health.Disk{Failure: "read-only"}, true},
+		"hung":   {health.Disk{Failure: "a write has hung", Hung: true}, false},
+		"slow":   {health.Disk{Sync: time.Second}, false},
+	} {
+		f := newFleet(9)
+		*f.disk(0) = c.disk
+		require.Len(t, f.after(60), 1, name)
+		*f.disk(1) = c.disk
+		require.Len(t, f.after(60), 1, name)
+		f.nodes[0].Seatless = true
+		require.Equal(t, c.seatlessIsDone, len(f.after(1)) == 2, name)
+		f.nodes[0].Vacated = true
+		require.Len(t, f.after(1), 2, name)
+	}
+}

@@ -20,6 +20,8 @@ const noWait = time.Nanosecond
 // that went together with others, will probably come back with its disk, and copying would be wasted.
 type Absences struct {
 	known map[quorum.NodeID]absence
+	// writtenOff has the nodes whose wait ended while the brake was off, and that have not been back since.
+	writtenOff map[quorum.NodeID]bool
 }
 
 // absence is what is remembered of a node until it has returned for good.
@@ -44,15 +46,33 @@ func (a *Absences) Recall(id quorum.NodeID, accompanied time.Duration) {
 }
 
 // Time sets Patience for those of the nodes that are waited for less than Policy.ReplaceAfter.
-// For one that is not quiet yet, it is what it would be if the node stayed away.
+// For one that is not quiet yet, it is what it would be if the node stayed away. It also sets WrittenOff.
 func (a *Absences) Time(nodes []Node, p Policy) {
+	for i, n := range nodes {
+		nodes[i].WrittenOff = (!n.Live || n.Evicted) && n.Vacated || a.writtenOff[n.ID] && (!n.Live || n.Evicted || n.Unsteady)
+	}
+	braked := Braked(nodes, p)
+	a.setPatience(nodes, braked, p)
+	// While no keeper can read its rows, nothing could take another's place.
+	readable := slices.ContainsFunc(nodes, func(n Node) bool { return n.Role != quorum.MemberOnly && n.Live && !n.BucketAway })
+	before := a.writtenOff
+	a.writtenOff = map[quorum.NodeID]bool{}
+	for i, n := range nodes {
+		if n.WrittenOff && before[n.ID] || !braked && n.IsGivenUp(p) && (readable || n.Role != quorum.KeeperOnly) {
+			nodes[i].WrittenOff, a.writtenOff[n.ID] = true, true
+		}
+	}
+}
+
+func (a *Absences) setPatience(nodes []Node, braked bool, p Policy) {
 	counts := func(n Node) bool { return !n.Forgotten && !n.Drained }
 	away := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return !counts(n) || n.Live && n.Quiet < p.StandInAfter })
-	braked, present, known := Braked(nodes, p), presentByZone(nodes, p), map[quorum.NodeID]absence{}
-	up := map[quorum.Site]bool{}
+	present, known := presentByZone(nodes, p), map[quorum.NodeID]absence{}
+	// A machine is up while one of its nodes is in touch, and may be until all are quiet.
+	up, mayBeUp := map[quorum.Site]bool{}, map[quorum.Site]bool{}
 	for _, n := range nodes {
-		if n.Machine != "" && n.Live && n.Quiet < p.StandInAfter {
-			up[n.Site()] = true
+		if n.Machine != "" && counts(n) && n.Quiet < p.StandInAfter {
+			up[n.Site()], mayBeUp[n.Site()] = up[n.Site()] || n.Live, true
 		}
 	}
 	for i, n := range nodes {
@@ -69,8 +89,9 @@ func (a *Absences) Time(nodes []Node, p Policy) {
 			continue
 		}
 		wentAlong := slices.ContainsFunc(away, func(o Node) bool {
-			return o.Site() != n.Site() && !a.known[o.ID].alone && (!quiet || o.Quiet >= p.StandInAfter) && (o.Quiet-n.Quiet).Abs() <= togetherWithin*p.StandInAfter
+			return o.Site() != n.Site() && !o.Stopped && !a.known[o.ID].alone && (!quiet || o.Quiet >= p.StandInAfter) && (o.Quiet-n.Quiet).Abs() <= togetherWithin*p.StandInAfter
 		})
+		remembered := past.withMachine
 		past.withMachine = past.withMachine || !past.alone && wentWithMachine(n, away, up, p)
 		together := wentAlong && !past.alone || isLastOfItsZone(n, present[n.Role], p)
 		if quiet && !past.alone {
@@ -79,7 +100,7 @@ func (a *Absences) Time(nodes []Node, p Policy) {
 			if past.alone = !together && n.Quiet >= min((togetherWithin+1)*p.StandInAfter, past.accompanied+past.shortWait(n, p)); together {
 				past.accompanied = n.Quiet
 			}
-			known[n.ID] = past
+			known[n.ID] = absence{past.accompanied, past.alone, remembered || past.withMachine && !mayBeUp[n.Site()]}
 		}
 		if braked || together {
 			continue

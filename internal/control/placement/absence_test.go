@@ -36,12 +36,30 @@ func (w *watch) pass(d time.Duration, away ...quorum.NodeID) time.Duration {
 }
 
 func TestAnotherNodesOutageOnlyHoldsAWaitBack(t *testing.T) {
-	for name, other := range map[string]quorum.NodeID{"in another zone": "n1", "the rest of its own": "n3"} {
-		w := &watch{fleet: newFleet(6)}
-		require.Equal(t, policy.ReplaceLoneAfter, w.pass(3*time.Minute, "n0"), name)
-		require.Zero(t, w.pass(time.Minute, "n0", other), name)
-		require.Equal(t, policy.ReplaceLoneAfter, w.pass(time.Second, "n0"), name)
-	}
+	w := &watch{fleet: newFleet(6)}
+	require.Equal(t, policy.ReplaceLoneAfter, w.pass(3*time.Minute, "n0"))
+	require.Zero(t, w.pass(time.Minute, "n0", "n3"), "the rest of its zone is away")
+	require.Equal(t, policy.ReplaceLoneAfter, w.pass(time.Second, "n0"))
+}
+
+func TestANodeThatWasGivenUpDoesNotHelpToSetTheBrake(t *testing.T) {
+	w := &watch{fleet: newFleet(9)}
+	w.pass(3*time.Minute, "n0")
+	require.Equal(t, policy.ReplaceLoneAfter, w.pass(time.Minute, "n1", "n0"))
+	require.False(t, placement.Braked(w.Nodes, policy))
+
+	w.absences, w.node("n0").Vacated = placement.Absences{}, true
+	require.Equal(t, policy.ReplaceLoneAfter, w.pass(time.Second, "n1", "n0"), "after a failover")
+
+	w = &watch{fleet: newFleet(9)}
+	w.pass(2*policy.ReplaceAfter, "n0", "n1")
+	require.True(t, placement.Braked(w.Nodes, policy), "nodes that went together are never given up")
+}
+
+func TestACleanStopLengthensNoOtherWait(t *testing.T) {
+	w := &watch{fleet: newFleet(60)}
+	w.node("n1").Stopped = true
+	require.Equal(t, policy.ReplaceLoneAfter, w.pass(3*time.Minute, "n0", "n1"))
 }
 
 func TestASecondSilenceDoesNotCallOffARebuild(t *testing.T) {

@@ -172,7 +172,8 @@ func (n *node) lastingLoad() (load float64) {
 }
 
 func (p *planner) shiftTo(s *shard, from, to *node, why string) {
-	p.begin(s, slices.Index(s.members[:], from), to, "", why)
+	seat := slices.Index(s.members[:], from)
+	p.begin(s, seat, to, s.Members[seat].For, why)
 }
 
 // partners returns the nodes whose loads are most unlike n's. If they are to take seats, they have room to fill them.
@@ -214,10 +215,13 @@ func (p *planner) mayShift(s *shard, from, to *node, why string) bool {
 		return false
 	}
 	seat := slices.Index(s.members[:], from)
+	if s.Members[seat].For != "" && why != whySwamped { // it will move again soon enough
+		return false
+	}
 	// Writes need two members, so a swamped shard gains nothing until a second seat has moved, and its
 	// members are too busy to fill the first. Those that leave keep their rows until all three have them.
 	hurried := why == whySwamped && s.Bytes < youngBytes*s.Recent && len(s.Former) < quorum.Replicas && p.seated(s)
 	return (hurried || p.whole(s)) && (why == whySwamped || s.Age >= p.Settle) && p.mayLeave(s, seat) && to.takes(s, s.Bytes) &&
 		to.ID != s.Failed && !p.isAiling(to) && to.SwampedBy == nil && !to.Wiped && !to.Mending && !to.Refilling &&
-		!slices.Contains(s.Former, to.ID) && s.crowd(seat, to.Site()) <= s.crowd(seat, from.Site())
+		!slices.Contains(s.Former, to.ID) && p.isAsApart(s, seat, to)
 }

@@ -18,11 +18,12 @@ var (
 func (m mass) reachedBy(some, all int) bool { return some >= m.least && some*m.share > all }
 
 // tally counts the machines. Those with troubled nodes are touched, and each adds the share of its nodes to troubled.
-func tally(nodes []Node, isTroubled func(Node) bool) (troubled float64, touched, all int) {
+// A node whose trouble is over and done with does not count, or old faults would add up to a mass.
+func tally(nodes []Node, isOver, isTroubled func(Node) bool) (troubled float64, touched, all int) {
 	type machine struct{ troubled, nodes int }
 	machines, index := make([]machine, 0, len(nodes)), make(map[quorum.Site]int, len(nodes))
 	for _, n := range nodes {
-		if n.Forgotten || n.Drained {
+		if n.Forgotten || n.Drained || isOver(n) {
 			continue
 		}
 		i, known := index[n.Site()]
@@ -44,12 +45,12 @@ func (m mass) exceededBy(some float64, all int) bool { return some*float64(m.sha
 
 // Braked reports whether so many machines are quiet that bulk copying should wait. A dead disk or two beside one machine are not.
 func Braked(nodes []Node, p Policy) bool {
-	silent, _, all := tally(nodes, func(n Node) bool { return n.Quiet >= p.StandInAfter })
+	silent, _, all := tally(nodes, func(n Node) bool { return n.WrittenOff }, func(n Node) bool { return n.Quiet >= p.StandInAfter })
 	return silent >= float64(massSilence.least) && massSilence.exceededBy(silent, all)
 }
 
 // ManyFailed reports whether so many disks have failed that they are most likely overloaded, and their rows still readable.
 func ManyFailed(nodes []Node) bool {
-	failed, touched, all := tally(nodes, func(n Node) bool { return n.Serves() && n.Health == health.Failed })
+	failed, touched, all := tally(nodes, func(n Node) bool { return n.Vacated && n.Evicted }, func(n Node) bool { return n.Serves() && n.Health == health.Failed })
 	return touched >= massFailure.least && massFailure.exceededBy(failed, all)
 }

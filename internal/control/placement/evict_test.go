@@ -72,6 +72,23 @@ func TestDiskWatermarks(t *testing.T) {
 	require.Empty(t, f.plan(), "the zone's other node is short of space too")
 }
 
+func TestAFullDiskShedsItsLargestShardThatCanMove(t *testing.T) {
+	for name, quiet := range map[string]time.Duration{"a partner has a stand-in": time.Minute, "a partner has just gone": time.Second} {
+		f := newFleet(9)
+		largest := &f.Shards[0]
+		full := largest.Members[0].Node
+		f.silence(largest.Members[1].Node, quiet)
+		f.settle(t)
+		for i := range f.Shards {
+			f.Shards[i].Bytes = 1e6
+		}
+		largest.Bytes, f.node(full).FreeBytes, f.node(full).TotalBytes = 5e6, 4e6, 100e6
+		steps := slices.DeleteFunc(f.plan(), func(s placement.Step) bool { return s.Move.Leaving != full })
+		require.NotEmpty(t, steps, name)
+		require.Equal(t, quiet == time.Minute, steps[0].Shard == largest.Record, name)
+	}
+}
+
 func TestShardTooLargeForAnyDiskStillGetsAStandInAndIsDrained(t *testing.T) {
 	f := newFleet(9)
 	for i := range f.Nodes {

@@ -84,7 +84,7 @@ func (p *planner) peak(l Load) float64 {
 // unite plans a pair's next step, if both shards are ready for one.
 func (p *planner) unite(c pair) {
 	for _, s := range []*shard{c.low, c.high} {
-		if !p.calm(s) || s.Watched < p.Settle {
+		if !p.calm(s) || s.hasStandIn() || s.Watched < p.Settle {
 			return
 		}
 	}

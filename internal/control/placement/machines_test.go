@@ -91,6 +91,16 @@ func TestTheDisksOfOneMachineAreNoMassFailure(t *testing.T) {
 	require.True(t, placement.ManyFailed(f.Nodes))
 }
 
+func TestDisksThatWereReplacedAreNoMassFailure(t *testing.T) {
+	f := newFleet(9)
+	for _, id := range []quorum.NodeID{"n0", "n1", "n2"} {
+		f.node(id).Health, f.node(id).Evicted = health.Failed, true
+	}
+	require.True(t, placement.ManyFailed(f.Nodes))
+	f.node("n0").Vacated = true
+	require.False(t, placement.ManyFailed(f.Nodes))
+}
+
 func TestADiskIsWaitedForAMinuteAndAMachineForFifteen(t *testing.T) {
 	nine := func() *watch { return &watch{fleet: newFleet(36).house(9, 3)} }
 	machine := nine().on("m0")
@@ -102,6 +112,11 @@ func TestADiskIsWaitedForAMinuteAndAMachineForFifteen(t *testing.T) {
 	require.Equal(t, 15*time.Minute, w.pass(time.Second, machine...))
 	require.Equal(t, 15*time.Minute, w.pass(10*time.Minute, machine...))
 	require.Equal(t, 15*time.Minute, w.pass(time.Minute, machine[0]), "the last to start")
+
+	w = nine()
+	w.pass(20*time.Second, machine[0])
+	w.pass(2*time.Second, machine...)
+	require.Equal(t, time.Minute, w.pass(time.Second, machine[0]), "its neighbours have only restarted")
 
 	three := &watch{fleet: newFleet(12).house(3, 3)}
 	require.Zero(t, three.pass(time.Minute, three.on("m0")...), "a whole zone")

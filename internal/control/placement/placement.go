@@ -105,6 +105,9 @@ type Node struct {
 	// Stopped says that its last start ended cleanly. Patience, if set, takes the place of Policy.ReplaceAfter for it.
 	Stopped  bool
 	Patience time.Duration
+	// Vacated says that it has no seat or shelf, and that none is kept for it.
+	// WrittenOff says that it is away or evicted, and that nothing waits for it any more. See Absences.
+	Vacated, WrittenOff bool
 	// Start counts its starts. ZoneAway says that most of its zone is away, and Spared that its seats may wait for it.
 	Start            uint64
 	ZoneAway, Spared bool
@@ -128,8 +131,8 @@ type Node struct {
 	DiskFails bool
 	// Committing says that it has been heard to commit something within Policy.MoveTimeout.
 	Committing bool
-	// RemoteBucket says that its parts are elsewhere, so that its disk limits only its log.
-	RemoteBucket bool
+	// RemoteBucket says that its parts are elsewhere, so that its disk limits only its log. BucketAway says that it cannot read them.
+	RemoteBucket, BucketAway bool
 	// Health is how well it works, if it runs. An Evicted node gives its seats to stand-ins, and has been so for EvictedFor.
 	Health     health.State
 	Evicted    bool
@@ -222,6 +225,8 @@ func (n Node) IsEmptyHanded(p Policy) bool {
 	return n.Refilling && (n.Evicted || n.Quiet >= p.StandInAfter)
 }
 
-// HoldsZone reports whether shards should have a member in the node's zone. A node that is away still counts
-// until it is given up on. Otherwise a drain during its restart would move the zone's copies into other zones.
-func (n Node) HoldsZone(p Policy) bool { return n.Serves() && n.Quiet < p.ReplaceAfter }
+// HoldsZone reports whether shards should have a member in the node's zone. A node that is away or has failed still counts
+// for the longest wait. Otherwise a drain during its restart would move the zone's copies into other zones.
+func (n Node) HoldsZone(p Policy) bool {
+	return n.Serves() && n.Quiet < p.ReplaceAfter && (n.Health.Works() || n.EvictedFor < p.ReplaceAfter)
+}

@@ -24,6 +24,7 @@ func Plan(f Fleet, policy Policy) (steps []Step, stuck map[quorum.NodeID]string)
 		p.mend(s)
 	}
 	p.moveAllBack()
+	p.spreadStandIns()
 	for _, n := range p.nodes {
 		if n.Wiped {
 			p.dealOut(f, n)
@@ -124,16 +125,15 @@ type shard struct {
 
 func newPlanner(f Fleet, policy Policy) *planner {
 	p := &planner{Policy: policy, heavy: f.Heavy(policy), pace: f.pacer(policy), members: f.countBut(quorum.KeeperOnly), window: f.Window, stalled: f.Stalled, arrivals: f.Arrivals, byID: make(map[quorum.NodeID]*node, len(f.Nodes))}
-	members := make([]Node, len(f.Nodes))
-	for i, n := range f.Nodes {
+	for _, n := range f.Nodes {
 		n = n.AsMember()
-		members[i], p.byID[n.ID] = n, &node{Node: n}
+		p.byID[n.ID] = &node{Node: n}
 		p.nodes = append(p.nodes, p.byID[n.ID])
 		if n.Serves() {
 			p.serving++
 		}
 	}
-	p.zones, p.braked, p.stuck = ZonesOf(members, policy), Braked(f.Nodes, policy), map[quorum.NodeID]string{}
+	p.zones, p.braked, p.stuck = ZonesForSeats(f.Nodes, policy), Braked(f.Nodes, policy), map[quorum.NodeID]string{}
 	p.congested = f.Congested
 	shards, scale := make([]shard, len(f.Shards)), f.scale()
 	for i := range shards {
@@ -195,8 +195,11 @@ func (p *planner) add(s *shard, step Step) {
 	p.steps = append(p.steps, step)
 }
 
-// begin plans to move a seat to a node, which stands in for standsFor if that is set.
+// begin plans to move a seat to a node, which stands in for standsFor if that is another node.
 func (p *planner) begin(s *shard, seat int, to *node, standsFor quorum.NodeID, why string) {
+	if standsFor == to.ID {
+		standsFor = ""
+	}
 	p.shift(s, s.members[seat], to)
 	p.add(s, Step{Action: Begin, Move: quorum.Move{Leaving: s.Members[seat].Node, Joining: to.ID, For: standsFor}, Why: why})
 }
@@ -220,20 +223,47 @@ func (p *planner) mayLeave(s *shard, seat int) bool {
 // calm reports whether a shard is whole, and has settled.
 func (p *planner) calm(s *shard) bool { return p.whole(s) && s.Age >= p.Settle }
 
-// whole reports whether a shard has its own three members, and nothing under way.
+// whole reports whether a shard has three working members, and nothing under way. A stand-in is not waited for to copy older rows.
 func (p *planner) whole(s *shard) bool {
-	filling := len(s.Former) > 0 && slices.Contains(s.Lagging[:], true)
-	return p.seated(s) && !filling
+	for seat, m := range s.Members {
+		if len(s.Former) > 0 && s.Lagging[seat] && m.For == "" {
+			return false
+		}
+	}
+	return p.seated(s)
 }
 
 // seated is whole, except that a new member may still be copying rows.
 func (p *planner) seated(s *shard) bool {
 	for i, n := range s.members {
-		if !n.Works() || !s.Proven[i] || s.Members[i].For != "" {
+		if !n.Works() || !s.Proven[i] {
 			return false
 		}
 	}
 	return !s.planned && s.Move == nil
+}
+
+func (s *shard) hasStandIn() bool {
+	return slices.ContainsFunc(s.Members[:], func(m quorum.Member) bool { return m.For != "" })
+}
+
+// allows reports whether Zones.Allows a seat to go to a node.
+func (p *planner) allows(s *shard, seat int, to *node) bool {
+	var before Copies
+	for i, n := range s.members {
+		if !s.Members[i].Forgotten && !n.Forgotten {
+			before[i] = &n.Node
+		}
+	}
+	after := before
+	after[seat] = &to.Node
+	return p.zones.Allows(before, after)
+}
+
+// isAsApart reports whether a seat may go to a node by choice: it crowds the others no more, now or once the stand-ins have gone.
+func (p *planner) isAsApart(s *shard, seat int, to *node) bool {
+	from := s.members[seat].Site()
+	return s.crowd(seat, to.Site()) <= s.crowd(seat, from) && p.lastingCrowd(s, seat, to.Site()) <= p.lastingCrowd(s, seat, from) && p.allows(s, seat, to)
 }
 
 // crowd returns the Crowding of a site with the members, other than the one in seat.
@@ -286,31 +316,39 @@ func (n *node) hasFree(share float64, afterBytes int64) bool {
 	return n.freeAbove(share) >= n.incoming+afterBytes
 }
 
-// bestFor returns the node that should take a seat, or nil. It prefers, in this
-// order: neither having just failed to nor ailing, a zone that will be its own, one that is now, room, and a light load.
-//
-// It returns none on another member's machine while the fleet has a third, even one that is away. The two could save a write between them.
+// isUnfit reports whether n would hold a shard up: it has just failed to take the seat, has probably gone,
+// or has several times its share of a busy fleet, as the last nodes of a zone would.
+func (p *planner) isUnfit(s *shard, n *node) bool {
+	return n.ID == s.Failed || n.Unheard || n.load[bySteady]*p.pace.strain > flooded
+}
+
+// bestFor returns the node that should take a seat, of those that it is allowed to go to, or nil. It prefers, in this
+// order: one that is fit, a zone that is its own now, one that will be, one that is not ailing, room, and a light load.
 func (p *planner) bestFor(s *shard, seat int, eligible func(*node) bool) *node {
 	var best *node
 	var bestRank int
 	var bestLoad float64
-	const crowds = 2*quorum.SameMachine + 1
-	apart := p.leastCrowd(s, seat) < quorum.SameMachine
 	for _, n := range p.nodes {
-		crowd := s.crowd(seat, n.Site())
-		if apart && crowd >= quorum.SameMachine {
-			continue
+		rank, load := 4*p.placeRank(s, seat, n), n.load.dot(s.weight)
+		if p.isAiling(n) {
+			rank += 2
 		}
-		rank, load := crowds*p.lastingCrowd(s, seat, n.Site())+crowd, n.load.dot(s.weight)
-		if n.ID == s.Failed || p.isAiling(n) {
-			rank += crowds * crowds
-		}
-		if rank *= 2; n.Room() < 0 {
+		if n.Room() < 0 {
 			rank++
 		}
-		if (best == nil || rank < bestRank || (rank == bestRank && load < bestLoad)) && eligible(n) {
+		if (best == nil || rank < bestRank || (rank == bestRank && load < bestLoad)) && eligible(n) && p.allows(s, seat, n) {
 			best, bestRank, bestLoad = n, rank, load
 		}
 	}
 	return best
+}
+
+// placeRank orders nodes by the first three of bestFor's wishes, the best first.
+func (p *planner) placeRank(s *shard, seat int, n *node) int {
+	const crowds = 2*quorum.SameMachine + 1
+	rank := crowds*s.crowd(seat, n.Site()) + p.lastingCrowd(s, seat, n.Site())
+	if p.isUnfit(s, n) {
+		rank += crowds * crowds
+	}
+	return rank
 }

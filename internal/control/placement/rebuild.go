@@ -39,7 +39,7 @@ func (p *planner) spreadSeats(f Fleet) {
 			}
 			var to *node
 			for _, o := range p.nodes {
-				fits := o.Zone == n.Zone && o.Well() && !o.Refilling && toCopy[o.ID]+missing < toCopy[n.ID] && o.takes(s, s.Bytes)
+				fits := o.Well() && !o.Refilling && toCopy[o.ID]+missing < toCopy[n.ID] && o.takes(s, s.Bytes) && p.isAsApart(s, seat, o)
 				if fits && (to == nil || cmp.Or(cmp.Compare(toCopy[o.ID], toCopy[to.ID]), cmp.Compare(o.load[bySteady], to.load[bySteady])) < 0) {
 					to = o
 				}

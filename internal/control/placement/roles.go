@@ -36,6 +36,34 @@ func Cast(nodes []Node) {
 	}
 }
 
+// Recast is Cast for the jobs of nodes that are WrittenOff. It waives only the roles of nodes that add a zone, or else a machine.
+func Recast(nodes []Node) {
+	var waived []int
+	for _, only := range [...]quorum.Role{quorum.MemberOnly, quorum.KeeperOnly} {
+		var willing spread
+		for i, n := range nodes {
+			if n.Serves() && !n.WrittenOff && n.Role != only {
+				willing.add(&nodes[i])
+			}
+		}
+		cast := willing
+		for i, n := range nodes {
+			if n.Serves() && !n.WrittenOff && n.Role == only && willing.zones.wants(n.Zone) {
+				cast.add(&nodes[i])
+				waived = append(waived, i)
+			}
+		}
+		for i, n := range nodes {
+			if n.Serves() && !n.WrittenOff && n.Role == only && cast.machines.wants(n.Site()) {
+				waived = append(waived, i)
+			}
+		}
+	}
+	for _, i := range waived {
+		nodes[i].Role = quorum.Both
+	}
+}
+
 // spreadOf is where some serving nodes are.
 type spreadOf struct {
 	nodes    int

@@ -24,7 +24,7 @@ func unstick(levellers []*leveller) {
 // isStuck reports whether nothing but the size of its shards keeps n over the tolerance. A slight load does not count.
 func (l *leveller) isStuck(n *node) bool {
 	return l.excess(n).most() > tolerance && l.mean.times(l.by).most() >= 1-tolerance && l.sureOf(n) &&
-		!slices.ContainsFunc(n.seats, func(s *shard) bool { return !l.calm(s) }) &&
+		!slices.ContainsFunc(n.seats, func(s *shard) bool { return !l.calm(s) || s.hasStandIn() }) &&
 		!slices.ContainsFunc(l.group, func(o *node) bool { return o.Cramped() || o.fills >= maxFills })
 }
 

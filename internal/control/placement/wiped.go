@@ -40,7 +40,7 @@ func (f Fleet) Surplus(id quorum.NodeID) (surplus []*quorum.Record) {
 	return surplus
 }
 
-// dealOut moves a wiped node's surplus seats, each to the node of its zone that has the least to copy.
+// dealOut moves a wiped node's surplus seats, each to the node that has the least to copy, of those that are as far from the other members.
 func (p *planner) dealOut(f Fleet, wiped *node) {
 	for _, record := range f.Surplus(wiped.ID) {
 		s := wiped.seats[slices.IndexFunc(wiped.seats, func(s *shard) bool { return s.Record == record })]
@@ -50,7 +50,7 @@ func (p *planner) dealOut(f Fleet, wiped *node) {
 		}
 		var to *node
 		for _, n := range p.nodes {
-			fits := n.Zone == wiped.Zone && !p.isAiling(n) && !n.Refilling && n.takes(s, s.Bytes) && n.incoming < wiped.seatBytes()
+			fits := !p.isAiling(n) && !n.Refilling && n.takes(s, s.Bytes) && n.incoming < wiped.seatBytes() && p.isAsApart(s, seat, n)
 			if fits && (to == nil || cmp.Or(cmp.Compare(n.incoming, to.incoming), cmp.Compare(n.load[bySteady], to.load[bySteady])) < 0) {
 				to = n
 			}

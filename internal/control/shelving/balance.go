@@ -198,10 +198,7 @@ func (p *planner) portion(o offer, to *node) (shelves []*shelf) {
 }
 
 // mayShift reports whether a node may take a place in a set, and leave it in as many zones.
-func (p *planner) mayShift(o offer, to *node) bool {
-	place := o.place()
-	return !o.keepers.has(to) && o.keepers.crowd(place, to.Site()) <= o.keepers.crowd(place, o.from.Site())
-}
+func (p *planner) mayShift(o offer, to *node) bool { return p.isAsApart(o.keepers, o.place(), to) }
 
 func (p *planner) shift(shelves []*shelf, from, to *node, why string) {
 	for _, s := range shelves {

@@ -43,9 +43,11 @@ func (p *planner) whyLeave(t trio, place int) string {
 
 // mayBeLeft reports whether a keeper may give a shelf up now, for the given reason.
 func (s *shelf) mayBeLeft(why string) bool {
-	if why == whyCrowded && s.leaving {
-		// A former keeper with the last copy in its zone stays until the crowding ends, so it cannot be waited for.
-		return s.sound()
+	if why == whyCrowded {
+		// A former keeper with the last copy in its zone stays until the crowding ends, so it cannot be waited for. Nor is one keeper that is away.
+		working := slices.DeleteFunc(slices.Clone(s.keepers[:]), func(n *node) bool { return n == nil || !n.Works() || n.mending })
+		awaitsOne := len(working) == len(s.keepers)-1 && slices.ContainsFunc(s.keepers[:], func(n *node) bool { return n != nil && (n.standing.Away || n.Evicted) })
+		return (s.sound() || awaitsOne && !s.unweighed) && (s.leaving || !s.filling)
 	}
 	return why == whyDraining || why == whyMember || s.calm()
 }
@@ -63,7 +65,7 @@ func (p *planner) evictSet(from *set, leaver *node) {
 			crowd = s.keepers.crowd(place, leaver.Site())
 		}
 		inZone := func(n *node) bool {
-			return n.Works() && n.Serves() && !s.keepers.has(n) && s.keepers.crowd(place, n.Site()) <= crowd
+			return n.Works() && n.Serves() && !s.keepers.has(n) && s.keepers.crowd(place, n.Site()) <= crowd && p.allows(s.keepers, s.keepers.with(place, n))
 		}
 		fits := func(n *node) bool { return inZone(n) && n.hasRoom(s.closed) }
 		if to == nil || !fits(to) || to.load+s.bytes > to.share+p.band(to) {

@@ -108,7 +108,7 @@ func newPlanner(f Fleet, policy placement.Policy) *planner {
 			p.Weighed = false
 		}
 	}
-	p.zones, p.trios, p.braked = placement.ZonesOf(plain, policy), placement.TriosOf(sites), placement.Braked(plain, policy)
+	p.zones, p.trios, p.braked = placement.ZonesForShelves(asked, policy), placement.TriosOf(sites), placement.Braked(plain, policy)
 	p.manyFailed, p.spared = placement.ManyFailed(plain), placement.Spared(asked, policy)
 
 	shelves := make([]shelf, len(f.Shelves))
@@ -291,6 +291,25 @@ func (t trio) crowd(place int, site quorum.Site) (count int) {
 		}
 	}
 	return count
+}
+
+// allows reports whether placement.Zones.Allows a shelf to go from some keepers to others.
+func (p *planner) allows(before, after trio) bool {
+	return p.zones.Allows(before.copies(), after.copies())
+}
+
+func (t trio) copies() (copies placement.Copies) {
+	for place, n := range t {
+		if n != nil && !n.Forgotten {
+			copies[place] = &n.Node.Node
+		}
+	}
+	return copies
+}
+
+// isAsApart reports whether a place may go to a node by choice: it is no keeper yet, and crowds the others no more.
+func (p *planner) isAsApart(t trio, place int, to *node) bool {
+	return !t.has(to) && t.crowd(place, to.Site()) <= t.crowd(place, t[place].Site()) && p.allows(t, t.with(place, to))
 }
 
 // needsZone reports whether two keepers share a zone, while none is in the given one.

@@ -101,6 +101,25 @@ func TestAKeeperThatReturnsMidwayKeepsItsShelves(t *testing.T) {
 	require.Equal(t, kept, f.keeps("n0"))
 }
 
+func TestKeepersThatReturnTogetherAllGetTheirShelvesBack(t *testing.T) {
+	f := settled(t, 6, terabyte)
+	f.fillDisks(0.2)
+	back, kept := []quorum.NodeID{"n0", "n1", "n2"}, []int{f.keeps("n0"), f.keeps("n1"), f.keeps("n2")}
+	f.MendOnly = true
+	for _, id := range back {
+		f.silence(policy.ReplaceAfter, id)
+		f.node(id).WrittenOff = true
+		f.settle()
+		require.Zero(t, f.keeps(id))
+	}
+	for _, id := range back {
+		f.silence(0, id)
+		f.node(id).Returned = true
+	}
+	f.plan()
+	require.Equal(t, kept, []int{f.keeps("n0"), f.keeps("n1"), f.keeps("n2")})
+}
+
 func TestAZoneThatIsAwayKeepsItsHistory(t *testing.T) {
 	f := settled(t, 30, terabyte)
 	f.silence(10*policy.ReplaceAfter, f.zone("a")...)

@@ -35,8 +35,9 @@ func (p *planner) trade(deals []deal) {
 			for _, in := range deals {
 				other, bytes := in.receiver(), out.closed-in.closed
 				gain := min(bytes, busiest.work()-other.work()-bytes)
-				if gain > bestGain && other.Zone == busiest.Zone && other.Well() && !other.Wiped && other.hasRoom(bytes) &&
-					!out.Involves(other.ID) && !in.Involves(busiest.ID) {
+				if gain > bestGain && other.Well() && !other.Wiped && other.hasRoom(bytes) &&
+					!out.Involves(other.ID) && !in.Involves(busiest.ID) &&
+					p.isAsApart(out.keepers, out.place, other) && p.isAsApart(in.keepers, in.place, busiest) {
 					given, taken, bestGain = out, in, gain
 				}
 			}

@@ -125,7 +125,9 @@ type NodeOverview struct {
 	EvictedFor time.Duration
 	// Patience, if set, takes the place of the Overview's ReplaceAfter for this node.
 	Patience time.Duration `cbor:",omitempty"`
-	// HoldsZone says that shards should have a member in its zone.
+	// WrittenOff says that it is away or evicted, and that nothing waits for it any more.
+	WrittenOff bool `cbor:",omitempty"`
+	// HoldsZone says that it is neither draining nor forgotten, so that rows need a copy in its zone.
 	HoldsZone bool
 	// Seats counts the shards of which it is a member or the joiner, Proven the seats
 	// that it reports proven, and Former the shards whose rows it has yet to release.

@@ -3,7 +3,7 @@ package main
 // healthBugs each remove one guard against a node that runs and cannot work, or against a wrong eviction.
 var healthBugs = []bug{
 	{"health: an evicted node keeps its seats", "TestANodeThatCannotWorkLosesItsSeatsUntilItIsWell", []edit{
-		{"control/placement/mend.go", "(!gone && !away.Evicted)", "!gone"},
+		{"control/placement/standins.go", "(!gone && !away.Evicted)", "!gone"},
 	}},
 	{"health: an idle disk is never tried", "TestAnIdleNodeFindsThatItsDiskHasFailed", []edit{
 		{"node/vitals/disk.go", "doubted || now-d.steppedAt >= idleTrialEvery", "doubted"},
@@ -21,7 +21,7 @@ var healthBugs = []bug{
 		{"control/health/judge.go", "case !allowed.take(c):", "case !allowed.take(c) && false:"},
 	}},
 	{"health: a fault of all is held against one", "TestAFaultThatAllNodesShareEvictsNone", []edit{
-		{"control/health/judge.go", " && !c.sharesFault(cases)", ""},
+		{"control/health/judge.go", " && !c.sharesFault(current)", ""},
 	}},
 	{"health: any watcher is believed", "TestWatchersWithBadLinksEvictNobody", []edit{
 		{"control/health/evidence.go", "if credible(s, n.Report.Sightings) {", "if true {"},

@@ -12,7 +12,7 @@ var shelvingBugs = []bug{
 		{"control/shelving/replace.go", "n.standing.Gone && !p.braked", "n.standing.Gone"},
 	}},
 	{"shelves: a zone that is away loses its seats", "TestAZoneThatIsLongAwayKeepsItsShelvesAndSeats", []edit{
-		{"control/placement/mend.go", "(p.Policy)) && !p.braked", "(p.Policy))"},
+		{"control/placement/standins.go", "(p.Policy)) && !p.braked", "(p.Policy))"},
 	}},
 	{"shelves: one keeper is enough under the brake", "TestAZoneThatIsLongAwayKeepsItsShelvesAndSeats", []edit{
 		{"control/shelving/replace.go", "} else if n.standing.Away {", "} else if false {"},

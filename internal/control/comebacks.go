@@ -1,6 +1,10 @@
 package control
 
-import "time"
+import (
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
+)
 
 // loopAfter is how many returns in a row must each end soon for a node to be in a loop.
 const loopAfter = 2
@@ -54,30 +58,35 @@ func (p *presence) excuse(now, passed, patience time.Duration) {
 	p.heard, p.comebacks.steadyAt = p.heard+passed, p.comebacks.steadyAt+passed
 }
 
-// longestProbation is in units of Policy.StandInAfter. A node that has kept its shelves for that long starts afresh.
-const longestProbation = 20
+// longestProbation returns the longest that a node must be back for a welcome. One that has kept its shelves for that long starts afresh.
+func longestProbation(p placement.Policy) time.Duration {
+	return max(20*p.StandInAfter, p.ReplaceAfter)
+}
 
 // returnee follows a node through its rebuilds. Each welcome makes its successors delete what they have copied,
-// so one that has left again soon after the last must stay longer for the next. Only the active controller knows of it.
+// so one that has left again soon after the last must stay longer for the next.
 type returnee struct {
 	givenUp bool
-	// These are the uptimes at which it last got its shelves back, or zero, and at which it was last not back.
+	// These are the uptimes at which it last got its shelves back, and at which it was last not back.
 	welcomed, away time.Duration
+	// stayed is for how long it has worked since a welcome. It is zero while it is given up, and once that is long enough.
+	stayed time.Duration
 	// probation is how long it must be back.
 	probation time.Duration
 }
 
 // observe takes in whether the node is given up and whether it is back, and reports whether it has passed its probation.
-func (r *returnee) observe(now, quiet, standInAfter time.Duration, givenUp, back bool) bool {
-	longest := longestProbation * standInAfter
-	switch stayed := max(now-quiet-r.welcomed, 0); {
-	case givenUp == r.givenUp:
-	case !givenUp:
-		r.welcomed = now
-	case r.welcomed > 0 && stayed < longest:
-		r.probation = min(2*(r.probation+stayed), longest)
-	default:
-		r.probation = 0
+func (r *returnee) observe(now, quiet, longest time.Duration, givenUp, back bool) bool {
+	if r.givenUp && !givenUp {
+		r.welcomed, r.stayed = now, time.Nanosecond
+	}
+	if r.stayed > 0 {
+		switch r.stayed = max(r.stayed, now-quiet-r.welcomed); {
+		case r.stayed >= longest:
+			r.stayed, r.probation = 0, 0
+		case givenUp:
+			r.stayed, r.probation = 0, min(2*(r.probation+r.stayed), longest)
+		}
 	}
 	if r.givenUp = givenUp; !givenUp || !back {
 		r.away = now

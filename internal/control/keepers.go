@@ -110,7 +110,7 @@ func (u *upkeep) observeShelves(s *state, seats placement.Fleet, copying map[quo
 		n.Wiped = n.Wiped && u.seatsDealt(seats, n.ID)
 		givenUp, back := s.nodes[n.ID].GivenUp, plain.Works() && !plain.Unsteady && p.shelvesStart == s.nodes[n.ID].Start
 		// One that is to get no shelves back need not wait.
-		n.Returned = p.returnee.observe(now, n.Quiet, u.Policy.StandInAfter, givenUp, back) || givenUp && n.Live && (n.Draining || n.Cramped())
+		n.Returned = p.returnee.observe(now, n.Quiet, longestProbation(u.Policy), givenUp, back) || givenUp && n.Live && (n.Draining || n.Cramped())
 		// A probation may last for hours, so the fleet carries on without the node.
 		n.Evicted = n.Evicted || givenUp && !n.Returned && p.returnee.probation > 0
 		// Until a node that was given up has its shelves back, it seems empty, and balance would give it others.

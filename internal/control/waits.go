@@ -22,6 +22,9 @@ type storedWait struct {
 	Quiet       time.Duration `cbor:"1,keyasint,omitempty"`
 	Evicted     time.Duration `cbor:"2,keyasint,omitempty"`
 	Accompanied time.Duration `cbor:"3,keyasint,omitempty"`
+	// Probation and Stayed are those of its returnee.
+	Probation time.Duration `cbor:"4,keyasint,omitempty"`
+	Stayed    time.Duration `cbor:"5,keyasint,omitempty"`
 }
 
 // inherit takes up an earlier term's wait. The node may have returned since, so it first has some patience in which to call.
@@ -30,6 +33,7 @@ func (p *presence) inherit(w storedWait, patience time.Duration) {
 		p.comebacks = comebacks{steadyAt: p.heard + patience, patience: patience, absent: w.Quiet, inherited: true}
 	}
 	p.evictedBefore, p.rejudgedBy = w.Evicted, p.heard+rejudgedWithin*patience
+	p.returnee = returnee{givenUp: w.Probation > 0 && w.Stayed == 0, welcomed: p.heard - w.Stayed, away: p.heard, stayed: w.Stayed, probation: w.Probation}
 }
 
 func recallAbsences(s *state) (a placement.Absences) {
@@ -57,7 +61,8 @@ func (u *upkeep) storeWaits(ctx context.Context, s *state, nodes []placement.Nod
 	for _, n := range nodes {
 		old := s.nodes[n.ID].Away
 		if w := u.waitOf(n, old); w != old {
-			waits[n.ID], due = w, due || u.hasMoved(old.Quiet, w.Quiet) || u.hasMoved(old.Evicted, w.Evicted)
+			waits[n.ID], due = w, due || u.hasMoved(old.Quiet, w.Quiet) || u.hasMoved(old.Evicted, w.Evicted) ||
+				old.Probation != w.Probation || u.hasMoved(old.Stayed, w.Stayed)
 		}
 	}
 	if !due {
@@ -86,7 +91,9 @@ func (u *upkeep) waitOf(n placement.Node, w storedWait) storedWait {
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	w.Evicted = min(max(n.EvictedFor, u.presence(n.ID).evictedBefore), u.Policy.ReplaceAfter)
+	p := u.presence(n.ID)
+	w.Evicted = min(max(n.EvictedFor, p.evictedBefore), u.Policy.ReplaceAfter)
+	w.Probation, w.Stayed = p.returnee.probation, p.returnee.stayed
 	return w
 }
 

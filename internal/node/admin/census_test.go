@@ -152,7 +152,7 @@ func TestCopiesInTooFewZonesHaveNotConverged(t *testing.T) {
 	require.True(t, c.status().Converged, "the third zone has no node left")
 
 	c.Overview.Nodes[5].Draining, c.Nodes[5].Err = false, errors.New("timeout")
-	require.Equal(t, 2, census.ZonesOf(c.Nodes, c.Overview).Wanted, "its last node is long gone")
+	require.Equal(t, 3, census.ZonesOf(c.Nodes, c.Overview).Wanted, "its last node is long gone, but has not been forgotten")
 	c.Nodes[5].Err = nil
 
 	c.Overview.Nodes = nil

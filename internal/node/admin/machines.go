@@ -62,9 +62,10 @@ func (c censusView) ignoredRoles() (lines []string) {
 	}
 	cast := make([]placement.Node, len(c.Overview.Nodes))
 	for i, o := range c.Overview.Nodes {
-		cast[i] = placement.Node{ID: o.Node.ID, Zone: o.Node.Zone, Machine: o.Node.Machine, Role: o.Node.Role, Draining: o.Draining, Forgotten: o.Node.Forgotten}
+		cast[i] = placement.Node{ID: o.Node.ID, Zone: o.Node.Zone, Machine: o.Node.Machine, Role: o.Node.Role, Draining: o.Draining, Forgotten: o.Node.Forgotten, WrittenOff: o.WrittenOff}
 	}
 	placement.Cast(cast)
+	placement.Recast(cast)
 	for _, short := range []struct {
 		asked       quorum.Role
 		given, lack string

@@ -82,9 +82,14 @@ func (c censusView) expectThreeCopies(s *adminapi.Status, now time.Time) (at tim
 		return at, "not until nodes return or are forgotten"
 	case len(c.stuckNodes()) > 0, len(away) > 0 && len(s.Nodes)-len(away) < quorum.Replicas:
 		return at, "not until there is room, or another node"
+	case lacksAPlace(s.Nodes):
+		return at, "not until nodes return or are forgotten"
 	case len(away) > 0:
 		for _, n := range away {
 			wait = max(wait, c.waitLeft(n.ID))
+		}
+		if wait == 0 && copying == 0 { // the copying is due, and something else holds it up
+			return at, "no estimate yet"
 		}
 		copying = max(copying, float64(s.BytesOnTwoCopies+2*s.BytesOnOneCopy)/(assumedSpeed*float64(max(receivers(s.Nodes, away), 1)))+startSeconds)
 	case copying == 0:
@@ -96,6 +101,20 @@ func (c censusView) expectThreeCopies(s *adminapi.Status, now time.Time) (at tim
 		text += fmt.Sprintf(": %v of waiting for %s, and about %v of copying", wait.Truncate(time.Second), phrase.Inline(idsOf(away...), phrase.MaxInline), took)
 	}
 	return at, text
+}
+
+// lacksAPlace reports whether the nodes that are up are in too few zones, or on too few machines, for the copies that the cluster owes.
+func lacksAPlace(nodes []adminapi.NodeStatus) bool {
+	spread := func(counts func(adminapi.NodeStatus) bool) [2]int {
+		zones, machines := map[string]bool{}, map[quorum.Site]bool{}
+		for _, n := range nodes {
+			if !n.Draining && counts(n) {
+				zones[n.Zone], machines[quorum.SiteOf(n.ID, n.Zone, n.Machine)] = true, true
+			}
+		}
+		return [2]int{min(len(zones), quorum.Replicas), min(len(machines), quorum.Replicas)}
+	}
+	return spread(func(n adminapi.NodeStatus) bool { return !n.Down() }) != spread(func(adminapi.NodeStatus) bool { return true })
 }
 
 // receivers counts the nodes that would share the rebuild of some others.

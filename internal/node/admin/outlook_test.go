@@ -57,6 +57,18 @@ func TestTwoNodesAreNotExpectedToMakeThreeCopies(t *testing.T) {
 	require.Zero(t, s.ThreeCopiesAt)
 }
 
+func TestNoTimeIsPromisedThatCannotBeKept(t *testing.T) {
+	f := newFleet(6, 6)
+	f.kill(0)
+	f.seat(1, 0).Copies = repair.Short
+	overdue := map[int]wire.NodeOverview{0: {Quiet: time.Hour, Patience: time.Minute}}
+	require.Equal(t, "no estimate yet", f.seenBy(overdue).fullStatus().Outlook.ThreeCopies)
+
+	f.nodes[3].Zone = "b"
+	s := f.seenBy(map[int]wire.NodeOverview{0: {Quiet: time.Minute}}).fullStatus()
+	require.Equal(t, "not until nodes return or are forgotten", s.Outlook.ThreeCopies, "it was the last of its zone")
+}
+
 func TestANodeThatIsOnlyLateIsNotCalledDown(t *testing.T) {
 	f := newFleet(6, 6)
 	f.kill(0)

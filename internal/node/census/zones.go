@@ -13,18 +13,15 @@ type Zoning struct {
 	Wanted, Machines int
 }
 
-// ZonesOf counts the zone and the machine of every node, but for those that control says are leaving or long gone. A node that
-// has just answered is not gone, whatever control last heard of it.
+// ZonesOf counts the zone and the machine of every node that is neither draining nor forgotten, however long it has been away.
 func ZonesOf(nodes []Witness, overview *wire.Overview) Zoning {
 	z, holds := Zoning{of: map[quorum.NodeID]quorum.Site{}}, map[quorum.NodeID]bool{}
-	answered := map[quorum.NodeID]bool{}
 	for _, w := range nodes {
-		z.of[w.ID], holds[w.ID], answered[w.ID] = w.Site(), true, w.Err == nil
+		z.of[w.ID], holds[w.ID] = w.Site(), true
 	}
 	if overview != nil && !overview.Rebuilding {
 		for _, n := range overview.Nodes {
-			back := answered[n.Node.ID] && !n.Draining && !n.Node.Forgotten
-			z.of[n.Node.ID], holds[n.Node.ID] = n.Node.Site(), n.HoldsZone || back
+			z.of[n.Node.ID], holds[n.Node.ID] = n.Node.Site(), !n.Draining && !n.Node.Forgotten
 		}
 	}
 	zones, machines := map[string]bool{}, map[quorum.Site]bool{}

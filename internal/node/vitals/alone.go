@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 	"time"
-
-	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
 const (
@@ -47,8 +45,8 @@ func (m *Monitor) Alone() error {
 
 func (m *Monitor) alone() bool {
 	tried := append(slices.DeleteFunc(slices.Clone(m.peers), func(p *peer) bool { return !p.watched }), m.scouts...)
-	return len(tried) > 0 && len(tried) >= min(m.nodes-1, aloneAmong) &&
-		!slices.ContainsFunc(tried, func(p *peer) bool { return !p.isSilent() }) && !slices.ContainsFunc(m.peers, (*peer).answers)
+	return len(tried) > 0 && len(tried) >= min(m.apart, aloneAmong) &&
+		!slices.ContainsFunc(tried, func(p *peer) bool { return !p.isSilent() }) && !slices.ContainsFunc(m.peers, func(p *peer) bool { return p.answers() && !p.beside })
 }
 
 // linksFailAll reports whether most watched nodes have the same fault as this one: links that carry only pings. The caller holds m.mu.
@@ -69,13 +67,14 @@ func (m *Monitor) mostWatched(test func(*peer) bool) bool {
 }
 
 // scout pings the nodes that come after the watched ones, while none of those answers. The caller holds m.mu.
-func (m *Monitor) scout(ctx context.Context, others []*quorum.Node, round int) {
+func (m *Monitor) scout(ctx context.Context, round int) {
 	before := m.scouts
 	m.scouts = nil
-	if len(others) <= maxWatched || len(m.witnesses()) > 0 || !slices.ContainsFunc(m.peers, (*peer).isSilent) {
+	first, end := m.ring.most(), min(m.ring.apart, aloneAmong)
+	if first >= end || len(m.witnesses()) > 0 || !slices.ContainsFunc(m.peers, (*peer).isSilent) {
 		return
 	}
-	further := others[maxWatched:min(len(others), aloneAmong)]
+	further := m.ring.others[first:end]
 	for i, n := range further {
 		p := &peer{node: *n, echoesDue: 1}
 		if i < len(before) && before[i].node == *n {

@@ -1,12 +1,9 @@
 package vitals
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -14,11 +11,11 @@ import (
 )
 
 const (
-	// watchedNodes is how many nodes that answer each node watches for control, and so about how many watch it.
+	// watchedNodes is how many nodes watch each node for control, and so about how many each watches.
 	// It calls one of them in each tick, so the cost to a node does not grow with the fleet.
 	watchedNodes = 4
-	// maxWatched bounds them together with the silent ones, and maxExamined the others that it calls because they were late.
-	maxWatched, maxExamined = 8, 8
+	// maxExamined bounds the others that it calls because they were late.
+	maxExamined = 8
 	// pingTimeout is how long a ping waits. After silentAfter in a row with no answer, the node is silent.
 	pingTimeout = 1500 * time.Millisecond
 	silentAfter = 2
@@ -46,6 +43,8 @@ type peer struct {
 	node quorum.Node
 	// watched says that control is told of it. Any other is dropped as soon as it is found well.
 	watched bool
+	// beside says that it is on this node's machine, so that its answers say nothing of the network.
+	beside  bool
 	calling bool
 	// answered counts its answers, and missed the pings since the last.
 	answered, missed int
@@ -81,7 +80,8 @@ func (p *peer) isKnown() bool { return p.answered > 0 || p.isSilent() }
 
 // checkPeers pings the watched node whose turn it is, and the nodes that are in doubt. In a congested fleet, where all are, those take turns too.
 func (m *Monitor) checkPeers(ctx context.Context, round int) {
-	others, late := m.ring.of(m.cfg.Nodes(), m.cfg.Endpoint.Self()), m.cfg.Endpoint.TakeLate()
+	m.ring.update(m.cfg.Nodes(), m.cfg.Endpoint.Self())
+	others, late := m.ring.others, m.cfg.Endpoint.TakeLate()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	usualSync, usualRoundTrip := m.usualSync(), m.usualRoundTrip()
@@ -95,8 +95,8 @@ func (m *Monitor) checkPeers(ctx context.Context, round int) {
 	}
 	var watched, examined, newlyLate []*peer
 	var answering int
-	for _, n := range others {
-		p, watching := known[n.ID], answering < watchedNodes && len(watched) < maxWatched
+	for i, n := range others {
+		p, watching := known[n.ID], answering < m.ring.due && i < m.ring.most()
 		_, isLate := slices.BinarySearch(late, n.ID)
 		if p == nil && !watching && !isLate {
 			continue
@@ -104,7 +104,7 @@ func (m *Monitor) checkPeers(ctx context.Context, round int) {
 		if p == nil || p.node.Addr != n.Addr {
 			p = &peer{node: *n}
 		}
-		p.watched = watching
+		p.watched, p.beside = watching, i >= m.ring.apart
 		switch {
 		case p.watched:
 			watched = append(watched, p)
@@ -122,6 +122,7 @@ func (m *Monitor) checkPeers(ctx context.Context, round int) {
 	first := round * maxExamined % max(len(newlyLate), 1)
 	examined = slices.Concat(examined, newlyLate[first:], newlyLate[:first])
 	m.peers, m.nodes = slices.Concat(watched, examined[:min(len(examined), maxExamined/every)]), len(others)+1
+	m.apart = m.ring.apart
 	m.peersWell = len(late) == 0 && !slices.ContainsFunc(m.peers, inDoubt)
 
 	// When a node's links carry only pings, so may this one's. The answers that make its silence credible must then be echoes.
@@ -141,37 +142,9 @@ func (m *Monitor) checkPeers(ctx context.Context, round int) {
 			m.rt.Go(func() { m.call(ctx, p) })
 		}
 	}
-	if m.scout(ctx, others, round); m.alone() {
+	if m.scout(ctx, round); m.alone() {
 		m.cfg.Endpoint.SayHealing(2 * tick) // so that even an idle watcher looks closer
 	}
-}
-
-// ring remembers the order in which nodes are watched, since sorting a large fleet at every tick would be most of an idle node's work.
-type ring struct {
-	nodes  []quorum.Node
-	others []*quorum.Node
-}
-
-// of returns the other nodes, beginning with those after self in an order that all nodes share, and that mixes zones.
-func (r *ring) of(nodes []quorum.Node, self quorum.NodeID) []*quorum.Node {
-	if len(nodes) == len(r.nodes) && (len(nodes) == 0 || &nodes[0] == &r.nodes[0]) {
-		return r.others
-	}
-	r.nodes, r.others = nodes, nil
-	for i, n := range nodes {
-		if !n.Forgotten && n.ID != self {
-			r.others = append(r.others, &nodes[i])
-		}
-	}
-	own := xxh3.HashString(string(self))
-	distance := func(n *quorum.Node) uint64 { return xxh3.HashString(string(n.ID)) - own }
-	slices.SortFunc(r.others, func(a, b *quorum.Node) int { return cmp.Compare(distance(a), distance(b)) })
-	// The nodes of its own machine come last. They would answer with the cable pulled.
-	if i := slices.IndexFunc(nodes, func(n quorum.Node) bool { return n.ID == self }); i >= 0 {
-		beside := func(n *quorum.Node) int { return n.Site().Crowding(nodes[i].Site()) / quorum.SameMachine }
-		slices.SortStableFunc(r.others, func(a, b *quorum.Node) int { return beside(a) - beside(b) })
-	}
-	return r.others
 }
 
 // call pings a node once, and has it echo if that is due.

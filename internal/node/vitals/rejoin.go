@@ -83,7 +83,9 @@ func (m *Monitor) TakesWork() bool {
 func (m *Monitor) greet(ctx context.Context) {
 	calls := sched.NewGroup(m.rt)
 	defer calls.Wait()
-	others := new(ring).of(m.cfg.Nodes(), m.cfg.Endpoint.Self())
+	var all ring
+	all.update(m.cfg.Nodes(), m.cfg.Endpoint.Self())
+	others := all.others
 	if len(others) > maxGreeted {
 		return
 	}

@@ -72,8 +72,8 @@ type Monitor struct {
 	peersWell bool
 	// scouts has those that are called only because no watched one answers.
 	scouts []*peer
-	// nodes counts those of the cluster.
-	nodes int
+	// nodes counts those of the cluster, and apart is that of the ring.
+	nodes, apart int
 	// verdicts are control's, as of the uptime toldAt.
 	verdicts []health.Verdict
 	toldAt   time.Duration
@@ -117,7 +117,7 @@ func (m *Monitor) Report() (report health.Report, amiss bool) {
 	if m.cfg.SwampedBy != nil {
 		report.SwampedBy = m.cfg.SwampedBy()
 	}
-	report.Cores = m.cores.read(m.rt)
+	report.Cores, report.BucketAway = m.cores.read(m.rt), m.cfg.Store.BucketAway() != nil
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	report.Disk, report.Told = m.disk.found, m.ownVerdict()

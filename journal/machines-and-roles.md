@@ -108,3 +108,5 @@ The second had 96% of its bytes after 16 s, which is the roofline, and then wait
 - Only a new cluster's shards keep to the favoured trios. Seats that move later do not, which matters with many members on a machine.
 - Nothing has run on real hard disks, and the chart has not run on Kubernetes.
 - A controller that takes over while a machine's nodes are starting one by one gives the last of them a disk's wait.
+
+Release 0.9.0 replaced the tests of a place that are described here with [one rule](where-copies-may-go.md).

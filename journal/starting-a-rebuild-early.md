@@ -62,7 +62,7 @@ The gain is that a dead node's rows have two copies for 8 minutes, not 22. The c
 
 ## What is left
 
-- A node that leaves again soon after its welcome must stay twice as long for the next, up to five minutes. One whose visits are longer still cancels each rebuild, and a failover of control forgets the wait.
+- A node that leaves again soon after its welcome must stay twice as long for the next, up to five minutes. One whose visits were longer still cancelled each rebuild, and a failover of control forgot the wait. Both have [since been fixed](bugs/flapping-node-cancels-each-rebuild.md).
 - The successors' unmerged copies change the weights, so balance waits 20 s after a return. That may be too short if they are slow to delete.
 - A control that is rebuilt from the nodes takes a node for given up if it has left more shelves than it keeps. Its seats come back only by balance.
 - With more or fewer zones than three, the record does not say which keeper was the successor. Control guesses, and a wrong guess adds a set of keepers until the fleet is tidied.

@@ -31,6 +31,6 @@ Each kind of move had its own test of a place. Some compared zones, some compare
 
 ## What is left
 
-- In a fleet of under twenty machines, one stopped machine and one dead one still set the brake, until the first returns or either is forgotten. Stand-ins and the rescue of last copies go on.
+- In a fleet of under twenty machines, two machines that die within a minute of each other still set the brake, until one returns or is forgotten. Stand-ins and the rescue of last copies go on.
 - A slow node uses up the allowance for another slow one until it is rebuilt. Both keep their copies meanwhile.
 - A former keeper stays for its zone's sake, but not for its machine's. Keepers share a machine only after a rescue, or when `--machine` is new, and control then moves one of them.

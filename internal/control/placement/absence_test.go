@@ -57,9 +57,11 @@ func TestANodeThatWasGivenUpDoesNotHelpToSetTheBrake(t *testing.T) {
 }
 
 func TestACleanStopLengthensNoOtherWait(t *testing.T) {
-	w := &watch{fleet: newFleet(60)}
+	w := &watch{fleet: newFleet(9)}
 	w.node("n1").Stopped = true
 	require.Equal(t, policy.ReplaceLoneAfter, w.pass(3*time.Minute, "n0", "n1"))
+	w.node("n4").Stopped = true
+	require.Zero(t, w.pass(time.Minute, "n0", "n1", "n4"), "two stopped machines set the brake")
 }
 
 func TestASecondSilenceDoesNotCallOffARebuild(t *testing.T) {

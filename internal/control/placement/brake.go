@@ -43,9 +43,17 @@ func tally(nodes []Node, isOver, isTroubled func(Node) bool) (troubled float64, 
 
 func (m mass) exceededBy(some float64, all int) bool { return some*float64(m.share) > float64(all) }
 
-// Braked reports whether so many machines are quiet that bulk copying should wait. A dead disk or two beside one machine are not.
+// Braked reports whether so many machines are quiet that bulk copying should wait. A dead disk or two beside
+// one machine are not. Nor does one machine count that was stopped, since that is no sign of trouble.
 func Braked(nodes []Node, p Policy) bool {
-	silent, _, all := tally(nodes, func(n Node) bool { return n.WrittenOff }, func(n Node) bool { return n.Quiet >= p.StandInAfter })
+	writtenOff := func(n Node) bool { return n.WrittenOff }
+	silent, _, all := tally(nodes, writtenOff, func(n Node) bool { return n.Quiet >= p.StandInAfter })
+	if silent < float64(massSilence.least) {
+		return false
+	}
+	if stopped, machines, _ := tally(nodes, writtenOff, func(n Node) bool { return n.Quiet >= p.StandInAfter && n.Stopped }); machines == 1 {
+		silent -= stopped
+	}
 	return silent >= float64(massSilence.least) && massSilence.exceededBy(silent, all)
 }
 

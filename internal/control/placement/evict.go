@@ -51,11 +51,6 @@ func (p *planner) evict(s *shard) {
 	}
 }
 
-// leastCrowd returns the least crowd that a seat must put up with.
-func (p *planner) leastCrowd(s *shard, seat int) int {
-	return p.zones.LeastCrowd(func(site quorum.Site) int { return s.crowd(seat, site) })
-}
-
 // takes reports whether n can be given a seat by choice, and copy some bytes for it.
 func (n *node) takes(s *shard, bytes int64) bool { return n.accepts(s, bytes, n.mark(takesAbove)) }
 

@@ -69,8 +69,9 @@ type planner struct {
 	// reunions has the pieces of tenants that are to be joined.
 	reunions []pair
 	// serving counts the nodes that may have seats, and are neither draining nor forgotten. members includes those.
-	serving, members  int
-	zones             Zones
+	serving, members int
+	// working has only the zones of the nodes that save rows now.
+	zones, working    Zones
 	braked, congested bool
 	stuck             map[quorum.NodeID]string
 	pace              pacer
@@ -134,6 +135,7 @@ func newPlanner(f Fleet, policy Policy) *planner {
 		}
 	}
 	p.zones, p.braked, p.stuck = ZonesForSeats(f.Nodes, policy), Braked(f.Nodes, policy), map[quorum.NodeID]string{}
+	p.working = ZonesForSeats(slices.DeleteFunc(slices.Clone(f.Nodes), func(n Node) bool { return !n.savesRows() }), policy)
 	p.congested = f.Congested
 	shards, scale := make([]shard, len(f.Shards)), f.scale()
 	for i := range shards {

@@ -87,13 +87,6 @@ func (p *planner) seatFor(s *shard, kept int, owner *node) int {
 // back for a while, or the first of a zone to return would be given the seats of all the others.
 func (p *planner) spreadStandIns() {
 	steady := func(n *node) bool { return !n.Unsteady && (!n.Returned || n.BackFor >= p.StandInAfter) }
-	var ready []Node
-	for _, n := range p.nodes {
-		if n.savesRows() && steady(n) {
-			ready = append(ready, n.Node)
-		}
-	}
-	sites := ZonesForSeats(ready, p.Policy).sites
 	for _, s := range p.shards {
 		for seat, m := range s.Members {
 			if m.For == "" || p.byID[m.For].Works() && p.seatFor(s, seat, p.byID[m.For]) >= 0 {
@@ -101,7 +94,7 @@ func (p *planner) spreadStandIns() {
 			}
 			crowd := s.crowd(seat, s.members[seat].Site())
 			better := func(site quorum.Site) bool { return s.crowd(seat, site) < crowd }
-			if crowd == 0 || !slices.ContainsFunc(sites, better) || !p.mayLeave(s, seat) || !p.hasRoom(1) {
+			if crowd == 0 || !slices.ContainsFunc(p.working.sites, better) || !p.mayLeave(s, seat) || !p.hasRoom(1) {
 				continue
 			}
 			to := p.standIn(s, seat, func(n *node) bool {
@@ -120,7 +113,7 @@ func (p *planner) spreadStandIns() {
 
 // standIn returns the eligible node that should take a seat whose member cannot stay, or nil. Its place matters most.
 func (p *planner) standIn(s *shard, seat int, eligible func(*node) bool) (best *node) {
-	least := p.leastCrowd(s, seat)
+	least := p.working.LeastCrowd(func(site quorum.Site) int { return s.crowd(seat, site) })
 	for _, able := range [...]func(*node) bool{
 		// A node that another seat is kept for already has the older rows.
 		func(n *node) bool { return s.Awaits(n.ID) && n.accepts(s, 0, 0) },

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 )
@@ -72,8 +73,9 @@ func TestNodesThatDieInTurnAreAllRebuilt(t *testing.T) {
 
 func TestNeitherLongVisitsNorFailoversCancelEachRebuild(t *testing.T) {
 	playSpread(t, func(s *spread) {
-		before := s.PastDays().Shelves
+		var before quorum.Shelves
 		for visit := range 2 {
+			before = s.PastDays().Shelves
 			s.x.Kill()
 			s.rebuild()
 			s.failOver()
@@ -81,7 +83,6 @@ func TestNeitherLongVisitsNorFailoversCancelEachRebuild(t *testing.T) {
 			s.Sleep(25 * s.Policy.StandInAfter)
 			s.Equal(visit == 0, s.keepsShelves(s.x))
 		}
-		s.Sleep(time.Minute)
 		s.requireReturn(before)
 	}, twoWaits)
 }

@@ -109,13 +109,6 @@ func (v *View) Suspension() wire.Suspension {
 	return v.suspension
 }
 
-// Postponed reports whether this node's known may not count toward a peer's proof in rec.
-func (v *View) Postponed(rec *quorum.Record) bool {
-	v.mu.RLock()
-	defer v.mu.RUnlock()
-	return v.standing.Postponed(rec)
-}
-
 // suspend takes control's word on that. The records that came with it must have been applied.
 func (v *View) suspend(held wire.Suspension) {
 	if old := v.Suspension(); !old.Holds() && !held.Holds() {

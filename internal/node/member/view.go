@@ -67,6 +67,9 @@ type View struct {
 	orders        wire.Orders
 	tenure        wire.Tenure // of the last reply from control
 	admitted      uint64      // the ID of the first
+	// toldBy is the last tenure that has itself answered this start, and toldUpTo the highest epoch that it named.
+	toldBy   wire.Tenure
+	toldUpTo quorum.Epoch
 	// unstored has the changes to mine that may not be on the disk yet, in order.
 	unstored []recordChange
 	// disk is here because a record can begin a refill.
@@ -338,6 +341,7 @@ func (v *View) apply(u *wire.Update) {
 		v.changed.Notify()
 	}
 	v.learnLocked(u.Nodes)
+	v.noteToldLocked(u)
 	if u.Orders != nil && u.Orders.Version > v.orders.Version {
 		v.orders = *u.Orders
 		v.revision.Add(1)

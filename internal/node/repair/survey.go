@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -30,6 +31,8 @@ type surveyRequest struct {
 	Records []*quorum.Record `cbor:"4,keyasint,omitempty"`
 	// Followed has the keys of all the shards that the asker follows.
 	Followed extent.Ranges `cbor:"44,keyasint,omitempty"`
+	// Tenure is that of the asker's control, if it is catching up.
+	Tenure wire.Tenure `cbor:"45,keyasint,omitzero"`
 	news
 }
 
@@ -89,8 +92,8 @@ type shardReply struct {
 	Undecided extent.IDs `cbor:"8,keyasint,omitzero"`
 	// Closed is the peer's closedSummary.sum, unless the scope is openDays.
 	Closed uint64 `cbor:"9,keyasint,omitempty"`
-	// Postponed says that the answer counts toward no proof (rule 15). It needs cluster version 9.
-	Postponed bool `cbor:"20,keyasint,omitempty"`
+	// NoProof says that the answer counts toward no proof (rule 15).
+	NoProof bool `cbor:"20,keyasint,omitempty"`
 }
 
 // purpose is why a shard was surveyed.
@@ -187,6 +190,9 @@ func (r *Repairer) put(ctx context.Context, peer quorum.NodeID, questions []ques
 		if q.scope == closedSum && q.purpose == catchUp && closed[i].sum == 0 {
 			q.scope = everyDay // which for a node that knows of none costs no more, and saves a call
 		}
+		if q.purpose >= catchUp {
+			req.Tenure = r.view.ToldBy()
+		}
 		if q.scope == everyDay {
 			own[i] = closed[i].followedBy(own[i])
 		}
@@ -209,7 +215,7 @@ func (r *Repairer) put(ctx context.Context, peer quorum.NodeID, questions []ques
 			again = append(again, q)
 			continue
 		}
-		if shard.Postponed && q.purpose >= catchUp {
+		if shard.NoProof && q.purpose >= catchUp {
 			q.purpose = comparison
 		}
 		*q.answer = &holding{
@@ -267,7 +273,7 @@ func (r *Repairer) serveSurvey(ctx context.Context, req *surveyRequest) (*survey
 	var keys []extent.Range
 	for i, query := range req.Shards {
 		if rec, err := table.Match(query.Shard); err == nil && rec.Era == query.Era {
-			reply.Shards[i] = shardReply{Current: true, Proven: r.view.Proven(rec), Postponed: r.view.Postponed(rec)}
+			reply.Shards[i] = shardReply{Current: true, Proven: r.view.Proven(rec), NoProof: r.view.WithholdsProof(rec, req.Tenure)}
 			keys, moving = append(keys, rec.Keys), moving || (query.Purpose >= catchUp && rec.Entering(asker))
 		}
 	}

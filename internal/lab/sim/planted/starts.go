@@ -18,7 +18,7 @@ var startBugs = []bug{
 		{"core/quorum/standing.go", " && !s.unwitnessed:", ":"},
 	}},
 	{"rule 15: a postponed member gives proof", "TestRule15AMarkedMemberStartsAndSuppliesRowsWhileAPartnerIsAway", []edit{
-		{"node/repair/survey.go", "if shard.Postponed && ", "if false && "},
+		{"node/repair/survey.go", "if shard.NoProof && ", "if false && "},
 	}},
 	{"rule 15: any start has an alibi", "TestRule15ADoubtOfNodesThatAnOldControlAdmittedStays", []edit{
 		{"core/quorum/doubt.go", "slices.Contains(lost.Alibi.Tenures, admitted(lost.Alibi.Node))", "admitted(lost.Alibi.Node) != 0"},

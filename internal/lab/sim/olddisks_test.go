@@ -302,6 +302,14 @@ func TestIntactNodesStartWithoutAThirdLongAfterARebuild(t *testing.T) {
 	})
 }
 
+// startAsWitnesses starts hosts that cannot reach control. They give out lodged counts, so no start is suspended for their sake.
+func (s *story) startAsWitnesses(hosts ...*sim.Host) {
+	for _, h := range hosts {
+		s.keepFromControl(h)
+		h.Start()
+	}
+}
+
 func TestRule15MembersThatHaveLeftAShardDoNotVouchForItAgain(t *testing.T) {
 	play(t, func(s *story) {
 		others := s.outsiders()
@@ -318,6 +326,7 @@ func TestRule15MembersThatHaveLeftAShardDoNotVouchForItAgain(t *testing.T) {
 		s.Sleep(time.Second)
 		newest := s.newestEpoch()
 		s.cutPower()
+		s.startAsWitnesses(others...)
 		s.Control.Restore(backup)
 		s.spendEpochs(s.c, 2*newest)
 		s.throttleTo(s.c, 1<<30) // at a higher version than the forget
@@ -344,6 +353,7 @@ func TestRule15MembersThatHaveLeftAShardWithNoCommandSinceDoNotVouchForIt(t *tes
 		s.Sleep(time.Second)
 		newest := s.newestEpoch()
 		s.cutPower()
+		s.startAsWitnesses(others...)
 		s.Control.Restore(backup)
 		s.spendEpochs(s.c, 2*newest)
 		s.startInTurn(s.a, s.b)

@@ -59,8 +59,6 @@ type Cluster struct {
 
 	// forgotten lists the nodes that an operator has forgotten.
 	forgotten []quorum.NodeID
-	// Unwitnessed says that two disks have been put back, and that all who could show it are away. Answers may then be short.
-	Unwitnessed bool
 	// doubts has the ids of those that faults have explained.
 	doubts []string
 

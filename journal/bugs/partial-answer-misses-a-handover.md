@@ -1,6 +1,6 @@
 # A partial answer lacks rows that change hands during its poll (open)
 
-- **Found by** an independent test, which killed two zones at the first `three_copies` after a node had returned from its stand-ins. In 3 of 36 such episodes, exports from the last zone lacked some late rows. Other exports of the same zone had them.
+- **Found by** an independent test, which killed two zones at the first `three_copies` after a node had returned from its stand-ins. In 5 of 36 such episodes, exports from the last zone lacked some late rows. Other exports of the same zone had them.
 - **How it shows.** A query with `partial_response=true` should have [the rows that any holder could supply](../../docs/querying.md#whole-refused-or-partial). It lacks rows that a running node held all along. It is marked partial, and no row is lost.
 - **To repeat it.**
   1. Start three nodes in three zones with `--sync-interval 2s`. Give 24 tenants 500 rows each, three days old, and flush.

@@ -30,12 +30,12 @@ func (l *Log) writeFile(e Entry) error {
 	return file.Close()
 }
 
-// removeFile does not sync. A file that comes back after a power cut is saved again.
+// removeFile syncs, or a power cut would bring back the entry of a call that changed nothing.
 func (l *Log) removeFile(id string) error {
-	if err := l.cfg.Dir.Remove(filePrefix + id); !errors.Is(err, fs.ErrNotExist) {
+	if err := l.cfg.Dir.Remove(filePrefix + id); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return nil
+	return l.cfg.Dir.Sync()
 }
 
 // readFiles returns the entries that earlier starts left. A damaged file stays, for an operator to look at.

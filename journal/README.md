@@ -78,6 +78,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Series in pages that share their labels](series-pages.md) |
 | | [Making a commit cost one short fsync](log-commit.md) |
 | | [When to flush, and how long a segment lives](segments-and-flushes.md) |
+| | [No reading of a log is a reason to delete it](kept-segments.md) |
 | | [Relays for a large tenant's writes](relays.md) |
 | | [Bundles, and a tenant that was cut too finely](bundles.md) |
 | | [Holding requests back at the router](overload.md) |

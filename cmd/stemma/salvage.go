@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
@@ -49,7 +50,10 @@ func (c *salvageCmd) Run(ctx context.Context) error {
 	}
 	defer source.Close(ctx)
 	opts := salvage.Options{Trust: c.Force, Progress: func(day extent.Day) { progress("salvaging the rows of %v", day) }}
-	_, err = operate(c.operator, func(client *adminapi.Client) (adminapi.Salvaged, error) { return client.Salvage(ctx, source, opts) })
+	report, err := operate(c.operator, func(client *adminapi.Client) (adminapi.Salvaged, error) { return client.Salvage(ctx, source, opts) })
+	if err == nil && len(report.Unread) > 0 {
+		return fmt.Errorf("could not read all of %s, which may have more rows; keep the disk, and run this again if it mends", strings.Join(report.Unread, ", "))
+	}
 	return err
 }
 

@@ -205,7 +205,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		RemoteBucket: cfg.RemoteBucket, BucketAway: places.BucketAway, BucketDir: cfg.BucketDir, ReserveBytes: cfg.ReserveBytes,
 		MaxHeadBytes: cfg.MaxHeadBytes, MaxPartBytes: cfg.MaxPartBytes, BlockBytes: cfg.BlockBytes,
 		CacheBytes: cfg.CacheBytes, CatalogClaims: cfg.CatalogClaims, Workers: cfg.Workers, Changed: changed.Notify,
-		Budget: n.Budget, ClusterVersion: n.View.ClusterVersion, OpenParts: cfg.OpenParts, OnGiveUp: cfg.OnGiveUp,
+		Budget: n.Budget, ClusterVersion: n.View.ClusterVersion, OpenParts: cfg.OpenParts, OnGiveUp: cfg.OnGiveUp, StakeOf: stakeOf,
 		Flushed: func(ctx context.Context, f store.Flush) { n.labeller.Flushed(ctx, f) },
 	})
 	if err != nil {
@@ -304,6 +304,7 @@ func (n *Node) Start(ctx context.Context) error {
 	n.tasks.Go(func() { n.labeller.RunPutOff(n.life) })
 	n.tasks.Go(func() { n.labeller.RunMissed(n.life) })
 	n.tasks.Go(func() { n.dropUnread(n.life, n.eraser.log) })
+	n.tasks.Go(func() { n.judgeKeptLog(n.life, n.eraser.log) })
 	n.tasks.Go(func() { n.gauge.Run(n.Budget.For(n.life, pace.Flush)) })
 	n.tasks.Go(func() { n.Memory.Run(n.life) })
 	n.tasks.Go(func() { n.Vitals.Run(n.life) })

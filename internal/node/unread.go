@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"time"
 
@@ -12,19 +11,15 @@ import (
 // unreadEvery is how often a node that has files of unknown contents looks whether they can go.
 const unreadEvery = 30 * time.Second
 
-// dropUnread gives up the files whose contents the store does not know, whenever no saved row is short of a copy.
-// It keeps those that may have rows whose loss has been accepted, but for a damaged log that a purge waits for.
+// dropUnread gives up the files of the bucket whose contents the store does not know, whenever no saved row is short of a copy.
+// It keeps those that may have rows whose loss has been accepted.
 func (n *Node) dropUnread(ctx context.Context, log *slog.Logger) {
 	for sched.Sleep(ctx, n.rt, unreadEvery) {
-		if len(n.Store.Unread()) == 0 {
+		if len(n.Store.UnreadObjects()) == 0 {
 			continue
 		}
 		if lost, accounted := n.Census.LostTimes(ctx); accounted {
-			err := n.Store.DropUnread(ctx, lost...)
-			if len(lost) > 0 {
-				err = errors.Join(err, n.Store.DropUnreadForPurges(ctx, n.View.ToldTenants().Purges()))
-			}
-			if err != nil && ctx.Err() == nil {
+			if err := n.Store.DropUnread(ctx, lost...); err != nil && ctx.Err() == nil {
 				log.Warn("could not give up the files that cannot be read", "error", err)
 			}
 		}

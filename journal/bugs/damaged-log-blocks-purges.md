@@ -8,3 +8,4 @@
 - **An option that lost.** Intact heads name their days, so a loss of other days could let the segment go. But one bad head may hide any day, and the damage may be the cause of the loss. A purge would still never end in both cases.
 - **Cost.** If the right bytes come back only after the operator has accepted the loss and a purge has taken the file, they are gone.
 - **Test.** `TestBesideAnAcceptedLossADamagedLogGoesOnlyForAPurge`.
+- **Later.** The exception for purges has since been replaced by [kept segments](../kept-segments.md).

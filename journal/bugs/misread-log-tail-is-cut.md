@@ -10,3 +10,4 @@
   After each power cut the node would warn of a file that it cannot read, refuse shipped logs and hold up its drain, until every row has three copies.
   It would save rows only if their other copy is lost too, before repair has made a third.
 - **Tests.** `TestATailThatAStartMisreadsIsKeptIfCommitsAreMissing` and `TestALastCopyOutlivesAMisreadTail`.
+- **Later.** The mark, and what was left, have since been replaced by [kept segments](../kept-segments.md).

@@ -10,9 +10,14 @@ import (
 )
 
 // Salvage gives the cluster what is on an image of a host's disk, through a node.
-func (c *Cluster) Salvage(via *Host, image *simdisk.Disk) (report salvage.Report, err error) {
+func (c *Cluster) Salvage(via *Host, image *simdisk.Disk) (salvage.Report, error) {
+	return c.SalvageWith(via, image, simdisk.New(c.rand.Uint64()))
+}
+
+// SalvageWith is Salvage with a given disk for its scratch space.
+func (c *Cluster) SalvageWith(via *Host, image, scratch *simdisk.Disk) (report salvage.Report, err error) {
 	c.note("salvage", via)
-	p, scratch := via.Process, simdisk.New(c.rand.Uint64())
+	p := via.Process
 	err = via.Do(func(ctx context.Context, n *node.Node) error {
 		places := salvage.Places{Dir: image.Dir(p, DataDir), Bucket: bucket.InDir(image.Dir(p, BucketDir)), Scratch: scratch.Dir(p, DataDir)}
 		source, err := salvage.Open(ctx, p, places)

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"context"
 	"strings"
 	"syscall"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node/salvage"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // In these stories all three disks are lost, and the one that turns up has had faults of its own.
@@ -125,4 +127,45 @@ func TestSalvageRefusesABucketThatIsNotTheDirectorys(t *testing.T) {
 			}, partsOnly, idleCompactor)
 		})
 	}
+}
+
+func TestSalvageNamesALogThatItCannotRead(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.save(s.a)
+		lost := s.loseDisks(s.a, s.b, s.c)
+		name := logsOn(lost[s.a])[0]
+		lost[s.a].Tell(sim.DataDir, name, simdisk.Lie{From: 300, To: 310})
+		s.Equal([]string{name}, s.salvage(lost[s.a]).Unread)
+		lost[s.a].Recant()
+		s.Empty(s.salvage(lost[s.a]).Unread)
+		s.Zero(s.salvage(lost[s.b]).Bytes, "the cluster lacks nothing more")
+		s.unaided()
+	})
+}
+
+func TestSalvageTakesABadPartsRowsFromALogThatIsSlowToReplay(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(1, s.a, s.b, s.c)
+		bad := s.a.Parts()[0].Name
+		lost := s.loseDisks(s.a, s.b, s.c)
+		lost[s.a].Flip(sim.BucketDir, bad, 20)
+		_, err := s.SalvageWith(s.c, lost[s.a], slowScratch(s.c))
+		s.NoError(err)
+		s.Zero(s.salvage(lost[s.b]).Bytes, "the cluster lacks nothing more")
+		s.unaided()
+	}, idleCompactor)
+}
+
+// slowScratch returns space for a salvage through a host, whose log is slow to read once the store has been opened.
+func slowScratch(via *sim.Host) *simdisk.Disk {
+	scratch, begun := simdisk.New(1), false
+	scratch.SetHook(func(op simdisk.Op) error {
+		begun = begun || op.Kind == simdisk.Sync
+		if begun && op.Kind == simdisk.Read && strings.HasSuffix(op.Name, ".log") {
+			sched.Sleep(context.Background(), via.Process, time.Second)
+		}
+		return nil
+	})
+	return scratch
 }

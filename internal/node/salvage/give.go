@@ -25,7 +25,13 @@ func (s *Source) give(ctx context.Context, to Cluster, day extent.Day, want exte
 	if err != nil {
 		return given, err
 	}
-	logged, err := s.store.Refill(ctx, day, want)
+	if s.hasLost(day, want) {
+		_, err = s.store.ReadWholeLog(ctx) // Open has named what cannot be read
+	}
+	if err == nil {
+		_, err = s.store.Refill(ctx, day, want)
+	}
+	logged := s.store.Held(extent.All, day, day).On(day).Intersect(want)
 	if err == nil && !logged.IsEmpty() {
 		err = s.store.Flush(ctx, extent.All)
 	}

@@ -98,6 +98,8 @@ type Report struct {
 	Bytes int64 `json:"bytes"`
 	// Damaged says that the disk has lost some of its index or log, or rows that the cluster lacks.
 	Damaged bool `json:"damaged"`
+	// Unread names the log segments, parts and packs that could not be read, and may have rows that the cluster lacks.
+	Unread []string `json:"unread,omitempty"`
 	Outcome
 }
 
@@ -111,7 +113,7 @@ type Options struct {
 
 // Run salvages a disk. Rows go first, so that no settled doubt turns into a passing hole.
 func Run(ctx context.Context, from *Source, to Cluster, opts Options) (Report, error) {
-	report := Report{Node: from.disk.Node, Damaged: from.damaged}
+	report := Report{Node: from.disk.Node, Damaged: from.damaged, Unread: from.unread}
 	cells := from.cells()
 	lacking, familiar := make([]extent.Extent, len(cells)), false
 	for i, cell := range cells {

@@ -17,24 +17,24 @@ import (
 const copyBytes = 64 << 10
 
 // copyFiles copies a data directory, less any parts and label files. A failing disk is worth salvaging too, so
-// what cannot be read is left as zeros, for the store to find as damage, and the copy is not whole.
-func copyFiles(to, from disk.Dir) (whole bool, err error) {
+// what cannot be read is left as zeros, for the store to find as damage, and the file is named.
+func copyFiles(to, from disk.Dir) (uncopied []string, err error) {
 	entries, err := from.List()
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	whole = true
 	for _, e := range entries {
 		if hasRows(e) || strings.Contains(e.Name, labelfile.Suffix) { // or a draft of one
 			continue
 		}
 		readable, err := copyFile(to, from, e)
 		if err != nil {
-			return false, err
+			return nil, err
+		} else if !readable {
+			uncopied = append(uncopied, e.Name)
 		}
-		whole = whole && readable
 	}
-	return whole, nil
+	return uncopied, nil
 }
 
 func copyFile(to, from disk.Dir, e disk.Entry) (readable bool, err error) {
@@ -50,10 +50,11 @@ func copyFile(to, from disk.Dir, e disk.Entry) (readable bool, err error) {
 		return false, err
 	}
 	defer func() { err = errors.Join(err, target.Close()) }()
-	readable = e.Err == nil
+	size, sizeErr := source.Size()
+	size, readable = max(size, e.Size), sizeErr == nil
 	buf := make([]byte, copyBytes)
-	for at := int64(0); at < e.Size; at += copyBytes {
-		piece := buf[:min(copyBytes, e.Size-at)]
+	for at := int64(0); at < size; at += copyBytes {
+		piece := buf[:min(copyBytes, size-at)]
 		if n, err := source.ReadAt(piece, at); err != nil && (n < len(piece) || !errors.Is(err, io.EOF)) {
 			readable = false
 			clear(piece[n:])

@@ -17,8 +17,8 @@ func TestLabelFilesAndTheirDraftsAreNotCopied(t *testing.T) {
 	for _, name := range []string{"index", labelfile.Name(1, 1), labelfile.Name(1, 2) + wal.TempSuffix} {
 		d.Put("data", name, []byte{1})
 	}
-	whole, err := copyFiles(d.Dir(sched.Real, "scratch"), d.Dir(sched.Real, "data"))
+	uncopied, err := copyFiles(d.Dir(sched.Real, "scratch"), d.Dir(sched.Real, "data"))
 	require.NoError(t, err)
-	require.True(t, whole)
+	require.Empty(t, uncopied)
 	require.Equal(t, []disk.Entry{{Name: "index", Size: 1}}, d.Files("scratch"))
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -41,6 +42,8 @@ type Source struct {
 	disk    quorum.Disk
 	// damaged says that the index or the log is, so that the disk may know less than it did.
 	damaged bool
+	// unread names the files that could not be read whole, and so may have any rows.
+	unread []string
 	// untied has the names of the bucket's parts, if neither a label nor the index says that they go with the directory.
 	untied map[string]bool
 }
@@ -51,7 +54,7 @@ func Open(ctx context.Context, rt sched.Runtime, places Places) (*Source, error)
 	if err != nil {
 		return nil, err
 	}
-	whole, err := copyFiles(places.Scratch, places.Dir)
+	uncopied, err := copyFiles(places.Scratch, places.Dir)
 	if err != nil {
 		return nil, fmt.Errorf("copy the index and the log: %w", err)
 	}
@@ -66,11 +69,14 @@ func Open(ctx context.Context, rt sched.Runtime, places Places) (*Source, error)
 	var last wire.Testimony
 	_ = cbor.Unmarshal(boot.Meta, &last) // without it the disk names no start, and settles no doubt
 	s := &Source{
-		store: st, cluster: cmp.Or(label.Cluster, last.Cluster), damaged: boot.Damaged || !whole,
+		store: st, cluster: cmp.Or(label.Cluster, last.Cluster), damaged: boot.Damaged || len(uncopied) > 0,
 		disk: quorum.Disk{Node: cmp.Or(last.Node, label.Node), ID: boot.Disk, Start: last.Start, Commits: boot.Commits},
 	}
 	if err = s.adoptBucket(ctx, places.Bucket); err == nil {
 		err = st.Begin(ctx, store.Start{Disk: max(boot.Disk, 1)})
+	}
+	if err == nil {
+		s.unread, err = st.ReadWholeLog(ctx)
 	}
 	if err == nil {
 		err = st.Flush(ctx, extent.All)
@@ -85,6 +91,12 @@ func Open(ctx context.Context, rt sched.Runtime, places Places) (*Source, error)
 		s.Close(ctx)
 		return nil, err
 	}
+	s.unread = slices.Concat(s.unread, st.UnreadObjects(), slices.DeleteFunc(uncopied, func(name string) bool {
+		_, isLog := segment.ParseName(name)
+		return !isLog
+	}))
+	slices.Sort(s.unread)
+	s.unread, s.damaged = slices.Compact(s.unread), s.damaged || len(s.unread) > 0
 	return s, nil
 }
 

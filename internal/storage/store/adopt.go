@@ -186,11 +186,11 @@ func (s *Store) endAdoption(seg *logSegment, failed bool) {
 }
 
 // RoomToAdopt returns how many bytes of log the node may be shipped. It is 0 while the log is not known to be
-// readable, since each new copy would count until its replay had failed too, and would then be kept as unread.
+// readable, since each new copy would count until its replay had failed too, and would then be kept.
 func (s *Store) RoomToAdopt() int64 {
 	var refused bool
 	s.locked(func() {
-		refused = s.reserve.short || s.rt.Uptime() < s.adoptsAgainAt || slices.ContainsFunc(s.segments, func(seg *logSegment) bool { return seg.unread })
+		refused = s.reserve.short || s.rt.Uptime() < s.adoptsAgainAt || slices.ContainsFunc(s.segments, (*logSegment).loud)
 	})
 	free, _, err := s.reserve.space()
 	if refused || err != nil {

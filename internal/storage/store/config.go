@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/kept"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -86,6 +87,8 @@ type Config struct {
 
 	// BucketAway, if set, returns an error while Bucket does not answer.
 	BucketAway func() error
+	// StakeOf, if set, says from Boot.Meta which keys the last process had, and of which losses it knew.
+	StakeOf func(meta []byte) kept.Stake
 	// Changed, if set, is called when damage is found or a part is adopted. It must not block.
 	Changed func()
 	// OnGiveUp, if set, sees the writes whose rows Drop or Release is about to delete. It must not block.

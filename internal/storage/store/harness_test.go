@@ -22,6 +22,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/kept"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -194,7 +195,18 @@ func (n *node) flushed(count int) {
 	n.write(count)
 	n.flush()
 	n.sleep(max(n.cfg.KeepLog, store.DefaultKeepLog) + time.Second)
+	n.judge(kept.Safe)
 	require.Empty(n.t, n.files("data", ".log"))
+}
+
+// judge gives the cluster's verdict on the segments that are kept, if there are any.
+func (n *node) judge(verdict kept.Verdict) {
+	soon, cancel := n.cfg.Runtime.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if log, err := n.KeptLog(soon, 0); err == nil {
+		require.NoError(n.t, n.Heed(ctx, log, verdict))
+		sched.Sleep(ctx, n.cfg.Runtime, time.Second)
+	}
 }
 
 func (n *node) scrub() store.ScrubReport {

@@ -46,11 +46,9 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 			s.dropRetired() // to make room for the next call
 		}
 	}()
+	s.keepFound(start)
 	if err := s.requireListing(ctx, start); err != nil {
 		return err
-	}
-	if s.boot.Commits < start.Commits || start.BehindSeal {
-		s.doubtTails()
 	}
 	if err := s.secureFound(); err != nil {
 		return fmt.Errorf("sync the log: %w", err)
@@ -85,7 +83,6 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	release()
 
 	s.planReplay(s.found.replay)
-	s.keepRetired()
 	_ = s.fillReserves() // a full disk takes no commits, but does all else
 	jobs, unlisted := s.found.replay, s.found.unlisted
 	ctx, stop := context.WithCancel(context.Background())
@@ -124,10 +121,7 @@ func (s *Store) secureFound() error {
 		if i == len(scanned) {
 			return s.cfg.Dir.Sync()
 		}
-		if s.found.replay[i].segment.short {
-			return scanned[i].Secure()
-		}
-		return scanned[i].Sync()
+		return scanned[i].Secure()
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/kept"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 )
 
@@ -55,12 +56,12 @@ type logSegment struct {
 	// tenants has, sorted, those whose series an adopted segment spells out.
 	tenants []string
 
-	// unread says that it may have writes which no part has, in bytes that could not be read, or were bad.
-	unread bool
-	// short is one cause of that, which no reading can clear: a start found commits missing, and they may lie beyond its seeming end.
-	short bool
-	// taken has the offsets of those writes of an unread segment that this process has taken into account. Store.mu guards it.
-	taken map[int64]bool
+	// mark says whether it is kept, since it may have writes that the node has not taken.
+	mark kept.Mark
+	// due says that it is past its time, and stays only for that or for being spared.
+	due bool
+	// unsized says that length is only the size of the file, so that no reading is known to have reached its last write.
+	unsized bool
 	// spared says that it would have been deleted, but may have writes that were lost here.
 	spared bool
 	// reread paces the attempts to get either kind out of it.
@@ -79,6 +80,16 @@ func newLogSegment(file *segment.Segment, at stage, length int64) *logSegment {
 
 // listed reports whether a start would read the segment.
 func (seg *logSegment) listed() bool { return seg.stage <= ended }
+
+func (seg *logSegment) loud() bool { return seg.mark.Level() == kept.Loud }
+
+// knownLength returns how far a whole reading of the file must get.
+func (seg *logSegment) knownLength() int64 {
+	if seg.unsized {
+		return 0
+	}
+	return seg.length
+}
 
 func (seg *logSegment) flushed() bool { return seg.flushedAt != stillNeeded }
 

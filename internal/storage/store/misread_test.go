@@ -3,14 +3,12 @@ package store_test
 import (
 	"bytes"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
@@ -175,6 +173,8 @@ func TestALogThatAStartMisreadsIsKeptAndReadLater(t *testing.T) {
 		mend()
 		w.sleep(2 * time.Minute)
 		n.checkWhole()
+		require.Equal(w.t, []string{name}, n.Unread(), "a reading has ended the mark")
+		n.dropUnread()
 		require.Empty(w.t, n.Unread())
 	})
 }
@@ -247,37 +247,6 @@ func TestATailThatAStartMisreadsIsKeptIfCommitsAreMissing(t *testing.T) {
 				w.sleep(time.Second)
 				require.NotContains(t, n.files("data", ".log"), name)
 			})
-		})
-	}
-}
-
-func TestBesideAnAcceptedLossADamagedLogGoesOnlyForAPurge(t *testing.T) {
-	for _, givesErrors := range []bool{false, true} {
-		simulate(t, 1, func(w *world) {
-			n := w.started(store.Config{})
-			n.write(3)
-			n.kill()
-			name := n.files("data", ".log")[0]
-			n.misread("data", name, misreadings["one byte"])
-			n.start()
-			n.write(1)
-			w.sleep(time.Minute)
-			n.disk.SetHook(func(op simdisk.Op) error {
-				if givesErrors && op.Kind == simdisk.Read && op.Name == name {
-					return syscall.EIO
-				}
-				return nil
-			})
-			require.NoError(t, n.DropUnread(ctx, extent.Period{MinTime: today.Start(), MaxTime: today.End()}))
-			require.NoError(t, n.DropUnreadForPurges(ctx, tenant.Purges{{Tenant: "stranger", Before: today.End()}}))
-			w.sleep(time.Second)
-			require.Equal(t, []string{name}, n.Unread())
-
-			purged, _ := testSeries(0)
-			require.NoError(t, n.DropUnreadForPurges(ctx, tenant.Purges{{Tenant: purged, Before: today.End()}}))
-			w.sleep(time.Second)
-			require.Equal(t, givesErrors, slices.Contains(n.files("data", ".log"), name))
-			require.Equal(t, givesErrors, len(n.Unread()) > 0)
 		})
 	}
 }

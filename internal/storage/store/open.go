@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -18,6 +17,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/sealfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/commit"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/kept"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/storage/wal"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -53,10 +53,11 @@ type found struct {
 	sealUnread bool
 	scanned    []*segment.Scanned
 	replay     []replayJob      // parallel to scanned
-	retired    []index.Segment  // the segments that the index no longer lists, oldest first
 	removed    map[fileKey]bool // parts that the index once listed
 	timeless   timeless
-	leftovers  []string // files of Config.Dir that nothing needs
+	leftovers  []string // files of Config.Dir that were never finished
+	// indexDamaged says that the index is known to have lost edits.
+	indexDamaged bool
 }
 
 // Open reads the index, verifies the unflushed log and lists the bucket. It
@@ -169,7 +170,7 @@ func (s *Store) readDir(ctx context.Context, contradictory bool) error {
 			keepOnlyKnown(e)
 		}
 		if e.Log != nil {
-			s.listed, s.unread, s.short = *e.Log, e.Unread, e.Short
+			s.applyLog(e)
 		}
 	}
 	if s.boot.Damaged = loaded.Damaged; loaded.Damaged {
@@ -239,7 +240,7 @@ func (s *Store) applyLoaded(edits []*index.Edit) {
 // edits around it are lost. Parts are found again in the bucket.
 func keepOnlyKnown(e *index.Edit) {
 	if e.Log != nil {
-		e.Log.Segments, e.Unread = nil, nil
+		e.Log.Segments = nil
 	}
 	for i, d := range e.Days {
 		e.Days[i] = index.Day{Day: d.Day, Known: d.Known, Abandoned: d.Abandoned, Disowned: d.Disowned, Tenants: d.Tenants}
@@ -248,24 +249,7 @@ func keepOnlyKnown(e *index.Edit) {
 
 // readLog scans the segments that the index lists, and any that it may have forgotten. The index is applied meanwhile.
 func (s *Store) readLog(ctx context.Context, entries []disk.Entry, loaded index.Loaded) error {
-	toScan := slices.Clone(s.listed.Segments)
-	for _, e := range entries {
-		number, isSegment := segment.ParseName(e.Name)
-		mayHaveWrites := isSegment && (e.Err != nil || e.Size > wal.HeaderBytes)
-		switch {
-		case isSegment && slices.ContainsFunc(toScan, func(o index.Segment) bool { return o.Number == number }):
-		case mayHaveWrites && (loaded.Damaged || number > s.listed.Last):
-			// A segment is listed before it is written to, so the index has lost edits.
-			toScan, s.boot.Damaged = append(toScan, index.Segment{Number: number}), true
-		case mayHaveWrites && slices.Contains(s.unread, number):
-			s.addUnopened(number, e.Size)
-		case mayHaveWrites:
-			s.found.retired = append(s.found.retired, index.Segment{Number: number, Length: e.Size})
-		case isSegment || wal.IsUnfinished(e.Name):
-			s.found.leftovers = append(s.found.leftovers, e.Name)
-		}
-	}
-	slices.SortFunc(s.found.retired, func(a, b index.Segment) int { return cmp.Compare(a.Number, b.Number) })
+	toScan := s.sortSegments(entries, loaded.Damaged)
 	scanned, failures := make([]*segment.Scanned, len(toScan)), make([]error, len(toScan))
 	applying := sched.NewGroup(s.rt)
 	applying.Go(func() { s.applyLoaded(loaded.Edits) })
@@ -277,19 +261,26 @@ func (s *Store) readLog(ctx context.Context, entries []disk.Entry, loaded index.
 		return failures[i]
 	})
 	applying.Wait()
-	s.lastCommit = s.listed.Commit
+	if s.lastCommit = s.listed.Commit; s.cfg.StakeOf != nil {
+		s.startStake = s.cfg.StakeOf(s.meta)
+	}
 	for i, file := range scanned {
+		var seg *logSegment
 		if file != nil {
-			failures[i] = file.Unreadable
-			s.addScanned(file)
-		} else if errors.Is(failures[i], wal.ErrUnreadable) {
-			s.addUnopened(toScan[i].Number, toScan[i].Length)
+			seg, failures[i] = s.addScanned(file), file.Unreadable
+		} else {
+			seg = s.addSegment(&segment.Segment{Number: toScan[i].Number}, dormant, toScan[i].Length)
+			seg.mark.Missing = errors.Is(failures[i], fs.ErrNotExist)
+		}
+		if file == nil || file.Fault() != nil {
+			s.keep(seg, kept.Loud, !s.found.indexDamaged)
 		}
 		if file == nil || file.Damaged {
 			s.cfg.Log.Error("a log segment is missing, damaged or unreadable", "segment", segment.Name(toScan[i].Number), "err", failures[i])
 			s.boot.Damaged = true
 		}
 	}
+	s.inheritMarks()
 	s.lastNumber = s.lastLogged()
 	for _, d := range s.days {
 		for _, t := range d.tombstones {
@@ -297,6 +288,36 @@ func (s *Store) readLog(ctx context.Context, entries []disk.Entry, loaded index.
 		}
 	}
 	return err
+}
+
+// sortSegments returns the segments that a start must scan, and takes over the others.
+// Those stay dormant, and so cost it nothing, unless they are kept or a part is lost before they expire.
+func (s *Store) sortSegments(entries []disk.Entry, indexDamaged bool) (toScan []index.Segment) {
+	toScan, s.found.indexDamaged = slices.Clone(s.listed.Segments), indexDamaged
+	isListed := func(number uint64) bool {
+		return slices.ContainsFunc(toScan, func(o index.Segment) bool { return o.Number == number })
+	}
+	sizes := map[uint64]int64{}
+	for _, e := range entries {
+		number, isSegment := segment.ParseName(e.Name)
+		switch {
+		case wal.IsUnfinished(e.Name):
+			s.found.leftovers = append(s.found.leftovers, e.Name)
+		case !isSegment || isListed(number):
+		case (e.Err != nil || e.Size > wal.HeaderBytes) && (indexDamaged || number > s.listed.Last):
+			// A segment is listed before it is written to, so the index has lost edits.
+			toScan, s.boot.Damaged, s.found.indexDamaged = append(toScan, index.Segment{Number: number}), true, true
+		default: // also one that seems to be empty, whose name must not be used again
+			sizes[number], s.lastSegment = e.Size, max(s.lastSegment, number)
+		}
+	}
+	for _, number := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(s.marks.Kept), maps.Keys(sizes))))) {
+		if size, isThere := sizes[number]; !isListed(number) {
+			seg := s.addSegment(&segment.Segment{Number: number}, dormant, size)
+			seg.unsized, seg.mark.Missing = true, !isThere
+		}
+	}
+	return toScan
 }
 
 func (s *Store) scan(seg index.Segment) (*segment.Scanned, error) {
@@ -338,22 +359,10 @@ func (s *Store) scanPatiently(ctx context.Context, seg index.Segment) (file *seg
 	return file, err
 }
 
-// addUnopened keeps a segment that may have writes which are in no part, for the rereader.
-func (s *Store) addUnopened(number uint64, length int64) {
-	seg := s.addSegment(&segment.Segment{Number: number}, dormant, length)
-	seg.unread, seg.short = true, slices.Contains(s.short, number)
-}
-
 // addScanned adds a segment's writes to known, also those whose rows are lost.
-func (s *Store) addScanned(file *segment.Scanned) {
+func (s *Store) addScanned(file *segment.Scanned) *logSegment {
 	seg := s.addSegment(file.Segment, ended, file.Length())
-	if seg.unread = file.Fault() != nil; file.Damaged {
-		seg.hurry(hurried) // the scan has found which writes are intact, so it can still serve those
-		seg.noteTaken(file)
-	}
-	if slices.Contains(s.short, seg.Number) {
-		seg.markShort(file)
-	}
+	seg.mark.Taken = file.Intact
 	for i := range file.Entries {
 		seg.note(&file.Entries[i])
 	}
@@ -369,6 +378,7 @@ func (s *Store) addScanned(file *segment.Scanned) {
 	}
 	s.found.scanned = append(s.found.scanned, file)
 	s.found.replay = append(s.found.replay, replayJob{segment: seg, entries: file.Entries})
+	return seg
 }
 
 // allKnown returns the known and abandoned writes of every day that has any.

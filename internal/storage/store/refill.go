@@ -6,7 +6,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
-	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -37,33 +36,44 @@ func (s *Store) Refill(ctx context.Context, day extent.Day, want extent.Extent) 
 	return refilled, nil
 }
 
-// keepRetired takes over the retired segments that Open found. They stay
-// dormant, and so cost a start nothing, unless a part is lost before they expire.
-func (s *Store) keepRetired() {
-	var kept []*logSegment
-	for _, found := range s.found.retired {
-		kept = append(kept, newLogSegment(&segment.Segment{Number: found.Number}, dormant, found.Length))
-	}
-	s.locked(func() { s.segments = append(kept, s.segments...) })
-}
-
-// dropRetired deletes those segments instead, to make room, unless they may have writes of a part that is lost.
+// dropRetired deletes the retired segments that Open found, to make room. Any of them may have
+// the writes of a lost part, until those have been found in others.
 func (s *Store) dropRetired() {
 	lost := s.lostAtStart()
-	s.found.retired = slices.DeleteFunc(s.found.retired, func(found index.Segment) bool {
-		if len(lost) > 0 {
-			file, err := s.scan(index.Segment{Number: found.Number})
-			if err != nil {
-				return false
-			}
-			defer file.Close()
-			if file.Fault() != nil || slices.ContainsFunc(lost, func(d extent.DayExtent) bool { return len(file.Find(d.Day, d.Extent)) > 0 }) {
-				return false
-			}
+	var going []*logSegment
+	var found extent.ByDay
+	for _, seg := range s.segments {
+		if seg.stage != dormant || seg.mark.Kept() {
+			continue
 		}
-		_ = s.cfg.Dir.Remove(segment.Name(found.Number)) // it only wastes space, and the next start tries again
-		return true
-	})
+		if has := s.lostWritesIn(seg, lost); len(has) > 0 {
+			found = extent.UnionByDay(found, has)
+		} else {
+			going = append(going, seg)
+		}
+	}
+	if !slices.ContainsFunc(lost, func(d extent.DayExtent) bool { return !found.On(d.Day).Contains(d.Extent) }) {
+		for _, seg := range going {
+			_ = s.removeSegment(seg) // it only wastes space, and the next start tries again
+		}
+	}
+}
+
+// lostWritesIn returns those of some writes that a reading of a dormant segment gives.
+func (s *Store) lostWritesIn(seg *logSegment, lost extent.ByDay) (has extent.ByDay) {
+	if len(lost) == 0 {
+		return nil
+	}
+	file, err := s.scan(index.Segment{Number: seg.Number})
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	opened := newLogSegment(file.Segment, retired, 0)
+	for _, d := range lost {
+		has = has.With(d.Day, opened.mayHave(d.Day, d.Extent))
+	}
+	return has
 }
 
 // lostAtStart returns the writes that the index has as lost, and those of the parts that the start's listing does not show whole.
@@ -86,20 +96,13 @@ func (s *Store) refillFromDormant(ctx context.Context, day extent.Day, want exte
 	s.locked(func() {
 		if want = want.Intersect(s.dayIfAny(day).settle(extent.All).missing()); !want.IsEmpty() {
 			asleep = slices.DeleteFunc(slices.Clone(s.segments), func(seg *logSegment) bool {
-				return seg.stage != dormant || seg.unread || seg.reread.at > s.rt.Uptime()
+				return seg.stage != dormant || seg.reread.at > s.rt.Uptime()
 			})
 		}
 	})
 	if len(asleep) == 0 {
 		return extent.Extent{}
 	}
-	_ = sched.Each(s.rt, len(asleep), s.cfg.Workers, func(i int) error { // rescan logs a failure
-		return s.rescan(ctx, asleep[i], func(e *segment.Entry) extent.Extent {
-			if e.Day != day {
-				return extent.Extent{}
-			}
-			return want
-		})
-	})
+	_ = sched.Each(s.rt, len(asleep), s.cfg.Workers, func(i int) error { return s.rescue(ctx, asleep[i]) }) // it logs a failure
 	return want.Intersect(s.Held(extent.All, day, day).On(day))
 }

@@ -25,9 +25,11 @@ func (s *Store) LoggedRemnants(ctx context.Context, purges tenant.Purges, unopen
 	var readable, blind []*logSegment
 	s.locked(func() {
 		for _, seg := range s.segments {
-			if seg.stage != dormant && seg.haste != distrusted {
+			isOpen := seg.stage != dormant && seg.haste != distrusted
+			if isOpen {
 				readable = append(readable, seg)
-			} else if unopened {
+			}
+			if unopened && (!isOpen || seg.Torn) && !seg.mark.Missing {
 				blind = append(blind, seg)
 			}
 		}

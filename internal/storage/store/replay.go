@@ -9,6 +9,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/sealfile"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/kept"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/storage/wal"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
@@ -186,7 +187,11 @@ func (s *Store) replaySegment(ctx context.Context, job replayJob) (failure error
 		}
 		for _, r := range wave {
 			if errors.Is(r.err, wal.ErrUnreadable) || errors.Is(r.err, wal.ErrCorrupt) {
-				s.locked(func() { job.segment.unread, job.segment.taken = true, nil })
+				s.locked(func() {
+					s.keep(job.segment, kept.Loud, false)
+					job.segment.hurry(distrusted)
+					job.segment.mark.Taken = nil
+				})
 			}
 			if r.err != nil && failure == nil {
 				failure = r.err

@@ -12,14 +12,15 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/kept"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/storage/wal"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// A segment may have the last copy of a write: one that was unreadable or damaged at a start, or one whose part has been lost
-// since. Such a segment is not deleted. It is read afresh until those writes have been committed again.
+// A segment may have the last copy of a write: one that is kept (keep.go), or one whose part has been lost since.
+// Such a segment is not deleted. It is read afresh now and then, and the writes that the node lacks are committed again.
 
 const (
 	// lastReread is the longest pause between two attempts at a segment.
@@ -40,40 +41,33 @@ func (b *backoff) tried(began, now time.Duration) {
 	b.at, b.soonest = now+b.pause.Next(retryInterval, lastReread), began+10*(now-began)
 }
 
-var errShort = fmt.Errorf("%w: a start found commits missing, which may lie beyond the end of what can be read", wal.ErrCorrupt)
-
-// doubtTails keeps the segments whose length the index had not recorded, for a start that lacks commits.
-// Zeros or a wrong size hide the sync points too, so what seems a torn tail may be those commits.
-func (s *Store) doubtTails() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for i, file := range s.found.scanned {
-		if !slices.ContainsFunc(s.listed.Segments, func(o index.Segment) bool { return o.Number == file.Number && o.Length > 0 }) {
-			s.found.replay[i].segment.markShort(file)
-		}
-	}
-}
-
-// markShort has a segment flushed soon, after which it is read again.
-func (seg *logSegment) markShort(file *segment.Scanned) {
-	seg.unread, seg.short = true, true
-	seg.hurry(hurried)
-	seg.noteTaken(file)
-}
+var (
+	errShort    = fmt.Errorf("%w: it ends before its last write", wal.ErrCorrupt)
+	errRecommit = errors.New("commit its writes again")
+)
 
 // spare reports whether a segment that is due for deletion has to stay. The caller holds s.mu.
 func (s *Store) spare(seg *logSegment) bool {
 	was := seg.spared
-	seg.spared = slices.ContainsFunc(s.days, func(d *day) bool {
-		return len(d.lost) > 0 && !seg.mayHave(d.number, d.settle(extent.All).missing()).IsEmpty()
-	})
+	seg.spared = !seg.mark.Cleared() && s.mayHaveLost(seg)
 	if seg.spared && !was {
 		s.wakeRereader.Notify()
 	}
-	return seg.spared || seg.unread
+	if !seg.due {
+		seg.due = true
+		s.keptChanged.Notify()
+	}
+	return seg.spared || seg.mark.Kept()
 }
 
-// runRereader reads again the segments that are unread or spared.
+// mayHaveLost reports whether a segment may have writes that damage has taken from the node's parts. The caller holds s.mu.
+func (s *Store) mayHaveLost(seg *logSegment) bool {
+	return slices.ContainsFunc(s.days, func(d *day) bool {
+		return len(d.lost) > 0 && !seg.mayHave(d.number, d.settle(extent.All).missing()).IsEmpty()
+	})
+}
+
+// runRereader reads again the segments that are kept or spared.
 func (s *Store) runRereader(ctx context.Context) {
 	for ctx.Err() == nil {
 		var due []*logSegment
@@ -100,7 +94,8 @@ func (s *Store) runRereader(ctx context.Context) {
 }
 
 func (s *Store) awaitsRereading(seg *logSegment) bool {
-	return (seg.unread || seg.spared) && !seg.listed() && !s.replaying
+	isSettled := !seg.listed() || seg.haste != distrusted // otherwise it may yet grow, or be in the middle of a replay
+	return (seg.mark.Kept() || seg.spared) && isSettled && !s.replaying
 }
 
 // hurryRereader has the segments that wait for it read now, and waits for that until ctx ends.
@@ -122,73 +117,98 @@ func (s *Store) hurryRereader(ctx context.Context) {
 	})
 }
 
-// rescue commits again the writes of a segment of which it may have this node's only copy.
-func (s *Store) rescue(ctx context.Context, seg *logSegment) error {
-	return s.rescan(ctx, seg, func(e *segment.Entry) (want extent.Extent) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		switch d := s.dayIfAny(e.Day); {
-		case e.Day < s.horizon || d.holds(e.Keys, e.ID):
-			return want
-		case seg.unread && !seg.taken[e.Location.Offset]: // no tombstone counts, since it was written without a look at this copy
-			return extent.OfWrite(e.Keys, e.ID)
-		default:
-			return d.settle(e.Keys).missing()
-		}
-	})
+// wanted returns the share of a write of which the segment may have this node's only copy.
+func (s *Store) wanted(seg *logSegment, e *segment.Entry) (want extent.Extent) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch d := s.dayIfAny(e.Day); {
+	case e.Day < s.horizon || d.holds(e.Keys, e.ID):
+		return want
+	case seg.mark.Kept() && !seg.mark.Taken.Has(e.Location.Offset): // no tombstone counts, since it was written without a look at this copy
+		return extent.OfWrite(e.Keys, e.ID)
+	default:
+		return d.settle(e.Keys).missing()
+	}
 }
 
-// rescan scans a retired segment afresh, and commits what is wanted of each write. If every byte
-// was good, what the scan found takes the segment's place. In any case the next attempt has to wait.
-func (s *Store) rescan(ctx context.Context, seg *logSegment, wanted func(*segment.Entry) extent.Extent) error {
-	defer s.wakeFlusher.Notify() // the segment may be free to go
+// isUnchanged reports whether a quiet segment can have nothing new, and then postpones its next reading.
+// Every node has such segments after a power cut, so that must take no more than a look at their ends.
+func (s *Store) isUnchanged(seg *logSegment) bool {
+	var mark kept.Mark
+	var hasLost bool
+	if s.locked(func() { mark, hasLost = seg.mark, s.mayHaveLost(seg) }); mark.Level() != kept.Quiet || hasLost || !mark.Taken.Unbroken() {
+		return false
+	}
 	began := s.rt.Uptime()
-	postpone := func(seg *logSegment) { seg.reread.tried(began, s.rt.Uptime()) }
-	file, err := s.scan(index.Segment{Number: seg.Number})
-	if err == nil {
-		fault := file.Fault()
-		if err = s.recommit(ctx, file, wanted); err == nil {
-			s.locked(func() {
-				if seg.noteTaken(file); seg.short {
-					fault = cmp.Or(fault, errShort)
-				}
-			})
-		}
-		if errors.Is(err, wal.ErrCorrupt) { // it matters more that some bytes could not be read at all
-			err = cmp.Or(file.Unreadable, err)
-		}
-		if err = cmp.Or(err, fault); err != nil || !s.replaceSegment(seg, newLogSegment(file.Segment, retired, seg.length), postpone) {
-			_ = file.Close() // it was only read
-		}
-	} else if errors.Is(err, fs.ErrNotExist) {
-		s.forgetSegment(seg)
+	if tail, err := segment.ReadTail(s.logDir, seg.Number, mark.Taken); err != nil || tail != 0 && tail != mark.Tail {
+		return false
+	}
+	s.locked(func() { seg.reread.tried(began, s.rt.Uptime()) })
+	return true
+}
+
+// rescue scans a segment afresh, and commits what is wanted of each write. If the segment is retired and
+// every byte was good, what the scan found takes its place. In any case the next attempt has to wait.
+func (s *Store) rescue(ctx context.Context, seg *logSegment) error {
+	if s.isUnchanged(seg) {
 		return nil
 	}
-	if err != nil {
-		s.locked(func() { postpone(seg) })
+	defer s.wakeFlusher.Notify() // the segment may be free to go
+	began := s.rt.Uptime()
+	file, err := s.scan(index.Segment{Number: seg.Number})
+	if err == nil {
+		err = s.takeFrom(ctx, seg, file)
+	}
+	var raised, listed, told bool
+	s.locked(func() {
+		was, missing := seg.mark, errors.Is(err, fs.ErrNotExist)
+		switch {
+		case missing && was.Missing, was.Cleared():
+		case isFault(err):
+			s.keep(seg, kept.Loud, true)
+		case err == nil && seg.unsized:
+			s.keep(seg, kept.Quiet, true)
+		}
+		if file != nil && !was.Kept() { // its writes were all flushed
+			seg.mark.Taken, seg.mark.Tail = file.Intact, file.Tail
+		}
+		seg.reread.tried(began, s.rt.Uptime())
+		seg.mark.Missing, raised, listed, told = missing, seg.mark.Level() > was.Level(), seg.listed(), missing && was.Missing
+	})
+	replaced := err == nil && !listed && s.replaceSegment(seg, newLogSegment(file.Segment, retired, file.Length()))
+	if file != nil && !replaced {
+		_ = file.Close() // it was only read
+	}
+	if err != nil && !told {
 		s.cfg.Log.Warn("a log segment is kept, and will be read again", "segment", segment.Name(seg.Number), "err", err)
+	}
+	if raised {
+		_ = s.saveMarks() // the next edit of the list has them too
 	}
 	return err
 }
 
-// noteTaken records that the intact writes of a scan have been dealt with, so that the next one of an unread
-// segment does not bring back those that have been released or purged since. The caller holds s.mu.
-func (seg *logSegment) noteTaken(file *segment.Scanned) {
-	if !seg.unread {
-		return
+// takeFrom commits what is wanted of a scan, and returns why that may not be all.
+func (s *Store) takeFrom(ctx context.Context, seg *logSegment, file *segment.Scanned) error {
+	var wasKept bool
+	s.locked(func() { wasKept = seg.mark.Kept() })
+	err := s.recommit(ctx, seg, file)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil && wasKept {
+		seg.mark.Taken, seg.mark.Tail = seg.mark.Taken.Union(file.Intact), file.Tail
 	}
-	if seg.taken == nil {
-		seg.taken = map[int64]bool{}
+	if errors.Is(err, wal.ErrCorrupt) { // it matters more that some bytes could not be read at all
+		err = cmp.Or(file.Unreadable, err)
 	}
-	for i := range file.Entries {
-		if e := &file.Entries[i]; !e.Lost {
-			seg.taken[e.Location.Offset] = true
-		}
+	if err = cmp.Or(err, file.Fault()); err == nil && file.Length() < seg.knownLength() {
+		return errShort
 	}
+	return err
 }
 
 // recommit goes on past the writes that it cannot read, and then fails.
-func (s *Store) recommit(ctx context.Context, file *segment.Scanned, wanted func(*segment.Entry) extent.Extent) error {
+func (s *Store) recommit(ctx context.Context, seg *logSegment, file *segment.Scanned) error {
 	ctx = s.cfg.Budget.For(ctx, pace.Flush)
 	var writes []rows.Write
 	var scratch []byte
@@ -197,7 +217,7 @@ func (s *Store) recommit(ctx context.Context, file *segment.Scanned, wanted func
 	for i := range file.Entries {
 		e := &file.Entries[i]
 		err := pace.Compute(ctx, func() error {
-			switch want := wanted(e); {
+			switch want := s.wanted(seg, e); {
 			case e.Lost:
 			case !e.LabelsOnly && want.Overlaps(extent.OfWrite(e.Keys, e.ID)):
 				batch, err := file.Read(e.Location, &scratch)
@@ -217,7 +237,7 @@ func (s *Store) recommit(ctx context.Context, file *segment.Scanned, wanted func
 		}
 		if len(writes) > 0 && (bytes >= recommitBytes || i == len(file.Entries)-1) {
 			if err := s.Commit(ctx, writes); err != nil {
-				return err
+				return fmt.Errorf("%w: %w", errRecommit, err)
 			}
 			s.cfg.Log.Info("took writes back from the log", "segment", segment.Name(file.Number), "writes", len(writes))
 			s.cfg.Changed()
@@ -228,13 +248,12 @@ func (s *Store) recommit(ctx context.Context, file *segment.Scanned, wanted func
 }
 
 // replaceSegment puts another state of the same file in the place of old, which it closes. It reports false if
-// old has been deleted or replaced, or the store is closing. finish runs under s.mu.
-func (s *Store) replaceSegment(old, seg *logSegment, finish func(*logSegment)) (replaced bool) {
+// old has been deleted or replaced, or the store is closing.
+func (s *Store) replaceSegment(old, seg *logSegment) (replaced bool) {
 	s.locked(func() {
 		i := slices.Index(s.segments, old)
 		if replaced = i >= 0 && s.state == running; replaced {
-			seg.haste, seg.flushedAt, seg.reread = old.haste, old.flushedAt, old.reread
-			finish(seg)
+			seg.haste, seg.flushedAt, seg.reread, seg.mark, seg.due = old.haste, old.flushedAt, old.reread, old.mark, old.due
 			s.segments[i] = seg
 		}
 	})
@@ -242,10 +261,4 @@ func (s *Store) replaceSegment(old, seg *logSegment, finish func(*logSegment)) (
 		_ = old.Close() // whatever counts has been synced
 	}
 	return replaced
-}
-
-// forgetSegment lets go of a retired segment whose file is gone.
-func (s *Store) forgetSegment(seg *logSegment) {
-	s.locked(func() { s.segments = slices.DeleteFunc(s.segments, func(o *logSegment) bool { return o == seg }) })
-	_ = seg.Close() // whatever counts is in parts
 }

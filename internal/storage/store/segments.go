@@ -2,13 +2,13 @@ package store
 
 import (
 	"errors"
-	"io/fs"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/kept"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -38,13 +38,9 @@ func (s *Store) addSegment(file *segment.Segment, at stage, length int64) *logSe
 func (s *Store) logEdit(leaving ...*logSegment) *index.Edit {
 	list := &index.Log{Last: max(s.listed.Last, s.lastSegment), Commit: s.listed.Commit}
 	edit := &index.Edit{Log: list}
+	var marks kept.Numbers
 	for _, seg := range s.segments {
-		if seg.unread && (!seg.listed() || slices.Contains(leaving, seg)) {
-			edit.Unread = append(edit.Unread, seg.Number)
-		}
-		if seg.short {
-			edit.Short = append(edit.Short, seg.Number)
-		}
+		marks.Add(seg.Number, seg.mark)
 		switch {
 		case !seg.listed():
 		case slices.Contains(leaving, seg):
@@ -58,6 +54,7 @@ func (s *Store) logEdit(leaving ...*logSegment) *index.Edit {
 		}
 		list.Last = max(list.Last, seg.Number)
 	}
+	edit.Unread, edit.Short, edit.Stake = marks.Kept, marks.Loud, s.stake
 	return edit
 }
 
@@ -142,9 +139,7 @@ func (s *Store) tidyLog() (next time.Duration, err error) {
 		plan = s.planLog()
 	}
 	for _, seg := range plan.rest {
-		s.replaceSegment(seg, newLogSegment(&segment.Segment{Number: seg.Number}, dormant, seg.length), func(resting *logSegment) {
-			resting.unread, resting.short, resting.taken = seg.unread, seg.short, seg.taken
-		})
+		s.replaceSegment(seg, newLogSegment(&segment.Segment{Number: seg.Number}, dormant, seg.length))
 	}
 	for _, seg := range plan.remove {
 		err = errors.Join(err, s.removeSegment(seg))
@@ -153,13 +148,11 @@ func (s *Store) tidyLog() (next time.Duration, err error) {
 }
 
 func (s *Store) removeSegment(seg *logSegment) error {
-	name := segment.Name(seg.Number)
-	return disk.FreeInSteps(s.cfg.Dir, name, func() error {
-		if err := s.cfg.Dir.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) && !disk.BadInode(err) {
-			return err
-		}
-		s.forgetSegment(seg)
-		return nil
+	var mark kept.Mark
+	s.locked(func() { mark = seg.mark })
+	return kept.Remove(s.cfg.Dir, seg.Number, mark, func() {
+		s.locked(func() { s.segments = slices.DeleteFunc(s.segments, func(o *logSegment) bool { return o == seg }) })
+		_ = seg.Close() // whatever counts is in parts
 	})
 }
 

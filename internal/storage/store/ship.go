@@ -41,7 +41,7 @@ type Manifest struct {
 func (s *Store) shippingSegments() (segments []*logSegment) {
 	s.locked(func() {
 		segments = slices.DeleteFunc(slices.Clone(s.segments), func(seg *logSegment) bool {
-			return seg.stage == dormant || seg.haste == distrusted || seg.unread
+			return seg.stage == dormant || seg.haste == distrusted || seg.loud()
 		})
 	})
 	return segments

@@ -27,6 +27,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/sealfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/commit"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/kept"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/memory"
@@ -88,6 +89,8 @@ type Store struct {
 	grew, drained sched.Broadcast
 	// rereadDone is notified after each of the rereader's attempts.
 	rereadDone sched.Broadcast
+	// keptChanged is notified when a segment is kept, and when a kept one is due.
+	keptChanged sched.Broadcast
 
 	// shownDays, isBegun, isAtWork and isReplayed follow days, state and the replays that are pending, for readers that take no lock (view.go).
 	shownDays                     atomic.Pointer[[]*day]
@@ -110,14 +113,17 @@ type Store struct {
 	scrubStep      uint64
 	distrusted     *extent.Day // nil only while Open reads
 	listed         index.Log
-	unread         []uint64
-	short          []uint64
+	marks          kept.Numbers
+	storedStake    *kept.Stake
 	editCount      uint64
 	// losses and mishaps are what Losses and Mishaps return.
 	losses, mishaps uint64
 
 	edits    []*pendingEdit // waiting for editing
 	segments []*logSegment  // oldest first
+	// stake is that of the kept segments, and nil while there are none. startStake is what Config.StakeOf gave.
+	stake      *kept.Stake
+	startStake kept.Stake
 	// lastCommit numbers the last write committed, and lastNumber the last one tried.
 	lastCommit, lastNumber uint64
 	// lastShipped is lastCommit for adopted records. They count as edits of the index, since their numbers would hide the loss of earlier writes.
@@ -134,7 +140,7 @@ type Store struct {
 	readParked extent.Ranges
 	// adoptsAgainAt is the uptime at which an adoptionPause ends.
 	adoptsAgainAt time.Duration
-	// lastSegment is the highest number that an adoption has taken. It changes only under logging.
+	// lastSegment is the highest number that a start has found or an adoption has taken. It changes only under logging.
 	lastSegment uint64
 	// unreconciled is found, kept until the index has been reconciled with a bucket that was away at the start.
 	unreconciled *found

@@ -9,17 +9,15 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
-	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
-	"github.com/corvane-telemetry/stemma/internal/storage/wal"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
-// Of some files nobody can say which rows they have: a log segment that a start could not read whole, a part
-// that was found with no readable footer, a pack with no table. No word of another node about some writes
+// Of some files nobody can say which rows they have: a part that was found with no readable
+// footer, a pack with no table, and the log segments of keep.go. No word of another node about some writes
 // can clear them. They are read again now and then, and kept until no saved row anywhere is short of a copy.
 
 const givingUp = "giving up a file that cannot be read, since no row is short of a copy"
@@ -34,15 +32,24 @@ type unreadObject struct {
 }
 
 // Unread names, in order, the files whose contents are not known. Any of them may have the last copy of a row.
-func (s *Store) Unread() (names []string) {
+func (s *Store) Unread() []string {
+	names := s.UnreadObjects()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, seg := range s.segments {
-		if seg.unread {
+		if seg.loud() {
 			names = append(names, segment.Name(seg.Number))
 		}
 	}
-	return slices.Sorted(slices.Values(slices.AppendSeq(names, maps.Keys(s.unreadObjects))))
+	slices.Sort(names)
+	return names
+}
+
+// UnreadObjects is those of them that are in the bucket.
+func (s *Store) UnreadObjects() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Sorted(maps.Keys(s.unreadObjects))
 }
 
 // noteUnread remembers the files of unknown contents in a listing whose strays have been adopted.
@@ -75,7 +82,7 @@ func (s *Store) fileNamed(name string) *file {
 	return nil
 }
 
-// DropUnread tries once more to read the Unread files, and deletes those that it still cannot.
+// DropUnread tries once more to read the Unread files of the bucket, and deletes those that it still cannot.
 // The caller has just seen three copies of every saved row in the cluster, except at the times that are lost.
 // A file that may have rows of those times stays. Only a part's name says which day its rows are of.
 func (s *Store) DropUnread(ctx context.Context, lost ...extent.Period) error {
@@ -83,7 +90,7 @@ func (s *Store) DropUnread(ctx context.Context, lost ...extent.Period) error {
 		return ErrClosed
 	}
 	if len(lost) == 0 {
-		return errors.Join(s.dropUnreadSegments(ctx, false), s.dropUnreadObjects(ctx, func(string) bool { return true }))
+		return s.dropUnreadObjects(ctx, func(string) bool { return true })
 	}
 	return s.dropUnreadObjects(ctx, func(name string) bool {
 		day, _, isPart := part.ParseName(name)
@@ -91,47 +98,8 @@ func (s *Store) DropUnread(ctx context.Context, lost ...extent.Period) error {
 	})
 }
 
-// DropUnreadForPurges follows a DropUnread that has kept segments for accepted losses. If they may have purged rows,
-// it deletes those that the disk reads without an error. The purges would otherwise wait for as long as the losses last.
-func (s *Store) DropUnreadForPurges(ctx context.Context, purges tenant.Purges) error {
-	if !slices.ContainsFunc(purges, s.hadTenantOf) {
-		return nil
-	}
-	return s.dropUnreadSegments(ctx, true)
-}
-
-func (s *Store) dropUnreadSegments(ctx context.Context, keepUnreadable bool) error {
-	var unread, going []*logSegment
-	s.locked(func() {
-		unread = slices.DeleteFunc(slices.Clone(s.segments), func(seg *logSegment) bool { return !seg.unread || seg.listed() || s.replaying })
-	})
-	for _, seg := range unread {
-		err := s.rescue(ctx, seg)
-		if err != nil && !disk.Unreadable(err) && !errors.Is(err, wal.ErrCorrupt) {
-			return err
-		} else if !keepUnreadable || !disk.Unreadable(err) {
-			going = append(going, seg)
-		}
-	}
-	if len(going) == 0 {
-		return nil
-	}
-	defer s.wakeFlusher.Notify()
-	defer hold(s.logging)()
-	var edit *index.Edit
-	s.locked(func() {
-		for _, seg := range going {
-			seg.unread, seg.short = false, false
-			seg.hurry(distrusted)
-		}
-		edit = s.logEdit()
-	})
-	return s.edit(&pendingEdit{Edit: edit})
-}
-
 func (s *Store) dropUnreadObjects(ctx context.Context, mayGo func(name string) bool) error {
-	var names []string
-	if s.locked(func() { names = slices.Sorted(maps.Keys(s.unreadObjects)) }); !slices.ContainsFunc(names, mayGo) {
+	if !slices.ContainsFunc(s.UnreadObjects(), mayGo) {
 		return nil
 	}
 	if err := s.scrubbing.Acquire(ctx); err != nil {

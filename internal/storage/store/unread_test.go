@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/kept"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -20,6 +21,7 @@ import (
 func (n *node) dropUnread() {
 	sched.Sleep(ctx, n.cfg.Runtime, cmp.Or(n.cfg.KeepUnread, store.DefaultKeepUnread)+time.Millisecond)
 	require.NoError(n.t, n.DropUnread(ctx))
+	n.judge(kept.Safe)
 }
 
 func (n *node) fail(kind simdisk.Kind, suffix string, err error) {
@@ -49,8 +51,9 @@ func TestALogThatAStartCannotReadIsKeptAndReadLater(t *testing.T) {
 			n.disk.SetHook(nil)
 			w.sleep(2 * time.Minute)
 			n.checkWhole()
-			require.Empty(t, n.Unread())
+			require.Equal(t, []string{name}, n.Unread(), "a reading has ended the mark")
 			n.flushed(1)
+			require.Empty(t, n.Unread())
 		})
 	}
 }

@@ -65,7 +65,9 @@ const (
 	// stored twice, because no record can be checked without it.
 	HeaderBytes = 2 * fileHeaderBytes
 
-	recordHeaderBytes = 36
+	// RecordHeaderBytes is what a record takes besides its head and body.
+	RecordHeaderBytes = 36
+	recordHeaderBytes = RecordHeaderBytes
 	// MaxRecordBytes bounds one record. Writer.Add refuses a larger one.
 	MaxRecordBytes = 1 << 30
 )

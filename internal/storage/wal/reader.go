@@ -1,10 +1,13 @@
 package wal
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
@@ -77,6 +80,26 @@ func (r *Reader) Reopen(dir disk.Dir, name string) (*Reader, error) {
 		return nil, err
 	}
 	return &Reader{file: file, salt: r.salt}, nil
+}
+
+// SumFrom is the function of that name for the reader's file.
+func (r *Reader) SumFrom(offset int64) (uint64, error) { return SumFrom(r.file, offset) }
+
+// SumFrom returns a checksum of a file's bytes from an offset on, which is 0 only if they are all zeros.
+func SumFrom(file disk.File, offset int64) (sum uint64, err error) {
+	size, err := file.Size()
+	if err != nil || size <= offset {
+		return 0, err
+	}
+	for buf := make([]byte, min(windowBytes, size-offset)); offset < size; offset += windowBytes {
+		if err := readAt(file, buf, offset); err != nil {
+			return 0, err
+		}
+		if !bytes.Equal(buf, zeros[:len(buf)]) {
+			sum = xxh3.HashSeed(buf, sum+uint64(offset)) | 1
+		}
+	}
+	return sum, nil
 }
 
 // Close closes the file.

@@ -165,10 +165,26 @@ func (s Scanner) Scan(file disk.File, length int64) (*Contents, error) {
 	}
 	c.classify(found, durable)
 	if c.End > durable {
-		c.unsure = make([]byte, c.End-durable)
-		err = readAt(file, c.unsure, durable)
+		err = c.readUnsure(durable)
 	}
 	return c, err
+}
+
+// readUnsure reads the records past the last sync point again. They will be written back, so a misreading must not pass.
+func (c *Contents) readUnsure(from int64) error {
+	c.unsure = make([]byte, c.End-from)
+	if err := readAt(c.file, c.unsure, from); err != nil {
+		return err
+	}
+	for _, r := range slices.Backward(c.Records) {
+		if r.Offset < from {
+			break
+		}
+		if _, _, err := c.verify(c.unsure[r.Offset-from:r.End()-from], r.Location); err != nil {
+			return fmt.Errorf("%w: two readings differ: %w", ErrUnreadable, err)
+		}
+	}
+	return nil
 }
 
 // readHeader returns whichever copy of the header is intact.

@@ -71,8 +71,9 @@ type Disk struct {
 	dirs   map[string]*directory
 	faults Faults
 	hook   func(Op) error
-	mount  int        // handles from earlier mounts are detached
-	stamp  disk.Stamp // of every file
+	lies   map[[2]string]Lie // by directory and name
+	mount  int               // handles from earlier mounts are detached
+	stamp  disk.Stamp        // of every file
 	open   atomic.Int64
 }
 
@@ -133,7 +134,10 @@ func (d *Disk) PowerCut() { d.replace(d, d.rand) }
 func (d *Disk) DropUnsynced() { d.replace(d, nil) }
 
 // Wipe detaches and empties the disk.
-func (d *Disk) Wipe() { d.replace(New(0), nil) }
+func (d *Disk) Wipe() {
+	d.replace(New(0), nil)
+	d.Recant()
+}
 
 // Restore detaches and rolls the disk back to what is synced on image. Like a file system's own snapshot, that leaves no trace in the stamps.
 func (d *Disk) Restore(image *Disk) { d.replace(image, nil) }

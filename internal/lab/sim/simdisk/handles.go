@@ -107,7 +107,7 @@ func whole(apply func() error) func(bool) error {
 func (h *dirHandle) onFile(kind Kind, name string, apply func(*inode)) error {
 	return h.do(kind, name, whole(func() error {
 		f := h.dir.names[name]
-		if f == nil {
+		if f == nil || h.lie(name).Missing {
 			return syscall.ENOENT
 		} else if f.fault() != nil {
 			return f.fault()
@@ -173,8 +173,9 @@ func (h *dirHandle) Remove(name string) error {
 
 func (h *dirHandle) List() (entries []disk.Entry, err error) {
 	err = h.do(List, "", whole(func() error {
-		entries = h.dir.list()
+		entries = slices.DeleteFunc(h.dir.list(), func(e disk.Entry) bool { return h.lie(e.Name).Missing })
 		for i, e := range entries {
+			entries[i].Size = h.lie(e.Name).size(e.Size)
 			if err := h.dir.names[e.Name].fault(); err != nil {
 				entries[i] = disk.Entry{Name: e.Name, Err: &fs.PathError{Op: "stat", Path: h.name + "/" + e.Name, Err: err}}
 			}
@@ -237,7 +238,7 @@ func (h *fileHandle) ReadAt(p []byte, offset int64) (n int, err error) {
 		if h.uncached {
 			data = h.inode.onPlatter()
 		}
-		n = copy(p, data[min(offset, int64(len(data))):])
+		n = h.in.lie(h.name).read(p, data, offset)
 		return nil
 	}))
 	if err == nil && n < len(p) {
@@ -295,7 +296,7 @@ func (h *fileHandle) Sync() error {
 func (h *fileHandle) Size() (int64, error) {
 	h.in.disk.mu.Lock()
 	defer h.in.disk.mu.Unlock()
-	return int64(len(h.inode.cached)), nil
+	return h.in.lie(h.name).size(int64(len(h.inode.cached))), nil
 }
 
 func (h *fileHandle) Close() error {

@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/kept"
 )
 
 // Edit is one atomic change. A field that is left out changes nothing.
@@ -32,14 +33,16 @@ type Edit struct {
 	ScrubStep *uint64 `cbor:"10,keyasint,omitzero" json:"scrub_step,omitzero"`
 	// TenantPolicies is opaque to the store too.
 	TenantPolicies *[]byte `cbor:"11,keyasint,omitzero" json:"tenant_rules,omitzero"`
-	// Unread comes with Log. It numbers the segments that have left that list although some of their bytes could not be read.
+	// Unread comes with Log. It numbers the segments, on that list or not, that are kept.
 	Unread []uint64 `cbor:"12,keyasint,omitzero" json:"unread,omitzero"`
 	// Distrusted is the last day whose time bounds may be too narrow. An index of release 0.6.0 or earlier never has it.
 	Distrusted *extent.Day `cbor:"13,keyasint,omitzero" json:"distrusted,omitzero"`
 	// Lodged is opaque to the store, and may be dropped.
 	Lodged []byte `cbor:"14,keyasint,omitzero" json:"lodged,omitzero"`
-	// Short comes with Log. It numbers the segments, on that list or not, that may go on beyond what has been read of them.
+	// Short comes with Log. It numbers those of them that are kept after a sign of loss.
 	Short []uint64 `cbor:"15,keyasint,omitzero" json:"short,omitzero"`
+	// Stake comes with Unread. Without it, those segments may have the rows of any loss.
+	Stake *kept.Stake `cbor:"16,keyasint,omitzero" json:"stake,omitzero"`
 
 	// Bulk is not stored. It says that the edit comes with a heal or a hand-over, which a checkpoint would hold up.
 	Bulk bool `cbor:"-" json:"-"`

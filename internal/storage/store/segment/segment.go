@@ -20,6 +20,8 @@ type Segment struct {
 	Number uint64
 	// Shipped says that its records came from another node.
 	Shipped bool
+	// Torn says that a scan found bytes past its last write. They count for nothing, but may be rows.
+	Torn bool
 
 	file     *wal.Reader
 	table    *rows.SeriesTable
@@ -70,6 +72,10 @@ type Scanned struct {
 	Damaged bool
 	// Unreadable is why some of those could not be read. They may be intact, and have writes that Entries lacks.
 	Unreadable error
+	// Intact is where the writes lie that are not Lost.
+	Intact Spans
+	// Tail is a checksum of the bytes after the last of those, or 0 if they can have no write.
+	Tail uint64
 
 	contents *wal.Contents
 }
@@ -103,8 +109,12 @@ func Scan(scanner wal.Scanner, dir disk.Dir, number uint64, length int64, table 
 				s.Unreadable = err
 			}
 		}
-		s.Entries = append(s.Entries, e)
+		if s.Entries = append(s.Entries, e); !e.Lost {
+			s.Intact = s.Intact.add(e.Location)
+		}
 	}
+	s.Tail, err = contents.SumFrom(s.Intact.tail())
+	s.Torn = s.Tail != 0 || err != nil
 	contents.Records = nil
 	s.locate(s.Entries)
 	return s, nil
@@ -121,17 +131,8 @@ func (s *Scanned) Fault() error {
 // Length returns the bytes that count, which leaves out a torn tail.
 func (s *Scanned) Length() int64 { return max(s.contents.End, wal.HeaderBytes) }
 
-// Secure is Sync without a change to any byte; see wal.Contents.Secure.
+// Secure makes durable whatever the earlier process wrote and did not sync. It changes no byte, since what seems a torn tail may not be.
 func (s *Scanned) Secure() error { return s.contents.Secure() }
-
-// Sync makes durable whatever the earlier process wrote and did not sync.
-func (s *Scanned) Sync() error {
-	if s.Fault() != nil {
-		return s.Secure() // what seems to be its torn tail may not be
-	}
-	_, err := s.contents.Resume()
-	return err
-}
 
 func (s *Segment) locate(entries []Entry) {
 	s.mu.Lock()

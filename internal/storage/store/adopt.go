@@ -134,7 +134,8 @@ func (a *Adoption) Commit() error {
 		s.holdUnreplayed(&a.job, cells)
 	}})
 	if applied {
-		a.job.entries, a.job.unflushed = append(a.job.entries, entries...), append(a.job.unflushed, fresh...)
+		a.job.entries.Add(entries...)
+		a.job.unflushed = append(a.job.unflushed, fresh...)
 		a.file.Show(entries)
 	}
 	return err

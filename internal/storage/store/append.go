@@ -231,6 +231,20 @@ func knownOf(entries []segment.Entry, counts func(i int) bool) []sealfile.Day {
 	return days
 }
 
+// knownOfAll is knownOf for a long list. It calls counts once for each entry, in order.
+func knownOfAll(entries *segment.Entries, counts func(i int, e *segment.Entry) bool) (days []sealfile.Day) {
+	for first, window := range entries.Windows() {
+		for _, cell := range knownOf(window, func(i int) bool { return counts(first+i, &window[i]) }) {
+			if at := slices.IndexFunc(days, func(d sealfile.Day) bool { return d.Day == cell.Day }); at >= 0 {
+				days[at].Known = days[at].Known.Union(cell.Known)
+			} else {
+				days = append(days, cell)
+			}
+		}
+	}
+	return days
+}
+
 // stretch is consecutive writes of one stream that have the same cell and time bounds.
 type stretch struct {
 	first *segment.Entry
@@ -243,7 +257,7 @@ func (s stretch) isFollowedBy(e *segment.Entry) bool {
 		extent.SameSlot(e.MinTime, f.MinTime) && extent.SameSlot(e.MaxTime, f.MaxTime)
 }
 
-// stretchesOf joins the entries that count. A start has a hundred thousand, which make a few hundred stretches.
+// stretchesOf joins the entries that count. Thousands make only a few stretches.
 func stretchesOf(entries []segment.Entry, counts func(i int) bool) (stretches []stretch) {
 	latest := map[extent.StreamID]int{}
 	for i := range entries {

@@ -67,6 +67,7 @@ type logSegment struct {
 	// reread paces the attempts to get either kind out of it.
 	reread backoff
 
+	writes                  int64
 	firstCommit, lastCommit uint64
 	days                    []extent.Day
 }
@@ -121,7 +122,7 @@ func (seg *logSegment) require(ok bool, change string) {
 // note counts one of the segment's writes.
 func (seg *logSegment) note(e *segment.Entry) {
 	seg.firstCommit, seg.lastCommit = min(seg.firstCommit, e.Commit), max(seg.lastCommit, e.Commit)
-	seg.rows += int64(e.Rows)
+	seg.rows, seg.writes = seg.rows+int64(e.Rows), seg.writes+1
 	if !slices.Contains(seg.days, e.Day) {
 		seg.days = append(seg.days, e.Day)
 	}

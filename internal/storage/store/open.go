@@ -363,10 +363,7 @@ func (s *Store) scanPatiently(ctx context.Context, seg index.Segment) (file *seg
 func (s *Store) addScanned(file *segment.Scanned) *logSegment {
 	seg := s.addSegment(file.Segment, ended, file.Length())
 	seg.mark.Taken = file.Intact
-	for i := range file.Entries {
-		seg.note(&file.Entries[i])
-	}
-	for _, cell := range knownOf(file.Entries, func(i int) bool { return s.counts(&file.Entries[i]) }) {
+	for _, cell := range knownOfAll(&file.Entries, func(_ int, e *segment.Entry) bool { seg.note(e); return s.counts(e) }) {
 		d := s.day(cell.Day)
 		d.known = d.known.Union(cell.Known)
 		s.found.timeless.drop(cell.Day, cell.Known.Extent)

@@ -206,11 +206,11 @@ func (job *replayJob) find() {
 	for _, found := range p.segment.Find(p.day, p.extent()) {
 		for _, w := range found.Writes {
 			if found.Keys == p.keys {
-				job.entries = append(job.entries, segment.Entry{ID: w.ID, Keys: p.keys, Day: p.day, Rows: uint32(w.Rows), Location: w.Location})
+				job.entries.Add(segment.Entry{ID: w.ID, Keys: p.keys, Day: p.day, Rows: uint32(w.Rows), Location: w.Location})
 			}
 		}
 	}
-	job.unflushed = slices.Repeat([]bool{true}, len(job.entries))
+	job.unflushed = slices.Repeat([]bool{true}, job.entries.Len())
 }
 
 // endWaking follows the replay of a woken cell. Its head is due when the cell was. The caller holds s.mu.

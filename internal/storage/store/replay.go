@@ -29,7 +29,7 @@ type replayJob struct {
 	segment *logSegment
 	// parked is set for the last kind.
 	parked  *parkedCell
-	entries []segment.Entry
+	entries segment.Entries
 	// unflushed runs parallel to entries.
 	unflushed []bool
 	// planned is the writes of those entries.
@@ -46,16 +46,15 @@ func (s *Store) planReplay(jobs []replayJob) {
 	}
 	for i := range jobs {
 		job := &jobs[i]
-		job.unflushed = make([]bool, len(job.entries))
+		job.unflushed = make([]bool, job.entries.Len())
 		last := s.dayIfAny(0)
-		for j := range job.entries {
-			e := &job.entries[j]
+		s.holdUnreplayed(job, knownOfAll(&job.entries, func(j int, e *segment.Entry) bool {
 			if e.Day != last.number {
 				last = s.dayIfAny(e.Day)
 			}
 			job.unflushed[j] = !e.Lost && !last.inParts.HasWrite(e.Keys, e.ID) && s.counts(e)
-		}
-		s.holdUnreplayed(job, knownOf(job.entries, func(j int) bool { return job.unflushed[j] }))
+			return job.unflushed[j]
+		}))
 	}
 }
 
@@ -161,12 +160,29 @@ func (s *Store) replay(ctx context.Context, jobs []replayJob, finish func(failed
 }
 
 func (s *Store) replaySegment(ctx context.Context, job replayJob) (failure error) {
+	filling := sched.NewGroup(s.rt)
+	defer filling.Wait()
+	for first, entries := range job.entries.Windows() {
+		if failure = s.replayWindow(ctx, window{job.segment, entries, job.unflushed[first:]}, filling, failure); ctx.Err() != nil {
+			return nil
+		}
+	}
+	return failure
+}
+
+// window is as much of a replayJob as is unpacked at once.
+type window struct {
+	segment   *logSegment
+	entries   []segment.Entry
+	unflushed []bool
+}
+
+// replayWindow returns the segment's first failure, which may be the one that it is given.
+func (s *Store) replayWindow(ctx context.Context, job window, filling *sched.Group, failure error) error {
 	hasRoom := func() (ok bool) {
 		s.locked(func() { ok = s.headBytes < s.cfg.MaxHeadBytes-s.cfg.MaxHeadBytes/4 })
 		return ok
 	}
-	filling := sched.NewGroup(s.rt)
-	defer filling.Wait()
 	for first := 0; first < len(job.entries); {
 		var wave []replayed
 		wave, first = job.wave(first, min(waveBytes, s.cfg.MaxHeadBytes/waveShare))
@@ -213,7 +229,7 @@ type replayed struct {
 
 // wave returns the writes to read from first on, as far as so many bytes, and where the next wave begins.
 // Without memory for the segment's series a write may take any amount, so it goes alone.
-func (job replayJob) wave(first int, bytes int64) (wave []replayed, next int) {
+func (job window) wave(first int, bytes int64) (wave []replayed, next int) {
 	if job.segment.Stale() {
 		bytes = 0
 	}

@@ -214,8 +214,7 @@ func (s *Store) recommit(ctx context.Context, seg *logSegment, file *segment.Sca
 	var scratch []byte
 	var bytes int64
 	var unreadable error
-	for i := range file.Entries {
-		e := &file.Entries[i]
+	for i, e := range file.Entries.All() {
 		err := pace.Compute(ctx, func() error {
 			switch want := s.wanted(seg, e); {
 			case e.Lost:
@@ -235,7 +234,7 @@ func (s *Store) recommit(ctx context.Context, seg *logSegment, file *segment.Sca
 		} else if errors.Is(err, wal.ErrUnreadable) || errors.Is(err, wal.ErrCorrupt) {
 			unreadable = err
 		}
-		if len(writes) > 0 && (bytes >= recommitBytes || i == len(file.Entries)-1) {
+		if len(writes) > 0 && (bytes >= recommitBytes || i == file.Entries.Len()-1) {
 			if err := s.Commit(ctx, writes); err != nil {
 				return fmt.Errorf("%w: %w", errRecommit, err)
 			}

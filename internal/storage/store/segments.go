@@ -21,6 +21,9 @@ const (
 	rowsPerSeries  = 56
 	// A segment ends at maxSegmentBytes whatever its rows, or at bytesPerSeries for each series if that is more.
 	maxSegmentBytes, bytesPerSeries = 1 << 30, 512
+	// Each write takes about 10 bytes of memory while its segment is open, and 22 during a start. So a segment ends at one
+	// for each headBytesPerWrite of the heads' bound, or at leastSegmentWrites. Retired ones stay open for twice as many in all.
+	headBytesPerWrite, leastSegmentWrites = 128, 1 << 16
 	// maxLiveSegments bounds what a start reads: the heads of older segments are flushed.
 	maxLiveSegments = 4
 	// maxAdoptedSegments is the same for shipped ones, also of an earlier start, of which one heal makes one or two for each cell.
@@ -100,9 +103,14 @@ func (s *Store) writerIsFull() bool {
 	if limit == 0 {
 		limit = max(minSegmentRows, series*rowsPerSeries)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return float64(rows) >= float64(limit)*s.writerShare || s.writer.Length() >= max(maxSegmentBytes, series*bytesPerSeries) || s.writer.Stale()
+	var writes int64
+	s.locked(func() { writes = s.segments[len(s.segments)-1].writes })
+	reaches := func(count, limit int64) bool { return float64(count) >= float64(limit)*s.writerShare }
+	return reaches(rows, limit) || reaches(writes, s.maxSegmentWrites()) || s.writer.Length() >= max(maxSegmentBytes, series*bytesPerSeries) || s.writer.Stale()
+}
+
+func (s *Store) maxSegmentWrites() int64 {
+	return max(s.cfg.MaxHeadBytes/headBytesPerWrite, leastSegmentWrites)
 }
 
 // endSegment lets the active segment take no more writes. The caller holds s.logging.
@@ -160,7 +168,7 @@ type logPlan struct {
 	end            *logSegment
 	endWith        haste
 	retire, remove []*logSegment
-	// rest is the retired segments whose series take memory that is needed, and the adopted ones, which may be too many to keep open.
+	// rest is the retired segments whose series or writes take memory that is needed, and the adopted ones, which may be too many to keep open.
 	rest []*logSegment
 	next time.Duration
 }
@@ -186,7 +194,7 @@ func (s *Store) planLog() logPlan {
 		oldest = min(oldest, p.segment.Number)
 	}
 	var own, copied int
-	var keptBytes int64
+	var keptBytes, openWrites int64
 	for _, seg := range slices.Backward(s.segments) {
 		needed := seg.Number >= oldest || s.replaying
 		if seg.adopted {
@@ -199,6 +207,8 @@ func (s *Store) planLog() logPlan {
 		expired := seg.flushed() && (seg.haste == distrusted || due(seg.flushedAt+s.cfg.KeepLog) || s.diskIsFull())
 		switch {
 		case !seg.listed():
+			openWrites += seg.writes
+			stale = stale || seg.stage != dormant && openWrites > 2*s.maxSegmentWrites()
 			if keptBytes += seg.length; (expired || keptBytes > max(s.cfg.KeepLogBytes, seg.length)) && !s.spare(seg) {
 				plan.remove = append(plan.remove, seg)
 			} else if (stale || seg.adopted) && !seg.spared {

@@ -238,11 +238,19 @@ func (s *Store) day(n extent.Day) *day {
 	return s.days[i]
 }
 
-// CountIn has a pool count the store's heads, and resize its cache.
+// CountIn has a pool count the store's heads and its lists of logged writes, and resize its cache.
 func (s *Store) CountIn(pool *memory.Pool) {
 	pool.Cache("blocks", 2*s.cfg.CacheBytes, s.cache.Bytes, s.cache.Resize)
 	pool.Count("heads", s.cfg.MaxHeadBytes, func() (bytes int64) {
 		s.locked(func() { bytes = s.headBytes })
+		return bytes
+	})
+	pool.Count("log", 3*s.maxSegmentWrites()*segment.BytesPerWrite, func() (bytes int64) {
+		s.locked(func() {
+			for _, seg := range s.segments {
+				bytes += seg.writes * segment.BytesPerWrite
+			}
+		})
 		return bytes
 	})
 }

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// stripeBytes is the share of a file that one task scans.
-	stripeBytes = 8 << 20
+	// stripeBytes is the share of a file that one task scans. Small records take about as much memory again, until they are passed on.
+	stripeBytes = 2 << 20
 	// windowBytes is how much a task reads at once: little enough to stay in the CPU's cache.
 	windowBytes = 256 << 10
 	// sectorBytes is the unit in which unreadable bytes are given up.
@@ -64,6 +64,8 @@ type Scanner struct {
 	Workers int
 	// NoTail says that the file is never synced, so that intact records count wherever they are.
 	NoTail bool
+	// Visit, if set, is given the records one by one, in place of Contents.Records.
+	Visit func(Record)
 }
 
 // ErrUnreadable means that a file is there, but the disk cannot open or read it. It may be intact.
@@ -136,7 +138,7 @@ func (s Scanner) Scan(file disk.File, length int64) (*Contents, error) {
 			c.Damage, c.End = []Location{{0, max(size, HeaderBytes)}}, size
 			return c, nil
 		}
-		header, err = fileHeader{s.Magic.version(), salt, HeaderBytes}, nil
+		header = fileHeader{s.Magic.version(), salt, HeaderBytes}
 		c.Damage = []Location{{0, HeaderBytes}}
 	} else if err != nil {
 		return nil, err
@@ -145,46 +147,26 @@ func (s Scanner) Scan(file disk.File, length int64) (*Contents, error) {
 	if length > 0 {
 		size = min(size, length)
 	}
-	stripes := make([]stripe, (size+stripeBytes-1)/stripeBytes)
-	_ = sched.Each(s.Runtime, len(stripes), max(s.Workers, 1), func(i int) error {
-		stripes[i] = stripe{Reader: c.Reader, size: size}
-		stripes[i].scan(max(int64(i)*stripeBytes, HeaderBytes), int64(i+1)*stripeBytes)
-		return nil
-	})
-	byStripe, durable := make([][]Record, len(stripes)), max(header.base, length)
-	for i, st := range stripes {
-		byStripe[i] = st.found
-		durable, c.Unreadable = max(durable, st.unreadableEnd), cmp.Or(c.Unreadable, st.unreadable)
-	}
-	found := slices.Concat(byStripe...)
-	for _, r := range found {
-		durable = max(durable, r.durable)
-	}
+	durable := max(header.base, length)
 	if s.NoTail {
 		durable = max(durable, size)
 	}
-	c.classify(found, durable)
-	if c.End > durable {
-		err = c.readUnsure(durable)
-	}
-	return c, err
-}
-
-// readUnsure reads the records past the last sync point again. They will be written back, so a misreading must not pass.
-func (c *Contents) readUnsure(from int64) error {
-	c.unsure = make([]byte, c.End-from)
-	if err := readAt(c.file, c.unsure, from); err != nil {
-		return err
-	}
-	for _, r := range slices.Backward(c.Records) {
-		if r.Offset < from {
-			break
-		}
-		if _, _, err := c.verify(c.unsure[r.Offset-from:r.End()-from], r.Location); err != nil {
-			return fmt.Errorf("%w: two readings differ: %w", ErrUnreadable, err)
+	sorter := sorter{Contents: c, durable: durable, visit: s.Visit}
+	workers := int64(max(s.Workers, 1))
+	c.End = HeaderBytes
+	for from := int64(0); from < size; from += workers * stripeBytes {
+		stripes := make([]stripe, min(workers, (size-from+stripeBytes-1)/stripeBytes))
+		_ = sched.Each(s.Runtime, len(stripes), len(stripes), func(i int) error {
+			start := from + int64(i)*stripeBytes
+			stripes[i] = stripe{Reader: c.Reader, size: size}
+			stripes[i].scan(max(start, HeaderBytes), start+stripeBytes)
+			return nil
+		})
+		for i := range stripes {
+			sorter.add(&stripes[i])
 		}
 	}
-	return nil
+	return c, sorter.finish()
 }
 
 // readHeader returns whichever copy of the header is intact.
@@ -210,32 +192,77 @@ func (c *Contents) readHeader(magic Magic, rt sched.Runtime) (fileHeader, error)
 	return header, err
 }
 
-// classify sorts the bytes between and inside the records found into damage,
-// below durable, and the torn tail.
-func (c *Contents) classify(found []Record, durable int64) {
-	c.Records, c.End = found[:0], HeaderBytes
-	for _, r := range found {
-		if r.Offset < c.End {
+// sorter sorts the bytes between and inside the records found into damage, below durable, and the torn tail.
+type sorter struct {
+	*Contents
+	visit   func(Record)
+	durable int64
+	// waiting has the records from some bad bytes on that are not yet known to have been durable.
+	waiting []Record
+	// recent has where the records lie that have been passed on, and are not known to be durable.
+	recent []Location
+}
+
+// add takes the next stripe, and passes on the records that count whatever follows.
+func (s *sorter) add(st *stripe) {
+	s.durable, s.Unreadable = max(s.durable, st.unreadableEnd), cmp.Or(s.Unreadable, st.unreadable)
+	for _, r := range st.found {
+		s.durable = max(s.durable, r.durable)
+	}
+	s.recent = slices.DeleteFunc(s.recent, func(p Location) bool { return p.Offset < s.durable })
+	if len(s.waiting) > 0 {
+		st.found = append(s.waiting, st.found...)
+	}
+	for s.waiting, st.found = st.found, nil; len(s.waiting) > 0; s.waiting = s.waiting[1:] {
+		r := s.waiting[0]
+		if r.Offset < s.End {
 			continue
 		}
-		if (r.Offset > c.End && r.Offset > durable) || (r.BodyLost && r.Offset >= durable) {
-			break
+		if (r.Offset > s.End && r.Offset > s.durable) || (r.BodyLost && r.Offset >= s.durable) {
+			return
 		}
-		if r.Offset > c.End {
-			c.Damage = append(c.Damage, Location{c.End, r.Offset - c.End})
-		}
-		if r.BodyLost {
-			c.Damage = append(c.Damage, r.Location)
-		}
-		if len(r.Head) > 0 {
-			c.Records = append(c.Records, r)
-		}
-		c.End = r.End()
+		s.accept(r)
 	}
-	if c.End < durable {
-		c.Damage = append(c.Damage, Location{c.End, durable - c.End})
-		c.End = max(c.End, min(durable, c.Size))
+}
+
+func (s *sorter) accept(r Record) {
+	if r.Offset > s.End {
+		s.Damage = append(s.Damage, Location{s.End, r.Offset - s.End})
 	}
+	if r.BodyLost {
+		s.Damage = append(s.Damage, r.Location)
+	}
+	if s.End = r.End(); r.Offset >= s.durable {
+		s.recent = append(s.recent, r.Location)
+	}
+	switch {
+	case len(r.Head) == 0:
+	case s.visit != nil:
+		s.visit(r)
+	default:
+		s.Records = append(s.Records, r)
+	}
+}
+
+// finish reads the records past the last sync point again. They will be written back, so a misreading must not pass.
+func (s *sorter) finish() error {
+	if s.End < s.durable {
+		s.Damage = append(s.Damage, Location{s.End, s.durable - s.End})
+		s.End = max(s.End, min(s.durable, s.Size))
+	}
+	if s.End <= s.durable {
+		return nil
+	}
+	s.unsure = make([]byte, s.End-s.durable)
+	if err := readAt(s.file, s.unsure, s.durable); err != nil {
+		return err
+	}
+	for _, p := range s.recent {
+		if _, _, err := s.verify(s.unsure[p.Offset-s.durable:p.End()-s.durable], p); err != nil {
+			return fmt.Errorf("%w: two readings differ: %w", ErrUnreadable, err)
+		}
+	}
+	return nil
 }
 
 // stripe finds the records that start in one range of a file.

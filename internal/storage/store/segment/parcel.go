@@ -32,7 +32,6 @@ type Pick struct {
 // Those are the writes that lie wholly in wants, and the labels of all other records on the keys of wants.
 func (s *Segment) Picks(wants extent.ByDay, from, to int64) (picks []Pick) {
 	for _, l := range s.lanesOn(wants.Keys()) {
-		writes := l.writes[sort.Search(len(l.writes), func(i int) bool { return l.writes[i].offset >= from }):]
 		defining := l.defining[sort.Search(len(l.defining), func(i int) bool { return l.defining[i].Offset >= from }):]
 		labelsBefore := func(offset int64) {
 			for ; len(defining) > 0 && defining[0].Offset < offset; defining = defining[1:] {
@@ -40,12 +39,15 @@ func (s *Segment) Picks(wants extent.ByDay, from, to int64) (picks []Pick) {
 			}
 		}
 		want := wants.On(l.day).Clip(l.keys)
-		for i := 0; i < len(writes) && writes[i].offset < to && !want.IsEmpty(); i++ {
-			if w := writes[i]; want.HasWrite(l.keys, w.id()) {
-				if labelsBefore(w.offset); len(defining) > 0 && defining[0].Offset == w.offset {
+		for w := range l.writesFrom(from) {
+			if w.Location.Offset >= to || want.IsEmpty() {
+				break
+			}
+			if want.HasWrite(l.keys, w.ID) {
+				if labelsBefore(w.Location.Offset); len(defining) > 0 && defining[0] == w.Location {
 					defining = defining[1:]
 				}
-				picks = append(picks, Pick{Write: Write{w.id(), int64(w.rows), w.location()}})
+				picks = append(picks, Pick{Write: w})
 			}
 		}
 		labelsBefore(to)

@@ -60,9 +60,9 @@ func TestAParcelBringsTheLabelsOfEarlierWrites(t *testing.T) {
 	for name, table := range map[string]*rows.SeriesTable{"with room for the series": rows.NewSeriesTable(0), "with none": rows.NewSeriesTable(2000)} {
 		scanned, err := segment.Scan(wal.Scanner{Runtime: sched.Real}, dir, 1, 0, table)
 		require.NoError(t, err, name)
-		require.Len(t, scanned.Entries, 4)
+		require.Equal(t, 4, scanned.Entries.Len())
 		var scratch []byte
-		for i, e := range scanned.Entries {
+		for i, e := range scanned.Entries.All() {
 			if i == 3 { // whose own definitions are read with it
 				scanned.ForgetSeries()
 			}
@@ -97,7 +97,7 @@ func FuzzParcel(f *testing.F) {
 		require.NoError(t, err)
 		require.False(t, scanned.Damaged)
 		var scratch []byte
-		for _, e := range scanned.Entries {
+		for _, e := range scanned.Entries.All() {
 			_, _ = scanned.Read(e.Location, &scratch)
 			_ = scanned.Pack(new(segment.Parcel), []segment.Pick{{Write: segment.Write{Location: e.Location}, LabelsOnly: e.Rows%2 == 0}})
 		}

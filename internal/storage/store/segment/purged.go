@@ -11,7 +11,8 @@ func (s *Segment) noteRefused(entries []Entry) {
 	defer s.mu.Unlock()
 	for _, e := range entries {
 		if e.Location.Size > 0 {
-			s.refused = append(s.refused, lane{laneKey: laneKey{e.Day, e.Keys}, writes: []located{{offset: e.Location.Offset, size: uint32(e.Location.Size)}}})
+			s.refused = append(s.refused, lane{laneKey: laneKey{e.Day, e.Keys}})
+			s.refused[len(s.refused)-1].add(&e)
 		}
 	}
 }
@@ -40,8 +41,11 @@ func (s *Segment) Purged(purges tenant.Purges) (found []string) {
 		if s.Shipped { // it spells out series of which it has no row
 			find(func(p tenant.Purge) bool { return p.Series != nil })
 		}
-		for i := 0; i < len(l.writes) && len(open) > 0; i++ {
-			packed, err := s.Read(l.writes[i].location(), &scratch)
+		for w := range l.writesFrom(0) {
+			if len(open) == 0 {
+				break
+			}
+			packed, err := s.Read(w.Location, &scratch)
 			if err != nil {
 				find(func(tenant.Purge) bool { return true })
 				break

@@ -40,7 +40,7 @@ func TestASegmentIsReadWithNoRoomForItsSeries(t *testing.T) {
 	require.NoError(t, err)
 	var scratch []byte
 	for range 2 { // a replay, and then a peer's wants
-		for i, e := range scanned.Entries {
+		for i, e := range scanned.Entries.All() {
 			packed, err := scanned.Read(e.Location, &scratch)
 			require.NoError(t, err)
 			want, got := writes[i].Batch.Unpack(), packed.Unpack()

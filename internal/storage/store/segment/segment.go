@@ -36,29 +36,6 @@ type Segment struct {
 	refused []lane
 }
 
-// A lane lists the readable writes of one cell. The list only grows.
-type lane struct {
-	laneKey
-	writes []located
-	// defining has the records that spell out series, whether they are writes or not.
-	defining []wal.Location
-}
-
-type laneKey struct {
-	day  extent.Day
-	keys extent.Range
-}
-
-// located is kept for every write in the log, so it is small.
-type located struct {
-	stream          extent.StreamID
-	offset          int64
-	seq, size, rows uint32
-}
-
-func (w located) id() extent.WriteID     { return extent.WriteID{Stream: w.stream, Seq: w.seq} }
-func (w located) location() wal.Location { return wal.Location{Offset: w.offset, Size: int64(w.size)} }
-
 func newSegment(number uint64, file *wal.Reader, table *rows.SeriesTable) *Segment {
 	return &Segment{Number: number, file: file, table: table, decoder: rows.NewDecoder(table), byDay: map[extent.Day][]*lane{}, byKey: map[laneKey]*lane{}}
 }
@@ -67,7 +44,7 @@ func newSegment(number uint64, file *wal.Reader, table *rows.SeriesTable) *Segme
 type Scanned struct {
 	*Segment
 	// Entries are the writes whose ids can be read, in log order.
-	Entries []Entry
+	Entries Entries
 	// Damaged means that bytes which were once durable are bad.
 	Damaged bool
 	// Unreadable is why some of those could not be read. They may be intact, and have writes that Entries lacks.
@@ -85,39 +62,56 @@ type Scanned struct {
 // which of them have lost their labels.
 func Scan(scanner wal.Scanner, dir disk.Dir, number uint64, length int64, table *rows.SeriesTable) (*Scanned, error) {
 	scanner.Magic = Magic
+	var entries Entries
+	var malformed bool
+	scanner.Visit = func(r wal.Record) {
+		if e, err := parseEntry(r); err == nil {
+			entries.Add(e)
+		} else {
+			malformed = true
+		}
+	}
 	contents, err := scanner.Open(dir, Name(number), length)
 	if err != nil {
 		return nil, fmt.Errorf("log segment %s: %w", Name(number), err)
 	}
 	s := &Scanned{
 		Segment:  newSegment(number, contents.Reader, table),
-		Entries:  make([]Entry, 0, len(contents.Records)),
-		Damaged:  len(contents.Damage) > 0,
+		Entries:  entries,
+		Damaged:  malformed || len(contents.Damage) > 0,
 		contents: contents, Unreadable: contents.Unreadable,
 	}
 	s.definers, s.Shipped = &definers{noted: map[int64]bool{}}, contents.Version == wal.LogFormatAdopted
-	var scratch []byte
-	for _, r := range contents.Records {
-		e, err := parseEntry(r)
-		if err != nil {
-			s.Damaged = true
-			continue
+	if s.Damaged {
+		s.findLost()
+	}
+	for _, window := range s.Entries.Windows() {
+		for i := range window {
+			if !window[i].Lost {
+				s.Intact = s.Intact.add(window[i].Location)
+			}
 		}
-		if s.Damaged && !e.Lost {
+		s.locate(window)
+	}
+	s.Tail, err = contents.SumFrom(s.Intact.tail())
+	s.Torn = s.Tail != 0 || err != nil
+	return s, nil
+}
+
+// findLost marks the writes that cannot be decoded.
+func (s *Scanned) findLost() {
+	var checked Entries
+	var scratch []byte
+	for _, e := range s.Entries.All() {
+		if !e.Lost {
 			_, err := s.Read(e.Location, &scratch)
 			if e.Lost = err != nil; errors.Is(err, wal.ErrUnreadable) {
 				s.Unreadable = err
 			}
 		}
-		if s.Entries = append(s.Entries, e); !e.Lost {
-			s.Intact = s.Intact.add(e.Location)
-		}
+		checked.Add(*e)
 	}
-	s.Tail, err = contents.SumFrom(s.Intact.tail())
-	s.Torn = s.Tail != 0 || err != nil
-	contents.Records = nil
-	s.locate(s.Entries)
-	return s, nil
+	s.Entries = checked
 }
 
 // Fault returns why the segment may have writes that the scan could not give, or nil. Another scan may find them.
@@ -152,7 +146,7 @@ func (s *Segment) locate(entries []Entry) {
 			l.defining = append(l.defining, e.Location)
 		}
 		if !e.LabelsOnly {
-			l.writes = append(l.writes, located{e.ID.Stream, e.Location.Offset, e.ID.Seq, uint32(e.Location.Size), e.Rows})
+			l.add(e)
 		}
 	}
 }
@@ -204,9 +198,9 @@ func (s *Segment) Find(day extent.Day, want extent.Extent) []Found {
 			continue
 		}
 		found := Found{Keys: l.keys}
-		for _, w := range l.writes {
-			if ids.Has(w.id()) {
-				found.Writes = append(found.Writes, Write{w.id(), int64(w.rows), w.location()})
+		for w := range l.writesFrom(0) {
+			if ids.Has(w.ID) {
+				found.Writes = append(found.Writes, w)
 			}
 		}
 		if len(found.Writes) > 0 {

@@ -150,16 +150,14 @@ func TestALogThatAStartCannotReadIsStillACopy(t *testing.T) {
 func TestAcceptingALossKeepsALogThatCannotBeRead(t *testing.T) {
 	play(t, func(s *story) {
 		s.saveParts(1, s.Hosts...)
-		rotAll(s.Hosts...)
-		s.Converge()
-		s.NotEmpty(s.Holes(s.c).Accepted)
-
 		s.save(s.a)
 		s.a.Kill()
 		logs := logsOf(s.a)
 		defer s.a.FailReads(simdisk.Read, logs)()
 		s.a.AwaitServing()
+		rotAll(s.Hosts...)
 		s.Converge()
+		s.NotEmpty(s.Holes(s.c).Accepted)
 		s.AddHost().AwaitServing()
 		s.NoError(s.Drain(s.a.ID, false))
 		s.Await("the drain ends", func() bool {

@@ -239,7 +239,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		Runtime: background, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Table: n.Table, Log: log, Metrics: cfg.Metrics,
 		Budget: n.Budget, CycleBytes: cfg.RepairCycleBytes, FlushRows: cfg.RepairFlushRows, ShareBytes: cfg.RepairShareBytes,
 		Processors: cmp.Or(cfg.Workers, store.DefaultWorkers),
-		Overloaded: cfg.Overloaded,
+		Overloaded: cfg.Overloaded, Memory: n.Memory,
 	})
 	n.Keeper = keep.New(keep.Config{
 		Runtime: background, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Fetcher: n.Fetcher, Budget: n.Budget, Log: log,

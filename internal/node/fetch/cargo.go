@@ -147,9 +147,8 @@ func (f *Fetcher) allowShipping(offers [][]*source) {
 	if len(rows) == 0 {
 		return
 	}
-	// A log takes room for its parts too, and several are shipped at once.
-	const roomShare = 2 * 2 * shipmentsPerSource
-	room, now := f.store.RoomToAdopt()/roomShare, f.rt.Uptime()
+	// Several are shipped at once. Each reserves its room only as it begins.
+	room, now := f.store.RoomToAdopt()/shipmentsPerSource, f.rt.Uptime()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	q := &f.queue

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -182,4 +183,15 @@ func TestTheReceiversSpeedCountsOnlyTheTimeOfItsShipments(t *testing.T) {
 	in.change(-1, time.Hour+time.Second/2)
 	require.InDelta(t, 100e6, in.speed(time.Hour+10*time.Second), 1)
 	require.Zero(t, in.speed(2*time.Hour))
+}
+
+func TestLargeParcelsAreAskedForOneByOne(t *testing.T) {
+	const ceiling = 32 << 20
+	for size, want := range map[int64]int{1 << 20: mostParcelsAhead, 7 << 20: 3, 15 << 20: 1, 100 << 20: 1} {
+		sizes := append(slices.Repeat([]int64{1000}, 1000), size)
+		ahead, memory := parcelsAhead(sizes, ceiling)
+		require.Equal(t, want, ahead, "parcels of %d bytes", size)
+		require.Greater(t, memory, int64(ahead)*size, "the one that is being written is not charged")
+		require.LessOrEqual(t, memory, max(ceiling, 2*size))
+	}
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -91,6 +92,8 @@ type Config struct {
 	Metrics  prometheus.Registerer
 	// Overloaded, if set, returns an error while the process has no memory for more rows.
 	Overloaded func() error
+	// Memory, if set, is charged for the parcels of log that are on their way.
+	Memory *memory.Pool
 	// CycleBytes is what one cycle may fetch, and the most that is planned ahead or under way.
 	// A cycle moves at least one block, and the next starts at once, so this is not a rate.
 	CycleBytes int64
@@ -117,6 +120,7 @@ type Fetcher struct {
 	// Calls take turns only with their like, so that none waits behind those that the budget holds back.
 	serving, servingLarge [Bulk + 1]*sched.Semaphore
 	servingLog, offering  *sched.Semaphore
+	parcels               *memory.Queue
 	bytesIn, bytesOut     atomic.Int64
 	roomForBulk           atomic.Bool
 	// Only the tasks of Run use wanters.
@@ -137,6 +141,7 @@ func New(cfg Config) *Fetcher {
 		servingLog: sched.NewSemaphore(cfg.Runtime, servedAtOnce), offering: sched.NewSemaphore(cfg.Runtime, servedAtOnce),
 		queue: queue{budget: cfg.CycleBytes, records: map[quorum.NodeID]*record{}, unshipped: map[route]time.Duration{}, mayLack: true, repairing: true, repairBegan: cfg.Runtime.Uptime()},
 	}
+	f.parcels = cfg.Memory.Class("shipments", cfg.Store.ShipmentBytes()).Queue(cfg.Runtime, memory.Order{})
 	f.queue.intake.total = &f.bytesIn
 	for u := range f.serving {
 		f.serving[u], f.servingLarge[u] = sched.NewSemaphore(cfg.Runtime, servedAtOnce), sched.NewSemaphore(cfg.Runtime, largeServedAtOnce)

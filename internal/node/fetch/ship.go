@@ -76,13 +76,33 @@ func (f *Fetcher) countParcel(b *batch, reply *parcelReply, asked time.Duration)
 	f.queue.intake.computing += reply.Computing
 }
 
+// parcelsAhead returns how many of a shipment's calls are under way at once, and the memory for them and for the parcel that is being written.
+// A parcel has at least one whole write, so it may have any size. They are then fewer, to stay within a ceiling.
+func parcelsAhead(sizes []int64, ceiling int64) (ahead int, memory int64) {
+	largest := max(slices.Max(sizes), 1)
+	ahead = min(max(len(sizes)/parcelsPerCall, leastParcelsAhead), mostParcelsAhead, len(sizes), int(max(ceiling/largest-1, 1)))
+	return ahead, int64(ahead+1) * largest
+}
+
 // adopt copies one segment's share of a batch. Whatever has come is committed, even if the source then fails.
 func (f *Fetcher) adopt(ctx, reading context.Context, b *batch, wants extent.ByDay, m store.Manifest) error {
-	if len(m.Ends) != len(m.Bytes) {
+	if len(m.Ends) != len(m.Bytes) || len(m.Bytes) == 0 || slices.Min(m.Bytes) < 0 {
 		return errors.New("malformed manifest")
 	}
-	adoption, err := f.store.Adopt(ctx, wants, m.Records)
-	if err != nil {
+	ahead, memory := parcelsAhead(m.Bytes, f.parcels.Ceiling())
+	if f.parcels.Wait(reading, memory) != nil {
+		return errStopped
+	}
+	defer f.parcels.Release(memory)
+	var bytes int64
+	for _, size := range m.Bytes {
+		bytes += size
+	}
+	adoption, err := f.store.Adopt(ctx, wants, m.Records, bytes)
+	if errors.Is(err, store.ErrNoRoomToAdopt) { // others were planned for the same room
+		f.barShipping(b, func(job) bool { return true })
+		return errStopped
+	} else if err != nil {
 		return err
 	}
 	defer adoption.Close()
@@ -102,13 +122,12 @@ func (f *Fetcher) adopt(ctx, reading context.Context, b *batch, wants extent.ByD
 		if i > 0 {
 			order.From = m.Ends[i-1]
 		}
-		return call(ctx, f, fetchParcel, b.node, &parcelRequest{order, b.urgency, f.view.Tenants().Mark()})
+		return call(ctx, f, fetchParcel, b.node, &parcelRequest{order, b.urgency, f.view.Tenants().Mark(), m.Bytes[i]})
 	}
 	left, cutShort := m.Bytes, f.awaiting(b, 0)
 	if cutShort != nil {
 		return cutShort
 	}
-	ahead := min(max(len(m.Ends)/parcelsPerCall, leastParcelsAhead), mostParcelsAhead)
 	f.countShipment(b, 1) // the syncs that begin and end it say nothing of the speed
 	ended := sync.OnceFunc(func() { f.countShipment(b, -1) })
 	defer ended()

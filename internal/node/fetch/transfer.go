@@ -117,6 +117,8 @@ type (
 		Urgency Urgency
 		// Policies is the Mark of the asker's policies for tenants.
 		Policies tenant.Policies `cbor:"Rules"`
+		// Bytes is the size that the manifest gave.
+		Bytes int64 `cbor:",omitempty"`
 	}
 	// parcelReply's payload is the Bytes of a segment.Parcel.
 	parcelReply struct {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -19,6 +20,12 @@ import (
 // adoptionPause is how long nothing is adopted after a replay of an adopted segment has failed.
 const adoptionPause = 10 * time.Minute
 
+// adoptedShare is the part of the disk's room, by its denominator, that unflushed adopted segments may take. Their parts need room too.
+const adoptedShare = 4
+
+// ErrNoRoomToAdopt means that a shipment is larger than RoomToAdopt.
+var ErrNoRoomToAdopt = errors.New("no room for a shipped log")
+
 // Adoption takes in the parcels of one Manifest. It is for one task, which must end with Close.
 type Adoption struct {
 	store *Store
@@ -27,16 +34,31 @@ type Adoption struct {
 	job   replayJob
 	// hasWrites says that more than labels have been added.
 	hasWrites bool
+	// reserved is its share of Store.adoptingBytes.
+	reserved int64
 }
 
-// Adopt begins a segment for so many records, whose writes must lie in wants.
-func (s *Store) Adopt(ctx context.Context, wants extent.ByDay, records uint64) (*Adoption, error) {
+// Adopt begins a segment for so many records and bytes, whose writes must lie in wants.
+func (s *Store) Adopt(ctx context.Context, wants extent.ByDay, records uint64, bytes int64) (*Adoption, error) {
 	if !s.isRunning() {
 		return nil, ErrClosed
 	}
 	if err := s.fillReserves(); err != nil {
 		return nil, err
 	}
+	if !s.reserveToAdopt(bytes) {
+		return nil, ErrNoRoomToAdopt
+	}
+	a, err := s.beginAdoption(ctx, wants, records)
+	if err != nil {
+		s.locked(func() { s.adoptingBytes -= bytes })
+		return nil, err
+	}
+	a.reserved = bytes
+	return a, nil
+}
+
+func (s *Store) beginAdoption(ctx context.Context, wants extent.ByDay, records uint64) (*Adoption, error) {
 	var number uint64
 	release := hold(s.logging)
 	s.locked(func() {
@@ -130,6 +152,7 @@ func (a *Adoption) Commit() error {
 		for i := range entries {
 			seg.note(&entries[i])
 		}
+		a.unreserve(length - seg.length)
 		seg.length, s.lastShipped, applied = length, max(s.lastShipped, seg.lastCommit), true
 		s.holdUnreplayed(&a.job, cells)
 	}})
@@ -175,8 +198,17 @@ func (a *Adoption) plan(entries []segment.Entry, length int64) (edit *index.Edit
 func (a *Adoption) Close() {
 	s := a.store
 	a.file.End()
-	s.locked(func() { s.toReplay = append(s.toReplay, a.job) })
+	s.locked(func() {
+		a.unreserve(a.reserved)
+		s.toReplay = append(s.toReplay, a.job)
+	})
 	s.wakeReplayer.Notify()
+}
+
+// unreserve gives back room for bytes that have come, or never will. The caller holds s.mu.
+func (a *Adoption) unreserve(bytes int64) {
+	bytes = min(bytes, a.reserved)
+	a.reserved, a.store.adoptingBytes = a.reserved-bytes, a.store.adoptingBytes-bytes
 }
 
 // endAdoption follows the replay of an adopted segment. The caller holds s.mu.
@@ -186,16 +218,34 @@ func (s *Store) endAdoption(seg *logSegment, failed bool) {
 	}
 }
 
-// RoomToAdopt returns how many bytes of log the node may be shipped. It is 0 while the log is not known to be
+// RoomToAdopt returns how many more bytes of log the node may be shipped. It is 0 while the log is not known to be
 // readable, since each new copy would count until its replay had failed too, and would then be kept.
-func (s *Store) RoomToAdopt() int64 {
-	var refused bool
-	s.locked(func() {
-		refused = s.reserve.short || s.rt.Uptime() < s.adoptsAgainAt || slices.ContainsFunc(s.segments, (*logSegment).loud)
-	})
+func (s *Store) RoomToAdopt() (room int64) {
 	free, _, err := s.reserve.space()
+	s.locked(func() { room = s.roomToAdopt(free, err) })
+	return room
+}
+
+func (s *Store) reserveToAdopt(bytes int64) (fits bool) {
+	free, _, err := s.reserve.space()
+	s.locked(func() {
+		if fits = bytes <= s.roomToAdopt(free, err); fits {
+			s.adoptingBytes += bytes
+		}
+	})
+	return fits
+}
+
+func (s *Store) roomToAdopt(free int64, err error) int64 {
+	refused := s.reserve.short || s.rt.Uptime() < s.adoptsAgainAt || slices.ContainsFunc(s.segments, (*logSegment).loud)
 	if refused || err != nil {
 		return 0
 	}
-	return free
+	var unflushed int64
+	for _, seg := range s.segments {
+		if seg.Shipped && seg.listed() {
+			unflushed += seg.length
+		}
+	}
+	return max((free+unflushed)/adoptedShare-unflushed-s.adoptingBytes, 0)
 }

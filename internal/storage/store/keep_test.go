@@ -167,7 +167,7 @@ func TestAnIndexThatLosesItsEndCutsNoAdoptedLog(t *testing.T) {
 			source.write(5)
 			wants := extent.ByDay{}.With(today, ids(1, 5))
 			m := source.Manifests(wants, 1<<20)[0]
-			adoption, err := n.Adopt(ctx, wants, m.Records)
+			adoption, err := n.Adopt(ctx, wants, m.Records, m.Bytes[0])
 			require.NoError(t, err)
 			order := store.ParcelOrder{Number: m.Number, Salt: m.Salt, Wants: wants, To: m.Ends[0]}
 			parcel, err := source.ReadParcel(ctx, order, func(size int) []byte { return make([]byte, size) })

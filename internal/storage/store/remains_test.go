@@ -65,7 +65,7 @@ func TestLabelsThatWereShippedWithoutRowsAreFoundInTheLog(t *testing.T) {
 		parcel, err := source.ReadParcel(ctx, order, func(size int) []byte { return make([]byte, size) })
 		require.NoError(t, err)
 
-		adoption, err := n.Adopt(ctx, wants, m.Records)
+		adoption, err := n.Adopt(ctx, wants, m.Records, m.Bytes[0])
 		require.NoError(t, err)
 		require.NoError(t, adoption.Add(parcel.Bytes, parcel.Tenants))
 		require.NoError(t, adoption.Commit())

@@ -134,7 +134,9 @@ func (s *Store) replay(ctx context.Context, jobs []replayJob, finish func(failed
 	if ctx.Err() != nil {
 		return
 	}
+	var full bool
 	s.locked(func() {
+		full = s.diskIsFull()
 		for _, job := range jobs {
 			for _, cell := range job.planned {
 				d := s.dayIfAny(cell.Day)
@@ -150,6 +152,9 @@ func (s *Store) replay(ctx context.Context, jobs []replayJob, finish func(failed
 		finish(failures != nil)
 		s.noteReplaying()
 	})
+	if full { // the heads that were cut when it filled lacked these writes
+		s.Cut(extent.All)
+	}
 	s.grew.Notify() // what goes by the heads has more to look at
 	s.drained.Notify()
 	s.wakeFlusher.Notify()

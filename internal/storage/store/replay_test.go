@@ -39,7 +39,7 @@ func TestReplayGivesWayToRepairButNotForLong(t *testing.T) {
 func TestAFullSegmentIsFlushedOnlyOnceShippedWritesAreReplayed(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		n := w.started(store.Config{SegmentRows: 100})
-		adoption, err := n.Adopt(ctx, nil, 1)
+		adoption, err := n.Adopt(ctx, nil, 1, 0)
 		require.NoError(t, err)
 		n.write(5)
 		w.sleep(10 * time.Second)
@@ -75,7 +75,7 @@ func TestAStartFlushesNothingForTheNumberOfItsShippedSegments(t *testing.T) {
 		n := w.started(store.Config{})
 		n.write(5)
 		for range 10 {
-			_, err := n.Adopt(ctx, nil, 1)
+			_, err := n.Adopt(ctx, nil, 1, 0)
 			require.NoError(t, err)
 		}
 		n.start()

@@ -91,6 +91,12 @@ func (s *Store) Manifests(wants extent.ByDay, parcelBytes int64) (all []Manifest
 	return all
 }
 
+// ShipmentBytes is how much memory the parcels that are on their way to this node may take.
+func (s *Store) ShipmentBytes() int64 {
+	const headShare, least = 3, 16 << 20
+	return max(s.cfg.MaxHeadBytes/headShare, least)
+}
+
 // ParcelOrder asks for one parcel of a Manifest.
 type ParcelOrder struct {
 	Number, Salt uint64

@@ -138,6 +138,8 @@ type Store struct {
 	toReplay        []replayJob
 	// readParked is the keys on which reads have ended the parking.
 	readParked extent.Ranges
+	// adoptingBytes is what the adoptions that are under way have yet to commit.
+	adoptingBytes int64
 	// adoptsAgainAt is the uptime at which an adoptionPause ends.
 	adoptsAgainAt time.Duration
 	// lastSegment is the highest number that a start has found or an adoption has taken. It changes only under logging.

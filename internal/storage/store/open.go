@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -274,6 +275,8 @@ func (s *Store) readLog(ctx context.Context, entries []disk.Entry, loaded index.
 		}
 		if file == nil || file.Fault() != nil {
 			s.keep(seg, kept.Loud, !s.found.indexDamaged)
+			// Bytes that could not be read may be the zeros past the last write, so only the index can give the length.
+			seg.length, seg.unsized = cmp.Or(toScan[i].Length, seg.length), toScan[i].Length == 0
 		}
 		if file == nil || file.Damaged {
 			s.cfg.Log.Error("a log segment is missing, damaged or unreadable", "segment", segment.Name(toScan[i].Number), "err", failures[i])

@@ -272,7 +272,7 @@ func (s *Store) scrubLog(ctx context.Context, report *ScrubReport) error {
 	s.locked(func() {
 		for _, seg := range s.segments {
 			if seg.listed() {
-				segments, lengths[seg] = append(segments, seg), seg.length
+				segments, lengths[seg] = append(segments, seg), seg.knownLength()
 			}
 		}
 	})

@@ -51,7 +51,7 @@ func (s *Store) logEdit(leaving ...*logSegment) *index.Edit {
 				list.Commit = max(list.Commit, seg.lastCommit)
 			}
 		case seg.stage == ended:
-			list.Segments = append(list.Segments, index.Segment{Number: seg.Number, Length: seg.length})
+			list.Segments = append(list.Segments, index.Segment{Number: seg.Number, Length: seg.knownLength()})
 		default:
 			list.Segments = append(list.Segments, index.Segment{Number: seg.Number})
 		}

@@ -386,3 +386,20 @@ func TestAnUnreadPackStaysForALossOfAnyDay(t *testing.T) {
 		require.Equal(t, []string{name}, n.Stats().Unread)
 	})
 }
+
+func TestAStartThatCannotReadALogLeavesNoFalseDamage(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{})
+		n.write(30)
+		n.kill()
+		name := n.files("data", ".log")[0]
+		n.disk.Put("data", name, append(n.disk.Bytes("data", name), make([]byte, 5000)...)) // as are written ahead
+		n.fail(simdisk.Read, name, syscall.EIO)
+		require.True(t, n.start().Damaged)
+		n.kill()
+		n.disk.SetHook(nil)
+		require.False(t, n.start().Damaged)
+		w.sleep(time.Second)
+		n.checkWhole()
+	})
+}

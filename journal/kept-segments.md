@@ -32,5 +32,6 @@ The marks use the index's two old lists of numbers, so 0.8.0 keeps what it would
 
 ## Wrong guesses
 
+- A seal at first spared a start from keeping anything. But it shows only which writes the node knew, and [the index may know them too](bugs/misread-tail-that-the-index-knows.md).
 - A segment with a fault was still spared after its verdict, since the node remembers a lost part for as long as the loss stands. A verdict now ends that too.
 - A start writes the records past the last sync point back, from a second reading that nothing checked. That reading is now verified.

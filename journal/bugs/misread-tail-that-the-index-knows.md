@@ -1,14 +1,9 @@
-# A misread end of the log is cut off if the index names its writes (open)
+# A misread end of the log was cut off if the index named its writes
 
 - **Found by** an independent test of every path that deletes a copy.
-- **How it shows.** A start truncates a log segment whose end reads as zeros for a moment, although the node has a seal. If that was the last copy, its rows are a hole for good.
-- **To repeat it.**
-  1. Start three nodes with seals, stop one, and write.
-  2. Flip a bit in the `index` of a second node. Kill control, write some more, and scrub that node, which rewrites its index with every write that it knows.
-  3. Kill both nodes, and empty the other's disk. Put zeros over the later writes in the scrubbed node's segment.
-  4. Start all. The segment is cut at the zeros, so putting the bytes back cannot help.
-
-  Without the flipped bit, the segment is kept, and the rows return with the bytes.
-- **Cause.** `Begin` keeps a doubtful tail only if control counts more commits, or if `BehindSeal` finds that the seal knows writes that the disk does not. Here the index knows them all, though neither a part nor the scanned log holds them.
-- **A possible fix,** not tried. Also call `doubtTails` when writes that the index knows are not held.
-- **Test.** `TestKnownAMisreadTailIsKeptIfTheIndexNamesItsWrites`.
+- **How it showed.** With control away, a scrub rewrote a node's index with every write that it knew. The node was killed, and its next start read the end of the log as zeros. It truncated the last copy, although it had a seal.
+- **Cause.** A start doubted a tail only if control counted more commits, or the seal knew writes that the disk did not. Here the index knew them all.
+- **Fix.** Every segment whose length the index lacks is [kept](../kept-segments.md) quietly, seal or no seal.
+- **An option that lost.** A start could look for writes that it knows and does not hold, but a node has many of those for good reasons.
+- **Cost.** After any crash, the last segment waits for the word of the node's partners before it goes.
+- **Test.** `TestAMisreadTailIsKeptIfTheIndexNamesItsWrites`.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/kept"
 )
 
 func TestShipmentsShareTheRoomOnTheDisk(t *testing.T) {
@@ -34,6 +35,7 @@ func TestAStartOnAFullDiskFlushesWhatItReplays(t *testing.T) {
 		n.disk.SetFaults(simdisk.Faults{Capacity: n.disk.Used() + 50_000})
 		n.start()
 		w.sleep(10 * time.Second)
+		n.judge(kept.Safe)
 		require.Empty(t, n.files("data", ".log"))
 		n.checkWhole()
 	})

@@ -56,7 +56,8 @@ func (s *Store) keepFound(start Start) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, seg := range s.segments {
-		s.keep(seg, past.Keeps(seg.listed()), !past.Behind && !s.found.indexDamaged)
+		sized := slices.ContainsFunc(s.listed.Segments, func(o index.Segment) bool { return o.Number == seg.Number && o.Length > 0 })
+		s.keep(seg, past.Keeps(seg.listed(), sized), !past.Behind && !s.found.indexDamaged)
 	}
 }
 

@@ -188,3 +188,41 @@ func TestAnIndexThatLosesItsEndCutsNoAdoptedLog(t *testing.T) {
 		})
 	}
 }
+
+func TestAMisreadTailIsKeptIfTheIndexNamesItsWrites(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{})
+		n.write(10)
+		n.disk.Flip("data", "index", 70)
+		require.True(t, n.scrub().IndexRewritten)
+		n.kill()
+		name := n.files("data", ".log")[0]
+		mend := n.misread("data", name, func(b []byte) []byte { clear(b[len(bytes.TrimRight(b, "\x00"))/2:]); return b })
+		size := len(n.disk.Bytes("data", name))
+
+		require.NoError(t, n.tryOpen())
+		require.NoError(t, n.Begin(ctx, store.Start{Disk: 1, BehindSeal: n.BehindSeal(extent.Ranges{extent.All})}))
+		w.sleep(time.Hour)
+		cut := size - len(n.disk.Bytes("data", name))
+		require.Zero(t, cut, "the tail was cut off")
+		mend()
+		w.sleep(2 * time.Minute)
+		n.checkWhole()
+	})
+}
+
+func TestParkedWritesOutliveAMisreadEnd(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{})
+		n.ParkOn(extent.Ranges{extent.All})
+		n.write(10)
+		name := n.files("data", ".log")[0]
+		n.disk.Tell("data", name, simdisk.Lie{From: int64(len(bytes.TrimRight(n.disk.Bytes("data", name), "\x00"))) / 2, To: 1 << 20})
+		n.ParkOn(nil)
+		w.sleep(time.Hour)
+		require.False(t, n.wants().IsEmpty())
+		n.disk.Recant()
+		w.sleep(2 * time.Minute)
+		n.checkWhole()
+	})
+}

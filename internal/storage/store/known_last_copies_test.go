@@ -1,7 +1,6 @@
 package store_test
 
 import (
-	"bytes"
 	"strings"
 	"syscall"
 	"testing"
@@ -39,30 +38,6 @@ func TestKnownAStartKeepsTheInputsOfADamagedMerge(t *testing.T) {
 			n.scrub()
 			w.sleep(time.Minute)
 			require.True(t, n.wants().IsEmpty(), "acknowledged but not held")
-		})
-	})
-}
-
-func TestKnownAMisreadTailIsKeptIfTheIndexNamesItsWrites(t *testing.T) {
-	known.Fails(t, "misread-tail-that-the-index-knows", "the tail was cut off", func(t *testing.T) {
-		simulate(t, 1, func(w *world) {
-			n := w.started(store.Config{})
-			n.write(10)
-			n.disk.Flip("data", "index", 70)
-			require.True(t, n.scrub().IndexRewritten)
-			n.kill()
-			name := n.files("data", ".log")[0]
-			mend := n.misread("data", name, func(b []byte) []byte { clear(b[len(bytes.TrimRight(b, "\x00"))/2:]); return b })
-			size := len(n.disk.Bytes("data", name))
-
-			require.NoError(t, n.tryOpen())
-			require.NoError(t, n.Begin(ctx, store.Start{Disk: 1, BehindSeal: n.BehindSeal(extent.Ranges{extent.All})}))
-			w.sleep(10 * time.Second)
-			cut := size - len(n.disk.Bytes("data", name))
-			require.Zero(t, cut, "the tail was cut off")
-			mend()
-			w.sleep(2 * time.Minute)
-			n.checkWhole()
 		})
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/kept"
 )
 
 // stoppedWithAKeptLog returns a killed node with five writes, each in a part and a segment of its own.
@@ -74,6 +75,8 @@ func TestTheFlushedLogOfAnEarlierStartExpiresUnread(t *testing.T) {
 		})
 		n.start()
 		w.sleep(time.Hour)
+		require.NotContains(t, n.files("data", ".log"), first)
+		n.judge(kept.Safe) // for the one that was being written
 		require.Empty(t, n.files("data", ".log"))
 	})
 }

@@ -30,8 +30,8 @@ var diskBugs = []bug{
 	{"misread: salvage does not wait for the replay", "TestSalvageTakesABadPartsRowsFromALogThatIsSlowToReplay", []edit{
 		{"storage/store/keep.go", "if err := s.awaitReadable(ctx, nil); err != nil {", "if !s.isReplayed.Load() {"},
 	}},
-	{"misread: a start with no seal trusts its tail", "TestATailThatIsMisreadAfterAPowerCutIsKept", []edit{
-		{"storage/store/kept/kept.go", "case listed && !s.Proven:", "case false:"},
+	{"misread: a start after a crash trusts its tail", "TestATailThatIsMisreadAfterAPowerCutIsKept", []edit{
+		{"storage/store/kept/kept.go", "case listed && (!sized || !s.Proven):", "case false:"},
 	}},
 	{"misread: an accepted loss does not keep a log", "TestAPurgeLeavesTheMisreadLogOfAnAcceptedLoss", []edit{
 		{"node/keptlog.go", "return kept.Accepted", "return kept.Safe"},

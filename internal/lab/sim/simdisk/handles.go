@@ -238,7 +238,7 @@ func (h *fileHandle) ReadAt(p []byte, offset int64) (n int, err error) {
 		if h.uncached {
 			data = h.inode.onPlatter()
 		}
-		n = h.in.lie(h.name).read(p, data, offset)
+		n = h.lie().read(p, data, offset)
 		return nil
 	}))
 	if err == nil && n < len(p) {
@@ -296,7 +296,7 @@ func (h *fileHandle) Sync() error {
 func (h *fileHandle) Size() (int64, error) {
 	h.in.disk.mu.Lock()
 	defer h.in.disk.mu.Unlock()
-	return h.in.lie(h.name).size(int64(len(h.inode.cached))), nil
+	return h.lie().size(int64(len(h.inode.cached))), nil
 }
 
 func (h *fileHandle) Close() error {

@@ -30,6 +30,16 @@ func (d *Disk) Recant() {
 // lie needs the disk's lock.
 func (h *dirHandle) lie(name string) Lie { return h.disk.lies[[2]string{h.name, name}] }
 
+// lie goes by the name that the file has now.
+func (h *fileHandle) lie() Lie {
+	for at, lie := range h.in.disk.lies {
+		if at[0] == h.in.name && h.in.dir.names[at[1]] == h.inode {
+			return lie
+		}
+	}
+	return Lie{}
+}
+
 func (l Lie) size(bytes int64) int64 {
 	if l.Short {
 		return min(bytes, l.From)

@@ -55,11 +55,12 @@ type Start struct {
 }
 
 // Keeps returns how the start keeps a segment in which it has found no fault. The index may have lost the edit that lists one.
-func (s Start) Keeps(listed bool) Level {
+// sized says that it gives a length. Not even a seal shows the end of any other, since the index may know of writes that only the log has.
+func (s Start) Keeps(listed, sized bool) Level {
 	switch {
 	case s.Behind:
 		return Loud
-	case listed && !s.Proven:
+	case listed && (!sized || !s.Proven):
 		return Quiet
 	}
 	return Free

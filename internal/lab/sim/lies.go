@@ -29,3 +29,18 @@ func (h *Host) Misread(name string, lie simdisk.Lie) {
 	h.Disk.Tell(DataDir, name, lie)
 	c.harm.forgetful, c.harm.failing = c.harm.forgetful|h.bit(), c.harm.failing|h.bit()
 }
+
+// giveUpKeptLogs deletes the log segments of which status says that only accepted losses keep them, as the manual has an operator do to let a purge end.
+func (c *Cluster) giveUpKeptLogs() {
+	if !c.lossAccepted() {
+		return
+	}
+	for _, n := range c.Status(c.Hosts[0]).Nodes {
+		for _, name := range n.Unread {
+			if h := c.Host(n.ID); h != nil && n.UnreadAccepted && strings.HasSuffix(name, ".log") && h.Disk.Bytes(DataDir, name) != nil {
+				c.note("kept log deleted", h, name)
+				h.Disk.Delete(DataDir, name)
+			}
+		}
+	}
+}

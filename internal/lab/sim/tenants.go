@@ -199,7 +199,7 @@ func (c *Cluster) awaitErased() {
 		if len(holders) == 0 {
 			return
 		}
-		if c.World.Elapsed()-began > 2*Deadline { // a head may wait that long for its flush
+		if c.giveUpKeptLogs(); c.World.Elapsed()-began > 2*Deadline { // a head may wait that long for its flush
 			if holders = c.holdersBy(auditor{without: c.keptForLosses()}, Doomed, floor); len(holders) > 0 {
 				c.Failf("%v still have purged rows", holders)
 			}

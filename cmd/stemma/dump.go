@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/etcd"
 	"github.com/corvane-telemetry/stemma/internal/node/audit"
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/alertnote"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
@@ -58,7 +59,7 @@ func (c *dumpCmd) dump(w io.Writer, path string) error {
 	defer file.Close()
 	dumpers := map[wal.Magic]func(io.Writer, disk.File) error{
 		segment.Magic: segment.Dump, index.Magic: index.Dump, sealfile.Magic: sealfile.Dump, owner.Magic: owner.Dump, place.Magic: place.Dump,
-		alertnote.Magic: alertnote.Dump, audit.Magic: audit.Dump,
+		alertnote.Magic: alertnote.Dump, audit.Magic: audit.Dump, quota.Magic: quota.Dump,
 	}
 	for _, offset := range []int64{0, wal.HeaderBytes / 2} { // the header is stored twice
 		magic := make([]byte, len(index.Magic))

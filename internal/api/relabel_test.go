@@ -158,6 +158,14 @@ func TestOnlyAConfirmedRelabellingDropsARow(t *testing.T) {
 	require.Contains(t, f.saved, row(now, "bad"))
 }
 
+func TestANodeThatKnowsNoListsStoresNothing(t *testing.T) {
+	f, node := laggingFront(t, "default: {}")
+	node.standing = quota.Unread
+	requireReply(t, f.write(v1(t, one(now, "private"))), http.StatusServiceUnavailable, "read the tenants' limits")
+	requireReply(t, f.post("/api/v1/import", fmt.Appendf(nil, `{"metric":{"__name__":"private"},"values":[1],"timestamps":[%d]}`, now)), http.StatusServiceUnavailable)
+	require.Empty(t, f.saved)
+}
+
 func TestAFilesListDropsNoRowThatACommandMayHaveSpared(t *testing.T) {
 	f, node := laggingFront(t, "default: {drop_series: [debug]}")
 	node.latest = map[quota.Limit]quota.Value{quota.DropSeries: "[]"}

@@ -99,7 +99,7 @@ func (s *server) writeHandler(p protocol) http.Handler {
 		s.AwaitStart(r.Context())
 		q.quota = s.Limits.Quota(name, began)
 
-		err := cmp.Or(s.checkDeleted(r.Context(), name), q.readExtraLabels())
+		err := cmp.Or(s.checkDeleted(r.Context(), name), q.readExtraLabels(), q.checkLimitsRead())
 		if r.Method != http.MethodPost {
 			w.Header().Set("Allow", http.MethodPost)
 			err = fail(http.StatusMethodNotAllowed, "write with POST")
@@ -220,6 +220,14 @@ func (q *request) takeRows(count int) error {
 		return err
 	}
 	return q.overRate(q.collector.Admit(q.writeContext(), count))
+}
+
+// checkLimitsRead keeps a node from storing what a list that it has yet to learn of would drop.
+func (q *request) checkLimitsRead() error {
+	if q.quota.Unread() {
+		return unavailable("this node has not yet been able to read the tenants' limits; the rows can safely be sent again")
+	}
+	return nil
 }
 
 func (q *request) confirmRelabelling() error {

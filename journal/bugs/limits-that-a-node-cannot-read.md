@@ -16,3 +16,5 @@ A copy of the settings on each node's disk would not help a new node. An accepte
 The last fix has a cost: while the limits cannot be read, the rules of every tenant with a list wait, even if the list touches none of its rows. The ruler's node cannot know what other nodes refuse.
 
 The tests are `TestAFilesListDropsNoRowThatACommandMayHaveSpared`, `TestALimitOnLabelsThatIsNotConfirmedCostsNoRow`, `TestABadValueNamesItsFault` and `TestRulesWaitWhileTheirTenantsRelabellingRefusesItsSenders`.
+
+Since 0.9.0, [trustees stand in](../trustees-of-the-limits.md) for the rows while they cannot be read, so these fallbacks are needed only when most of those are away too.

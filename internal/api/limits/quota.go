@@ -94,6 +94,9 @@ func (q Quota) ConfirmRelabelling(ctx context.Context) bool {
 	return q.registry.Confirm(ctx) && q.Same(&q.registry.of(q.tenant).Relabelling)
 }
 
+// Unread reports whether the node knows nothing of the limits that commands have set.
+func (q Quota) Unread() bool { return q.standing == quota.Unread }
+
 // MayBeOld reports whether the node's last look for changes of the limits has failed.
 func (q Quota) MayBeOld() bool { return q.standing != quota.Confirmed }
 

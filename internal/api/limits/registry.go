@@ -177,10 +177,7 @@ func (r *Registry) Quota(tenant string, now time.Time) Quota {
 		q.counters, q.standing = r.Cluster.Client(), r.Cluster.Standing()
 	}
 	limits := r.of(tenant)
-	if q.Limits = limits.Limits; q.standing == quota.Unread { // a command may have raised the file's rate
-		q.RowsPerSecond = 0
-	}
-	if q.MayBeOld() { // senders drop the rows that these reject
+	if q.Limits = limits.Limits; q.MayBeOld() { // senders drop the rows that these reject
 		q.LabelLimits = quota.LabelLimits{}
 	}
 	if q.RowsPerSecond == 0 || limits.sharedRate {

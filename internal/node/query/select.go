@@ -43,6 +43,8 @@ type Request struct {
 	NoCache bool
 	// Piece keeps apart the cached results of one query's pieces.
 	Piece int64
+	// Has, if set, is writes whose rows may be left out, since the caller has read them before.
+	Has extent.ByDay
 
 	// owed, if set, is filled in place of reading any.
 	owed *owed

@@ -137,7 +137,9 @@ func (s *shardRead) hearQuorum(ctx context.Context) (answers, error) {
 
 // vouch finds out what must be covered.
 func (s *shardRead) vouch(ctx context.Context) error {
-	if s.prepare(s.rec.Voters(), false); s.rec.Counts(s.cfg.View.Self()) {
+	if s.prepare(s.rec.Voters(), false); len(s.req.Has) > 0 {
+		s.askTwo(ctx) // the other ways begin to read all that a member knows
+	} else if s.rec.Counts(s.cfg.View.Self()) {
 		// The task started last runs first, and the questions have further to go.
 		switch s.readAhead(ctx); {
 		case s.hearWitness(ctx):
@@ -181,6 +183,9 @@ func (s *shardRead) vouch(ctx context.Context) error {
 	}
 	if len(s.unvouched) > 0 {
 		s.want = extent.UnionByDay(s.want, s.unvouched)
+	}
+	if len(s.req.Has) > 0 {
+		s.want = s.want.Subtract(s.req.Has)
 	}
 	return nil
 }

@@ -2,7 +2,8 @@
 //
 // One member of a tenant's first shard is its counter, and the node that receives a write asks it once (client.go, route.go).
 // A counter stores nothing: it reads the tenant's active series back from the saved rows (counter.go). The limits
-// that an operator has set are rows too (settings.go), which every node follows (watch.go).
+// that an operator has set are rows too (settings.go), which every node follows (watch.go) and keeps a copy of (replica.go, file.go).
+// While those rows cannot be read, the copies stand in for them (trustees.go).
 // Whenever a count cannot be had, or a limit cannot be confirmed, the write is admitted.
 package quota
 
@@ -55,32 +56,50 @@ type Config struct {
 
 // Service is one node's part in the limits. It is safe for concurrent use.
 type Service struct {
-	cfg      Config
-	client   *Client
-	counter  *Counter
+	cfg     Config
+	client  *Client
+	counter *Counter
+	// mu orders the changes of replica and of settings, which is made from it.
+	mu       sync.Mutex
+	replica  atomic.Pointer[replica]
 	settings atomic.Pointer[Settings]
-	// look is the last for changes of the settings. looked tells of each, and hurry asks for one.
-	look   atomic.Pointer[look]
-	looked sched.Broadcast
-	hurry  sched.Signal
-	// loading lets one reading of the settings run at a time, so that an older one never replaces a newer.
+	// read has the looks at the settings' shard, and consulted those at the trustees. looked tells of each.
+	read, consulted looks
+	looked          sched.Broadcast
+	// leased is when the last look to succeed began, and lapsed when a write first found that too long ago.
+	leased atomic.Pointer[time.Duration]
+	lapsed atomic.Int64
+	// loading lets one reading of the rows run at a time.
 	loading *sched.Semaphore
+	// filing guards the file, and filed, which is what that has. unfiled says that the replica has changed.
+	filing   *sched.Semaphore
+	filed    *replica
+	unfiled  sched.Signal
+	recalled atomic.Bool
 	// timedOut has the nodes to which the last call failed, and not at once.
 	timedOut sync.Map
-	// started is closed once the node has first looked for the settings.
-	started chan struct{}
+	// started says that a look has succeeded, or that they have failed for longer than the members need to start.
+	started atomic.Bool
 }
 
 // New returns a Service that works until life ends, and registers the calls that it serves for other nodes.
 func New(life context.Context, cfg Config) *Service {
-	s := &Service{cfg: cfg, loading: sched.NewSemaphore(cfg.Runtime, 1), started: make(chan struct{}), hurry: sched.NewSignal()}
+	s := &Service{
+		cfg: cfg, loading: sched.NewSemaphore(cfg.Runtime, 1), filing: sched.NewSemaphore(cfg.Runtime, 1),
+		filed: new(replica), unfiled: sched.NewSignal(),
+	}
+	s.replica.Store(s.filed)
 	s.settings.Store(&Settings{})
-	s.look.Store(&look{err: errors.New("the node has just started"), failingSince: cfg.Runtime.Uptime(), standing: Unread})
+	for _, l := range []*looks{&s.read, &s.consulted} {
+		l.hurry = sched.NewSignal()
+		l.last.Store(&look{err: errors.New("the node has just started"), failingSince: cfg.Runtime.Uptime(), standing: Unread})
+	}
 	s.counter = NewCounter(life, cfg.Runtime, s.readSeries, cmp.Or(cfg.MemoryBytes, defaultMemoryBytes))
 	s.client = &Client{Runtime: cfg.Runtime, Counters: s.Members, Call: s.ask}
 	cfg.Memory.Count("limits", s.counter.maxBytes, s.counter.bytes.Load)
 	judgeMethod.Handle(cfg.Endpoint, s.serveJudge)
 	relayMethod.Handle(cfg.Endpoint, s.serveRelay)
+	shareMethod.Handle(cfg.Endpoint, s.serveShare)
 	changesMethod.Handle(cfg.Endpoint, s.serveChanges)
 	reloadMethod.Handle(cfg.Endpoint, func(ctx context.Context, none *struct{}) (*struct{}, error) {
 		_, err := s.Load(ctx)
@@ -101,8 +120,13 @@ func (s *Service) Client() *Client { return s.client }
 
 // Run follows the settings and forgets idle series, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
+	if s.recall(ctx) != nil {
+		return
+	}
 	tasks := sched.NewGroup(s.cfg.Runtime)
 	tasks.Go(func() { s.watch(ctx) })
+	tasks.Go(func() { s.consult(ctx) })
+	tasks.Go(func() { s.keepFile(ctx) })
 	for sched.Sleep(ctx, s.cfg.Runtime, sweepEvery) {
 		s.counter.Sweep()
 		s.client.sweep()

@@ -11,9 +11,11 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -46,48 +48,92 @@ func (s *Service) Settings() *Settings { return s.settings.Load() }
 // LimitsChanged tells this node's counter that some limit has changed.
 func (s *Service) LimitsChanged() { s.counter.LimitsChanged() }
 
-// Load reads the settings whole, and puts them in force on this node.
+// Load brings the settings up to date, and puts them in force on this node.
 func (s *Service) Load(ctx context.Context) (*Settings, error) {
-	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, loadTimeout)
-	defer cancel()
-	if err := s.loading.Acquire(ctx); err != nil {
+	if err := s.recall(ctx); err != nil {
 		return nil, err
 	}
+	before := s.replica.Load()
+	known, err := s.changes(ctx)
+	if err != nil { // the reading will fail with a better reason, or have a warning
+		known = writes{either: before.seen}
+	}
+	err = s.readRows(ctx, before, known, err == nil)
+	return s.Settings(), err
+}
+
+// readRows reads those that the replica does not cover. Old values are never removed, so a first reading may take long.
+// The members knew of some writes after the node had the replica before. If they have lost any since, it is made anew.
+func (s *Service) readRows(ctx context.Context, before *replica, known writes, vouched bool) error {
+	if err := s.loading.Acquire(ctx); err != nil {
+		return fmt.Errorf("the limits cannot be read yet: %w", err)
+	}
 	defer s.loading.Release()
-	type change struct {
-		version uint64
-		value   string
+	base, req := s.replica.Load(), query.ClusterRequest(settingMetric)
+	anew := !known.either.Contains(before.seen) && base == before
+	if !anew {
+		req.Has = extent.ByDay{}.With(extent.LastingDay, base.covered)
 	}
-	type setting struct {
-		tenant string
-		limit  Limit
+	found, texts := &replica{changes: changes{}, seen: known.either, known: true, own: vouched}, map[string]string{}
+	keep := func(text string) string { // each once, since many tenants may have one long list
+		if _, ok := texts[text]; !ok {
+			text = strings.Clone(text)
+			texts[text] = text
+		}
+		return texts[text]
 	}
-	latest := map[setting]change{}
-	gaps, err := s.cfg.Reader.Stream(ctx, query.ClusterRequest(settingMetric), func(found query.Series) error {
-		label := func(name string) string { return strings.Clone(rows.LabelValue(found.Labels, name)) }
-		of, c := setting{label("tenant"), Limit(label("limit"))}, change{slices.Max(found.Values), label("value")}
-		if old := latest[of]; c.version > old.version || c.version == old.version && c.value > old.value {
-			latest[of] = c
+	gaps, err := s.cfg.Reader.Stream(ctx, req, func(series query.Series) error {
+		label := func(name string) string { return rows.LabelValue(series.Labels, name) }
+		limit, c, kept := Limit(label("limit")), change{slices.Max(series.Values), Value(label("value"))}, false
+		for name := range strings.SplitSeq(label("tenant"), tenant.Separator) {
+			if !anew && !c.supersedes(base.changes[name][limit]) || !c.supersedes(found.changes[name][limit]) {
+				continue
+			}
+			if !kept {
+				limit, c.value, kept = Limit(keep(string(limit))), Value(keep(string(c.value))), true
+			}
+			found.changes.add(keep(name), limit, c)
 		}
 		return nil
 	})
 	if err != nil {
-		return nil, fmt.Errorf("the limits cannot be read: %w", err)
+		return fmt.Errorf("the limits cannot be read: %w", err)
 	}
-	settings := &Settings{Values: map[string]map[Limit]Value{}, Warnings: describe(lostChanges, gaps)}
-	for of, c := range latest {
-		if settings.version = max(settings.version, c.version); c.value == "" {
-			continue
-		}
-		if settings.Values[of.tenant] == nil {
-			settings.Values[of.tenant] = map[Limit]Value{}
-		}
-		settings.Values[of.tenant][of.limit] = Value(c.value)
+	warnings := describe(lostChanges, gaps)
+	// A write that one member knows may not be saved yet, so a reading is sure to meet only those that two know.
+	// It may also have skipped some whose loss was accepted only after the members had answered.
+	if len(warnings) == 0 {
+		found.covered = known.both
 	}
-	if !maps.EqualFunc(s.settings.Swap(settings).Values, settings.Values, maps.Equal) {
+	s.update(func(r *replica, _ []string) (*replica, []string) {
+		if anew && r == base {
+			r = new(replica)
+		}
+		return r.with(found), warnings
+	})
+	return nil
+}
+
+func (s *Service) merge(other *replica) {
+	s.update(func(r *replica, warnings []string) (*replica, []string) { return r.with(other), warnings })
+}
+
+// update changes the replica and the warnings, and puts them in force.
+func (s *Service) update(change func(*replica, []string) (*replica, []string)) {
+	s.mu.Lock()
+	old, settings := s.replica.Load(), s.settings.Load()
+	r, warnings := change(old, settings.Warnings)
+	changed := false
+	if r.digest != old.digest || !slices.Equal(warnings, settings.Warnings) {
+		next := r.settings()
+		next.Warnings, changed = warnings, !maps.EqualFunc(settings.Values, next.Values, maps.Equal)
+		s.settings.Store(next)
+	}
+	s.replica.Store(r) // whoever sees it relies on the settings
+	s.mu.Unlock()
+	if s.unfiled.Notify(); changed {
 		s.LimitsChanged()
 	}
-	return settings, nil
 }
 
 // Prepare chooses the version of a change, and saves it as an intent. That changes no limit, and every later change goes above it.
@@ -120,26 +166,52 @@ func (s *Service) Set(ctx context.Context, version uint64, tenants []string, val
 		return nil, fmt.Errorf("the change may not be saved, and is safe to repeat: %w", err)
 	}
 	rt := s.cfg.Runtime
-	saved := rt.Uptime()
-	late = s.announce(ctx)
-	sched.Sleep(ctx, rt, max(0, saved+confirmedFor-rt.Uptime())) // after which no node, even one that is unknown here, refuses a series by the old limits
+	announcing := sched.NewGroup(rt)
+	announcing.Go(func() { late = s.announce(ctx) })
+	_, err := s.Load(ctx)
+	if err == nil {
+		err = s.tellTrustees(ctx)
+	}
+	told, outwait := rt.Uptime(), confirmedFor
+	if announcing.Wait(); err != nil {
+		return nil, fmt.Errorf("the change is saved, but may not be in force on every node, and is safe to repeat: %w", err)
+	} else if len(late) > 0 {
+		outwait = leaseFor
+	}
+	sched.Sleep(ctx, rt, max(0, told+outwait-rt.Uptime())) // after which no node, even one that is unknown here, goes by an earlier look
 	return late, nil
 }
 
 func (s *Service) save(ctx context.Context, version uint64, tenants []string, values map[Limit]Value) error {
 	now, _ := s.cfg.View.Clock.Now() // one that is in doubt will do
+	if s.cfg.View.ClusterVersion() >= compat.V9 {
+		tenants = joinNames(tenants)
+	}
 	batch := rows.NewBatch(0)
 	for _, limit := range slices.Sorted(maps.Keys(values)) {
 		set := labels.NewBuilder(labels.FromStrings(rows.MetricName, settingMetric, "limit", string(limit)))
 		set.Set("value", string(values[limit]))
-		for _, tenant := range tenants {
-			series := rows.ClusterSeries(set.Set("tenant", tenant).Labels())
+		for _, name := range tenants {
+			series := rows.ClusterSeries(set.Set("tenant", name).Labels())
 			batch.Add(series, extent.LastingTime(now.UnixMilli()), version, "")
 		}
 	}
 	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, 2*loadTimeout)
 	defer cancel()
 	return s.cfg.Write(ctx, batch)
+}
+
+// joinNames lets one series stand for many tenants, since none is ever removed.
+func joinNames(names []string) (joined []string) {
+	const joinedBytes = 16 << 10
+	for len(names) > 0 {
+		count := 0
+		for size := 0; count < len(names) && size < joinedBytes; count++ {
+			size += len(names[count]) + len(tenant.Separator)
+		}
+		joined, names = append(joined, strings.Join(names[:count], tenant.Separator)), names[count:]
+	}
+	return joined
 }
 
 // announce has every node read the settings, and returns those that did not.

@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -22,6 +22,10 @@ const (
 	watchEvery, watchAgain = 10 * time.Second, time.Second
 	// confirmedFor is how long after such a look began it justifies the refusal of a series.
 	confirmedFor = 500 * time.Millisecond
+	// A write waits for a look if none has succeeded for leaseFor, and asks for one after renewAfter.
+	leaseFor, renewAfter = 5 * time.Second, 3 * time.Second
+	// firstReadTimeout ends a reading that hangs. Each that runs out gives the next four times as long.
+	firstReadTimeout = time.Minute
 )
 
 // Standing is how far a node can rely on its Settings.
@@ -32,7 +36,7 @@ const (
 	Confirmed Standing = iota
 	// Old ones were so earlier.
 	Old
-	// Unread ones are empty, whatever operators have set.
+	// Unread ones may lack anything that operators have set, so the node takes no write.
 	Unread
 )
 
@@ -45,8 +49,33 @@ type look struct {
 	standing     Standing
 }
 
+// looks is those of one task, which hurry asks for another.
+type looks struct {
+	last  atomic.Pointer[look]
+	hurry sched.Signal
+}
+
+func (s *Service) note(l *looks, last look) {
+	if last.err == nil {
+		s.leased.Store(&last.began)
+		s.started.Store(true)
+	}
+	l.last.Store(&last)
+	s.looked.Notify()
+}
+
+// serves reports whether the last look confirms the settings for a write that came at some time, or else whether another is worth no wait.
+func (l *looks) serves(asked time.Duration) (confirmed, hopeless bool) {
+	last := l.last.Load()
+	// The nodes may be back since the last look. Another is worth the wait, unless it would hang.
+	return last.err == nil && asked-last.began < confirmedFor,
+		last.err != nil && asked-last.failingSince > patience && (last.began >= asked || last.took > callTimeout/2)
+}
+
 // Standing returns that of the Settings.
-func (s *Service) Standing() Standing { return s.look.Load().standing }
+func (s *Service) Standing() Standing {
+	return min(s.read.last.Load().standing, s.consulted.last.Load().standing)
+}
 
 // Confirm reports whether the Settings are the cluster's, as of a moment ago. It waits out a brief failure, and not a lasting one.
 func (s *Service) Confirm(ctx context.Context) bool {
@@ -55,26 +84,62 @@ func (s *Service) Confirm(ctx context.Context) bool {
 	ctx, cancel := rt.WithTimeout(ctx, patience)
 	defer cancel()
 	_ = s.looked.Until(ctx, rt, func() bool { // running out of time confirms nothing
-		last := s.look.Load()
-		confirmed = last.err == nil && asked-last.began < confirmedFor
-		// The members may be back since the last look. Another is worth the wait, unless it would hang.
-		hopeless := last.err != nil && asked-last.failingSince > patience && (last.began >= asked || last.took > callTimeout/2)
-		if !confirmed && !hopeless {
-			s.hurry.Notify()
+		read, unreadable := s.read.serves(asked)
+		vouched, unvouched := s.consulted.serves(asked)
+		if confirmed = read || vouched; confirmed {
+			return true
 		}
-		return confirmed || hopeless
+		if !unreadable {
+			s.read.hurry.Notify()
+		}
+		if !unvouched && s.read.last.Load().err != nil {
+			s.consulted.hurry.Notify()
+		}
+		return unreadable && unvouched
 	})
 	return confirmed
 }
 
-// AwaitStart holds a write for a moment if the node has just started, and has yet to read the settings.
+// AwaitStart holds a write for a moment if the node has just started, and has yet to read the settings, or may have missed a change.
 func (s *Service) AwaitStart(ctx context.Context) {
-	select {
-	case <-s.started:
-	default:
-		if len(s.Members(rows.ClusterTenant)) > 0 { // or the write is about to be refused
-			s.cfg.Runtime.Wait(ctx, s.started, patience)
-		}
+	rt := s.cfg.Runtime
+	ready := func() bool { return s.started.Load() && s.Standing() != Unread }
+	if ready() {
+		s.awaitLease(ctx)
+		return
+	} else if len(s.Members(rows.ClusterTenant)) == 0 { // the write is about to be refused
+		return
+	}
+	s.read.hurry.Notify() // the members may be back
+	ctx, cancel := rt.WithTimeout(ctx, patience)
+	defer cancel()
+	_ = s.looked.Until(ctx, rt, ready) // the caller goes by the standing
+}
+
+// awaitLease has a node that was paused or idle look again. A look that fails or is slow holds writes up for one callTimeout in all.
+func (s *Service) awaitLease(ctx context.Context) {
+	rt, leased := s.cfg.Runtime, s.leased.Load()
+	if leased == nil {
+		return
+	}
+	now := rt.Uptime()
+	age := now - *leased
+	if age < renewAfter {
+		return
+	}
+	if s.read.last.Load().err == nil { // or it looks every second anyway
+		s.read.hurry.Notify()
+	}
+	if age < leaseFor {
+		return
+	}
+	if time.Duration(s.lapsed.Load()) < *leased+leaseFor {
+		s.lapsed.Store(int64(now))
+	}
+	if left := time.Duration(s.lapsed.Load()) + callTimeout - now; left > 0 {
+		ctx, cancel := rt.WithTimeout(ctx, left)
+		defer cancel()
+		_ = s.looked.Until(ctx, rt, func() bool { return now-*s.leased.Load() < leaseFor })
 	}
 }
 
@@ -106,6 +171,10 @@ func mayHideChanges(rec *quorum.Record) error {
 	if len(rec.Doubts) > 0 {
 		return errors.New("the shard that stores the limits is in doubt; see `stemma holes`")
 	}
+	return restoreMayHideChanges(rec)
+}
+
+func restoreMayHideChanges(rec *quorum.Record) error {
 	for _, l := range rec.Losses {
 		switch {
 		case !l.IsMark() || !l.CoversLasting() || !l.Unrestored.Touches(rows.ClusterTenant, extent.Ranges{settingKeys}):
@@ -126,22 +195,21 @@ func (s *Service) watch(ctx context.Context) {
 			return
 		}
 	}
-	// A write that one member knows may not be saved yet, so a reading is sure to meet only those that two know.
-	var read extent.Extent
-	sure := true
-	start := sync.OnceFunc(func() { close(s.started) })
-	last := look{standing: Unread}
+	last, timeout := look{standing: Unread}, firstReadTimeout
 	for ctx.Err() == nil {
 		if last.began = rt.Uptime(); last.err == nil {
 			last.failingSince = last.began
 		}
-		either, both, err := s.changes(ctx)
-		if err == nil && (!sure || !read.Contains(either)) {
-			_, err = s.Load(ctx)
-		}
-		if err == nil {
-			// A reading may have skipped some of them, whose loss was accepted only after the members had answered.
-			read, sure = either, either.Equal(both) && len(s.settings.Load().Warnings) == 0
+		r := s.replica.Load()
+		known, err := s.changes(ctx)
+		if err == nil && (!r.own || !r.covered.Contains(known.either) || !known.either.Contains(r.seen) || len(s.Settings().Warnings) > 0) {
+			reading, cancel := rt.WithTimeout(ctx, timeout)
+			if err = s.readRows(reading, r, known, true); reading.Err() != nil {
+				timeout *= 4
+			} else if err == nil {
+				timeout = firstReadTimeout
+			}
+			cancel()
 		}
 		wait := watchEvery
 		if last.err, last.took = err, rt.Uptime()-last.began; err == nil {
@@ -149,35 +217,36 @@ func (s *Service) watch(ctx context.Context) {
 		} else {
 			last.standing, wait = max(last.standing, Old), watchAgain
 		}
-		s.look.Store(new(last))
-		s.looked.Notify()
 		if err != nil && rt.Uptime()-last.failingSince < patience { // the members may be starting
 			wait = time.Millisecond
 		} else {
-			start()
+			s.started.Store(true)
 		}
-		if err != nil {
+		if s.note(&s.read, last); err != nil {
+			s.consulted.hurry.Notify()
 			sched.Sleep(ctx, rt, watchAgain/10) // however many writes ask
 		}
-		rt.Wait(ctx, s.hurry, sched.Jitter(rt, wait))
+		rt.Wait(ctx, s.read.hurry, sched.Jitter(rt, wait))
 	}
 }
 
-// changes returns what either and what both of two members know, in each shard of the settings.
-func (s *Service) changes(ctx context.Context) (either, both extent.Extent, _ error) {
+// writes is what either and what both of two members know, in each shard of the settings.
+type writes struct{ either, both extent.Extent }
+
+func (s *Service) changes(ctx context.Context) (all writes, _ error) {
 	unplaced := extent.Ranges{settingKeys}
 	for _, rec := range s.cfg.View.Shards(settingKeys) {
 		unplaced = unplaced.Subtract(extent.Ranges{rec.Keys})
 		known, err := s.askTwo(ctx, rec)
 		if err != nil {
-			return either, both, err
+			return writes{}, err
 		}
-		either, both = extent.UnionAll(either, known[0], known[1]), both.Union(known[0].Intersect(known[1]))
+		all = writes{extent.UnionAll(all.either, known[0], known[1]), all.both.Union(known[0].Intersect(known[1]))}
 	}
 	if len(unplaced) > 0 {
-		return either, both, errors.New("this node has not yet learnt from control which nodes store the limits")
+		return writes{}, errors.New("this node has not yet learnt from control which nodes store the limits")
 	}
-	return either, both, nil
+	return all, nil
 }
 
 // askTwo returns what the first two members that vouch know.
@@ -198,7 +267,7 @@ const lostChanges, lostSeries = "changes of limits may have been lost", "the cou
 
 // Warnings says why Settings may not be what operators last set, or a count of a tenant's series may be short.
 func (s *Service) Warnings(ctx context.Context, tenant string) (warnings []string) {
-	if err := s.look.Load().err; err != nil {
+	if err := s.read.last.Load().err; err != nil {
 		warnings = []string{fmt.Sprintf("these limits are in force on this node, but may not be the cluster's latest: %v", err)}
 	} else {
 		warnings = s.probe(ctx, lostChanges, query.ClusterRequest(settingMetric))

@@ -14,6 +14,7 @@ var (
 	judgeMethod   = rpc.NewMethod[Request, Verdict]("quota.judge")
 	relayMethod   = rpc.NewMethod[Request, Verdict]("quota.relay")
 	changesMethod = rpc.NewMethod[struct{}, extent.Extent]("quota.changes")
+	shareMethod   = rpc.NewMethod[shareRequest, shareReply]("quota.share")
 	reloadMethod  = rpc.NewMethod[struct{}, struct{}]("quota.reload")
 )
 
@@ -107,4 +108,20 @@ type MetricCount struct {
 	Metric string `cbor:"1,keyasint" json:"metric"`
 	Series int    `cbor:"2,keyasint" json:"series"`
 	Hash   uint32 `cbor:"3,keyasint" json:"-"`
+}
+
+// shareRequest asks a trustee for its replica of the settings, unless that is the same as the caller's.
+type shareRequest struct {
+	Digest uint64 `cbor:"1,keyasint,omitempty"`
+	Known  bool   `cbor:"2,keyasint,omitempty"`
+	// Keep asks it instead to store the caller's, which is in the payload or else the same as its own.
+	Keep        bool `cbor:"3,keyasint,omitempty"`
+	rpc.Payload `cbor:"-"`
+}
+
+type shareReply struct {
+	Differs bool `cbor:"1,keyasint,omitempty"`
+	// Own says that the trustee has read the rows since its disk was empty.
+	Own         bool `cbor:"2,keyasint,omitempty"`
+	rpc.Payload `cbor:"-"`
 }

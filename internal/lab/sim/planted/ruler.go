@@ -138,6 +138,7 @@ var rulerBugs = []bug{
 	}},
 	{"limits: members in doubt confirm them", "TestTwoEmptyMembersConfirmNoLimits", []edit{
 		{"node/quota/watch.go", "if len(rec.Doubts) > 0 {", "if false {"},
+		{"node/quota/watch.go", "(!r.own || ", "("},
 	}},
 	{"ruler: a second deletion within the minute spares the groups", "TestRuleGroupsOutlastRetentionAndGoWithTheirTenant", []edit{
 		{"core/tenant/policy.go", "max(r.AnnexFloor, extent.LastingTime(r.Floor)) + 1", "extent.LastingTime(r.Floor) + 1"},

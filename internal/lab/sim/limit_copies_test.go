@@ -1,0 +1,146 @@
+package sim_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
+)
+
+// byLimits returns the members of the shard that stores the limits, and the other hosts.
+func (s *story) byLimits() (members, others []*sim.Host) {
+	rec := s.Table().At(rows.TenantRange(rows.ClusterTenant).First)
+	for _, h := range s.Hosts {
+		if rec.Member(h.ID) != nil {
+			members = append(members, h)
+		} else {
+			others = append(others, h)
+		}
+	}
+	return members, others
+}
+
+func limitOn(h *sim.Host) quota.Value {
+	return h.Node.Quota.Settings().Values[sim.Ruled][quota.ActiveSeries]
+}
+
+func TestTrusteesStandInForTheShardOfTheLimits(t *testing.T) {
+	play(t, func(s *story) {
+		limits := s.StartLimits()
+		members, others := s.byLimits()
+		s.NoError(limits.Set(members[0]))
+		s.Sleep(time.Second)
+		// No node hears of the second change, but as a trustee.
+		others[0].Kill()
+		s.drop(func(p simnet.Packet) bool {
+			return p.Method == "quota.reload" || p.Method == "quota.changes" && p.From != members[0].Addr && !p.Reply
+		})
+		s.NoError(limits.Set(members[0]))
+		for _, h := range s.Hosts {
+			if h.Running() {
+				h.PowerCut()
+			}
+		}
+		left := append(slices.Clone(others), members[2])
+		for _, h := range left {
+			h.Start()
+		}
+		for _, h := range left {
+			h.AwaitServing()
+		}
+		s.Sleep(5 * time.Second)
+		for _, h := range left {
+			s.True(s.confirms(h), h)
+			s.Equal(quota.Confirmed, h.Node.Quota.Standing())
+			s.Equal(quota.Value("2"), limitOn(h))
+		}
+
+		others[1].Kill()
+		others[1].Disk.Delete(sim.DataDir, quota.FileName)
+		others[1].AwaitServing()
+		s.Sleep(5 * time.Second)
+		s.False(s.confirms(others[1]), "only three of the six have kept their copies")
+		s.Equal(quota.Old, others[1].Node.Quota.Standing())
+		s.Equal(quota.Value("2"), limitOn(others[1]))
+	}, nodes(6))
+}
+
+func TestAChangeThatFewNodesHaveIsNotConfirmed(t *testing.T) {
+	play(t, func(s *story) {
+		limits := s.StartLimits()
+		members, others := s.byLimits()
+		s.NoError(limits.Set(members[0]))
+		for _, h := range members[:2] {
+			s.cut(h, append(others, members[2])...)
+		}
+		s.ErrorContains(limits.Set(members[0]), "safe to repeat")
+		s.True(s.confirms(others[0]))
+		s.Equal(quota.Value("1"), limitOn(others[0]))
+		s.heal()
+		s.Converge()
+		s.NoError(limits.Check(others[0]))
+		s.Equal(quota.Value("2"), limitOn(others[0]))
+	}, nodes(6))
+}
+
+func TestOldValuesOfLimitsAreReadOnce(t *testing.T) {
+	play(t, func(s *story) {
+		limits := s.StartLimits()
+		members, others := s.byLimits()
+		tenants := make([]string, 3000)
+		for i := range tenants {
+			tenants[i] = fmt.Sprint("tenant", i)
+		}
+		read := 0
+		defer s.Intercept(func(p simnet.Packet) (time.Duration, bool) {
+			if p.Reply && p.To == others[0].Addr && strings.HasPrefix(p.Method, "query.") {
+				read += p.Bytes
+			}
+			return 0, false
+		})()
+		s.NoError(members[0].Do(func(ctx context.Context, n *node.Node) error {
+			version, err := n.Quota.Prepare(ctx)
+			if err == nil {
+				_, err = n.Quota.Set(ctx, version, tenants, map[quota.Limit]quota.Value{quota.BurstRows: "1"})
+			}
+			return err
+		}))
+		for _, h := range members {
+			s.NoError(h.Flush())
+		}
+		whole := read
+		s.NoError(limits.Set(others[0]))
+		others[0].PowerCut()
+		others[0].AwaitServing()
+		s.NoError(limits.Set(others[0]))
+		s.Len(others[0].Node.Quota.Settings().Values, len(tenants)+1)
+		s.Less(read-whole, whole/2)
+	}, nodes(6))
+}
+
+func TestANodeThatMissedAChangeLooksBeforeItsNextWrite(t *testing.T) {
+	play(t, func(s *story) {
+		limits := s.StartLimits()
+		s.drop(func(p simnet.Packet) bool {
+			return p.To == s.c.Addr && !p.Reply && (p.Method == "quota.reload" || p.Method == "quota.share")
+		})
+		for change := range 3 {
+			s.True(s.confirms(s.c)) // so that its next look is far off
+			s.NoError(limits.Set(s.a))
+			s.NoError(s.c.Do(func(ctx context.Context, n *node.Node) error {
+				n.AwaitStart(ctx)
+				return nil
+			}))
+			s.Equal(quota.Value(strconv.Itoa(change+1)), limitOn(s.c))
+		}
+	})
+}

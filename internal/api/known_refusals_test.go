@@ -12,7 +12,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/lab/known"
-	"github.com/corvane-telemetry/stemma/internal/node/quota"
 )
 
 func TestKnownOnlyARenewedRetentionRejectsARow(t *testing.T) {
@@ -50,16 +49,6 @@ func TestAFilesEntryHoldsWhateverItsTenantsName(t *testing.T) {
 		requireReply(t, f.write(v1(t, one(now, "up")), "X-Scope-OrgID", name), http.StatusNoContent)
 		require.NotEmpty(t, f.saved, "%s: its row was dropped", name)
 	}
-}
-
-// The node's last look was before its pause.
-func TestKnownANodeThatMissedAListStoresNoRowThatItDrops(t *testing.T) {
-	known.Fails(t, "missed-list-stores-dropped-series", "the row was stored", func(t *testing.T) {
-		f, node := laggingFront(t, "default: {}")
-		node.latest = map[quota.Limit]quota.Value{quota.DropSeries: `["bad"]`}
-		f.write(v1(t, one(now, "bad")))
-		require.Empty(t, f.saved, "the row was stored")
-	})
 }
 
 func TestARowOfADroppedSeriesIsNotRejected(t *testing.T) {

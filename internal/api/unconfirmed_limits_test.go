@@ -49,10 +49,10 @@ func laggingFront(t *testing.T, file string) (*front, *laggard) {
 
 func TestOnlyAConfirmedLimitRejectsASeries(t *testing.T) {
 	f, node := laggingFront(t, "default: {active_series: 10}")
-	for i, standing := range []quota.Standing{quota.Unread, quota.Old} {
-		node.standing = standing
-		requireReply(t, f.write(v1(t, many("up", 11+i)...)), http.StatusNoContent)
-	}
+	node.standing = quota.Unread
+	requireReply(t, f.write(v1(t, many("up", 11)...)), http.StatusServiceUnavailable)
+	node.standing = quota.Old
+	requireReply(t, f.write(v1(t, many("up", 12)...)), http.StatusNoContent)
 	node.standing = quota.Confirmed
 	requireReply(t, f.write(v1(t, many("up", 13)...)), http.StatusBadRequest, "saved 12 rows")
 	node.latest = map[quota.Limit]quota.Value{quota.ActiveSeries: "20"}
@@ -62,7 +62,7 @@ func TestOnlyAConfirmedLimitRejectsASeries(t *testing.T) {
 func TestALimitOnLabelsThatIsNotConfirmedCostsNoRow(t *testing.T) {
 	f, node := laggingFront(t, "default: {labels_per_series: 1}")
 	for standing, status := range map[quota.Standing]int{
-		quota.Confirmed: http.StatusBadRequest, quota.Old: http.StatusNoContent, quota.Unread: http.StatusNoContent,
+		quota.Confirmed: http.StatusBadRequest, quota.Old: http.StatusNoContent, quota.Unread: http.StatusServiceUnavailable,
 	} {
 		node.standing = standing
 		requireReply(t, f.write(v1(t, one(now, "up", "job", "a"))), status)
@@ -73,7 +73,7 @@ func TestARateThatIsNotConfirmedCostsNoRow(t *testing.T) {
 	f, node := laggingFront(t, "default: {rows_per_second: 1}")
 	requireReply(t, f.write(v1(t, many("up", 1000)...)), http.StatusNoContent)
 	for standing, status := range map[quota.Standing]int{
-		quota.Confirmed: http.StatusTooManyRequests, quota.Old: http.StatusServiceUnavailable, quota.Unread: http.StatusNoContent,
+		quota.Confirmed: http.StatusTooManyRequests, quota.Old: http.StatusServiceUnavailable, quota.Unread: http.StatusServiceUnavailable,
 	} {
 		node.standing = standing
 		requireReply(t, f.write(v1(t, many("up", 1)...)), status)

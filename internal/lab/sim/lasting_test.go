@@ -251,6 +251,7 @@ func TestANodeThatCannotReadTheLimitsConfirmsNone(t *testing.T) {
 		s.NoError(limits.Check(other), "it has missed the news")
 		lift()
 
+		s.drop(func(p simnet.Packet) bool { return p.Method == "quota.share" })
 		for _, h := range away {
 			h.Kill()
 		}
@@ -258,6 +259,12 @@ func TestANodeThatCannotReadTheLimitsConfirmsNone(t *testing.T) {
 		s.False(s.confirms(other))
 		s.Equal(quota.Old, other.Node.Quota.Standing())
 		other.Kill()
+		other.AwaitServing()
+		s.False(s.confirms(other))
+		s.Equal(quota.Old, other.Node.Quota.Standing())
+		s.Equal(quota.Value("2"), other.Node.Quota.Settings().Values[sim.Ruled][quota.ActiveSeries], "it has its own copy")
+		other.Kill()
+		other.Disk.Delete(sim.DataDir, quota.FileName)
 		other.AwaitServing()
 		s.False(s.confirms(other))
 		s.Equal(quota.Unread, other.Node.Quota.Standing())

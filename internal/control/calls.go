@@ -241,7 +241,7 @@ func (t *term) arrive(s *state, hb *wire.Heartbeat) *presence {
 		p.comebacks.note(now, p.heard, t.Policy.StandInAfter, false)
 	}
 	p.hear(t.Runtime.Uptime())
-	p.clocks = reading{wall: hb.Clock, carried: hb.Time.Carried, at: t.Runtime.Uptime()}
+	p.clocks = reading{wall: hb.Clock, carried: hb.Time.Carried, unsure: hb.Time.Unsure, at: t.Runtime.Uptime()}
 	p.beat, p.waiting = hb, true
 	t.hearShelves(p, hb)
 	t.compare(s, hb.Node, s.binds(hb))

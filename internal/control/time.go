@@ -24,7 +24,7 @@ const (
 // reading is a node's two clocks in Unix milliseconds, as of the controller's uptime at.
 type reading struct {
 	wall, carried int64
-	at            time.Duration
+	unsure, at    time.Duration
 }
 
 // voter returns the node's word on the time at the uptime now.
@@ -39,7 +39,7 @@ func (r reading) voter(node quorum.Node, now time.Duration) calendar.Voter {
 	if age := now - r.at; r.wall != 0 && age < clockLifetime {
 		v.Wall = r.wall + age.Milliseconds()
 		if r.carried != 0 {
-			v.Carried = r.carried + age.Milliseconds()
+			v.Carried, v.Unsure = r.carried+age.Milliseconds(), r.unsure
 		}
 	}
 	return v
@@ -82,7 +82,7 @@ func (t *term) wakeBeats() {
 func (t *term) timeNews(s *state) wire.TimeNews {
 	return wire.TimeNews{
 		Calendar: s.Calendar, Now: t.clock.Now(t.Runtime.Uptime()), Disputed: t.clock.Status() == calendar.Disputed,
-		Trails: t.clock.Trails(),
+		Trails: t.clock.Trails(), Unsure: t.clock.Unsure(),
 	}
 }
 

@@ -28,6 +28,8 @@ type Voter struct {
 	Wall int64
 	// Carried is the cluster's time as the node's monotonic clock has kept it, or 0.
 	Carried int64
+	// Unsure is that of the carried time.
+	Unsure time.Duration
 	// late is how long its word may have been on the way.
 	late int64
 }
@@ -43,6 +45,8 @@ type Clock struct {
 	lead int64
 	// trails is how far it may be behind most machines' wall clocks, whose word is late.
 	trails int64
+	// unsure is how far the machines that first set it may truly have been ahead. Later votes only narrow that.
+	unsure int64
 	status Status
 	// disputedSince is when most machines began to contradict the running time, or never.
 	disputedSince time.Duration
@@ -81,6 +85,9 @@ func (c *Clock) Latest(uptime time.Duration) int64 { return c.Now(uptime) + c.le
 // Trails returns how far Now may be behind most machines' wall clocks.
 func (c *Clock) Trails() time.Duration { return time.Duration(c.trails) * time.Millisecond }
 
+// Unsure returns how far Now may be behind because it was first taken from clocks that differ, and no later vote has chosen among them.
+func (c *Clock) Unsure() time.Duration { return time.Duration(c.unsure) * time.Millisecond }
+
 // Vote sets the clock by the voters, who include those that have not been heard.
 func (c *Clock) Vote(uptime time.Duration, voters []Voter, committed int64) {
 	voters = allowForDelay(voters, c.Now(uptime))
@@ -102,6 +109,10 @@ func (c *Clock) Vote(uptime time.Duration, voters []Voter, committed int64) {
 		now = word.earliest
 	}
 
+	if !c.known {
+		c.unsure = firstUnsure(voters, running)
+	}
+
 	wait := probation(running, now, committed)
 	if wait == 0 {
 		c.disputedSince = never
@@ -116,10 +127,22 @@ func (c *Clock) Vote(uptime time.Duration, voters []Voter, committed int64) {
 	c.set(uptime, now, voters)
 	if c.status = Unconfirmed; word.bounded() {
 		c.trails = min(word.latest-now, Tolerance.Milliseconds())
+		c.unsure = min(c.unsure, c.trails)
 	}
 	if majority.earliest >= now-Tolerance.Milliseconds() {
 		c.status = Confirmed
 	}
+}
+
+// firstUnsure returns how far a clock's first time may be behind, before the vote narrows that.
+func firstUnsure(voters []Voter, running int64) (unsure int64) {
+	if running == 0 {
+		return Tolerance.Milliseconds()
+	}
+	for _, v := range voters {
+		unsure = max(unsure, v.Unsure.Milliseconds())
+	}
+	return unsure
 }
 
 // allowForDelay keeps heartbeats that were held up, as by a pause of control, from setting the time back. Both clocks in one are as old.

@@ -16,6 +16,8 @@ type TimeNews struct {
 	Disputed bool
 	// Trails is how far Now may be behind most machines' clocks.
 	Trails time.Duration `cbor:",omitempty"`
+	// Unsure is how much of that is because Now was first taken from clocks that differ.
+	Unsure time.Duration `cbor:",omitempty"`
 	// Held is how long control had had the call, at least, when it read Now.
 	Held time.Duration `cbor:",omitempty"`
 	// Asked is the node's uptime when it made the call, or 0. It is not sent.
@@ -40,6 +42,8 @@ func (n TimeNews) Gist() TimeGist {
 type TimeReport struct {
 	// Carried is the cluster's time as the node's monotonic clock has kept it, or 0.
 	Carried int64
+	// Unsure is that of the last news of it.
+	Unsure time.Duration `cbor:",omitempty"`
 	// Told is the gist of the last news that the node took.
 	Told TimeGist
 	// Stored is the notice that the node would remember after a restart.

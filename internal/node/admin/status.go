@@ -24,7 +24,7 @@ func (a *Admin) Status(ctx context.Context) adminapi.Status {
 	s.Warnings = slices.Insert(s.Warnings, 0, s.Control.Warnings()...)
 	s.Upgrade = c.upgrade(a.cfg.View.ClusterVersion(), a.cfg.Endpoint.Build.Supports, controls)
 	calendar := a.cfg.View.Clock.Calendar()
-	now, doubt := a.cfg.View.Clock.Now()
+	now, doubt := a.cfg.View.Clock.Exact()
 	if id := a.cfg.Endpoint.Cluster(); id != 0 {
 		s.Identity = id.String()
 	}

@@ -22,6 +22,9 @@ const repliesToGoBack = 3
 // wallLead is how far the node's own wall clock may be ahead of most machines', and still date a query.
 const wallLead = time.Second
 
+// mostUnsure is how far apart the clocks that first set the time may be, for it to date a query or reject a row.
+const mostUnsure = 2 * time.Second
+
 // drift is the most by which control's time may pass a node's, and the earlier replies still say roughly what it is.
 const drift = 100 * time.Millisecond
 
@@ -29,6 +32,7 @@ var (
 	errNoTime    = errors.New("the cluster's time is not known yet: that takes control, and machines whose clocks agree")
 	errDisputed  = errors.New("the cluster's time is in doubt: most machines' clocks have jumped")
 	errOutOfStep = errors.New("the cluster's time is in doubt: control's differs from this node's")
+	errUnsure    = errors.New("the cluster's time is in doubt: the clocks of the machines that are up differ, and too few are up to tell which is right")
 	errJumped    = errors.New("the cluster's time is in doubt: this machine's clock has jumped since control was last heard")
 )
 
@@ -51,8 +55,8 @@ type Clock struct {
 	offset int64
 	// ceiling is the highest that offset could truly be, given how long control's replies may have been on the way.
 	ceiling int64
-	// trails is how far control's own time may be behind the machines'.
-	trails time.Duration
+	// trails is how far control's own time may be behind the machines'. unsure is that of wire.TimeNews.
+	trails, unsure time.Duration
 	// skew is how far the wall clock was ahead of the cluster's time when control was last heard.
 	skew int64
 	// outOfStep says that control has been telling another time, since the uptime outOfStepSince.
@@ -110,11 +114,26 @@ func (c *Clock) Now() (time.Time, error) {
 	return c.now()
 }
 
-// Present is Now for a query. Now has passed, and Present errs the other way, so that no row which was just saved is after it.
+// Exact is Now for a caller that a time which is some seconds behind would mislead.
+func (c *Clock) Exact() (time.Time, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.exact()
+}
+
+func (c *Clock) exact() (time.Time, error) {
+	now, doubt := c.now()
+	if doubt == nil && c.unsure > mostUnsure {
+		doubt = errUnsure
+	}
+	return now, doubt
+}
+
+// Present is Exact for a query. Now has passed, and Present errs the other way, so that no row which was just saved is after it.
 func (c *Clock) Present() (time.Time, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now, doubt := c.now()
+	now, doubt := c.exact()
 	if doubt != nil {
 		return now, doubt
 	}
@@ -162,7 +181,7 @@ func (c *Clock) lastAsked() time.Duration {
 func (c *Clock) report() wire.TimeReport {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return wire.TimeReport{Carried: c.carried(), Told: c.told}
+	return wire.TimeReport{Carried: c.carried(), Unsure: c.unsure, Told: c.told}
 }
 
 // hear takes news from control, and reports whether the calendar has changed enough to be stored.
@@ -216,7 +235,7 @@ func (c *Clock) step(news wire.TimeNews) {
 	} else {
 		c.behind = lateReplies{}
 	}
-	c.offset, c.trails = offset, news.Trails
+	c.offset, c.trails, c.unsure = offset, news.Trails, news.Unsure
 	c.skew = c.rt.Now().UnixMilli() - c.carried()
 	c.outOfStep = false
 }

@@ -48,6 +48,8 @@ type Config struct {
 	Table  *rows.SeriesTable
 	// Horizon returns the oldest day that takes rows.
 	Horizon func() extent.Day
+	// HeardHorizon, if set, is that day according to the newest word of any peer.
+	HeardHorizon func() extent.Day
 	// Tenant returns the policy that may narrow that for a tenant.
 	Tenant func(name string) *tenant.Policy
 	// RenewPolicy, if set, returns once that policy is new enough to judge a batch by.

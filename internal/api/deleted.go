@@ -38,6 +38,26 @@ func (s *server) checkBlocks(q *request) error {
 	return nil
 }
 
+// checkTooOld does the same for rows that were rejected for their age, which a longer retention may have brought within it.
+func (s *server) checkTooOld(q *request) error {
+	name := q.lease.tenant
+	newest, found := q.collector.NewestTooOld()
+	if !found || newest < s.Tenant(name).Floor || s.RenewDeletion == nil {
+		return nil
+	}
+	if err := s.RenewDeletion(q.writeContext(), name); err != nil {
+		return unavailable("%v", err)
+	}
+	horizon := s.Horizon()
+	if s.HeardHorizon != nil {
+		horizon = min(horizon, s.HeardHorizon())
+	}
+	if newest >= max(horizon.Start(), s.Tenant(name).From()) {
+		return unavailable("the retention has just been lengthened; send the rows again")
+	}
+	return nil
+}
+
 // checkBatch judges rows that are about to be saved. By an old policy, they could outlast the tenant's purge.
 func (s *server) checkBatch(q *request, batch *rows.Batch) error {
 	if s.RenewPolicy != nil {
@@ -45,7 +65,7 @@ func (s *server) checkBatch(q *request, batch *rows.Batch) error {
 			return unavailable("%v", err)
 		}
 	}
-	return cmp.Or(s.checkDeleted(q.writeContext(), q.lease.tenant), s.checkPolicy(q.lease.tenant, batch))
+	return cmp.Or(s.checkDeleted(q.writeContext(), q.lease.tenant), s.checkTooOld(q), s.checkPolicy(q.lease.tenant, batch))
 }
 
 // checkPolicy fails a batch of which the tenant's policy now hides any row. It is also called once the batch is saved, since the members

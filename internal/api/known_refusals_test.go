@@ -11,21 +11,20 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/api"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 )
 
-func TestKnownOnlyARenewedRetentionRejectsARow(t *testing.T) {
-	known.Fails(t, "longer-retention-rejects-rows", "too_old: 1", func(t *testing.T) {
-		policy := tenant.Policy{Horizon: now - 7*24*time.Hour.Milliseconds()}
-		renew := func() { policy.Horizon = now - 30*24*time.Hour.Milliseconds() }
-		f := newFront(api.Config{
-			Tenant:        func(string) *tenant.Policy { return &policy },
-			RenewPolicy:   func(context.Context, *rows.Batch) error { renew(); return nil },
-			RenewDeletion: func(context.Context, string) error { renew(); return nil },
-		})
-		reply := f.write(v1(t, one(now-10*24*time.Hour.Milliseconds(), "up")))
-		require.NotEqual(t, http.StatusBadRequest, reply.Code, "%s", reply.Body)
+func TestOnlyARenewedRetentionRejectsARow(t *testing.T) {
+	policy := tenant.Policy{Horizon: now - 7*24*time.Hour.Milliseconds()}
+	renew := func() { policy.Horizon = now - 30*24*time.Hour.Milliseconds() }
+	f := newFront(api.Config{
+		Tenant:        func(string) *tenant.Policy { return &policy },
+		RenewPolicy:   func(context.Context, *rows.Batch) error { renew(); return nil },
+		RenewDeletion: func(context.Context, string) error { renew(); return nil },
 	})
+	reply := f.write(v1(t, one(now-10*24*time.Hour.Milliseconds(), "up")))
+	requireReply(t, reply, http.StatusServiceUnavailable)
+	requireReply(t, f.write(v1(t, one(now-10*24*time.Hour.Milliseconds(), "up"))), http.StatusNoContent)
+	requireReply(t, f.write(v1(t, one(now-40*24*time.Hour.Milliseconds(), "up"))), http.StatusBadRequest)
 }
 
 func TestABacklogKeepsPodsThatFollowEachOther(t *testing.T) {

@@ -95,6 +95,8 @@ type Collector struct {
 	admission admission
 	memos     memos
 	blockedBy tenant.Scopes
+	// newestTooOld is the time of the latest row that was rejected for its age, if any was.
+	newestTooOld int64
 
 	lastStart      int64
 	lastStartExtra string // the encoding of lastStart
@@ -174,6 +176,14 @@ func (c *Collector) Whole(parse func() error) error {
 // Rejects describes the bad rows so far.
 func (c *Collector) Rejects() Rejects { return c.rejects }
 
+// NewestTooOld returns the time of the latest row that was rejected for its age.
+func (c *Collector) NewestTooOld() (t int64, found bool) {
+	for reason := range c.rejects.Counts() {
+		found = found || reason == TooOld
+	}
+	return c.newestTooOld, found
+}
+
 // add adds one row of the current series, or rejects it.
 func (c *Collector) add(t int64, value uint64, extra string) {
 	if t < c.limits.MinTime || t > c.limits.MaxTime {
@@ -240,6 +250,9 @@ func (c *Collector) rejectTime(t int64) {
 		reason, bound, text = TooNew, c.limits.MaxTime, "past the limit of 10 minutes ahead"
 	} else if c.limits.Reopened {
 		text = "before the first time that this tenant takes since it was deleted and reopened"
+	}
+	if newest, found := c.NewestTooOld(); reason == TooOld && (!found || t > newest) {
+		c.newestTooOld = t
 	}
 	c.rejectRow(reason, func() string {
 		return fmt.Sprintf("time %d ms (%s) is %s, %s", t, formatTime(t), text, formatTime(bound))

@@ -198,7 +198,7 @@ func (a *Admin) presentPolicies(ctx context.Context) (tenant.Policies, error) {
 
 // SetRetention gives tenants a retention of their own, or with 0 the cluster's. They need not have rows yet.
 func (a *Admin) SetRetention(ctx context.Context, names []string, retention time.Duration, dryRun bool) (adminapi.Tenants, error) {
-	return a.changeTenants(ctx, wire.TenantChange{Action: wire.SetTenantRetention, Names: names, Retention: retention, DryRun: dryRun})
+	return a.openTenant(ctx, wire.TenantChange{Action: wire.SetTenantRetention, Names: names, Retention: retention, DryRun: dryRun})
 }
 
 // changeTenants has control make a change, and returns once it is safe.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -24,10 +25,10 @@ import (
 const policyReach = 10*time.Minute + 30*time.Second
 
 // DeletionLease is how long a node goes on saying that a tenant is deleted, from the moment for which it knows that.
-// A command that ends a deletion outwaits it.
+// A command that ends a deletion, or sets a retention, outwaits it.
 const DeletionLease = 2 * time.Second
 
-var errOldPolicies = errors.New("this node has heard neither from control nor from two members, so the tenant may have been deleted or brought back")
+var errOldPolicies = errors.New("this node has heard neither from control nor from two members, so the tenant may have been deleted, brought back or given a longer retention")
 
 // tellShardPolicies asks a member for the tenants' policies, and for the records of a shard, that are newer than the asker's.
 var tellShardPolicies = rpc.NewMethod[policyQuestion, policyAnswer]("member.tenants.shard")
@@ -41,6 +42,7 @@ type policyQuestion struct {
 type policyAnswer struct {
 	Tenants *tenant.News     `cbor:"1,keyasint,omitempty"`
 	Later   []*quorum.Record `cbor:"2,keyasint,omitempty"`
+	Lines   calendar.Lines   `cbor:"3,keyasint,omitzero"`
 }
 
 // memberWord has, for each shard, the uptime at which two members were last asked for the policies, and answered.
@@ -75,7 +77,7 @@ func (v *View) RenewPolicy(ctx context.Context, batch *rows.Batch) error {
 	return v.renewPolicies(ctx, batch.Series[0].Key, func(age time.Duration) bool { return newest < now.Add(policyReach-age).UnixMilli() })
 }
 
-// RenewDeletion returns once Tenant is new enough to refuse a tenant's rows for good: it has any undo or reopening that has succeeded.
+// RenewDeletion returns once Tenant is new enough to refuse a tenant's rows for good: it has any undo, reopening or longer retention that has succeeded.
 func (v *View) RenewDeletion(ctx context.Context, name string) error {
 	return v.renewPolicies(ctx, rows.TenantRange(name).First, func(age time.Duration) bool { return age < DeletionLease })
 }
@@ -119,6 +121,7 @@ func (v *View) askMembers(ctx context.Context, rec *quorum.Record) bool {
 			return nil
 		}
 		v.OverhearTenants(answer.Tenants)
+		v.OverhearLines(answer.Lines)
 		v.Adopt(answer.Later...)
 		if len(answer.Later) > 0 || answers.Add(1) == 2 {
 			cancel()
@@ -130,5 +133,5 @@ func (v *View) askMembers(ctx context.Context, rec *quorum.Record) bool {
 
 func (v *View) serveShardPolicies(_ context.Context, q *policyQuestion) (*policyAnswer, error) {
 	later := slices.DeleteFunc(slices.Clone(v.Shards(q.Shard.Keys)), func(r *quorum.Record) bool { return r.Epoch <= q.Shard.Epoch })
-	return &policyAnswer{v.TenantNews(tenant.Policies{Version: q.Tenants, Ancestry: q.Ancestry}), later}, nil
+	return &policyAnswer{v.TenantNews(tenant.Policies{Version: q.Tenants, Ancestry: q.Ancestry}), later, v.Lines()}, nil
 }

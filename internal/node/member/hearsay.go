@@ -5,6 +5,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -64,6 +65,9 @@ func (v *View) Lines() calendar.Lines {
 	}
 	return lines
 }
+
+// HeardHorizon returns the horizon of those lines.
+func (v *View) HeardHorizon() extent.Day { return v.Lines().Horizon }
 
 // OverhearLines takes a peer's lines, if they are the newest so far.
 func (v *View) OverhearLines(lines calendar.Lines) {

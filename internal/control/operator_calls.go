@@ -84,6 +84,9 @@ func (t *term) overview(context.Context, *wire.Empty) (*wire.Overview, error) {
 		n := t.presence(id).overview(s, id, t.Runtime.Uptime())
 		n.HoldsZone = !n.Draining && !n.Node.Forgotten
 		n.Shelves, n.FormerShelves, n.Changes = kept[id], former[id], s.nodes[id].changes()
+		for _, start := range s.suspension(id).Unwitnessed {
+			n.Awaits = append(n.Awaits, start.Unheard...)
+		}
 		o.Nodes = append(o.Nodes, n)
 	}
 	return o, nil

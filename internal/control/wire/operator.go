@@ -132,6 +132,8 @@ type NodeOverview struct {
 	// Seats counts the shards of which it is a member or the joiner, Proven the seats
 	// that it reports proven, and Former the shards whose rows it has yet to release.
 	Seats, Proven, Former int
+	// Awaits has the witnesses for want of which it is unwitnessed, perhaps with repeats.
+	Awaits []quorum.NodeID `cbor:",omitempty"`
 	// Shelves counts those that it keeps, and FormerShelves those whose rows it has yet to release.
 	Shelves, FormerShelves int
 	FreeBytes, TotalBytes  int64

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -212,6 +213,7 @@ func TestRule9UnwitnessedMembersTakeWritesAndNeedNoOperator(t *testing.T) {
 		s.Sleep(5 * time.Minute)
 		s.refused(s.a, s.b, s.c)
 		s.Empty(s.Holes(s.a).Doubts)
+		s.Contains(strings.Join(s.Status(s.a).Warnings, ""), "without their witnesses; start ")
 		s.startAll(s.Hosts...)
 		s.soon(heededWithin, "they are proven", func() bool { return s.proven(s.a) && s.proven(s.b) && s.proven(s.c) })
 		s.unaided()

@@ -16,7 +16,7 @@ import (
 
 // warnings says what the cluster cannot put right by itself, or has not yet.
 func (c censusView) warnings() []string {
-	return phrase.Shortened(slices.Concat(c.crampedNodes(), c.unreadFiles(), c.brokenLimits(), c.stuckNodes(), c.ignoredRoles(), c.sharedMachines(), c.sharedZones(), c.shedRequests()))
+	return phrase.Shortened(slices.Concat(c.awaitedWitnesses(), c.crampedNodes(), c.unreadFiles(), c.brokenLimits(), c.stuckNodes(), c.ignoredRoles(), c.sharedMachines(), c.sharedZones(), c.shedRequests()))
 }
 
 func (c censusView) crampedNodes() []string {

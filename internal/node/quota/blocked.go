@@ -36,7 +36,7 @@ func (b *blockedQuery) UnmarshalYAML(unmarshal func(any) error) (err error) {
 	if err := unmarshal(&given); err != nil {
 		return err
 	}
-	switch b.reason = given.Reason; {
+	switch b.reason, b.words = given.Reason, wordsOf(given.Pattern); {
 	case strings.TrimSpace(given.Pattern) == "":
 		return errors.New("a blocked query needs a pattern")
 	case given.Regex:
@@ -47,7 +47,6 @@ func (b *blockedQuery) UnmarshalYAML(unmarshal func(any) error) (err error) {
 		if _, err = parser.NewParser(parser.Options{EnableExperimentalFunctions: true}).ParseExpr(given.Pattern); err != nil {
 			return fmt.Errorf("the pattern is no query, and lacks `regex: true`: %w", err)
 		}
-		b.words = wordsOf(given.Pattern)
 	}
 	return err
 }

@@ -97,6 +97,13 @@ func TestADrawnSpellingMeansWhatItDoesToPrometheusAndMimir(t *testing.T) {
 	})
 }
 
+func TestAnEntryBlocksItsOwnTextWhateverItsRegexSays(t *testing.T) {
+	var limits Limits
+	require.NoError(t, limits.Set(BlockedQueries, "[{pattern: 'sum(rate(a[30d]))', regex: true}, {pattern: '.*y', regex: true}]"))
+	require.Error(t, limits.BlockedQueries.Check("sum(rate(a[30d]))"))
+	require.NoError(t, limits.BlockedQueries.Check("sum(rate(a[3d]))"))
+}
+
 func TestBlockedQueriesMayMergeKeys(t *testing.T) {
 	stored, err := ParseValue(BlockedQueries, "- &b {pattern: a.*, regex: True, reason: 1.0}\n- {<<: *b, pattern: b.*}")
 	require.NoError(t, err)

@@ -45,7 +45,7 @@ The tests were matched to the promises mostly by their names, and were not all r
 | | No repair, old disk, salvage, restore or rebuild of control brings them back | The stories `TestNothingBringsDeletedSeriesBack` and `TestAShippedLogBringsNoDeletedSeriesBack`, and `TestCorrectedValuesOutliveARestoreAndARollback` |
 | | `clean_tombstones` answers 204 only once no file has them | Each of those seeds ends with a search of every disk, and so does `TestALeakedLabelLeavesEveryAnswerDiskAndBackup` |
 | | An unconfirmed deletion refuses its rows and purges none | The story `TestAnUnconfirmedDeletionOfSeriesRefusesItsRowsAndPurgesNone`. No story shows that a node's refusals after a failover end when it reaches control |
-| [Relabelling](../docs/relabelling.md) | Series are stored as the lists say, two never merge in silence, and only a confirmed list drops a row | `api/relabel_test.go`, and `TestACommandRelabelsAndLimitsOnEveryNode`. No record or storm has a list |
+| [Relabelling](../docs/relabelling.md) | Series are stored as the lists say, two never merge in silence, and only a confirmed list drops a row | `api/relabel_test.go`, `quota/history_test.go`, `sim/relabel_test.go` and `TestACommandRelabelsAndLimitsOnEveryNode`. No record or storm has a list |
 | [Queries](../docs/costly-queries.md) | A killed query stops on every replica, a killed export cannot pass for whole, a blocked one gets a 400, and a tenant sees only its own | `TestAnOperatorSeesKillsAndBlocksAQuery`. It does not reach the bounds on the lists' lengths |
 | [Usage](../docs/usage.md#when-something-fails) | No request counts twice, and a day that may lack some is marked | `TestNoRowCountsTwiceAndNoneIsMissingUnmarked` in `node/usage/billing`, `TestUsageIsWhatClientsCountThroughFaultsAndARestore` and `TestUsageOlderThanAMinuteSurvivesACrashOfEveryNode`. `TestANodeThatDiesInItsFirstMinuteMarksTheUsage` and its neighbours cover [a process that leaves no sheet](bugs/usage-short-with-no-mark.md#a-first-minute) |
 | [The audit](../docs/audit.md) | Every confirmed change has one entry, through crashes and outages | `TestTheAuditHasEveryConfirmedChangeOnceThroughFaults`, and `TestEveryRouteThatChangesSomethingIsAudited` in `api`. No test restores entries from a backup |

@@ -15,6 +15,8 @@ Only three limits could be set by command. The rest were in a file that had to b
 | A node cannot confirm the list | It answers 503, if the list would have changed the request. | Dropping by an old list loses rows that nobody meant to drop. Admitting them, as `active_series` does, stores a leak, or series under the wrong labels. |
 | Are recorded rows relabelled? | No. | The ruler finds its own series again by their labels, for stale markers and takeovers. |
 
+While the rows cannot be read, [trustees](trustees-of-the-limits.md) confirm a list.
+
 ## Two series that become one
 
 `extra_label` compares the series of one request. That misses the usual case, in which two pods come through different nodes.

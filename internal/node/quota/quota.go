@@ -4,7 +4,7 @@
 // A counter stores nothing: it reads the tenant's active series back from the saved rows (counter.go). The limits
 // that an operator has set are rows too (settings.go), which every node follows (watch.go) and keeps a copy of (replica.go, file.go).
 // While those rows cannot be read, the copies stand in for them (trustees.go).
-// Whenever a count cannot be had, or a limit cannot be confirmed, the write is admitted.
+// Whenever a count cannot be had, or a limit on series cannot be confirmed, the write is admitted.
 package quota
 
 import (

@@ -158,7 +158,7 @@ func TestUsageIsMarkedForANodeThatCameAndWentWhileNoneCouldBeSaved(t *testing.T)
 }
 
 func TestRowsThatAreBeingMovedAreBilledOnce(t *testing.T) {
-	playSpread(t, func(s *spread) {
+	playShelved(t, func(s *shelved) {
 		stored := func() (bytes int64) {
 			s.NoError(s.a.Do(func(ctx context.Context, n *node.Node) error {
 				levels, _ := n.Admin.Usage.Levels(ctx)
@@ -172,14 +172,11 @@ func TestRowsThatAreBeingMovedAreBilledOnce(t *testing.T) {
 		before := stored()
 		s.Positive(before)
 		s.delay(time.Second, func(p simnet.Packet) bool { return p.Method == "keep.inventory" })
-		s.NoError(s.Drain(s.x.ID, false))
-		var highest int64
-		for len(closedRows(s.x)) > 0 {
-			highest = max(highest, stored())
+		s.NoError(s.Drain(s.c.ID, false))
+		for len(closedRows(s.c)) > 0 {
+			s.LessOrEqual(stored(), before)
 			s.Sleep(100 * time.Millisecond)
 		}
-		after := stored() // small parts take more when they are cut up
-		s.InEpsilon(before, after, 0.1)
-		s.LessOrEqual(highest, max(before, after))
+		s.Equal(before, stored())
 	})
 }

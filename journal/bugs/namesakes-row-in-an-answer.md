@@ -14,6 +14,7 @@ That fix left `same-hash-sample`: two series of one tenant and metric were still
 Release 0.9.0 takes the last option below, which replaces the first fix. A flush marks its parts as exact, a compaction passes that on if all its inputs have it, and prints count only in exact parts.
 A maker of parts that says nothing makes them inexact, so a new one is safe by default. The mark is an optional key of the footer, which 0.8.0 ignores and drops.
 
+- **A wrong guess.** The first form assumed that a listed part only ever loses keys. Seed 9100031 of `TestSeeds` showed a file that could be read again, and was listed for only the writes that had not been repaired. Such a listing has a new id, so the mark counts only under the footer's own.
 - **Tests.** `TestARowBeyondAPartsExtentIsNotTakenForItsTwins` shows it with a forged key, and failed before. The simulator's audit checks every mark against the part's rows, in runs without a restore.
 - **Cost.** Narrow queries of an open day pay the price of the first option in parts that 0.8.0 wrote or that a repair copied, and in those that are merged from them. A heal that ships the log keeps the prints.
   An offer could say that its part is exact, which would spare the copies that are not sifted. That needs a new form of the packed offers, and is not built.

@@ -199,7 +199,7 @@ func (a auditor) decodePart(reader *part.Reader, p *store.Part) error {
 			}
 		}
 	}
-	if reader.Footer().Exact {
+	if reader.Footer().ExactAs(p.ID) {
 		if err := a.ledger.checkExact(claimed, found); err != nil {
 			return err
 		}

@@ -81,7 +81,7 @@ func (c *Compactor) rewritePinned(ctx context.Context, t task, inputs []*store.P
 		return errIndivisible
 	}
 	r := rewriter{Compactor: c, sources: sources}
-	exact := !slices.ContainsFunc(sources, func(s *source) bool { return !s.reader.Footer().Exact })
+	exact := !slices.ContainsFunc(sources, func(s *source) bool { return !s.reader.Footer().ExactAs(inputs[s.index].ID) })
 	return into.Add(ctx, t.day, inputs, cuts, func(i int, w *part.Writer) error {
 		if exact {
 			w.MarkExact()

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 )
 
 // sectionBlocks is how many entries of a block table are read at once. They take about 2.5 kB of the file.
@@ -81,8 +82,8 @@ func (o *Outline) On(file io.ReaderAt) *Outline {
 	return &Outline{o.outline, Reader{name: o.reader.name, file: file, footer: o.reader.footer, cache: o.reader.cache}}
 }
 
-// Exact is Footer.Exact.
-func (o *Outline) Exact() bool { return o.identity.Exact }
+// ExactAs is Footer.ExactAs.
+func (o *Outline) ExactAs(listed lineage.PartID) bool { return o.identity.ExactAs(listed) }
 
 // SectionsIn returns the sections whose ranges overlap keys.
 func (o *Outline) SectionsIn(keys extent.Range) []Section {

@@ -81,6 +81,10 @@ type Footer struct {
 	Blocks []Block
 }
 
+// ExactAs reports whether the file is Exact as a part that the index lists. A file that is listed again
+// under another id may stand for only some of its writes.
+func (f *Footer) ExactAs(listed lineage.PartID) bool { return f.Exact && f.ID == listed }
+
 // BlocksIn returns the blocks whose ranges overlap keys, as a slice of f.Blocks.
 func (f *Footer) BlocksIn(keys extent.Range) []Block { return blocksIn(f.Blocks, keys) }
 

@@ -9,7 +9,7 @@ var labelBugs = []bug{
 		{"storage/labelindex/cover.go", "if !left.IsEmpty() {", "if left.Equal(p.Extent) {"},
 	}},
 	{"labels: prints count in a part that is not exact", "node/query.TestARowBeyondAPartsExtentIsNotTakenForItsTwins", []edit{
-		{"node/query/scan/source.go", "!src.reader.Exact()", "false"},
+		{"node/query/scan/source.go", "!src.reader.ExactAs(src.part.ID)", "false"},
 	}},
 	{"labels: a fetched part is called exact", "TestSeeds", []edit{
 		{"storage/store/install.go", "keys := part.KeysOf(blocks)", "w.MarkExact(); keys := part.KeysOf(blocks)"},

@@ -84,7 +84,7 @@ func (sc *scan) fail(ctx context.Context, src *source, keys extent.Range, err er
 // locate finds the blocks or series of a source that can match, up to the end of reach.
 func (sc *scan) locate(ctx context.Context, src *source, reach extent.Range) {
 	src.blocks, src.series = nil, nil
-	if src.sure && src.reader != nil && !src.reader.Exact() {
+	if src.sure && src.reader != nil && !src.reader.ExactAs(src.part.ID) {
 		src.sure = false // see prints.go
 	}
 	if src.head != nil {

@@ -11,7 +11,7 @@ So [a node that returned with rot](bugs/returning-node-with-rot-deletes-last-cop
 | `repair.Repairer.release`, by `Store.Release` | The open days, on a former member or a stand-in | The same of three proven members at one epoch. Each step asks again if the answer is over six seconds old, which it did not before |
 | `Store.dropCovered` | A part whose writes a fetch or a flush has also put in other parts | Those were written in the last minute, or have just been read back. It used to trust the index |
 | `Store.Sweep` | A quarantined file | This node has read back all its writes from other parts or the log, and the owners list them. It used to trust the index |
-| `Store.adopt` | An unlisted file that listed parts cover | The index removed that file itself, or a scrub has just read the listed parts. A mere listing used to be enough, and now adopts the file |
+| `Store.adopt` | An unlisted file that listed parts cover | Those have been read back since the listing. It used to [trust the index](bugs/start-deletes-inputs-of-a-bad-merge.md) |
 | `Rewriting.Commit` | The inputs of a merge or a split | It has read them with their checksums, and the outputs are durable |
 | Retiring a log segment | Rows that were flushed | The parts have just been written and synced |
 | `Store.DropUnread` | A file whose contents nobody knows | It still cannot be read, and a census shows three copies of every row. That census rests on indexes, since nobody can say which rows to read back |

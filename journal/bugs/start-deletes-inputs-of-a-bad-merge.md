@@ -1,4 +1,4 @@
-# A start deletes the intact inputs of a merge whose output is damaged (open)
+# A start deleted the intact inputs of a merge whose output was damaged
 
 - **Found by** an independent test of every path that deletes a copy.
 - **How it shows.** Saved rows become a hole for good, although an intact copy was on the disk at the start. `stemma salvage` of such a disk says that it "has no rows that the cluster lacks".
@@ -9,5 +9,6 @@
 
   All four inputs are deleted, and all rows are a hole. If the output is removed instead, the inputs are adopted and every row is back.
 - **Cause.** For a file that the index has removed, `Store.adopting` and `mayOutliveCover` take any listed part with the right size as its cover, without reading it. From reading, the rechecker's listing, `dropCovered` and `discard` trust unread parts in the same way.
-- **A possible fix,** not tried. Verify the covering parts before deleting a file that a listing has found, or keep the file until a scrub has.
-- **Test.** `TestKnownAStartKeepsTheInputsOfADamagedMerge`.
+- **Fix.** Such a file stays until the parts that cover it have been [read back](../reading-back.md), and is adopted if they are bad. A salvage waits for that, and a start does not.
+- **Cost.** After a crash, the outputs of the last merges are read once in the background.
+- **Test.** `TestAStartKeepsTheInputsOfADamagedMerge`.

@@ -2,12 +2,15 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
@@ -67,4 +70,59 @@ func (s *Store) coveredParts(day extent.Day, near extent.Extent) (covered []*Par
 		}
 	}
 	return covered
+}
+
+// A listing may show a file that listed parts cover, such as the input of a merge that a crash kept from being deleted.
+// It stays pinned until they have been read back, for which a start does not wait.
+
+// checkSpares begins to settle those files, unless that is under way.
+func (s *Store) checkSpares(ctx context.Context) {
+	var due bool
+	if s.locked(func() {
+		if due = len(s.suspects.spares) > 0 && !s.suspects.settling; due {
+			s.suspects.settling = true
+		}
+	}); !due {
+		return
+	}
+	s.tasks.Go(func() {
+		if s.settleSpares(s.cfg.Budget.For(ctx, pace.Scrub)) != nil {
+			sched.Sleep(ctx, s.rt, retryInterval)
+		}
+		s.locked(func() { s.suspects.settling = false })
+		s.wakeJanitor.Notify()
+	})
+}
+
+// settleSpares has each of the files deleted if its writes are intact in listed parts, and otherwise adopts it.
+func (s *Store) settleSpares(ctx context.Context) error {
+	if err := s.scrubbing.Acquire(ctx); err != nil {
+		return err
+	}
+	defer s.scrubbing.Release()
+	var spares, needed []*stray
+	s.locked(func() { spares, s.suspects.spares = s.suspects.spares, nil })
+	var errs []error
+	read := map[extent.Day]extent.Extent{} // a merge's many inputs have one cover
+	for _, st := range spares {
+		f, writes := st.file, st.footer.Extent
+		if !read[f.day].Contains(writes) {
+			var all []extent.Extent
+			for _, other := range spares {
+				if other.file.day == f.day && other.footer.Keys.Overlaps(st.footer.Keys) {
+					all = append(all, other.footer.Extent)
+				}
+			}
+			intact, err := s.readBackParts(ctx, f.day, extent.UnionAll(all...).Subtract(read[f.day]))
+			read[f.day], errs = read[f.day].Union(intact), append(errs, err)
+		}
+		s.locked(func() {
+			if !read[f.day].Contains(writes) {
+				s.untrack(f)
+				needed = append(needed, &stray{file: &file{fileKey: f.fileKey}, size: st.size})
+			}
+			s.unpin(f)
+		})
+	}
+	return errors.Join(append(errs, s.adopt(ctx, needed, true, new(ScrubReport)))...)
 }

@@ -15,33 +15,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
-func TestKnownAStartKeepsTheInputsOfADamagedMerge(t *testing.T) {
-	known.Fails(t, "start-deletes-inputs-of-a-bad-merge", "acknowledged but not held", func(t *testing.T) {
-		simulate(t, 1, func(w *world) {
-			n := w.started(store.Config{})
-			n.flushed(2)
-			n.flushed(2)
-			inputs := map[string][]byte{}
-			for _, name := range n.files("bucket", ".part") {
-				inputs[name] = n.disk.Bytes("bucket", name)
-			}
-			require.NoError(t, n.compact(1))
-			output := n.Parts()[0].File
-			n.kill()
-			for name, data := range inputs { // the kill came before they were deleted
-				n.disk.Put("bucket", name, data)
-			}
-			n.disk.Flip("bucket", output, n.blocksOf(output)[0].Offset+1)
-
-			n.start()
-			w.sleep(time.Minute)
-			n.scrub()
-			w.sleep(time.Minute)
-			require.True(t, n.wants().IsEmpty(), "acknowledged but not held")
-		})
-	})
-}
-
 func TestKnownARecheckLooksForPartsThatADamagedIndexForgot(t *testing.T) {
 	known.Fails(t, "holes-never-looks-for-parts", "acknowledged but not held", func(t *testing.T) {
 		simulate(t, 1, func(w *world) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -140,9 +141,9 @@ func (s *Store) RereadQuarantined(ctx context.Context) error {
 	return s.reread(ctx, func(p *Part) bool { return p.Quarantined })
 }
 
-// Reread reads the files that have some of the writes now, and sets aside the blocks that are bad.
+// Reread reads the files that have some of the writes now, and sets aside the blocks that are bad. It adopts the files that those had covered.
 func (s *Store) Reread(ctx context.Context, day extent.Day, writes extent.Extent) error {
-	return s.reread(ctx, func(p *Part) bool { return p.Day == day && p.Extent.Overlaps(writes) })
+	return errors.Join(s.reread(ctx, func(p *Part) bool { return p.Day == day && p.Extent.Overlaps(writes) }), s.settleSpares(ctx))
 }
 
 func (s *Store) reread(ctx context.Context, which func(*Part) bool) error {

@@ -24,6 +24,8 @@ type stray struct {
 	size int64
 	// dropped means that the file was on its way out, released or swept, when the last process ended.
 	dropped, verified bool
+	// spare means that the index shows listed parts to cover it.
+	spare bool
 	inspection
 }
 
@@ -78,7 +80,7 @@ func (s *Store) reconcile(ctx context.Context, objects []disk.Entry, listed []*P
 	return report, err
 }
 
-// adopt lists each stray as its footer describes it, or deletes it if listed parts cover it.
+// adopt lists each stray as its footer describes it, or leaves it to settleSpares if listed parts cover it.
 func (s *Store) adopt(ctx context.Context, strays []*stray, verify bool, report *ScrubReport) error {
 	if len(strays) == 0 {
 		return nil
@@ -103,7 +105,7 @@ func (s *Store) adopt(ctx context.Context, strays []*stray, verify bool, report 
 
 	defer hold(s.shrinking)()
 	edit, covered := new(index.Edit), map[extent.Day]extent.Extent{}
-	var pinned []*file
+	var pinned []*stray
 	s.locked(func() {
 		for _, st := range strays {
 			if st.err != nil && !errors.Is(st.err, fs.ErrNotExist) {
@@ -116,7 +118,7 @@ func (s *Store) adopt(ctx context.Context, strays []*stray, verify bool, report 
 			if st.err != nil || !untracked && !replaced {
 				continue
 			}
-			s.files[st.file.fileKey], pinned = st.file, append(pinned, st.file)
+			s.files[st.file.fileKey], pinned = st.file, append(pinned, st)
 			st.file.pin()
 			if d, ok := s.adopting(st, covered); ok {
 				edit.Days = append(edit.Days, d)
@@ -132,13 +134,19 @@ func (s *Store) adopt(ctx context.Context, strays []*stray, verify bool, report 
 		s.cfg.Changed()
 	}
 	s.locked(func() {
-		for _, f := range pinned {
+		for _, st := range pinned {
+			f := st.file
 			if err != nil && f.part == nil {
 				s.untrack(f) // it is a stray still, not garbage
 			} else if s.files[f.fileKey] == nil {
 				s.files[f.fileKey] = f // a start forgets the files that it delists, but this one is to be deleted
 			}
-			s.unpin(f)
+			if st.spare && err == nil {
+				s.suspects.spares = append(s.suspects.spares, st)
+				s.wakeJanitor.Notify()
+			} else {
+				s.unpin(f)
+			}
 		}
 	})
 	report.Adopted += len(edit.Days)
@@ -189,7 +197,8 @@ func (s *Store) adopting(st *stray, covered map[extent.Day]extent.Extent) (index
 		covered[f.day] = extentOf(slices.DeleteFunc(slices.Clone(d.parts), func(p *Part) bool { return p.Quarantined }))
 	}
 	whole := st.footer.Extent
-	if covered[f.day].Contains(whole) && !s.mayOutliveCover(f, st.verified) {
+	if covered[f.day].Contains(whole) && !s.mayOutliveCover(f) {
+		st.spare = true
 		return index.Day{Day: f.day, Removed: []lineage.PartID{f.id}}, f.part != nil
 	}
 	entry := entryOf(st.footer)

@@ -27,15 +27,14 @@ func (b Boot) Behind(witnessed uint64) bool { return b.Disk == 0 || b.Commits < 
 // mayOutliveCover reports whether an unlisted file must stay although listed parts cover it. An old
 // index lists the inputs of a merge that it never saw. Their DELETEs may be on their way, and the file
 // is then the only copy. Nothing proves an index current at a start, so only the files that it removed itself may go.
-// Later, others go only in a scrub, which has just read the listed parts.
-func (s *Store) mayOutliveCover(f *file, scrubbed bool) bool {
+func (s *Store) mayOutliveCover(f *file) bool {
 	switch {
 	case f.part != nil:
 		return false
 	case s.firstLook() != nil:
 		return !s.firstLook().removed[f.fileKey]
 	default:
-		return s.deletesPending || !scrubbed
+		return s.deletesPending
 	}
 }
 

@@ -18,6 +18,9 @@ type suspects struct {
 	waiting, checking []*file
 	// failing counts the checks under way, a scrub's too, that have met a failure.
 	failing int
+	// spares has the unlisted files that wait for a check of the parts that cover them, and settling says that a task is at it (covered.go).
+	spares   []*stray
+	settling bool
 }
 
 // Unconfirmed reports whether a read of a part has failed, and its check has not ended. The store may then
@@ -58,6 +61,7 @@ func (s *Store) checkSuspects(ctx context.Context) {
 	for _, f := range due {
 		s.tasks.Go(func() { s.checkSuspect(ctx, f) })
 	}
+	s.checkSpares(ctx)
 }
 
 // checkSuspect waits out a bucket that is away, or gives no object. After any other failure, a reader will report the file again.

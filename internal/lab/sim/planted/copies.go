@@ -19,6 +19,12 @@ var copyBugs = []bug{
 	{"copies: an unread part replaces a quarantined one", "storage/store.TestAQuarantinedFileStaysIfWhatReplacedItHasRotted", []edit{
 		{"storage/store/readback.go", "	logged, err := s.ReadBackLog(", "if p != nil {\nreturn true, nil\n}\nlogged, err := s.ReadBackLog("},
 	}},
+	{"copies: an unread merge covers its inputs", "storage/store.TestAStartKeepsTheInputsOfADamagedMerge", []edit{
+		{"storage/store/reconcile.go", "st.spare = true", ""},
+	}},
+	{"copies: a release rests on an old answer", "TestAReleaseThatWaitedForAFlushAsksAgain", []edit{
+		{"node/repair/release.go", "if !r.stands(ctx, d) {", "if false {"},
+	}},
 	{"copies: a bucket that is away counts", "TestNoCopyCountsWhileItsBucketIsAway", []edit{
 		{"node/census/census.go", "(w.bucketAway ||", "(w.bucketAway && len(terms.Leaving) > 0 ||"},
 	}},

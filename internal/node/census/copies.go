@@ -3,7 +3,6 @@ package census
 import (
 	"fmt"
 	"iter"
-	"math"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -23,15 +22,16 @@ type Copies struct {
 
 // CopiesOf joins the members' counts. Each sees a part of any shortage, or all of it, so the largest stands.
 func (c *Census) CopiesOf(r *quorum.Record) (all Copies) {
-	openBytes, content := float64(max(c.Fullest(r), 1)), 0
+	fullest, content := c.Fullest(r), 0
 	for _, m := range r.Members {
 		seat := c.Seat(m.Node, r)
 		if seat == nil {
 			continue
 		}
 		all.Past.Join(seat.Past)
-		all.BytesOnTwo = max(all.BytesOnTwo, seat.Past.BytesOnTwo+int64(math.Ceil(seat.OnTwo*openBytes)))
-		all.BytesOnOne = max(all.BytesOnOne, seat.Past.BytesOnOne+int64(math.Ceil(seat.OnOne*openBytes)))
+		onTwo, onOne := seat.ShortOfOpen(fullest)
+		all.BytesOnTwo = max(all.BytesOnTwo, seat.Past.BytesOnTwo+onTwo)
+		all.BytesOnOne = max(all.BytesOnOne, seat.Past.BytesOnOne+onOne)
 		if seat.Record.Epoch != r.Epoch {
 			continue
 		}

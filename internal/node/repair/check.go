@@ -174,11 +174,12 @@ func (r *Repairer) judge(ctx context.Context, t *Terms, status *ShardStatus, pas
 func (r *Repairer) countOpen(t *Terms, status *ShardStatus, past *pastTally, due extent.ByDay) (exposed bool) {
 	f := past.finding
 	followed := r.followed(t, f.record)
+	logged := r.store.Unflushed(f.record.Keys, extent.MaxDay)
 	var total, onTwo, onOne float64
 	for _, day := range f.days(max(r.view.PurgeLine(), f.pastDays.Open)) {
 		required := f.required(day)
 		status.Unrecovered = status.Unrecovered || !required.Contains(f.record.Accepted(day))
-		total += weight(required)
+		total += required.Subtract(logged.On(day)).Weight()
 		writes := required
 		if past.shared || followed {
 			writes = required.Intersect(due.On(day))
@@ -196,14 +197,17 @@ func (r *Repairer) countOpen(t *Terms, status *ShardStatus, past *pastTally, due
 			owed, unmet := r.ownershipOfOpen(t, f.record).owed(t, short, copies, shares)
 			status.Owed, status.Unmet = status.Owed.With(day, owed), status.Unmet.With(day, unmet)
 		}
-		onTwo += weight(copies.Twice.Subtract(copies.Thrice))
-		onOne += weight(copies.Once.Subtract(copies.Twice))
+		twice, once := copies.Twice.Subtract(copies.Thrice), copies.Once.Subtract(copies.Twice)
+		if onTwo, onOne = onTwo+twice.Weight(), onOne+once.Weight(); !past.shared && !followed {
+			status.OpenOnTwo, status.OpenOnOne = status.OpenOnTwo+r.sizeOf(day, twice), status.OpenOnOne+r.sizeOf(day, once)
+		}
 	}
-	if total > 0 {
+	if total = max(total, onTwo+onOne); total > 0 {
 		status.OnTwo, status.OnOne = onTwo/total, onOne/total
 	}
 	if status.Changing { // a holder at another epoch has not answered, and most likely has its copy
 		status.OnTwo, status.OnOne = status.OnTwo+status.OnOne, 0
+		status.OpenOnTwo, status.OpenOnOne = status.OpenOnTwo+status.OpenOnOne, 0
 	}
 	switch {
 	case len(f.voters()) < 2, past.skipped && !slices.ContainsFunc(f.proven(), func(n quorum.NodeID) bool { return knowsAll(f.record, n) }):
@@ -218,6 +222,14 @@ func (r *Repairer) countOpen(t *Terms, status *ShardStatus, past *pastTally, due
 		status.Copies = Safe
 	}
 	return exposed
+}
+
+// sizeOf returns the bytes that this node holds of some writes. Any writes count for at least one.
+func (r *Repairer) sizeOf(day extent.Day, writes extent.Extent) int64 {
+	if writes.IsEmpty() {
+		return 0
+	}
+	return max(r.store.SizeOf(day, writes), 1)
 }
 
 // returned reports whether this node has got its seat back from a stand-in, which has yet to release its copy.

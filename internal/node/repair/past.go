@@ -272,7 +272,7 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 				spare = spare.Union(shares[i].held)
 			}
 		}
-		total += weight(d.Extent)
+		total += d.Extent.Weight()
 		tally, safe := r.count(t, d.Extent, shares)
 		if safe.Contains(d.Extent) {
 			continue
@@ -296,10 +296,10 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 		}
 		c.unheld = c.unheld.With(d.Day, saved.Subtract(tally.Once))
 		c.hopeless = c.hopeless || !spare.Contains(saved)
-		onTwo += weight(exposed.Intersect(tally.Twice).Subtract(tally.Thrice))
-		onOne += weight(exposed.Intersect(tally.Once).Subtract(tally.Twice))
+		onTwo += exposed.Intersect(tally.Twice).Subtract(tally.Thrice).Weight()
+		onOne += exposed.Intersect(tally.Once).Subtract(tally.Twice).Weight()
 		for place, keeper := range p.Shelf.Keepers {
-			lacked[place] += weight(exposed.Subtract(heldBy(t, shares, keeper)))
+			lacked[place] += exposed.Subtract(heldBy(t, shares, keeper)).Weight()
 		}
 	}
 	sizeOf := func(w float64) int64 {

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"math"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -50,7 +51,11 @@ type ShardStatus struct {
 
 	// Copies is the member's count of all days.
 	Copies Copies `cbor:"12,keyasint,omitempty"`
-	// OnTwo and OnOne are the shares of the open days' rows that it found on two nodes and on one.
+	// OpenOnTwo and OpenOnOne are the bytes that it holds of the open days' rows which it found on two nodes and on one.
+	// They are zero if it has counted only the rows that it lacks.
+	OpenOnTwo int64 `cbor:"20,keyasint,omitempty"`
+	OpenOnOne int64 `cbor:"21,keyasint,omitempty"`
+	// OnTwo and OnOne are those rows as shares of the writes that are not in its log, and so are probably in the others' parts.
 	OnTwo float64 `cbor:"13,keyasint,omitempty"`
 	OnOne float64 `cbor:"14,keyasint,omitempty"`
 	Past  Past    `cbor:"15,keyasint,omitzero"`
@@ -58,6 +63,16 @@ type ShardStatus struct {
 	Owed extent.ByDay `cbor:"16,keyasint,omitempty"`
 	// Unmet is those of them that every owner which is waited for has, so that only Terms.Loser can make the copy.
 	Unmet extent.ByDay `cbor:"17,keyasint,omitempty"`
+}
+
+// ShortOfOpen returns the bytes of the open days on two nodes and on one. A member that lacks the rows
+// cannot tell their size, so that is estimated from the size of the shard's fullest copy.
+func (s *ShardStatus) ShortOfOpen(fullest int64) (onTwo, onOne int64) {
+	if s.OpenOnTwo+s.OpenOnOne > 0 {
+		return s.OpenOnTwo, s.OpenOnOne
+	}
+	all := float64(max(fullest, 1))
+	return int64(math.Ceil(s.OnTwo * all)), int64(math.Ceil(s.OnOne * all))
 }
 
 // Copies says whether a shard's saved rows are on three nodes that count, in enough zones.

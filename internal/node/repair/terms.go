@@ -139,11 +139,3 @@ func (r *Repairer) sound(t *Terms, nodes []quorum.NodeID) bool {
 	}
 	return len(nodes) == quorum.Replicas && len(zones) >= t.Zones && len(machines) >= t.Machines
 }
-
-// weight is a measure of how many rows some writes have, for estimates.
-func weight(writes extent.Extent) (w float64) {
-	for _, span := range writes.Spans() {
-		w += float64(span.IDs.Count()) * span.Keys.Fraction()
-	}
-	return w
-}

@@ -21,7 +21,7 @@ const (
 	// An owner forgets a reading that nobody has asked about for readingIntervals times the asker's sync
 	// interval, or for minReadingLife. Until then it serves every holder that is giving up the same rows.
 	readingIntervals, minReadingLife = 4, time.Minute
-	// readBackLinger is how long an answer waits for the readings that its question has begun.
+	// readBackLinger is how long an answer waits for the readings that have only just been asked for.
 	readBackLinger = time.Second
 	// readAtOnce is how many readings advance side by side.
 	readAtOnce = 4
@@ -108,8 +108,8 @@ type reading struct {
 	due, intact extent.ByDay
 	// begun says that the log has been read for it.
 	begun bool
-	// until is the uptime at which it is forgotten.
-	until time.Duration
+	// It was first asked for at the uptime asked, and is forgotten at until.
+	asked, until time.Duration
 }
 
 // subject is the version of the records that a reading is good for.
@@ -120,11 +120,11 @@ type subject struct {
 }
 
 func (k *Keeper) serveReadBack(ctx context.Context, req *readBackRequest) (*[]extent.ByDay, error) {
-	intact, began := k.readSoFar(req)
-	if len(began) > 0 {
+	intact, young := k.readSoFar(req)
+	if len(young) > 0 {
 		lingering, cancel := k.rt.WithTimeout(ctx, readBackLinger)
 		defer cancel()
-		_ = k.reader.advanced.Until(lingering, k.rt, func() bool { return len(k.reader.pendingOf(began)) == 0 })
+		_ = k.reader.advanced.Until(lingering, k.rt, func() bool { return len(k.reader.pendingOf(young)) == 0 })
 		intact, _ = k.readSoFar(req)
 	}
 	// What was read a moment ago is no copy if the bucket has gone since, or another read has failed.
@@ -137,37 +137,38 @@ func (k *Keeper) serveReadBack(ctx context.Context, req *readBackRequest) (*[]ex
 }
 
 // readSoFar answers a request from the readings that there are, and begins one for whatever they leave out.
-func (k *Keeper) readSoFar(req *readBackRequest) (intact []extent.ByDay, began []*reading) {
+// It also returns those that are worth waiting for.
+func (k *Keeper) readSoFar(req *readBackRequest) (intact []extent.ByDay, young []*reading) {
 	intact = make([]extent.ByDay, len(req.Copies))
 	for i, c := range req.Copies {
 		sched.Yield(k.rt)
 		held := c.Writes.Intersect(k.Store.Held(c.Keys, extent.MinDay, extent.MaxDay))
-		var fresh *reading
-		if intact[i], fresh = k.reader.lookUp(subject{c.Keys, c.Version, req.Open}, held, k.rt.Uptime(), req.Life); fresh != nil {
-			began = append(began, fresh)
-		}
+		read, more := k.reader.lookUp(subject{c.Keys, c.Version, req.Open}, held, k.rt.Uptime(), req.Life)
+		intact[i], young = read, append(young, more...)
 	}
-	return intact, began
+	return intact, young
 }
 
-// lookUp returns those of some writes that have been read, and a new reading if there is none for some others.
-func (r *reader) lookUp(of subject, writes extent.ByDay, now, life time.Duration) (intact extent.ByDay, fresh *reading) {
+// lookUp returns those of some writes that have been read, and has the others read. young is the readings of those that have only just been asked for.
+func (r *reader) lookUp(of subject, writes extent.ByDay, now, life time.Duration) (intact extent.ByDay, young []*reading) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.forget(now)
 	rest := writes
 	for _, old := range r.readings {
 		if old.subject == of && (old.due.Overlaps(writes) || old.intact.Overlaps(writes)) {
-			old.until = max(old.until, now+life)
+			if old.until = max(old.until, now+life); len(old.due) > 0 && now-old.asked < readBackLinger {
+				young = append(young, old)
+			}
 			intact, rest = extent.UnionByDay(intact, writes.Intersect(old.intact)), rest.Subtract(old.due).Subtract(old.intact)
 		}
 	}
 	if len(rest) > 0 {
-		fresh = &reading{subject: of, due: rest, until: now + life}
-		r.readings = append(r.readings, fresh)
+		fresh := &reading{subject: of, due: rest, asked: now, until: now + life}
+		r.readings, young = append(r.readings, fresh), append(young, fresh)
 		r.work.Notify()
 	}
-	return intact, fresh
+	return intact, young
 }
 
 // forget drops the readings that nobody needs. The caller holds r.mu.

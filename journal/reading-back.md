@@ -13,6 +13,7 @@ So [a node that returned with rot](bugs/returning-node-with-rot-deletes-last-cop
 | `Store.Sweep` | A quarantined file | This node has read back all its writes from other parts or the log, and the owners list them. It used to trust the index |
 | `Store.adopt` | An unlisted file that listed parts cover | Those have been read back since the listing. It used to [trust the index](bugs/start-deletes-inputs-of-a-bad-merge.md) |
 | `Rewriting.Commit` | The inputs of a merge or a split | It has read them with their checksums, and the outputs are durable |
+| `bucket.Unpack` | A pack, once its parts have files of their own | The bytes that it copies [pass their checksums](bugs/unpacking-copies-a-misread.md), or nobody needs the bad ones |
 | Retiring a log segment | Rows that were flushed | The parts have just been written and synced |
 | `Store.DropUnread` | A file whose contents nobody knows | It still cannot be read, and a census shows three copies of every row. That census rests on indexes, since nobody can say which rows to read back |
 | `Store.Expire`, and the eraser | Rows past their retention, or deleted | The [purge line](hide-then-purge.md). No other copy is relied on |

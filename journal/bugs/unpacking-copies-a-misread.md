@@ -1,4 +1,4 @@
-# Wrong bytes from S3 last for good if a pack is being taken apart (open)
+# Wrong bytes from S3 lasted for good if a pack was being taken apart
 
 - **Found by** an independent test of every path that deletes a copy.
 - **How it shows.** A [passing fault](../../docs/store.md#faults) of S3 should leave no hole. Four wrong reads left half of a tenant's rows as one.
@@ -10,5 +10,6 @@
 
   If a scrub meets the same fault instead, every row returns. While other copies exist, the damage should only cost a repair.
 - **Cause.** To delete one part of a pack, `s3Packed.unpack` copies the others to objects of their own and deletes the pack. `bucket.Unpack` checks no checksum. From reading, `Store.dropPack` does the same on a local disk.
-- **A possible fix,** not tried. Verify each part's footer and blocks in the bytes that were read, and keep the pack if that fails.
-- **Test.** `TestKnownAMisreadPackOnS3LeavesNoLastingDamage`.
+- **Fix.** `Unpack` verifies the bytes that it has read, and the pack stays if they are bad. The store then checks that part. Damage that lasts is copied once the part has been repaired from elsewhere, or is itself to be deleted.
+- **Cost.** A part whose bad block is the last copy of some rows keeps the whole pack, and so delays the erasure of its neighbours until those rows are restored or expire.
+- **Test.** `TestAMisreadPackOnS3LeavesNoLastingDamage`, `TestAMisreadPartIsNotCopiedOutOfItsPack`.

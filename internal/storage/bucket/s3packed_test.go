@@ -84,7 +84,7 @@ func checkPacks(t *testing.T, open func() bucket.Bucket) {
 
 	stale := open()
 	list(t, stale)
-	require.NoError(t, b.Delete(t.Context(), members[0].Name()))
+	require.NoError(t, b.Delete(anyBytes(t), members[0].Name()))
 	for _, b := range []bucket.Bucket{stale, b} {
 		requirePart(b, members[1], "45")
 		requirePart(b, members[2], "ood")

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -109,7 +110,7 @@ func (s *Store) deleteFiles(ctx context.Context, files []*file) error {
 	}
 	err, pause := ctx.Err(), retryInterval
 	if err == nil { // or a stop would wait for each request to a silent bucket
-		err = s.cfg.Bucket.Delete(ctx, names...)
+		err = s.cfg.Bucket.Delete(bucket.WithExcuse(ctx, s.excuseDamage), names...)
 	}
 	if errors.Is(err, pack.ErrDamaged) { // it goes only with its pack, which a listing has to note as Unread
 		pause = damagedPackRetry

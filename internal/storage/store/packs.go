@@ -2,9 +2,11 @@ package store
 
 import (
 	"context"
+	"slices"
 	"fmt"
 
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -89,10 +91,34 @@ func (s *Store) dropPack(ctx context.Context, id pack.ID) error {
 		if p.Quarantined {
 			return nil
 		}
-		if err := bucket.Unpack(ctx, s.cfg.Bucket, p.file.name(), p.Size); err != nil {
+		if err := bucket.Unpack(bucket.WithExcuse(ctx, s.excuseDamage), s.cfg.Bucket, p.file.name(), p.Size); err != nil {
 			return err
 		}
 		s.readers.reopen(p.file) // it may have the pack open
 	}
 	return s.giveUp(ctx, id.Name())
+}
+
+// excuseDamage is a bucket.Excuse. It lets bad bytes be copied only if the part is on its way out, or has been repaired
+// from elsewhere on those keys. Otherwise it has the part checked, so that damage which lasts is repaired and then excused.
+func (s *Store) excuseDamage(name string, bad extent.Ranges) bool {
+	var f *file
+	var p *Part
+	var spare bool
+	s.locked(func() {
+		if f = s.fileNamed(name); f != nil {
+			p, spare = f.part, slices.ContainsFunc(s.suspects.spares, func(st *stray) bool { return st.file == f })
+		}
+	})
+	switch {
+	case f == nil:
+		s.recheckStrays()
+		return false
+	case p == nil:
+		return !spare
+	case !p.Extent.ClipTo(bad).IsEmpty():
+		s.suspect(f)
+		return false
+	}
+	return !p.Quarantined
 }

@@ -1,4 +1,4 @@
-# After a start with a damaged index, nothing looks for a missing part (open)
+# After a start with a damaged index, nothing looked for a missing part
 
 - **Found by** an independent test of passing faults.
 - **How it shows.** Before a hole is listed or accepted, every node [should look for missing files](../../docs/holes.md#accepting-a-loss). Here a part was back in its bucket for a minute, and its rows were still listed and accepted as a hole. A scrub then adopted it, so no row was destroyed.
@@ -9,5 +9,6 @@
 
   With an intact index, the rows return by themselves.
 - **Cause.** `keepOnlyKnown` drops a damaged index's parts and losses. `Recheck` and the rechecker list the bucket only if `vanished` names something, and it is then empty.
-- **A possible fix,** not tried. Have `Recheck` list the bucket whenever the node knows writes that it does not hold.
-- **Test.** `TestKnownARecheckLooksForPartsThatADamagedIndexForgot`.
+- **Fix.** `Recheck` lists the bucket whenever the node knows one of the writes in question and does not hold it.
+- **Cost.** While a hole is being asked about, the members of its shard spend up to a tenth of the time listing their buckets.
+- **Test.** `TestARecheckLooksForPartsThatADamagedIndexForgot`.

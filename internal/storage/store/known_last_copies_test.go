@@ -15,25 +15,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
-func TestKnownARecheckLooksForPartsThatADamagedIndexForgot(t *testing.T) {
-	known.Fails(t, "holes-never-looks-for-parts", "acknowledged but not held", func(t *testing.T) {
-		simulate(t, 1, func(w *world) {
-			n, name, _ := w.onePart()
-			n.kill()
-			data := n.disk.Bytes("bucket", name)
-			n.disk.Delete("bucket", name)
-			n.disk.Flip("data", "index", 110)
-			require.True(t, n.restartSealed().Damaged)
-			w.sleep(time.Minute)
-			require.False(t, n.wants().IsEmpty())
-
-			n.disk.Put("bucket", name, data)
-			n.Recheck(ctx, extent.All, nil)
-			n.checkWhole()
-		})
-	})
-}
-
 func TestKnownAPartIsErasedFromAPackThatCannotBeWritten(t *testing.T) {
 	known.Fails(t, "copied-pack-is-never-erased", "the pack is still there", func(t *testing.T) {
 		simulate(t, 1, func(w *world) {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
@@ -94,4 +95,48 @@ func TestAStartKeepsTheInputsOfADamagedMerge(t *testing.T) {
 		w.sleep(time.Minute)
 		require.True(t, n.wants().IsEmpty(), "acknowledged but not held")
 	})
+}
+
+func TestARecheckLooksForPartsThatADamagedIndexForgot(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n, name, _ := w.onePart()
+		n.kill()
+		data := n.disk.Bytes("bucket", name)
+		n.disk.Delete("bucket", name)
+		n.disk.Flip("data", "index", 110)
+		require.True(t, n.restartSealed().Damaged)
+		w.sleep(time.Minute)
+		require.False(t, n.wants().IsEmpty())
+
+		n.disk.Put("bucket", name, data)
+		n.Recheck(ctx, extent.All, nil)
+		n.checkWhole()
+	})
+}
+
+func TestAMisreadPartIsNotCopiedOutOfItsPack(t *testing.T) {
+	for _, lasting := range []bool{false, true} {
+		simulate(t, 1, func(w *world) {
+			n, source, name := w.onePack()
+			n.kill()
+			data := n.disk.Bytes("bucket", name)
+			n.disk.Put("bucket", name, data[:len(data)-1]) // with no table, the pack has to go
+			n.start()
+			w.sleep(store.DefaultKeepUnread + time.Second)
+			mend := n.misread("bucket", name, func(b []byte) []byte { b[10]++; return b })
+			require.ErrorIs(t, n.DropUnread(ctx), pack.ErrDamaged)
+			if w.sleep(time.Second); lasting {
+				n.heal(source)
+				require.NoError(t, n.Sweep(ctx, always))
+			} else {
+				mend()
+			}
+			w.sleep(time.Minute)
+			n.dropUnread()
+			w.sleep(2 * time.Minute)
+			require.NotContains(t, n.files("bucket", ""), name)
+			require.Zero(t, n.scrub().Damaged)
+			n.checkWhole()
+		})
+	}
 }

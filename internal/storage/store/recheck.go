@@ -69,7 +69,9 @@ func (s *Store) Recheck(ctx context.Context, keys extent.Range, ignore extent.By
 		return nil
 	})
 	s.hurryRereader(ctx)
-	if len(s.vanished(keys).Subtract(ignore)) > 0 || slices.ContainsFunc(parts, (*Part).unread) {
+	// A damaged index has forgotten which files it listed, so any write that is not held may be in one.
+	unheld := s.Known(keys, extent.MinDay, extent.MaxDay).Subtract(ignore).Subtract(s.Held(keys, extent.MinDay, extent.MaxDay))
+	if len(unheld) > 0 || slices.ContainsFunc(parts, (*Part).unread) {
 		s.attempt(ctx, &s.relisting.overdue, func() { s.relistSparingly(ctx) })
 	}
 	if ctx.Err() != nil {

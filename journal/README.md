@@ -107,6 +107,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Footers and replay within the budget](paged-footers.md) |
 | Repair | [Heal time](heal-time.md) |
 | | [Handing past days to keepers](keepers.md) |
+| | [A copy is read before another is deleted](reading-back.md) |
 | | [A short outage is one part a day](fetched-bytes.md) |
 | | [Copying at the disk's speed](heal-pipeline.md) |
 | | [Repair as a stream](heal-stream.md) |

@@ -39,9 +39,28 @@ Nothing that `three_copies` depends on waits for it.
 
 An owner that still runs 0.8.0 has no such method, and is believed. Keeping the copies instead would fill the members' disks for as long as a canary lasts.
 
+## What it costs
+
+Six nodes ran on four shared cores with their data in memory, and with 60 MB of history and 10 MB of today in each zone. One was killed, rebuilt, and started again.
+The waits were cut to 3 s for a stand-in and 5 s for a rebuild. The two builds took turns, three times each. The node's share differed between runs, from 21 to 72 MB.
+
+| | 0.8.0 | With reading back |
+|---|---|---|
+| From the kill to `three_copies`, with the node's megabytes | 6.0 s (22), 6.8 s (37), 7.7 s (52) | 6.8 s (21), 5.9 s (37), 16.1 s (72) |
+| From the return to ready | 0.06 s each time | 0.06, 0.11 and 0.11 s |
+| From the return until the last extra copy is gone | 7.8, 9.8 and 9.8 s | 9.3, 9.8 and 10.3 s |
+| Bytes that the returned node read, over its own bytes | 2.3 to 2.5 | 3.8 to 4.7 |
+| Bytes that the five others read | 168 to 181 MB | 244 to 342 MB |
+
+The bytes are all that the processes read, from sockets too. The rebuild deletes nothing, so it reads nothing back. Its one slow run had the largest node, and was not traced.
+With the default waits, an extra copy that had first to mend a rotten one went 48 s after the return, against 18 s in 0.8.0.
+
+Nothing was measured at size. By arithmetic, a node of 5 TB that reads 200 MB/s keeps its successors' copies for seven hours, in which the other two zones read 5 TB each.
+
 ## What went wrong
 
 - The first version let a former keeper leave the record once its rows were listed, as before. Leaving raises the version, and so threw the reading away.
 - A reading that had failed was queued again without waking the reader, so nothing was deleted after an outage of S3. The new seeds found that at once.
+- Only the holder that began a reading waited for it. The other two members of a closing day then kept their copies for another round.
 - Covered parts were first dropped only for parts of the same fetch. A heal in many small cycles then left the old part in place.
 - Reading back is a second confirmation, and takes time. Five planted bugs in the first confirmation were no longer caught, and now switch it off too.

@@ -40,6 +40,7 @@ var shelvingBugs = []bug{
 	}},
 	{"returns: a former keeper deletes before control has decided", "TestANodeThatReturnsAfterItsRebuildHasNothingCopiedAgain", []edit{
 		{"node/keep/release.go", " || r.View.MayGetBack(h.Shelf)", ""},
+		noReadBack,
 	}},
 	{"returns: an earlier word lets it delete", "TestAReturnedNodeDeletesNothingWhileControlIsAway", []edit{
 		{"node/member/pastdays.go", "uint64(s.Version) > v.shelving.letGo.Load()", "v.shelving.letGo.Load() == 0"},

@@ -62,5 +62,6 @@ Nothing was measured at size. By arithmetic, a node of 5 TB that reads 200 MB/s 
 - The first version let a former keeper leave the record once its rows were listed, as before. Leaving raises the version, and so threw the reading away.
 - A reading that had failed was queued again without waking the reader, so nothing was deleted after an outage of S3. The new seeds found that at once.
 - Only the holder that began a reading waited for it. The other two members of a closing day then kept their copies for another round.
+- Control weighed a shelf by its three largest copies. A successor's lingering copy, which is not yet merged, then made the returned node's shelves seem larger, and they were moved for balance. Now only the keepers' copies count once they lack nothing.
 - Covered parts were first dropped only for parts of the same fetch. A heal in many small cycles then left the old part in place.
 - Reading back is a second confirmation, and takes time. Five planted bugs in the first confirmation were no longer caught, and now switch it off too.

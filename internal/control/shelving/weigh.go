@@ -41,11 +41,12 @@ func (p *planner) file(n *node) {
 func (s *shelf) weigh() {
 	var largest [quorum.Replicas]int64
 	var open, allOpen, awaited int64
+	filled := len(s.Former) > 0 && s.isFilled()
 	for _, h := range s.holdings {
 		open, allOpen = max(open, h.open), allOpen+h.open
 		if !s.Involves(h.node.ID) {
 			awaited += h.closed
-		} else if h.closed > largest[0] {
+		} else if h.closed > largest[0] && (!filled || s.Keeps(h.node.ID)) {
 			largest[0] = h.closed
 			slices.Sort(largest[:])
 		}
@@ -57,6 +58,15 @@ func (s *shelf) weigh() {
 	s.awaited = awaited / quorum.Replicas
 	s.closed = max(s.closed, s.awaited)
 	s.bytes = s.closed + max(open, allOpen/quorum.Replicas)
+}
+
+// isFilled reports whether each keeper has rows of the shelf, and lacks none. A former keeper's copy then only
+// waits for theirs to be read back. That can take hours, in which it must not make the shelf seem larger.
+func (s *shelf) isFilled() bool {
+	return !slices.ContainsFunc(s.keepers[:], func(n *node) bool {
+		h := s.holdingOf(n)
+		return h.lagging || h.waiting || h.closed == 0
+	})
 }
 
 func (s *shelf) holdingOf(n *node) holding {

@@ -2,11 +2,11 @@ package store
 
 import (
 	"context"
-	"slices"
 	"fmt"
+	"slices"
 
-	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"

@@ -146,6 +146,7 @@ func TestOnlyOneOfSixIsEvictedAndAFailedOneComesFirst(t *testing.T) {
 
 func TestASlowNodeStandsInWhenNoOtherCan(t *testing.T) {
 	play(t, func(s *story) {
+		s.a, s.b, s.c = s.Hosts[0], s.Hosts[1], s.Hosts[2] // the first is not alone in its zone, or it would keep its seats
 		defer s.a.SlowDisk()()
 		s.awaitEviction(s.a)
 		s.b.Kill()

@@ -194,7 +194,9 @@ func evict(cases []*nodeCase, allowed allowance, evictAfter time.Duration, conge
 	for _, c := range due {
 		switch {
 		case !allowed.take(c):
-			c.Evicted, c.evictedFor = false, 0
+			if c.Evicted { // it begins afresh, or it would be out again in the middle of its return
+				c.Evicted, c.evictedFor, c.unwellFor = false, 0, 0
+			}
 		case !c.Evicted:
 			c.Evicted, c.early, c.Strikes = true, c.unwellFor < evictAfter, min(c.Strikes+1, maxStrikes)
 		}

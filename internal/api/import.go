@@ -85,7 +85,11 @@ func (s *server) importRecords(q *request, format importFormat) error {
 	cpu := s.processorFor(q)
 	defer cpu.release()
 	var buffer recordBuffer
-	spareBytes := func() int64 { return q.lease.bytes - q.windowBytes - buffer.bytes - q.collector.KeptBytes() }
+	body := &importBody{patientReader: patientReader{s, q, cpu}}
+	q.mayBeAbandoned = body.unproven
+	spareBytes := func() int64 {
+		return q.lease.bytes - q.windowBytes - buffer.bytes - body.heldBytes() - q.collector.KeptBytes()
+	}
 	freeRows := func() {
 		spare := spareBytes()
 		q.lease.shrink(max(0, spare))
@@ -99,7 +103,7 @@ func (s *server) importRecords(q *request, format importFormat) error {
 			return unsaved
 		}
 		rejects := q.collector.Rejects()
-		if unsaved = s.saveAtRate(q, rejects.Len()-rejected); unsaved == nil {
+		if unsaved = s.saveAtRate(q, body, rejects.Len()-rejected); unsaved == nil {
 			freeRows()
 			rejects = q.collector.Rejects() // with those over the limit on series, which the rate has just counted
 			saved, pendingBytes, rejected = collected, 0, rejects.Len()
@@ -131,7 +135,7 @@ func (s *server) importRecords(q *request, format importFormat) error {
 		}
 		return cpu.take()
 	}
-	decoded, done, err := q.decompressStream(q.encoding(), patientReader{s, q, cpu})
+	decoded, done, err := q.decompressStream(q.encoding(), body)
 	if err != nil {
 		return err
 	}
@@ -214,7 +218,10 @@ func (q *request) batchRows() int {
 
 // saveAtRate saves the collected rows, and counts the bad ones too. Where other protocols get
 // a 429 or are shed, an import is slowed down, since its client could only start again from the top.
-func (s *server) saveAtRate(q *request, bad int) error {
+func (s *server) saveAtRate(q *request, body *importBody, bad int) error {
+	if err := body.proveSender(); err != nil {
+		return err
+	}
 	if err := q.confirmRelabelling(); err != nil {
 		return err
 	}

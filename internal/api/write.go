@@ -45,6 +45,8 @@ type request struct {
 	collector *parse.Collector
 	// outwait, if set, waits for a while after a shortage of memory, or says why not.
 	outwait func(*shortage) error
+	// mayBeAbandoned, if set, reports whether the sender may have given the collected rows up before a deletion that covers them.
+	mayBeAbandoned func(*tenant.Policy) bool
 	// What has been saved so far.
 	samples, histograms, exemplars int
 }
@@ -252,7 +254,10 @@ func (q *request) overRate(wait time.Duration) error {
 func (s *server) save(q *request) error {
 	batch, histograms := q.collector.Batch()
 	defer q.collector.Clear()
-	s.Tenant(q.lease.tenant).Exempt(batch)
+	// Rows that get no exemption are refused below.
+	if policy := s.Tenant(q.lease.tenant); q.mayBeAbandoned == nil || !q.mayBeAbandoned(policy) {
+		policy.Exempt(batch)
+	}
 	if err := cmp.Or(s.checkRevoked(q.Request), s.checkBlocks(q), s.checkBatch(q, batch)); err != nil {
 		q.quota.ReturnRows(q.Context(), batch.Len())
 		return err

@@ -55,8 +55,8 @@ func TestTheAuditSaysWhoDeletedATenant(t *testing.T) {
 	lines := strings.Split(strings.TrimSpace(table), "\n")[1:]
 	require.Len(t, lines, 5)
 	for i, pattern := range []string{
-		`tenant ` + name + ` \(\w{12} gdpr\) +127.0.0.1:\d+ +POST /api/v1/admin/tsdb/delete_series +match\[\]=\(hidden\) redact=true +ok: deletion \w+$`,
-		`match\[\]=typo `, `rules/n +"group=g\\u202e" +ok$`, `tenant=nobody +refused 404: no node`,
+		`tenant ` + name + ` \(\w{12} gdpr\) +127.0.0.1:\d+ +POST /api/v1/admin/tsdb/delete_series +labels=user match\[\]=\(hidden\) redact=true +ok: deletion \w+$`,
+		`labels=__name__ match\[\]=\(hidden\) `, `rules/n +"group=g\\u202e" +ok$`, `tenant=nobody +refused 404: no node`,
 		`operator \(\w{12} alice\) +127.0.0.1:\d+ +tenants/delete +now=true reason="ticket 7" tenant=` + name + ` +ok$`,
 	} {
 		require.Regexp(t, pattern, lines[i])

@@ -85,7 +85,7 @@ func (s *server) serveAudited(w http.ResponseWriter, r *http.Request, need creds
 			deny(w, r, fail(http.StatusBadRequest, "the request's body cannot be read: %v", err))
 			return
 		}
-		call.Arguments, _ = arguments(adminPath(r), params, false)
+		call.Arguments, _ = arguments(adminPath(r), params)
 		if err := call.Announce(ctx); err != nil {
 			deny(w, r, unavailable("%v", err))
 			return
@@ -113,7 +113,7 @@ func (s *server) serveAudited(w http.ResponseWriter, r *http.Request, need creds
 		call.Drop(ctx)
 	default:
 		var hid bool
-		if call.Arguments, hid = arguments(adminPath(r), r.Form, need == creds.Delete); !hid || !refused { // a refusal may quote what is hidden
+		if call.Arguments, hid = arguments(adminPath(r), r.Form); !hid || !refused { // a refusal may quote what is hidden
 			call.Result = reply.result()
 		}
 		maps.Copy(call.Arguments, remarks.Arguments)
@@ -142,15 +142,13 @@ func peekParams(r *http.Request, need creds.Access) (url.Values, error) {
 	return params, err
 }
 
-// arguments returns the parameters as the audit keeps them, and whether it hid any. Selectors stay only if the caller
-// knows that params is all that a deletion was given, since redact may be in the body.
-func arguments(path string, params url.Values, isDeletion bool) (kept url.Values, hid bool) {
-	redact, _ := strconv.ParseBool(params.Get("redact"))
+// arguments returns the parameters as the audit keeps them, and whether it hid any. Entries never expire, and a selector may be what has leaked.
+func arguments(path string, params url.Values) (kept url.Values, hid bool) {
 	kept = url.Values{}
 	for name, values := range params {
-		switch selects := name == "match" || name == "match[]"; {
+		switch {
 		case name == "basis" || name == "ticket":
-		case selects && (redact || !isDeletion), secretName.MatchString(name), name == "series", path == "tenants/limits" && mayBeList(name, values):
+		case name == "match", name == "match[]", secretName.MatchString(name), name == "series", path == "tenants/limits" && mayBeList(name, values):
 			kept[name], hid = []string{"(hidden)"}, true
 		default:
 			kept[name] = values

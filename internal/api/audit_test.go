@@ -195,14 +195,13 @@ func TestTheAuditKeepsNoSecret(t *testing.T) {
 	a.post("/admin/v1/tenants/limits?drop_series="+selector, nil)
 	a.post("/admin/v1/tenants/limits?tenant=acme&drop-series="+selector, nil)
 	a.post("/admin/v1/tenants/delete?api_key="+secret+"&reason=leaked+"+token, nil, "Authorization", "Bearer "+token, "X-Forwarded-For", token)
+	a.post("/api/v1/admin/tsdb/delete_series?match[]="+selector, nil)
 	entries := a.take()
-	require.Len(t, entries, 5)
+	require.Len(t, entries, 6)
 	require.Contains(t, kept, "delete_series")
 	for _, text := range []string{"bob", token} {
 		require.NotContains(t, fmt.Sprint(entries)+kept, text)
 	}
-	a.post("/api/v1/admin/tsdb/delete_series?match[]=up", nil)
-	require.Equal(t, "up", a.take()[0].Arguments.Get("match[]"))
 }
 
 func TestAnEntryIsBoundedWhateverItIsGiven(t *testing.T) {

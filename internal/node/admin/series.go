@@ -88,6 +88,7 @@ func (a *Admin) DeleteSeries(ctx context.Context, req adminapi.SeriesRequest) (t
 	if err != nil {
 		return 0, err
 	}
+	audit.Note(ctx, "labels", labelNames(req.Selectors)...)
 	change := wire.TenantChange{Action: wire.DeleteSeries, Names: []string{req.Tenant}, Series: tenant.Scopes{scope}, DryRun: true}
 	would, err := a.tellChange(ctx, change)
 	if err != nil {
@@ -105,6 +106,15 @@ func (a *Admin) DeleteSeries(ctx context.Context, req adminapi.SeriesRequest) (t
 		return scope.ID, fmt.Errorf("the deletion %v may or may not apply: %w", scope.ID, err)
 	}
 	return scope.ID, nil
+}
+
+// labelNames returns those that some selectors test, which is all that the audit keeps of them.
+func labelNames(selectors [][]*labels.Matcher) (names []string) {
+	for _, m := range slices.Concat(selectors...) {
+		names = append(names, m.Name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // tellWhileAwaited makes a change that comes in one call. While its client waits it may take a later basis, so that calls can overlap.

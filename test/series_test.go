@@ -124,6 +124,7 @@ func TestALeakedLabelLeavesEveryAnswerDiskAndBackup(t *testing.T) {
 	shown(true, f.Nodes...)
 	refuse(t, f.operator("series", "undo", "00000000000000ff"), "no deletion of series has the id")
 
+	require.Contains(t, succeed(t, f.operator("queries", "top", "--within", "1h")), "by (email)")
 	f.must(f.victim.Kill(f.ctx))
 	_, id = f.tsdb(via.URL, name, "delete_series", form, http.StatusNoContent)
 	f.expect(name, via, "/api/v1/import", row(leak, time.Hour), http.StatusBadRequest, "blocked by the deletion "+id)
@@ -134,6 +135,7 @@ func TestALeakedLabelLeavesEveryAnswerDiskAndBackup(t *testing.T) {
 	f.must(f.victim.RollBack(oldDisk))
 	f.must(os.RemoveAll(oldDisk))
 	f.must(f.victim.Run(f.ctx))
+	require.NotContains(t, succeed(t, f.operator("queries", "top", "--within", "1h")), "by (email)", "they may name what was deleted")
 	shown(false, f.victim)
 	f.converge()
 	succeed(t, f.operator("verify"))

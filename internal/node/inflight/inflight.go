@@ -53,6 +53,7 @@ type Run struct {
 	query   Query
 	number  uint64
 	began   time.Duration
+	life    int64
 	samples func() int64
 	stop    context.CancelCauseFunc
 }
@@ -91,6 +92,7 @@ func New(peers ask.Peers) *Service {
 func (s *Service) Begin(q Query, samples func() int64, stop context.CancelCauseFunc) *Run {
 	q.Text, q.Dashboard, q.Panel = clip(q.Text, maxTextBytes), clip(q.Dashboard, maxNameBytes), clip(q.Panel, maxNameBytes)
 	r := &Run{s: s, query: q, began: s.peers.Runtime.Uptime(), samples: samples, stop: stop}
+	r.life, _ = s.lifeOf(q.Tenant)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.last++
@@ -109,10 +111,7 @@ func clip(text string, bytes int) string {
 // End takes the query off the list.
 func (r *Run) End() {
 	s, now := r.s, r.s.peers.Runtime.Uptime()
-	e := ended{query: r.query, at: now, took: now - r.began, samples: r.samples()}
-	if e.took >= MinDuration {
-		e.life, _ = s.lifeOf(r.query.Tenant)
-	}
+	e := ended{query: r.query, life: r.life, at: now, took: now - r.began, samples: r.samples()}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch delete(s.running, r.number); {
@@ -124,11 +123,17 @@ func (r *Run) End() {
 	}
 }
 
-// lifeOf returns a number that changes when one of some tenants is deleted for good, and whether any of them is not deleted now.
+// lifeOf returns a number that changes when one of some tenants is deleted for good or has series purged, which its
+// queries may name. It also reports whether any of them is not deleted now.
 func (s *Service) lifeOf(tenants string) (life int64, shown bool) {
 	for name := range strings.SplitSeq(tenants, tenant.Separator) {
 		policy := s.peers.View.Tenant(name)
 		life, shown = life+policy.AnnexFloor, shown || policy.From() != math.MaxInt64
+		for _, d := range policy.Series {
+			if d.Stage >= tenant.GivenUp {
+				life += int64(d.ID)
+			}
+		}
 	}
 	return life, shown
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/storage/compact"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -26,11 +27,12 @@ const (
 
 // eraser takes the rows that control has purged off this node's disk, and again whenever a fetch or a salvage brings some.
 type eraser struct {
-	rt    sched.Runtime
-	log   *slog.Logger
-	view  *member.View
-	store *store.Store
-	parts *compact.Eraser
+	rt     sched.Runtime
+	log    *slog.Logger
+	view   *member.View
+	store  *store.Store
+	parts  *compact.Eraser
+	budget *pace.Budget
 	// cleared has the hurried purges for which this start has looked at its log.
 	cleared map[tenant.Purge]bool
 	// searched has the purges as of its last search of the log.
@@ -121,7 +123,7 @@ func (e *eraser) clearLogOfOpen(ctx context.Context, policies tenant.Policies, p
 		if len(some) == 0 {
 			return false
 		}
-		remnants, _ := e.store.LoggedRemnants(ctx, some, unopened) // it fails only if the node is stopping
+		remnants, _ := e.store.LoggedRemnants(e.budget.For(ctx, pace.Merge), some, unopened) // it fails only if the node is stopping
 		return len(remnants) > 0
 	}
 	if has(news, true) || has(fresh, false) {

@@ -256,7 +256,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		MaxPartBytes: cfg.MaxPartBytes, Interval: cfg.CompactInterval,
 		Shards: n.ownedKeys, Lacking: n.Repairer.Lacking, Budget: n.Budget, Calendar: n.View.Clock,
 	})
-	n.eraser = &eraser{rt: rt, log: log, view: n.View, store: n.Store, parts: n.Compactor.NewEraser(), cleared: map[tenant.Purge]bool{}}
+	n.eraser = &eraser{rt: rt, log: log, view: n.View, store: n.Store, parts: n.Compactor.NewEraser(), budget: n.Budget, cleared: map[tenant.Purge]bool{}}
 	n.eraser.remembered, n.eraser.forgetResults = n.Session.RememberedTenants, func() { n.Reader.ForgetResults() }
 	keyBytes := n.openLabels(cfg, log)
 	n.Reader = query.New(query.Config{

@@ -5,5 +5,5 @@
 - **Cause.** The search of a segment read only the writes that it had committed. The bytes of a refused one stay in the file.
 - **Fix.** The segment remembers where those lie, and the search reads them too.
 - **Not chosen.** Cutting the file after a failed fsync adds a step to the path on which saved rows depend. Distrusting the segment would stop peers from fetching rows that a failing disk cannot flush.
-- **Left.** The search does not read a record that a crash has torn, or the records of a shipment that broke off before its first commit on a node that has never had the tenant. Both age out in the same way.
+- **Left.** The search does not read a record that a crash has torn, or the records of a shipment that broke off before its first commit on a node that has never had the tenant. Both [were fixed later](erased-label-stays-in-the-log.md).
 - **Test.** `TestRowsWhoseFsyncFailedAreFoundInTheLog`.

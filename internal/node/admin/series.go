@@ -165,14 +165,25 @@ func (a *Admin) CleanSeries(ctx context.Context, name string) error {
 	if err := a.awaitSeriesPurge(ctx, name, change.IDs); err != nil {
 		return err
 	}
-	rt := a.cfg.Runtime
-	for began := rt.Uptime(); ; {
-		silent, left := a.Usage.SearchSeries(ctx, purges)
-		if left = append(silent, left...); len(left) == 0 {
-			return nil
+	left := a.searchUntilGone(ctx, func(ctx context.Context) (silent, left []string) { return a.Usage.SearchSeries(ctx, purges) })
+	if len(left) > 0 {
+		return fmt.Errorf("the rows are purged, but not every node has shown that they are erased; repeat the call later: %s", strings.Join(phrase.Shortened(left), "; "))
+	}
+	return nil
+}
+
+// searchUntilGone repeats a search for up to erasePatience, and returns what it then says is left.
+// The nodes keep their verdicts, so the next call goes on where one was cut short.
+func (a *Admin) searchUntilGone(ctx context.Context, search func(context.Context) (silent, left []string)) (last []string) {
+	ctx, cancel := a.cfg.Runtime.WithTimeout(ctx, erasePatience)
+	defer cancel()
+	for {
+		silent, left := search(ctx)
+		if left = append(silent, left...); len(left) > 0 && len(last) > 0 && ctx.Err() != nil {
+			return last // it names files
 		}
-		if len(silent) > 0 || rt.Uptime()-began > erasePatience || !sched.Sleep(ctx, rt, searchEvery) {
-			return fmt.Errorf("the rows are purged, but not every node has shown that they are erased; repeat the call later: %s", strings.Join(phrase.Shortened(left), "; "))
+		if last = left; len(left) == 0 || len(silent) > 0 || !sched.Sleep(ctx, a.cfg.Runtime, searchEvery) {
+			return left
 		}
 	}
 }

@@ -173,17 +173,12 @@ func (a *Admin) awaitErased(ctx context.Context, name string) error {
 	if err != nil || !policies.Of(name).DeletedForGood() {
 		return err
 	}
-	rt := a.cfg.Runtime
-	for began := rt.Uptime(); ; {
-		silent, left := a.Usage.Search(ctx, policies, name)
-		if left = append(silent, left...); len(left) == 0 {
-			return nil
-		}
-		if len(silent) > 0 || rt.Uptime()-began > erasePatience || !sched.Sleep(ctx, rt, searchEvery) {
-			return adminapi.Refuse(http.StatusConflict, "tenant %q cannot be reopened until every node has shown that its rows are gone: %s. "+
-				"Start or forget any node that is down, and repeat `stemma tenants delete --now` if rows stay", name, strings.Join(phrase.Shortened(left), "; "))
-		}
+	left := a.searchUntilGone(ctx, func(ctx context.Context) (silent, left []string) { return a.Usage.Search(ctx, policies, name) })
+	if len(left) > 0 {
+		return adminapi.Refuse(http.StatusConflict, "tenant %q cannot be reopened until every node has shown that its rows are gone: %s. "+
+			"Start or forget any node that is down, and repeat `stemma tenants delete --now` if rows stay", name, strings.Join(phrase.Shortened(left), "; "))
 	}
+	return nil
 }
 
 // presentPolicies returns the policies after asking control for any that this node lacks.

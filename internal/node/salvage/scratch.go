@@ -101,3 +101,5 @@ func (o overlay) List(ctx context.Context) ([]disk.Entry, error) {
 func (o overlay) Sync() error { return o.added.Sync() }
 
 func (o overlay) DropUploads() error { return o.added.DropUploads() }
+
+func (o overlay) Leftovers() []string { return o.added.Leftovers() }

@@ -111,6 +111,7 @@ func New(peers ask.Peers, store *store.Store, labels *labelindex.Index, reader *
 	pingMethod.Handle(peers.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 	storedMethod.Handle(peers.Endpoint, c.serveStored)
 	remnantsMethod.Handle(peers.Endpoint, c.serveRemnants)
+	undisturbedMethod.Handle(peers.Endpoint, c.serveUndisturbed)
 	activityMethod.Handle(peers.Endpoint, c.serveActivity)
 	return c
 }

@@ -27,6 +27,8 @@ type Bucket interface {
 	List(ctx context.Context) ([]disk.Entry, error)
 	// DropUploads removes what a crash left of unfinished uploads. Only the bucket's owner may call it, before it uploads.
 	DropUploads() error
+	// Leftovers tries again to remove the bytes of unfinished uploads and deleted parts that could not be, and names the files that still have any.
+	Leftovers() []string
 }
 
 // Upload is an object being written.

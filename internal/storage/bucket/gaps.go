@@ -49,16 +49,20 @@ func (p openPack) overwrite(gap pack.Gap) error {
 	return nil
 }
 
-// DropUploads implements Bucket. It also finishes the deletions from packs that a crash has interrupted. The next start tries again those that fail.
+// DropUploads implements Bucket. It also finishes the deletions from packs that a crash has interrupted.
 func (b packed) DropUploads() error {
-	left, err := clearUploads(b.dir, func(file disk.Entry) {
+	return b.clearUploads(b.dir, func(file disk.Entry) {
 		if id, isPack := pack.ParseName(file.Name); isPack {
-			if p, err := b.openPack(id); err == nil {
-				_ = p.clearGaps()
-				_ = p.Close() // all that counts is synced
-			}
+			b.clear(file.Name, func() error { return b.clearGapsOf(id) })
 		}
 	})
-	b.left.Store(&left)
-	return err
+}
+
+func (b packed) clearGapsOf(id pack.ID) error {
+	p, err := b.openPack(id)
+	if err != nil {
+		return err
+	}
+	defer p.Close() // all that counts is synced
+	return p.clearGaps()
 }

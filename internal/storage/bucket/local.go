@@ -19,7 +19,7 @@ const uploadSuffix = ".upload"
 
 // InDir returns the bucket in dir. It changes nothing there, since the directory may turn out to be another node's.
 func InDir(dir disk.Dir) Bucket {
-	return packed{local{dir, new(atomic.Pointer[[]string])}, new(atomic.Int64)}
+	return packed{local{dir, new(leftovers), new(atomic.Bool)}, new(atomic.Int64)}
 }
 
 // Local returns the bucket in a directory that is known to be the caller's, and clears uploads that a crash left there.
@@ -28,40 +28,30 @@ func Local(dir disk.Dir) (Bucket, error) {
 	return b, b.DropUploads()
 }
 
-// clearUploads removes the unfinished uploads in dir, and returns the names of those that it could not. Any visitors see each file.
-func clearUploads(dir disk.Dir, visitors ...func(disk.Entry)) (left []string, err error) {
+// clearUploads removes the unfinished uploads in dir. Any visitors see each file.
+func (l *leftovers) clearUploads(dir disk.Dir, visitors ...func(disk.Entry)) error {
 	entries, err := dir.List()
 	if err != nil {
-		return nil, fmt.Errorf("list unfinished uploads: %w", err)
+		return fmt.Errorf("list unfinished uploads: %w", err)
 	}
 	for _, e := range entries {
-		if isUpload(e) && dir.Remove(e.Name) != nil {
-			left = append(left, e.Name)
+		if isUpload(e) {
+			l.remove(dir, e.Name)
 		}
 		for _, visit := range visitors {
 			visit(e)
 		}
 	}
-	return left, nil
+	return nil
 }
 
 func isUpload(e disk.Entry) bool { return strings.HasSuffix(e.Name, uploadSuffix) }
 
 type local struct {
 	dir disk.Dir
-	// left names the uploads that DropUploads could not remove, as on a disk that was read-only then.
-	left *atomic.Pointer[[]string]
-}
-
-// dropLeft tries those once more, now that the disk takes changes. They only waste space, and the next start tries again.
-func (b local) dropLeft(except string) {
-	if left := b.left.Swap(nil); left != nil {
-		for _, name := range *left {
-			if name != except {
-				_ = b.dir.Remove(name)
-			}
-		}
-	}
+	*leftovers
+	// created says that an upload has begun, and so that the disk takes changes.
+	created *atomic.Bool
 }
 
 func (b local) Sync() error { return b.dir.Sync() }
@@ -71,9 +61,11 @@ func (b local) Create(ctx context.Context, name string) (Upload, error) {
 	if err != nil {
 		return nil, err
 	}
-	b.dropLeft(temp)
+	if b.forget(temp); !b.created.Swap(true) {
+		b.Leftovers()
+	}
 	file = disk.Bulk(ctx, file)
-	return &localUpload{Writer: io.NewOffsetWriter(file, 0), dir: b.dir, name: name, temp: temp, file: file}, nil
+	return &localUpload{Writer: io.NewOffsetWriter(file, 0), dir: b.dir, left: b.leftovers, name: name, temp: temp, file: file}, nil
 }
 
 func (b local) Open(_ context.Context, name string) (Object, error) { return b.dir.Open(name) }
@@ -106,6 +98,7 @@ func (b local) List(context.Context) ([]disk.Entry, error) {
 type localUpload struct {
 	io.Writer
 	dir  disk.Dir
+	left *leftovers
 	name string
 	temp string
 	file disk.File // nil once committed or aborted
@@ -145,5 +138,4 @@ func (u *localUpload) Abort() {
 	}
 }
 
-// discard removes the temporary file. If it cannot, the next start does.
-func (u *localUpload) discard() { _ = u.dir.Remove(u.temp) }
+func (u *localUpload) discard() { u.left.remove(u.dir, u.temp) }

@@ -43,6 +43,7 @@ var ErrArchived = fmt.Errorf("the object has been moved to an archive: %w", sysc
 var warmClasses = []string{"", "STANDARD", "STANDARD_IA", "ONEZONE_IA", "REDUCED_REDUNDANCY", "GLACIER_IR", "EXPRESS_ONEZONE", "NEARLINE", "COLDLINE"}
 
 type s3 struct {
+	leftovers
 	client minio.Core
 	bucket string
 	prefix string // empty, or ends in a slash
@@ -77,8 +78,7 @@ func (b *s3) missing(ctx context.Context, name string, err error) bool {
 }
 
 func (b *s3) DropUploads() error {
-	_, err := clearUploads(b.spool) // the next start tries the rest again
-	return err
+	return b.clearUploads(b.spool)
 }
 
 // Sync does nothing, since an object is durable once the server has taken it.
@@ -225,7 +225,7 @@ func (o *s3Object) get(ctx context.Context, offset int64, n int) (io.ReadCloser,
 
 // Create gathers the object first, since S3 needs its size, and a retry its bytes again.
 func (b *s3) Create(ctx context.Context, name string) (Upload, error) {
-	return &s3Upload{bucket: b, ctx: ctx, name: name, spool: newSpool(b.spool, name+uploadSuffix)}, nil
+	return &s3Upload{bucket: b, ctx: ctx, name: name, spool: newSpool(b.spool, &b.leftovers, name+uploadSuffix)}, nil
 }
 
 type s3Upload struct {

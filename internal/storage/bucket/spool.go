@@ -18,6 +18,7 @@ const maxSpoolMemoryBytes = 17 << 20
 // spool gathers the bytes of one upload.
 type spool struct {
 	dir  disk.Dir
+	left *leftovers
 	name string
 
 	memory []byte    // the bytes, until there is a file
@@ -56,7 +57,9 @@ func (s *spool) store(p []byte) (err error) {
 	return err
 }
 
-func newSpool(dir disk.Dir, name string) spool { return spool{dir: dir, name: name, sum: md5.New()} }
+func newSpool(dir disk.Dir, left *leftovers, name string) spool {
+	return spool{dir: dir, left: left, name: name, sum: md5.New()}
+}
 
 func (s *spool) md5Base64() string { return base64.StdEncoding.EncodeToString(s.sum.Sum(nil)) }
 
@@ -70,7 +73,7 @@ func (s *spool) reader() (*io.SectionReader, error) {
 func (s *spool) close() {
 	if s.file != nil {
 		_ = s.file.Close()
-		_ = s.dir.Remove(s.name) // if it stays, the next start removes it
+		s.left.remove(s.dir, s.name)
 	}
 	s.memory, s.file, s.err = nil, nil, fs.ErrClosed
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/head"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -68,7 +69,9 @@ type Index struct {
 	days  map[extent.Day]*dayFiles
 	heads map[*head.Head]HeadListing
 	// discarded names the files that are yet to be deleted.
-	discarded  []string
+	discarded []string
+	// drafts has the files that are being written, by their future names, with the purges that were known when each began.
+	drafts     map[string]tenant.Purges
 	lastNumber uint64
 	bytes      int64
 }
@@ -84,8 +87,8 @@ type Stored struct {
 	discarded atomic.Bool
 	// handles are those that a delta is known to list, for as long as flushes build on it.
 	handles atomic.Pointer[rows.HandleSet]
-	// cleanOf is the purges that it was last found to have nothing of. Only the Builder uses it.
-	cleanOf purging
+	// clean is the last verdict that it has no purged label, or nil.
+	clean atomic.Pointer[verdict]
 }
 
 // New returns an Index, and registers its metrics. It reads nothing until it is used.
@@ -93,7 +96,7 @@ func New(cfg Config) *Index {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	x := &Index{
 		cfg: cfg, cache: labelfile.NewCache(cfg.CacheBytes), listing: sched.NewSemaphore(cfg.Runtime, 1),
-		reading: disk.Impatient(cfg.Dir, cfg.Runtime), days: map[extent.Day]*dayFiles{},
+		reading: disk.Impatient(cfg.Dir, cfg.Runtime), days: map[extent.Day]*dayFiles{}, drafts: map[string]tenant.Purges{},
 		misses: misses{parts: map[lineage.PartID]miss{}, noted: sched.NewSignal()},
 	}
 	cfg.Memory.Cache("label_files", cfg.CacheBytes, x.cache.Bytes, x.cache.Resize)

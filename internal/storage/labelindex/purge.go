@@ -6,13 +6,18 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"slices"
+	"strings"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/storage/wal"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
 // One rule keeps purged labels off the disk: no section may list a tenant and begin before the line of its purge. It asks only what
@@ -46,38 +51,57 @@ func (b *Builder) discardPurged(ctx context.Context) {
 	index := b.cfg.Index
 	for _, day := range index.storedDays() {
 		for _, s := range index.on(ctx, day).stored {
-			if s.cleanOf.version == now.version {
+			if v := s.verdict(b.cfg.Store); v.version == now.version {
 				continue
 			}
-			if has, err := s.hasPurged(ctx, b.cfg.Store, now.purges, s.cleanOf.purges); has {
+			if has, _ := s.judge(ctx, b.cfg.Store, now); has { // after an error the next Step tries again
 				index.discard(s)
-			} else if err == nil {
-				s.cleanOf = now
 			}
 		}
 	}
 }
 
-func (s *Stored) hasPurged(ctx context.Context, st *store.Store, purges, cleanOf tenant.Purges) (has bool, err error) {
+// verdict says that a file has no label of some purges. Its version is 0 unless those are all of a table's.
+type verdict struct {
+	purging
+	// rests has the writes whose rows give it the right to list series that those select.
+	rests extent.Extent
+}
+
+// verdict returns the file's, unless the node no longer has the rows that it rests on.
+func (s *Stored) verdict(st *store.Store) verdict {
+	v := s.clean.Load()
+	if v == nil || !v.rests.IsEmpty() && !st.Held(v.rests.Hull(), s.day, s.day).On(s.day).Contains(v.rests) {
+		return verdict{}
+	}
+	return *v
+}
+
+// judge reports whether a file has labels of some purges. It reads only for those that its verdict does not cover.
+func (s *Stored) judge(ctx context.Context, st *store.Store, of purging) (has bool, err error) {
 	if err := s.open(); err != nil {
 		return false, err
 	}
-	from := s.Reader()
-	has, err = hasPurged(s.File(), from, purges, cleanOf)
+	known, from := s.verdict(st), s.Reader()
+	has, err = hasPurged(s.File(), from, of.purges, known.purges)
 	from.Close(err)
 	var deletions tenant.Purges
-	for _, p := range purges {
-		if p.Series != nil && p.Reaches(s.day) && !cleanOf.Has(p) {
+	for _, p := range of.purges {
+		if p.Series != nil && p.Reaches(s.day) && !known.purges.Has(p) {
 			deletions = append(deletions, p)
 		}
 	}
+	worthKeeping := of.version > 0 || len(deletions) > 0
 	for len(deletions) > 0 && !has && err == nil {
 		n := 1 // a tenant's lie together
 		for n < len(deletions) && deletions[n].Tenant == deletions[0].Tenant {
 			n++
 		}
-		has, err = s.listsDeleted(ctx, st, deletions[:n], purges)
+		has, err = s.listsDeleted(ctx, st, deletions[:n], of.purges, &known.rests)
 		deletions = deletions[n:]
+	}
+	if !has && err == nil && worthKeeping {
+		s.clean.Store(&verdict{of, known.rests})
 	}
 	return has, err
 }
@@ -121,39 +145,99 @@ func survivors(p *store.Part, reader *part.Reader, purges tenant.Purges) (found 
 	return found, nil
 }
 
-// Remnants returns, for each purge, a file that may have its labels, if there is one. That includes files which are out of use.
-// It takes all such files out of use.
+// noteDraft says that a file is being written by one who knows of some purges, until done is called.
+func (x *Index) noteDraft(name string, known tenant.Purges) (done func()) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.drafts[name] = known
+	return func() {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		delete(x.drafts, name)
+	}
+}
+
+// Remnants returns the files that may have labels of some purges at this instant, with each tenant at most once.
+// It takes all such files out of use, and first tries to delete those that are out of use.
 func (x *Index) Remnants(ctx context.Context, st *store.Store, purges tenant.Purges) (found []store.Remnant, err error) {
+	if err := x.list(ctx); err != nil {
+		return nil, err
+	}
+	x.deleteDiscarded()
+	x.mu.Lock()
+	drafts := maps.Clone(x.drafts) // before the listing, in which such a file may have either name
+	x.mu.Unlock()
 	entries, err := x.cfg.Dir.List()
 	if err != nil {
 		return nil, err
 	}
-	unreported := slices.Clone(purges)
-	for _, e := range entries {
-		day, _, ok := labelfile.ParseName(e.Name)
-		if !ok || ctx.Err() != nil {
-			continue
+	unreported, byTenant := slices.Clone(purges), tenant.Group(purges)
+	report := func(file string, has func(tenant.Purge) bool) {
+		for at := slices.IndexFunc(unreported, has); at >= 0; at = slices.IndexFunc(unreported, has) {
+			name := unreported[at].Tenant
+			found = append(found, store.Remnant{Tenant: name, File: file})
+			unreported = slices.DeleteFunc(unreported, func(p tenant.Purge) bool { return p.Tenant == name })
 		}
-		s, inUse := &Stored{index: x, name: e.Name, day: day, size: e.Size}, x.on(ctx, day).stored // its footer is read afresh
-		if !s.mayHave(ctx, st, purges) {
-			continue
-		}
-		// It may be damaged, or have passed while a part that has since moved away had other rows of a series.
-		if i := slices.IndexFunc(inUse, func(s *Stored) bool { return s.name == e.Name }); i >= 0 {
-			x.discard(inUse[i])
-		}
-		unreported = slices.DeleteFunc(unreported, func(p tenant.Purge) bool {
-			has := s.mayHave(ctx, st, tenant.Purges{p})
-			if has {
-				found = append(found, store.Remnant{Tenant: p.Tenant, File: e.Name})
-			}
-			return has
+	}
+	for _, name := range slices.Sorted(maps.Keys(drafts)) {
+		day, _, _ := labelfile.ParseName(name)
+		report(name, func(p tenant.Purge) bool {
+			_, knewTenant := drafts[name].Of(p.Tenant)
+			return p.Reaches(day) && !drafts[name].Has(p) && (p.Series != nil || !knewTenant)
 		})
 	}
-	return found, ctx.Err()
+	for _, e := range entries {
+		if day, _, ok := labelfile.ParseName(e.Name); ok && ctx.Err() == nil {
+			if s, inUse := x.named(ctx, day, e); s.mayHave(ctx, st, purges) && ctx.Err() == nil {
+				x.discard(inUse)
+				report(e.Name, func(p tenant.Purge) bool { return s.mayHave(ctx, st, byTenant[p.Tenant]) })
+			}
+		} else if x.isDeadDraft(e.Name) {
+			if err := x.cfg.Dir.Remove(e.Name); err != nil && !errors.Is(err, fs.ErrNotExist) && !disk.BadInode(err) {
+				report(e.Name, func(tenant.Purge) bool { return true })
+			}
+		}
+	}
+	if len(found) == 0 && ctx.Err() == nil { // or a power cut could bring back what has been deleted, of the log too
+		err = x.cfg.Dir.Sync()
+	}
+	return found, cmp.Or(err, ctx.Err())
+}
+
+// named returns a file of the directory as it is now, and what is in use under its name. It reads the footer
+// afresh, since a verdict is no longer the file's once that has been damaged or replaced.
+func (x *Index) named(ctx context.Context, day extent.Day, e disk.Entry) (now, inUse *Stored) {
+	now = &Stored{index: x, name: e.Name, day: day, size: e.Size}
+	stored := x.on(ctx, day).stored
+	i := slices.IndexFunc(stored, func(s *Stored) bool { return s.name == e.Name })
+	if i < 0 {
+		return now, now
+	}
+	if inUse = stored[i]; inUse.size == now.size && now.open() == nil && inUse.open() == nil && inUse.File().ID == now.File().ID {
+		return inUse, inUse
+	}
+	return now, inUse
+}
+
+// isDeadDraft reports whether a file is a draft that nobody is writing.
+func (x *Index) isDeadDraft(name string) bool {
+	stem, _, isLabels := strings.Cut(name, labelfile.Suffix)
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	_, live := x.drafts[stem+labelfile.Suffix]
+	return isLabels && strings.HasSuffix(name, wal.TempSuffix) && !live
 }
 
 func (s *Stored) mayHave(ctx context.Context, st *store.Store, purges tenant.Purges) bool {
-	has, err := s.hasPurged(ctx, st, purges, nil)
-	return has || (err != nil && !errors.Is(err, fs.ErrNotExist))
+	has, err := s.judge(ctx, st, purging{purges: purges})
+	return has || err != nil && !s.isGone()
+}
+
+// isGone tells a file that has been deleted from one whose judgement has failed for a missing part.
+func (s *Stored) isGone() bool {
+	file, err := s.index.reading.Open(s.name)
+	if err == nil {
+		_ = file.Close() // only read
+	}
+	return errors.Is(err, fs.ErrNotExist)
 }

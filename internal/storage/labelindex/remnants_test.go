@@ -39,3 +39,25 @@ func TestOneSearchDiscardsEveryFileWithAPurgesLabels(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, found)
 }
+
+func TestALabelFileKeepsItsVerdict(t *testing.T) {
+	n, ctx := newFixture(t), t.Context()
+	n.scrape(30_000, 1)
+	require.NoError(t, n.store.Flush(ctx, extent.All))
+	// It selects every series of the tenant, and takes none of their rows.
+	scope := &tenant.Scope{ID: 1, Selectors: []string{`{__name__!=""}`}, MinTime: today.End(), MaxTime: today.End()}
+	purges := tenant.Purges{tenant.PurgeOf(loadgen.New(loadgen.Config{Series: 30_000, Tenants: 20}).Tenant(0), scope)}
+	index := n.cfg.Index
+	found, err := index.Remnants(ctx, n.store, purges)
+	require.NoError(t, err)
+	require.Empty(t, found)
+	file := index.on(ctx, today).stored[0]
+	first := file.clean.Load()
+	require.False(t, first.rests.IsEmpty())
+
+	require.False(t, file.mayHave(ctx, n.store, purges))
+	require.Same(t, first, file.clean.Load(), "it was judged again")
+
+	require.NoError(t, n.store.Release(ctx, extent.All, n.store.Cells(extent.All, today, today), func(step func() error) error { return step() }))
+	require.True(t, file.mayHave(ctx, n.store, purges), "the rows for which it may list the series have gone")
+}

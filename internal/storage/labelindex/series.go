@@ -46,7 +46,8 @@ func listsSelected(file *labelfile.File, from io.ReaderAt, purges tenant.Purges)
 }
 
 // listsDeleted reports whether an opened file lists a series that one of a tenant's deletions selects, and of which all the purges leave no row here.
-func (s *Stored) listsDeleted(ctx context.Context, st *store.Store, deletions, all tenant.Purges) (bool, error) {
+// It adds to rests the writes of the parts that have the rows which are left.
+func (s *Stored) listsDeleted(ctx context.Context, st *store.Store, deletions, all tenant.Purges, rests *extent.Extent) (bool, error) {
 	var keys []extent.Key
 	for _, p := range deletions {
 		from := s.Reader()
@@ -74,6 +75,9 @@ func (s *Stored) listsDeleted(ctx context.Context, st *store.Store, deletions, a
 			left, err := reader.Surviving(p.Tenant, all.In(p.Keys()), keys, part.Extent.Keys())
 			if err != nil {
 				return false, err
+			}
+			if len(left) > 0 {
+				*rests = rests.Union(part.Extent)
 			}
 			keys = slices.DeleteFunc(keys, func(key extent.Key) bool {
 				_, survives := slices.BinarySearchFunc(left, key, extent.Key.Compare)

@@ -91,6 +91,7 @@ func (b *Builder) create(ctx context.Context, footer labelfile.Footer, series in
 	}
 	number := index.nextNumber()
 	name := labelfile.Name(day, number)
+	defer index.noteDraft(name, b.purging().purges)()
 	created, draft, err := disk.CreateTemp(index.cfg.Dir, name+wal.TempSuffix)
 	if err != nil {
 		return err

@@ -88,7 +88,7 @@ func (r *Reader) has(s search) (bool, error) {
 		}
 		return nil
 	}}
-	var scratch rows.Samples
+	var blocks []Block
 	for _, b := range r.footer.BlocksIn(filter.Keys) {
 		if !b.During(s.times.MinTime, s.times.MaxTime) || s.block != nil && !s.block(b) {
 			continue
@@ -96,7 +96,13 @@ func (r *Reader) has(s search) (bool, error) {
 		if s.live != nil && !s.live.Overlaps(b.Keys) {
 			return true, nil
 		}
-		for contents, err := range r.ScanUnheld([]Block{b}) { // and not through the cache, which is for queries
+		blocks = append(blocks, b)
+	}
+	var scratch rows.Samples
+	// The first block often decides. The others are read in runs, since S3 takes long for each request.
+	first := min(len(blocks), 1)
+	for _, some := range [...][]Block{blocks[:first], blocks[first:]} {
+		for contents, err := range r.ScanUnheld(some) { // and not through the cache, which is for queries
 			if err != nil {
 				return false, err
 			}

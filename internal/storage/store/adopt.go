@@ -34,6 +34,8 @@ type Adoption struct {
 	job   replayJob
 	// hasWrites says that more than labels have been added.
 	hasWrites bool
+	// loose says that the file may have bytes which no commit has made count.
+	loose bool
 	// reserved is its share of Store.adoptingBytes.
 	reserved int64
 }
@@ -114,6 +116,7 @@ func (a *Adoption) Add(parcel []byte, tenants []string) error {
 		all = slices.Compact(all)
 		s.locked(func() { seg.tenants = all })
 	}
+	a.loose = true
 	return a.file.Add(parcel, func(e *segment.Entry) bool {
 		a.hasWrites = true
 		return a.wants.On(e.Day).HasWrite(e.Keys, e.ID)
@@ -160,6 +163,7 @@ func (a *Adoption) Commit() error {
 		a.job.entries.Add(entries...)
 		a.job.unflushed = append(a.job.unflushed, fresh...)
 		a.file.Show(entries)
+		a.loose = false
 	}
 	return err
 }
@@ -200,6 +204,7 @@ func (a *Adoption) Close() {
 	a.file.End()
 	s.locked(func() {
 		a.unreserve(a.reserved)
+		a.job.segment.Torn = a.loose
 		s.toReplay = append(s.toReplay, a.job)
 	})
 	s.wakeReplayer.Notify()

@@ -50,6 +50,10 @@ type file struct {
 	freshTill time.Duration
 	// overdue counts the reads that Recheck has stopped waiting for, and that have not ended.
 	overdue int
+	// about bounds what it has: it is what the index last listed, or the source of a copy that is being fetched. It may be nil.
+	about *Part
+	// deriving says that a flush or a rewrite is still writing it.
+	deriving bool
 	// cleanOf has the deletions of series of which it was found to have no row. That takes reading it, and stays true.
 	cleanOf []tenant.DeletionID
 
@@ -110,6 +114,7 @@ func (s *Store) list(f *file, e *index.Part) *Part {
 		},
 		Kind: e.Kind, Quarantined: e.Damage != nil, damage: e.Damage, tenants: e.Tenants, store: s, file: f,
 	}
+	f.about, f.deriving = f.part, false
 	f.listed.Store(true)
 	if alias := (fileKey{f.day, e.ID}); e.ID != f.id && s.aliases[alias] == nil {
 		s.aliases[alias], f.aliases = f, append(f.aliases, alias)
@@ -118,6 +123,9 @@ func (s *Store) list(f *file, e *index.Part) *Part {
 }
 
 func (s *Store) unlist(f *file) {
+	if f.part != nil && f.part.Kind == lineage.Fetch {
+		s.passedAt = max(s.passedAt, f.freshTill-freshFor)
+	}
 	f.part = nil
 	f.listed.Store(false)
 	if s.state == opened {

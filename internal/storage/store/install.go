@@ -11,6 +11,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
@@ -104,6 +105,10 @@ func (in *Intake) Add(ctx context.Context, slice Slice) error {
 	}
 
 	job := in.jobOn(source.Day)
+	job.source = &Part{
+		Info:    part.Info{Keys: part.KeysOf(slice.Source.Blocks), MinTime: source.Day.Start(), MaxTime: source.Day.End()},
+		tenants: tenant.FilterOf(slice.Source.Tenants),
+	}
 	var cutShort error
 	d, err := in.draft(ctx, job, part.Bytes(slice.Source.Blocks), func(w *part.Writer, id lineage.PartID) (part.Footer, error) {
 		var blocks []part.Block

@@ -21,6 +21,8 @@ type job struct {
 	files []*file
 	// skipCache keeps the parts from taking the memory of those that are being read.
 	skipCache bool
+	// source bounds the part that is being copied from a peer. Other jobs have none.
+	source *Part
 }
 
 func (s *Store) newJob(day extent.Day) *job { return &job{store: s, edit: index.Day{Day: day}} }
@@ -28,6 +30,7 @@ func (s *Store) newJob(day extent.Day) *job { return &job{store: s, edit: index.
 func (j *job) close() {
 	j.store.locked(func() {
 		for _, f := range j.files {
+			f.deriving = false
 			j.store.unpin(f)
 		}
 	})
@@ -85,6 +88,7 @@ func (j *job) track(id lineage.PartID) (f *file) {
 	s := j.store
 	s.locked(func() {
 		f = s.fileOf(j.edit.Day, id)
+		f.about, f.deriving = j.source, j.source == nil
 		f.pin()
 	})
 	j.files = append(j.files, f)

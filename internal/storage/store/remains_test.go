@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/storage/wal"
 )
 
 // requireRemnantOf restarts the node until it no longer opens its kept log, which must still be taken to have the tenant.
@@ -73,5 +74,105 @@ func TestLabelsThatWereShippedWithoutRowsAreFoundInTheLog(t *testing.T) {
 		n.flush()
 		w.sleep(time.Second)
 		n.requireRemnantOf("tenant6")
+	})
+}
+
+func wholeTenant(name string) tenant.Purges {
+	return tenant.Purges{{Tenant: name, Before: math.MaxInt64}}
+}
+
+func TestAMergeDuringASearchHidesNoRows(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.withParts(3)
+		var merged bool
+		n.disk.SetHook(func(op simdisk.Op) error {
+			if op.Dir == "bucket" && op.Kind == simdisk.Open && !merged {
+				merged = true
+				require.NoError(t, n.compact(1))
+				w.sleep(time.Second)
+			}
+			return nil
+		})
+		remnants, err := n.StoredRemnants(ctx, wholeTenant("tenant0"))
+		require.NoError(t, err)
+		require.True(t, merged)
+		require.NotEmpty(t, remnants)
+	})
+}
+
+func TestRowsInADamagedRecordAreFoundInTheLog(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{})
+		require.NoError(t, n.append(w.newWrite(today, extent.All, 7)))
+		require.NoError(t, n.append(w.newWrite(today, extent.All, 1)))
+		name := n.files("data", ".log")[0]
+		content := n.disk.Bytes("data", name)
+		content[wal.HeaderBytes+wal.RecordHeaderBytes+100] ^= 1
+		n.disk.Put("data", name, content)
+		n.start()
+		deletion := tenant.PurgeOf("tenant6", &tenant.Scope{ID: 1, MinTime: math.MinInt64, MaxTime: math.MaxInt64})
+		remnants, err := n.LoggedRemnants(ctx, tenant.Purges{deletion}, true)
+		require.NoError(t, err)
+		require.NotEmpty(t, remnants)
+	})
+}
+
+func TestAShipmentThatBrokeOffIsFoundInTheLog(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		source, n := w.started(store.Config{}), w.started(store.Config{})
+		require.NoError(t, source.append(w.newWrite(today, extent.All, 7)))
+		wants := extent.ByDay{}.With(today, ids(1, 1))
+		m := source.Manifests(wants, 1<<20)[0]
+		order := store.ParcelOrder{Number: m.Number, Salt: m.Salt, Wants: wants, To: m.Ends[0]}
+		parcel, err := source.ReadParcel(ctx, order, func(size int) []byte { return make([]byte, size) })
+		require.NoError(t, err)
+
+		adoption, err := n.Adopt(ctx, wants, m.Records, m.Bytes[0])
+		require.NoError(t, err)
+		require.NoError(t, adoption.Add(parcel.Bytes, parcel.Tenants))
+		adoption.Close()
+		w.sleep(time.Second)
+		deletion := tenant.PurgeOf("tenant6", &tenant.Scope{ID: 1, MinTime: math.MinInt64, MaxTime: math.MaxInt64})
+		remnants, err := n.LoggedRemnants(ctx, tenant.Purges{deletion}, true)
+		require.NoError(t, err)
+		require.NotEmpty(t, remnants)
+	})
+}
+
+func TestASearchReadsOnlyTheWritesThatAreNew(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{})
+		require.NoError(t, n.append(w.newWrite(today, extent.All, 1)))
+		var reads int
+		n.disk.SetHook(func(op simdisk.Op) error {
+			if op.Kind == simdisk.Read {
+				reads++
+			}
+			return nil
+		})
+		search := func() (found, read bool) {
+			reads = 0
+			remnants, err := n.LoggedRemnants(ctx, wholeTenant("tenant6"), true)
+			require.NoError(t, err)
+			return len(remnants) > 0, reads > 0
+		}
+		found, read := search()
+		require.True(t, !found && read)
+		found, read = search()
+		require.False(t, found || read)
+		require.NoError(t, n.append(w.newWrite(today, extent.All, 7)))
+		found, _ = search()
+		require.True(t, found)
+	})
+}
+
+func TestAStoreTellsOfRowsThatHaveComeAndGone(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		source, n := w.withParts(1), w.started(store.Config{})
+		w.sleep(time.Minute)
+		require.NoError(t, n.fetchTogether(source))
+		require.GreaterOrEqual(t, n.Undisturbed(), time.Minute)
+		require.NoError(t, n.Release(ctx, extent.All, n.Cells(extent.All, today, today)))
+		require.Less(t, n.Undisturbed(), time.Minute)
 	})
 }

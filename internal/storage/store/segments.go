@@ -147,7 +147,7 @@ func (s *Store) tidyLog() (next time.Duration, err error) {
 		plan = s.planLog()
 	}
 	for _, seg := range plan.rest {
-		s.replaceSegment(seg, newLogSegment(&segment.Segment{Number: seg.Number}, dormant, seg.length))
+		s.replaceSegment(seg, newLogSegment(&segment.Segment{Number: seg.Number, Torn: seg.Torn}, dormant, seg.length))
 	}
 	for _, seg := range plan.remove {
 		err = errors.Join(err, s.removeSegment(seg))
@@ -159,7 +159,10 @@ func (s *Store) removeSegment(seg *logSegment) error {
 	var mark kept.Mark
 	s.locked(func() { mark = seg.mark })
 	return kept.Remove(s.cfg.Dir, seg.Number, mark, func() {
-		s.locked(func() { s.segments = slices.DeleteFunc(s.segments, func(o *logSegment) bool { return o == seg }) })
+		s.locked(func() {
+			s.segments = slices.DeleteFunc(s.segments, func(o *logSegment) bool { return o == seg })
+			s.passedAt = max(s.passedAt, seg.flushedAt)
+		})
 		_ = seg.Close() // whatever counts is in parts
 	})
 }

@@ -152,6 +152,9 @@ type Store struct {
 	garbage []*file           // those to delete
 	kept    []keptFile        // and those to delete later, the soonest first
 
+	// passedAt is the latest uptime at which a fetched part or a write came, of those that the store has since got rid of (remains.go).
+	passedAt time.Duration
+
 	suspects suspects
 
 	// deletesPending says that listed parts may yet vanish, by DELETEs that this disk knows nothing of (relist.go).

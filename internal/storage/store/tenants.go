@@ -33,10 +33,14 @@ func (p *Part) MayHaveRowsOf(purge tenant.Purge) (may bool) {
 }
 
 // NoteCleanOf notes, until the next start, that the part's whole file was searched for a purge's rows and has none.
-func (p *Part) NoteCleanOf(purge tenant.Purge) {
-	if purge.Series != nil {
-		p.store.locked(func() { p.file.cleanOf = append(p.file.cleanOf, purge.Series.ID) })
-	}
+func (p *Part) NoteCleanOf(purge tenant.Purge) { p.store.noteClean(p.file, purge) }
+
+func (s *Store) noteClean(f *file, purge tenant.Purge) {
+	s.locked(func() {
+		if purge.Series != nil && !slices.Contains(f.cleanOf, purge.Series.ID) {
+			f.cleanOf = append(f.cleanOf, purge.Series.ID)
+		}
+	})
 }
 
 // UnflushedTenants returns the tenants that have series on keys in heads, in parked writes, or in adopted segments that are still needed, in no order and with repeats.

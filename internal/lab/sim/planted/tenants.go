@@ -168,6 +168,6 @@ var tenantBugs = []bug{
 		{"node/usage/remnants.go", "return silent, c.remnants(", "return silent[:0], c.remnants("},
 	}},
 	{"tenants: a name is reopened over its rows", "TestANameIsNotReopenedOverRowsThatAreLaterThanItsPurge", []edit{
-		{"node/admin/tenants.go", "len(left) == 0 {", "len(left) >= 0 {"},
+		{"node/admin/tenants.go", "if len(left) > 0 {", "if len(left) < 0 {"},
 	}},
 }

@@ -20,7 +20,7 @@ type Segment struct {
 	Number uint64
 	// Shipped says that its records came from another node.
 	Shipped bool
-	// Torn says that a scan found bytes past its last write. They count for nothing, but may be rows.
+	// Torn says that it has bytes that are damaged, or lie past its last write. They count for nothing, but may be rows.
 	Torn bool
 
 	file     *wal.Reader
@@ -34,10 +34,15 @@ type Segment struct {
 	byKey map[laneKey]*lane
 	// refused has the writes of a commit whose fsync failed. They count for nothing, but may be in the file.
 	refused []lane
+	// cleanTo has, for each purge that was searched for, the offset before which no write has its rows.
+	cleanTo map[purgeID]int64
 }
 
 func newSegment(number uint64, file *wal.Reader, table *rows.SeriesTable) *Segment {
-	return &Segment{Number: number, file: file, table: table, decoder: rows.NewDecoder(table), byDay: map[extent.Day][]*lane{}, byKey: map[laneKey]*lane{}}
+	return &Segment{
+		Number: number, file: file, table: table, decoder: rows.NewDecoder(table),
+		byDay: map[extent.Day][]*lane{}, byKey: map[laneKey]*lane{}, cleanTo: map[purgeID]int64{},
+	}
 }
 
 // Scanned is a segment that an earlier process wrote.
@@ -94,7 +99,7 @@ func Scan(scanner wal.Scanner, dir disk.Dir, number uint64, length int64, table 
 		s.locate(window)
 	}
 	s.Tail, err = contents.SumFrom(s.Intact.tail())
-	s.Torn = s.Tail != 0 || err != nil
+	s.Torn = s.Tail != 0 || err != nil || s.Fault() != nil
 	return s, nil
 }
 

@@ -1,4 +1,4 @@
-# A deleted tenant stays in a pack that the node cannot write (open)
+# A deleted tenant stays in a pack that the node cannot write
 
 - **Found by** an independent test of the runbooks for holes.
 - **How it shows.** Two minutes and a restart after `stemma tenants delete --now`, `stemma dump` still finds the tenant in packs. `stemma tenants show` keeps its warning, and the log does not say why.
@@ -10,5 +10,5 @@
 
   With mode 0666 the tenant is erased.
 - **Cause.** `packed.deleteFrom` has to write a mark into the pack, which `readOnlyFile` refuses. The janitor tries again for ever. A part with a file of its own needs only a writable directory.
-- **A possible fix,** not tried. Copy the other parts out and unlink the pack, as on S3, but [with a check](unpacking-copies-a-misread.md). Log a deletion that keeps failing.
-- **Test.** `TestKnownAPartIsErasedFromAPackThatCannotBeWritten`.
+- **Fix.** The janitor gives the pack's other parts files of their own, [with a check](unpacking-copies-a-misread.md), and deletes the pack. It logs why if it cannot.
+- **Test.** `TestAPartIsErasedFromAPackThatCannotBeWritten`.

@@ -17,6 +17,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
+// ErrReadOnlyPack means that a part cannot be deleted from its pack, as when another user has copied that in. The pack can go as a whole.
+var ErrReadOnlyPack = errors.New("the pack cannot be written")
+
 // packed is a local bucket that shows each part in a pack as an object of its own.
 // A file with the part's name comes first, so a good copy can be put in the place of a bad one.
 type packed struct {
@@ -129,7 +132,9 @@ func (b packed) deleteFrom(ctx context.Context, from pack.ID, ids []lineage.Part
 	}
 	if p.HasOthers(ids...) {
 		// A mark is written even if it is there, since its sync may have failed.
-		if err := errors.Join(p.MarkDeleted(p, ids...), p.Sync()); err != nil {
+		if err := p.MarkDeleted(p, ids...); errors.Is(err, fs.ErrPermission) {
+			return fmt.Errorf("%w: %w", ErrReadOnlyPack, err)
+		} else if err := errors.Join(err, p.Sync()); err != nil {
 			return err
 		}
 		// The others may have been deleted meanwhile.

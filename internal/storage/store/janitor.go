@@ -72,7 +72,19 @@ func (s *Store) deleteGarbage(ctx context.Context) (next time.Duration) {
 
 	s.closeReaders(s.idleParts())
 	groups := byPack(due)
-	if err := sched.Each(s.rt, len(groups), deletesAtOnce, func(i int) error { return s.deleteFiles(ctx, groups[i]) }); err != nil {
+	errs := make([]error, len(groups))
+	_ = sched.Each(s.rt, len(groups), deletesAtOnce, func(i int) error {
+		errs[i] = s.deleteFiles(ctx, groups[i])
+		return nil
+	})
+	var readOnly []pack.ID
+	for i, err := range errs {
+		if id := pack.Of(groups[i][0].id); errors.Is(err, bucket.ErrReadOnlyPack) && !slices.Contains(readOnly, id) {
+			readOnly = append(readOnly, id)
+		}
+	}
+	s.dissolve(ctx, readOnly, due)
+	if errors.Join(errs...) != nil {
 		return sooner(next, retryInterval)
 	}
 	return next
@@ -111,6 +123,9 @@ func (s *Store) deleteFiles(ctx context.Context, files []*file) error {
 	err, pause := ctx.Err(), retryInterval
 	if err == nil { // or a stop would wait for each request to a silent bucket
 		err = s.cfg.Bucket.Delete(bucket.WithExcuse(ctx, s.excuseDamage), names...)
+	}
+	if errors.Is(err, bucket.ErrReadOnlyPack) && files[0].retryAt > 0 { // each attempt to dissolve it lists the bucket
+		pause = damagedPackRetry
 	}
 	if errors.Is(err, pack.ErrDamaged) { // it goes only with its pack, which a listing has to note as Unread
 		pause = damagedPackRetry

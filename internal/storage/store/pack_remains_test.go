@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -64,5 +65,27 @@ func TestAStartRemembersAPackThatItCouldNotClear(t *testing.T) {
 		require.Equal(t, n.files("bucket", pack.Suffix), restarted.Leftovers())
 		n.disk.SetHook(nil)
 		require.Empty(t, restarted.Leftovers())
+	})
+}
+
+func TestAPartIsErasedFromAPackThatCannotBeWritten(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		source, n := w.withParts(1), w.started(store.Config{})
+		require.NoError(t, source.compact(6))
+		require.NoError(t, n.fetchTogether(source))
+		name := n.files("bucket", pack.Suffix)[0]
+		n.disk.SetHook(func(op simdisk.Op) error {
+			if (op.Kind == simdisk.Write || op.Kind == simdisk.Truncate) && strings.HasPrefix(op.Name, name) {
+				return syscall.EACCES
+			}
+			return nil
+		})
+
+		keys := extent.All.Split(2)[0]
+		n.saved[today] = n.saved[today].Without(keys)
+		require.NoError(t, n.Release(ctx, keys, n.Cells(keys, today, today)))
+		w.sleep(time.Hour)
+		require.NotContains(t, n.files("bucket", ""), name, "the pack is still there")
+		n.checkWhole()
 	})
 }

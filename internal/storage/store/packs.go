@@ -9,6 +9,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
@@ -121,4 +122,38 @@ func (s *Store) excuseDamage(name string, bad extent.Ranges) bool {
 		return false
 	}
 	return !p.Quarantined
+}
+
+// dissolve deletes some packs that cannot be written, after it has given each of their parts that is not due to go
+// a file of its own. That includes the parts which have yet to be adopted. Only the janitor calls it, so no deletion overlaps.
+func (s *Store) dissolve(ctx context.Context, packs []pack.ID, due []*file) {
+	if len(packs) == 0 {
+		return
+	}
+	objects, listErr := s.cfg.Bucket.List(ctx)
+	for _, id := range packs {
+		err := listErr
+		for _, o := range objects {
+			_, member, isPart := part.ParseName(o.Name)
+			switch {
+			case err != nil:
+			case o.Name == id.Name():
+				err = o.Err // it may have parts that the listing lacks
+			case isPart && pack.Of(member) == id:
+				var f *file
+				if s.locked(func() { f = s.fileNamed(o.Name) }); !slices.Contains(due, f) {
+					err = bucket.Unpack(bucket.WithExcuse(ctx, s.excuseDamage), s.cfg.Bucket, o.Name, o.Size)
+				}
+				if f != nil {
+					s.readers.reopen(f) // it may have the pack open
+				}
+			}
+		}
+		if err == nil {
+			err = s.cfg.Bucket.Delete(ctx, id.Name())
+		}
+		if err != nil && ctx.Err() == nil {
+			s.cfg.Log.Warn("could not delete parts from a pack that cannot be written, and will try again", "file", id.Name(), "err", err)
+		}
+	}
 }

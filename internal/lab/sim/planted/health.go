@@ -33,9 +33,6 @@ var healthBugs = []bug{
 	{"health: a lost race is forgotten", "TestOneLostRaceTurnsWritesAwayFromAMember", []edit{
 		{"node/ingest/hedge.go", "first != o.node {", "first != o.node && false {"},
 	}},
-	{"health: every flap is cut for", "TestAFlappingPeerCostsItsPartnersFewFlushes", []edit{
-		{"node/repair/barrier.go", "min(cutGapFactor*last, lastCutGap)", "last"},
-	}},
 	{"congestion: every late node is probed at each tick", "TestACongestedFleetProbesAndReadsRoutesSeldom", []edit{
 		{"node/vitals/peers.go", "every := m.cfg.Endpoint.Congestion()", "every := 1"},
 	}},

@@ -2,8 +2,8 @@ package ingest
 
 import "time"
 
-// If even fewRequests take longer than the window allows, either each is slow or they queue. A dip finds out which.
-// For a moment only half as many are under way, which halves a queue and never empties it. What a request then takes
+// If trialRequests or fewer take longer than the window allows, either each is slow or they queue. A dip finds out which.
+// For a moment only dipRequests are under way, which shortens a queue and never empties it. What a request then takes
 // is on trial, since other routers may have kept the queue full. It stands if it is still the same with many more under way.
 
 const (

@@ -116,7 +116,7 @@ func (w *window) hasRoom(tenant string, now time.Duration) bool {
 		}
 	case float64(w.pending) < size || w.tickets.Len() < fewRequests:
 		return true
-	case w.tickets.Len() == fewRequests && usual > w.longest() && w.quickest < replicateTimeout:
+	case w.tickets.Len() <= trialRequests && usual > w.longest() && w.quickest < replicateTimeout:
 		w.dip.begin(now)
 	}
 	// A few tenants that fill the window do not hold up the others.

@@ -1,6 +1,8 @@
 package pattern
 
 import (
+	"strings"
+
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/lru"
@@ -41,7 +43,9 @@ func (m Stored) Matches(value string) bool {
 // compileLean takes Prometheus's shortcuts, unless they would list far more values than the expression spells out.
 func compileLean(expr string) (test func(string) bool, terms int) {
 	own, more := programTerms+len(expr)+RepeatedTerms(expr), MatcherTerms(expr)
-	if more > 2*own {
+	if more == 0 { // a bare list is kept as a set of its words
+		own = programTerms + 2*strings.Count(expr, "|") + 2*len(expr)/TermBytes
+	} else if more > 2*own {
 		if re, err := compileWithin(`^(?s:`, expr, `)$`); err == nil {
 			return re.MatchString, own
 		}

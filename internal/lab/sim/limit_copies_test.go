@@ -9,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
@@ -142,5 +145,24 @@ func TestANodeThatMissedAChangeLooksBeforeItsNextWrite(t *testing.T) {
 			}))
 			s.Equal(quota.Value(strconv.Itoa(change+1)), limitOn(s.c))
 		}
+	})
+}
+
+// Release 0.8.0 keeps no copy, and gives none, so the first nodes to be upgraded can get none.
+func TestANodeWithNoCopyOfUnsettledLimitsTakesWrites(t *testing.T) {
+	play(t, func(s *story) {
+		s.StartLimits()
+		gap := &quorum.Unrestored{Restore: quorum.Restore{Source: 1, Backup: "1"}, Keys: extent.Ranges{extent.All}, Unaccepted: true}
+		mark := quorum.Loss{MinTime: extent.LastingDay.Start(), MaxTime: extent.LastingDay.End(), Unrestored: gap}
+		_, err := s.a.Backups().Mark(context.Background(), &wire.MarkRequest{Add: []quorum.Loss{mark}})
+		s.NoError(err)
+		s.Sleep(5 * time.Second)
+		s.drop(func(p simnet.Packet) bool { return p.Method == "quota.share" && p.To != s.b.Addr })
+		s.b.Kill()
+		s.b.Disk.Delete(sim.DataDir, quota.FileName)
+		s.b.AwaitServing()
+		s.Sleep(5 * time.Second)
+		s.Equal(quota.Old, s.b.Node.Quota.Standing())
+		s.False(s.confirms(s.b))
 	})
 }

@@ -125,11 +125,13 @@ func (s *Service) askTrustees(ctx context.Context) (Standing, error) {
 	trustees := s.trustees()
 	hidden := s.cfg.View.ClusterVersion().Require(compat.V9, "confirming limits by their copies")
 	var doubted []quorum.NodeID // their disks may have gone back in time
+	var restored error          // lasts until an operator acts, and release 0.8.0 leaves no copy
 	for _, rec := range s.cfg.View.Shards(settingKeys) {
-		if hidden = cmp.Or(hidden, restoreMayHideChanges(rec)); len(rec.Doubts) != 0 {
+		if restored = cmp.Or(restored, restoreMayHideChanges(rec)); len(rec.Doubts) != 0 {
 			doubted = append(doubted, rec.Voters()...)
 		}
 	}
+	hidden = cmp.Or(hidden, restored)
 	var answered atomic.Int64
 	needed := len(trustees)/2 + 1
 	vouched := s.askEach(ctx, trustees, needed, func(ctx context.Context, n quorum.NodeID) bool {
@@ -144,7 +146,7 @@ func (s *Service) askTrustees(ctx context.Context) (Standing, error) {
 	switch noneHasIt := len(trustees) > 0 && int(answered.Load()) == len(trustees); {
 	case vouched >= needed && hidden == nil:
 		return Confirmed, nil
-	case s.replica.Load().known || noneHasIt: // in the second case, waiting would bring none
+	case s.replica.Load().known || noneHasIt || restored != nil: // in the last two cases, waiting would bring none
 		return Old, cmp.Or(hidden, errTooFewTrustees)
 	default:
 		return Unread, errTooFewTrustees

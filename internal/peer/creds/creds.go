@@ -151,10 +151,15 @@ func (c *Credentials) Expiry() time.Time {
 		return time.Time{}
 	}
 	l := c.fresh()
-	if l.public != nil && l.public.Leaf.NotAfter.Before(l.peer.Leaf.NotAfter) {
-		return l.public.Leaf.NotAfter
+	first := l.peer.Leaf.NotAfter
+	if l.public != nil {
+		for _, der := range l.public.Certificate { // the leaf, and its chain
+			if shown, err := x509.ParseCertificate(der); err == nil && shown.NotAfter.Before(first) {
+				first = shown.NotAfter
+			}
+		}
 	}
-	return l.peer.Leaf.NotAfter
+	return first
 }
 
 // Authorities returns the names of the authorities that are trusted: two during a rotation, and none without credentials.

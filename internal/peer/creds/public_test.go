@@ -3,6 +3,7 @@ package creds
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"os"
 	"path/filepath"
 	"testing"
@@ -38,4 +39,16 @@ func TestClientsSeeTheOperatorsCertificateAndPeersDoNot(t *testing.T) {
 	renewed := issue(2 * time.Hour)
 	node.age()
 	require.NoError(t, handshake(renewed, node.ServerTLS()))
+}
+
+func TestAChainExpiresWithItsFirstCertificate(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "public.pem")
+	intermediate := must(sign(path, &x509.Certificate{IsCA: true, BasicConstraintsValid: true}, time.Hour, nil)).Leaf
+	must(sign(path, &x509.Certificate{DNSNames: []string{"metrics.example.org"}}, 24*time.Hour, nil))
+	chain := append(must(os.ReadFile(path)), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: intermediate.Raw})...)
+	require.NoError(t, os.WriteFile(path, chain, 0o600))
+
+	node := load(t, newAuthorityDir(t).NodeDir())
+	require.NoError(t, node.ShowClients(PublicFiles{path, path}))
+	require.Equal(t, intermediate.NotAfter, node.Expiry())
 }

@@ -2,6 +2,7 @@
 package outbound
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"net/http"
@@ -16,6 +17,8 @@ const (
 	DeadAfter = 10 * time.Second
 	// probes unanswered keep-alives, in the second half of that time, end an idle one.
 	probes = 5
+	// dialTime is shared out among a name's addresses. With no limit, a silent one would outlast the request.
+	dialTime = 2 * DeadAfter
 	// smallBodyBytes fit into any server's buffers, whether or not it reads them.
 	smallBodyBytes = 16 << 10
 )
@@ -29,7 +32,11 @@ const (
 func Watched(t *http.Transport) http.RoundTripper {
 	t.Protocols = new(http.Protocols)
 	t.Protocols.SetHTTP1(true)
-	patient := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: DeadAfter / 2, Interval: DeadAfter / 2 / probes, Count: probes}}
+	t.TLSHandshakeTimeout = cmp.Or(t.TLSHandshakeTimeout, DeadAfter) // a handshake goes on after its request has ended
+	patient := net.Dialer{
+		Timeout:         dialTime,
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: DeadAfter / 2, Interval: DeadAfter / 2 / probes, Count: probes},
+	}
 	strict := patient
 	strict.Control = func(_, _ string, socket syscall.RawConn) (err error) {
 		closed := socket.Control(func(fd uintptr) {

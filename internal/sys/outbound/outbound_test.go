@@ -15,6 +15,7 @@ import (
 )
 
 func TestAnUploadMayWaitForItsTurnAtALiveServer(t *testing.T) {
+	t.Parallel()
 	const size = 32 << 20 // more than the sockets' buffers
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		time.Sleep(outbound.DeadAfter + 5*time.Second)

@@ -27,10 +27,11 @@ groups:
           description: Run `stemma tenants confirm --dry-run`.
       - alert: StemmaRowsOnOneCopy
         # Every node exports the same stemma_cluster_ figures. A node's own wants count too, in case it has none of those.
-        # A node that is cut off, alone or with a few others, takes live copies for lost.
+        # A node that is cut off, alone or with a few others, takes live copies for lost. But if every node says that it is, they are all that is left.
         expr: |
           max by (cluster, job) ((stemma_cluster_bytes_on_one_copy > 0 or stemma_repair_one_copy_wants > 0)
             unless on (cluster, job, instance) (stemma_node_health{health="unreachable"} == 1
+                and on (cluster, job) stemma_node_health{health!="unreachable"} == 1
               or stemma_cluster_nodes_up < on (cluster, job) group_left () max by (cluster, job) (stemma_cluster_nodes_up)))
         for: 5m
         labels: { severity: critical }

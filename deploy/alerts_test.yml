@@ -288,6 +288,7 @@ tests:
       - { series: 'stemma_cluster_nodes_up{instance="n0"}', values: '2x20' }
       - { series: 'stemma_cluster_bytes_on_one_copy{instance="n0"}', values: '9x20' }
       - { series: 'stemma_cluster_nodes_up{instance="n1"}', values: '4x20' }
+      - { series: 'stemma_node_health{instance="n1",health="ok"}', values: '1x20' }
       - { series: 'stemma_cluster_bytes_on_one_copy{instance="n1"}', values: '0x9 9x10' }
       - { series: 'stemma_node_health{instance="n2",health="unreachable"}', values: '1x20' }
       - { series: 'stemma_repair_one_copy_wants{instance="n2"}', values: '1x20' }
@@ -296,6 +297,17 @@ tests:
         expr: count(ALERTS{alertstate="firing", alertname="StemmaRowsOnOneCopy"})
         exp_samples: []
       - eval_time: 16m
+        expr: count(ALERTS{alertstate="firing", alertname="StemmaRowsOnOneCopy"})
+        exp_samples: [{ labels: '{}', value: 1 }]
+  - name: the last node says that rows have one copy, though it reaches no peer
+    interval: 1m
+    input_series:
+      - { series: 'stemma_cluster_nodes_up{instance="n0"}', values: '1x10' }
+      - { series: 'stemma_cluster_bytes_on_one_copy{instance="n0"}', values: '9x10' }
+      - { series: 'stemma_node_health{instance="n0",health="unreachable"}', values: '1x10' }
+      - { series: 'stemma_node_health{instance="n0",health="ok"}', values: '0x10' }
+    promql_expr_test:
+      - eval_time: 5m
         expr: count(ALERTS{alertstate="firing", alertname="StemmaRowsOnOneCopy"})
         exp_samples: [{ labels: '{}', value: 1 }]
   - name: each trouble of the ruler pages once it has lasted

@@ -105,6 +105,9 @@ func (c *call) streamFrames() error {
 	out := recordStream{w: c.w, r: c.r, contentType: framesType}
 	for i, q := range c.read.Queries {
 		start, end := timesOf(q)
+		if end < start {
+			continue
+		}
 		if err := c.StreamRaw(ctx, start, end, selectors[i], func(series storage.Series) error {
 			err := c.computing(ctx, func() (err error) { out.pending, err = appendFrame(out.pending, i, series); return err })
 			if err != nil || len(out.pending) < framesBytes {
@@ -125,9 +128,10 @@ func (c *call) streamFrames() error {
 }
 
 // timesOf returns the times to read. Prometheus puts those of a whole expression in each query, and the selector's own in its hints.
+// It may then cut the query short of its own data, so that the two share no time, and the end is before the start.
 func timesOf(q *prompb.Query) (start, end int64) {
 	start, end = q.StartTimestampMs, q.EndTimestampMs
-	if h := q.Hints; h != nil && h.EndMs != 0 && max(start, h.StartMs) <= min(end, h.EndMs) {
+	if h := q.Hints; h != nil && h.EndMs != 0 && h.StartMs <= h.EndMs {
 		return max(start, h.StartMs), min(end, h.EndMs)
 	}
 	return start, end
@@ -146,6 +150,9 @@ func (c *call) sendSamples() error {
 	results := make([][]storage.Series, len(selectors))
 	for i, q := range c.read.Queries {
 		start, end := timesOf(q)
+		if end < start {
+			continue
+		}
 		if results[i], err = c.RawSeries(ctx, start, end, selectors[i]); err != nil {
 			return c.Failure(ctx, err)
 		}

@@ -191,3 +191,22 @@ func TestARemoteReadKeepsToTheTimesOfItsHints(t *testing.T) {
 		require.Equal(t, []string{want}, got, hints)
 	}
 }
+
+func TestARemoteReadWhoseHintsLieOutsideItGetsNoSeries(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, engine.Config{})
+	f.Write(minutely(labels.FromStrings("__name__", "m", "job", "api"), 1, 2, 4, 8, 16))
+	const minute = 60_000
+	for _, form := range []prompb.ReadRequest_ResponseType{prompb.ReadRequest_SAMPLES, prompb.ReadRequest_STREAMED_XOR_CHUNKS} {
+		raw, err := (&prompb.ReadRequest{
+			Queries: []*prompb.Query{{
+				EndTimestampMs: 3 * minute, Hints: &prompb.ReadHints{StartMs: 4 * minute, EndMs: 9 * minute},
+				Matchers: []*prompb.LabelMatcher{{Name: "job", Value: "api"}},
+			}},
+			AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{form},
+		}).Marshal()
+		require.NoError(t, err)
+		status, body := f.read(http.Post(f.url+"read", "", bytes.NewReader(snappy.Encode(nil, raw))))
+		require.Equal(t, http.StatusOK, status, body)
+		require.NotContains(t, body, "job", form)
+	}
+}

@@ -19,8 +19,8 @@ func TestALoadBetweenTwoRestoresHolds(t *testing.T) {
 		succeed(t, f.operator("backup", "create", place))
 		files, places = append(files, file), append(places, place)
 	}
-	succeed(t, standby.operator("restore", places[0]))
+	succeed(t, standby.operator("restore", places[0], "--from", "9000-01-01"))
 	succeed(t, standby.operator("rules", "load", files[0]))
-	succeed(t, standby.operator("restore", places[1]))
+	succeed(t, standby.operator("restore", places[1], "--from", "9000-01-01"))
 	require.Contains(t, succeed(t, standby.operator("rules", "get")), "wanted")
 }

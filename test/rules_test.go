@@ -318,9 +318,11 @@ func TestRuleGroupsAreRestoredUnlessTheirTenantIsDeleted(t *testing.T) {
 			require.True(t, strings.HasPrefix(text, namespace) && strings.Count(text, "name: g") <= 1, "%s has %s", name, text)
 		}
 	}
-	require.Contains(t, succeed(t, to.operator("restore", place, "--tenant", "kept")), "has the rule groups")
+	refuse(t, to.operator("restore", place), "no day was restored")
+	requireNamespaces(map[string]string{"kept": "{}", "other": "{}"})
+	require.Contains(t, succeed(t, to.operator("restore", place, "--tenant", "kept", "--from", "9000-01-01")), "has the rule groups")
 	requireNamespaces(map[string]string{"kept": "app:", "other": "{}"})
-	succeed(t, to.operator("restore", place))
+	succeed(t, to.operator("restore", place, "--from", "9000-01-01"))
 	requireNamespaces(map[string]string{"kept": "app:", "other": "app:", "hidden": "{}", "reopened": "new:"})
 	// One that began before the restore had ended was rightly refused.
 	restored := time.Now()

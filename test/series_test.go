@@ -187,10 +187,21 @@ func TestCorrectedValuesOutliveARestoreAndARollback(t *testing.T) {
 	succeed(t, other.operator("restore", backups, "--include-deleted"))
 	requireValues(other, "1,2,666,3,666,5")
 
+	// The other cluster has the wrong values now, as a second region would. A deletion of its own takes the right ones too.
+	_, twin := f.tsdb(other.peers[0].URL, name, "delete_series", form, http.StatusNoContent)
+	refuse(t, other.operator("restore", backups), "stemma series undo "+twin)
+	require.Contains(t, succeed(t, other.operator("series", "repeat", backups, "--dry-run")), id)
+	require.Contains(t, succeed(t, other.operator("series", "repeat", backups)), "Repeated 1 deletion")
+	succeed(t, other.operator("series", "undo", twin))
+	succeed(t, other.operator("restore", backups))
+	requireValues(other, "1,2,3,5")
+
 	f.tsdb(f.peers[0].URL, name, "clean_tombstones", nil, http.StatusNoContent)
 	succeed(t, f.operator("backup", "create", backups))
 	succeed(t, f.operator("restore", backups, "--backup", string(before.ID)))
 	requireValues(f, "1,2,3,5")
+	require.Equal(t, "purged", ask[adminapi.SeriesDeletions](other, "series", "repeat", backups).Deletions[0].State)
+	requireValues(other, "1,2,3,5")
 
 	putBack()
 	requireValues(f, "1,666,3,666,5")

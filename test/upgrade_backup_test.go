@@ -49,6 +49,7 @@ func testRestoringAReleasedBackup(t *testing.T, archive string) {
 	}
 	f.restoresExactly(filepath.Join(root, "backups"), expected)
 	if want := (&upgraded{t: t, expected: filepath.Join(root, "expected")}); hasSettings(want.expected) {
+		succeed(t, f.operator("restore", filepath.Join(root, "backups"), "--from", "9000-01-01"))
 		require.YAMLEq(t, want.file("rules.yml"), succeed(t, f.operator("rules", "get", "--tenant", releasedTenants[0])))
 		require.Equal(t, want.file("limits.txt"), strings.TrimSpace(succeed(t, f.operator("tenants", "limits"))))
 		require.Empty(t, f.countsOf("gone"))

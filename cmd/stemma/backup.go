@@ -72,6 +72,8 @@ func (c *createBackupCmd) Run(ctx context.Context, b *backupCmd) error {
 	})
 	if err == nil && made.State != place.Whole {
 		return fmt.Errorf("backup %s is %s", made.ID, made.State)
+	} else if err == nil && made.Unerased > 0 {
+		return fmt.Errorf("backup %s may still have purged rows, in files that could not be read", made.ID)
 	}
 	return err
 }

@@ -3,9 +3,11 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
 type seriesCmd struct {
@@ -13,6 +15,8 @@ type seriesCmd struct {
 	List listSeriesCmd `cmd:"" default:"withargs" help:"List the deletions that calls of delete_series have made (the default)."`
 	Show showSeriesCmd `cmd:"" help:"Show one deletion. If it is purged, search every node for its rows, and fail unless they are gone."`
 	Undo undoSeriesCmd `cmd:"" help:"Bring back the rows of a deletion that is not purged yet."`
+
+	Repeat repeatSeriesCmd `cmd:"" help:"Repeat the deletions that a backup records, in a second region or after a rollback. Corrected rows stay."`
 }
 
 type listSeriesCmd struct {
@@ -47,6 +51,37 @@ type undoSeriesCmd struct {
 func (c *undoSeriesCmd) Run(ctx context.Context, series *seriesCmd) error {
 	_, err := operate(series.operator, func(client *adminapi.Client) (adminapi.SeriesDeletions, error) {
 		return client.UndoSeriesDeletion(ctx, c.ID)
+	})
+	return err
+}
+
+type repeatSeriesCmd struct {
+	placeArg
+	Backup string  `one:"name" placeholder:"ID" help:"The backup that records them. Without this, the newest."`
+	Tenant *string `one:"name" placeholder:"NAME" help:"Repeat only this tenant's."`
+	DryRun bool    `help:"Only list what would be repeated."`
+}
+
+func (c *repeatSeriesCmd) Run(ctx context.Context, series *seriesCmd) error {
+	var name string
+	if c.Tenant != nil { // an empty name, as from an unset variable, must not stand for everyone
+		name = *c.Tenant
+		if err := tenant.Check(name); err != nil {
+			return fmt.Errorf("--tenant: %w", err)
+		}
+	}
+	of, err := withPlace(c.placeArg, false, func(p place.Place) (*place.Manifest, error) {
+		if c.Backup == "" {
+			return p.LatestCuts(ctx)
+		}
+		_, m, err := p.Choose(ctx, c.Backup)
+		return m, err
+	})
+	if err != nil {
+		return err
+	}
+	_, err = operate(series.operator, func(client *adminapi.Client) (adminapi.SeriesDeletions, error) {
+		return client.RepeatSeries(ctx, of, name, c.DryRun)
 	})
 	return err
 }

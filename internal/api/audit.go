@@ -43,7 +43,7 @@ var (
 	// steps come by the thousand.
 	steps = []string{"salvage/give", "backup/announce", adminapi.MarkCommand}
 	// rehearsed calls obey dry_run. Others ignore it.
-	rehearsed = []string{"holes/accept", "tenants/delete", "tenants/repeat-purge", "tenants/confirm", "tenants/retention"}
+	rehearsed = []string{"holes/accept", "tenants/delete", "tenants/repeat-purge", "series/repeat", "tenants/confirm", "tenants/retention"}
 )
 
 var secretName = regexp.MustCompile(`(?i)token|password|secret|key`)

@@ -52,6 +52,9 @@ func (t *term) addSeries(d *draft, c *wire.TenantChange, r *tenant.Policy, scope
 	} else if c.DryRun && !scope.Blocks {
 		added.Scope = scope.Until(max(d.lastRowTime()+calendar.Tolerance.Milliseconds(), scope.MinTime))
 	}
+	if c.Endless {
+		added.Since = tenant.Endless
+	}
 	if r.Series = r.Series.With(added); c.Action == wire.RepeatPurge {
 		return nil // these were within the limits once
 	}

@@ -70,6 +70,8 @@ type TenantChange struct {
 	// Series and IDs are the deletions of series that the action is on.
 	Series tenant.Scopes       `cbor:",omitempty"`
 	IDs    []tenant.DeletionID `cbor:",omitempty"`
+	// Endless gives the Series of a DeleteSeries a grace that only an operator ends, since another cluster may yet undo them.
+	Endless bool `cbor:",omitempty"`
 	// DryRun only says what the policies would be.
 	DryRun bool
 	// Basis is the Version of a dry run, or the Epoch of an Overview. Without it, a request

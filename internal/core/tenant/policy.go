@@ -168,8 +168,10 @@ func (r *Policy) WaitAgain(waited time.Duration) {
 	if r.Deletion != nil {
 		r.Deletion.Since = waited
 	}
-	for i := range r.Series {
-		r.Series[i].Since = waited
+	for i, d := range r.Series {
+		if d.Since != Endless {
+			r.Series[i].Since = waited
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -26,6 +27,9 @@ type SeriesDeletion struct {
 	At    int64         `cbor:"3,keyasint" json:"at"`
 	Since time.Duration `cbor:"4,keyasint" json:"since"`
 }
+
+// Endless is the Since of a deletion of series whose grace does not end by itself.
+const Endless time.Duration = math.MaxInt64
 
 // SeriesStage is how far a SeriesDeletion has come. The numbers are stored.
 type SeriesStage uint8

@@ -128,5 +128,6 @@ func (a *Admin) routeSeries(mux *http.ServeMux) {
 	}
 	mux.Handle("GET "+adminapi.Prefix+"series", serveJSON(func(ctx context.Context, f *form) (any, error) { return a.SeriesDeletions(ctx, f.Form.Get("tenant")) }))
 	mux.Handle("GET "+adminapi.Prefix+"series/show", serveJSON(byID(a.ShowSeriesDeletion)))
+	routeCommand(mux, "series/repeat", a.prepareControl, a.postRepeatSeries)
 	routeCommand(mux, "series/undo", a.prepareControl, byID(a.UndoSeries))
 }

@@ -226,8 +226,16 @@ func callUnbounded[Reply any](ctx context.Context, c *Client, method, path strin
 }
 
 // send returns the body of a successful reply.
+// seriesParam has deletions of series. A call with it goes in a body: they are long, may be the leaked data, and proxies log URLs.
+const seriesParam = "series"
+
 func (c *Client) send(ctx context.Context, method, path string, form url.Values) (io.ReadCloser, error) {
-	if len(form) > 0 {
+	if form.Has(seriesParam) {
+		return c.sendWith(ctx, func(req *http.Request) (*http.Response, error) {
+			req.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+			return c.doWatched(req)
+		}, method, path, strings.NewReader(form.Encode()))
+	} else if len(form) > 0 {
 		path += "?" + form.Encode()
 	}
 	return c.sendWith(ctx, c.doWatched, method, path, nil)

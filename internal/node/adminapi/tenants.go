@@ -3,7 +3,6 @@ package adminapi
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,18 +16,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi/phrase"
 	"github.com/corvane-telemetry/stemma/internal/node/usage"
-	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
-
-// RepeatPurge purges and reopens a tenant as a backup records it.
-func (c *Client) RepeatPurge(ctx context.Context, name string, as place.Reopening, dryRun bool) (Tenants, error) {
-	series, _ := json.Marshal(as.Series) // cannot fail
-	return command[Tenants](ctx, c, "tenants/repeat-purge", url.Values{
-		"series": {string(series)},
-		"tenant": {name}, "cluster": {as.Cluster}, "dry_run": {strconv.FormatBool(dryRun)},
-		"floor": {strconv.FormatInt(as.Floor, 10)}, "annex_floor": {strconv.FormatInt(as.AnnexFloor, 10)},
-	})
-}
 
 // Tenants lists tenants, by name.
 type Tenants struct {

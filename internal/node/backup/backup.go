@@ -86,6 +86,8 @@ type Outline struct {
 	Ended quorum.Endings `cbor:",omitempty"`
 	// Lost is what the shards' accepted losses cover.
 	Lost []place.Region
+	// Marks sums up the restores' marks. It is nil from a node of release 0.8.0, which does not say.
+	Marks []Marks
 	// Shards tile all keys.
 	Shards []extent.Range
 	// URLs are those at which clients reach the nodes.

@@ -99,6 +99,7 @@ func create(ctx context.Context, from Cluster, to place.Place, learnt *lessons, 
 	if err != nil {
 		return place.Summary{}, err
 	}
+	outline.Purges, outline.Coming = outline.decidedPurges(), nil // the backup may lack any row of either, so it takes none
 	// Even in doubt that time has passed, as an expiry needs. This machine's clock may be the cause of the doubt.
 	rt, began := to.Runtime, time.UnixMilli(outline.Now)
 	learnt.tenures[outline.Tenure] = true
@@ -125,7 +126,7 @@ func create(ctx context.Context, from Cluster, to place.Place, learnt *lessons, 
 		if len(purged) > 0 && nextFollows {
 			return place.Summary{}, errPurged
 		}
-		gaps = append(gaps, purged...)
+		gaps = append(gaps, gapsOf(purged)...)
 		draft.NotePurgeLine(last.PurgeLine)
 		draft.NotePurges(last.decidedPurges())
 		draft.NoteLosses(last.Lost)

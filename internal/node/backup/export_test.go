@@ -1,3 +1,3 @@
 package backup
 
-var LostIn = lostIn
+var LostIn, MarksIn = lostIn, marksIn

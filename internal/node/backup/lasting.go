@@ -24,6 +24,31 @@ type Lasting struct {
 	RecordsLeftOut bool `json:"records_left_out,omitempty"`
 }
 
+// bringsGroups reports whether the tenants' rule groups are among what was asked for. Another cluster gets them only by themselves:
+// it would run them at once, on rows that end at the backup, and keep what they record.
+func (r *restoration) bringsGroups() bool {
+	return r.sameCluster() || r.req.MinTime >= extent.LastingDay.Start()
+}
+
+// ownKeys are those of the cluster's limits and records.
+func ownKeys() extent.Range { return rows.TenantRange(rows.ClusterTenant) }
+
+// leaveOutGroups takes the groups' writes that the cluster lacks out of a restore that has been planned without them, so that they end no mark.
+func (r *restoration) leaveOutGroups(ctx context.Context) error {
+	const day = extent.LastingDay
+	days, sel := place.ByDay(r.manifest.Files), r.selection(day)
+	if r.bringsGroups() || sel.minTime > sel.maxTime || len(days) == 0 || days[len(days)-1][0].Day != day {
+		return nil
+	}
+	lasting := days[len(days)-1]
+	groups := place.ExtentOf(lasting).Without(ownKeys()).Clip(sel.keys())
+	lacking, err := r.missing(ctx, day, sel, r.cuts, groups)
+	lasting = narrowed(lasting, func(writes extent.Extent) extent.Extent { return writes.Subtract(lacking) })
+	r.manifest.Files = slices.Concat(append(days[:len(days)-1], lasting)...)
+	r.oldGroups = !lacking.IsEmpty() && !lacking.Contains(groups)
+	return err
+}
+
 // planLasting returns the plan of the lasting day, if any of its files is selected, and enters in the report what they have.
 func (r *restoration) planLasting(ctx context.Context, d dayPlan, files []place.File) []dayPlan {
 	has := func(keys extent.Range, wanted func(annex string) bool, from, to int64) bool {
@@ -37,14 +62,18 @@ func (r *restoration) planLasting(ctx context.Context, d dayPlan, files []place.
 	}
 	report, selected := &r.report.Lasting, d.sel.minTime <= d.sel.maxTime
 	if has(d.sel.keys(), ofGroups, d.day.Start(), d.day.End()) {
-		report.RuleGroups, report.RuleGroupsLeftOut = selected, !selected
+		report.RuleGroups = selected && r.bringsGroups()
+		report.RuleGroupsLeftOut = !report.RuleGroups
 	}
-	own := rows.TenantRange(rows.ClusterTenant)
+	own := ownKeys()
 	if selected = selected && r.req.Tenant == ""; has(own, ofLimits, d.day.Start(), extent.LastingRecords-1) {
 		report.Limits, report.LimitsLeftOut = selected, !selected
 	}
 	if has(own, ofLimits, extent.LastingRecords, d.day.End()) {
 		report.Records, report.RecordsLeftOut = selected, !selected
+	}
+	if !r.bringsGroups() {
+		d.sel.within, files = extent.Ranges{own}, narrowed(files, func(writes extent.Extent) extent.Extent { return writes.Clip(own) })
 	}
 	if d.files = d.sel.among(files); len(d.files) == 0 {
 		return nil

@@ -44,8 +44,8 @@ func TestARestoreReportsGroupsAndLimitsApart(t *testing.T) {
 		to            int64
 		want          backup.Lasting
 	}{
-		{"acme", "", math.MaxInt64, backup.Lasting{RuleGroups: true}},
-		{"acme", "acme", math.MaxInt64, backup.Lasting{RuleGroups: true}},
+		{"acme", "", math.MaxInt64, backup.Lasting{RuleGroupsLeftOut: true}},
+		{"acme", "acme", math.MaxInt64, backup.Lasting{RuleGroupsLeftOut: true}},
 		{"acme", "other", math.MaxInt64, backup.Lasting{}},
 		{"acme", "", firstDay.End(), backup.Lasting{RuleGroupsLeftOut: true}},
 		{rows.ClusterTenant, "", math.MaxInt64, backup.Lasting{Limits: true}},
@@ -66,8 +66,55 @@ func TestARestoreReportsGroupsAndLimitsApart(t *testing.T) {
 			s.Equal(c.want, restored.Lasting, "%+v", c)
 			s.Equal([]extent.Day{firstDay}, restored.Days)
 			s.Equal(c.want.RuleGroups || c.want.Limits || c.want.Records, len(target.rows[rows.AnnexOf(c.owner)]) > 0)
+			if c.want.RuleGroupsLeftOut {
+				s.Equal(backup.Lasting{RuleGroups: true}, target.mustRestoreLasting(c.tenant).Lasting)
+				s.NotEmpty(target.rows[rows.AnnexOf(c.owner)])
+			}
 		})
 	}
+}
+
+func (c *cluster) mustRestoreLasting(tenant string) backup.Restored {
+	req := backup.Request{Tenant: tenant, MinTime: extent.LastingDay.Start(), MaxTime: math.MaxInt64}
+	restored, err := backup.Restore(context.Background(), c.place, c, req, func(int64) {})
+	c.NoError(err)
+	return restored
+}
+
+// changedAgain has a second write on the lasting day.
+type changedAgain struct{ annexed }
+
+func (c changedAgain) Survey(_ context.Context, h *backup.Holdings) (*query.Needs, error) {
+	write := extent.OfWrite(extent.All, extent.WriteID{Stream: 1, Seq: 1}).Subtract(h.Held.On(extent.LastingDay))
+	return &query.Needs{Cells: []query.Need{{Day: extent.LastingDay, Extent: write}}}, nil
+}
+
+func (c changedAgain) Read(ctx context.Context, need *query.Need) (*backup.Slices, error) {
+	read, err := c.annexed.Read(ctx, need)
+	read.Slices[0].Extent = need.Extent
+	return read, err
+}
+
+func TestARestoreThatLeavesOutGroupsEndsNoMarkOfThoseThatCameBefore(t *testing.T) {
+	play(t, func(s *scene) {
+		source, target := annexed{s.newCluster(firstDay, extent.LastingDay), "acme", extent.LastingDay.Start()}, s.newCluster()
+		source.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MaxTime: firstDay.End(), Cause: "an operator accepted their loss", Accepted: true}}}
+		marked := func() bool {
+			return slices.ContainsFunc(target.record.Losses, func(l quorum.Loss) bool {
+				return l.IsLasting() && l.Unrestored.Keys.Overlaps(rows.TenantRange("acme"))
+			})
+		}
+		_, err := backup.Create(context.Background(), source, s.place, func(int64) {})
+		s.NoError(err)
+		target.mustRestoreLasting("")
+		source.doubts = nil
+		_, err = backup.Create(context.Background(), changedAgain{source}, s.place, func(int64) {})
+		s.NoError(err)
+		target.mustRestore("")
+		s.True(marked())
+		target.mustRestoreLasting("")
+		s.False(marked())
+	})
 }
 
 // The gaps are as release 0.7.0 lists them.
@@ -111,7 +158,8 @@ func TestTheLastCopyOfGroupsOutlivesAnExpiryInADoubt(t *testing.T) {
 		source.mustBackUp()
 		clear(away)
 		_, _ = s.expireToOne(), s.expireToOne()
-		target.mustRestore(source.mustBackUp())
+		source.mustBackUp()
+		target.mustRestoreLasting("")
 		s.NotEmpty(target.rows[rows.AnnexOf("acme")], "the last copy is gone")
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -52,7 +53,10 @@ func (r *restoration) findCuts(ctx context.Context) error {
 	if r.cuts = latest.Cuts; hidesAll(r.cuts) {
 		return errDeleted(req.Tenant)
 	}
-	r.report.Cuts = r.worthReporting(ctx, r.cuts)
+	r.lastWord = r.hasLastWord(latest)
+	r.report.Cuts, r.report.DeletionsAsOf = r.worthReporting(ctx, r.cuts), time.UnixMilli(latest.Began).UTC()
+	own := tenant.Group(r.target.Cuts)
+	r.report.Unrepeated = len(slices.DeleteFunc(slices.Clone(r.report.Cuts), func(c place.Cut) bool { return c.Series == nil || own[c.Tenant].Has(c) }))
 	return nil
 }
 
@@ -133,10 +137,15 @@ func (r *restoration) findUndone(ctx context.Context) {
 	if !r.sameCluster() {
 		now.Cuts, now.Purges = r.cuts, nil
 	}
-	r.undone = map[place.ID][]place.Undone{}
+	latestFirst := func(all []place.Undone) []place.Undone {
+		return slices.SortedStableFunc(slices.Values(all), func(a, b place.Undone) int { return cmp.Compare(b.Before, a.Before) })
+	}
+	r.undone, r.unanswered = map[place.ID][]place.Undone{}, map[place.ID][]place.Undone{}
 	for _, m := range r.sources {
-		r.undone[m.ID] = append(m.Undone(now), r.leftOutOf(ctx, m)...)
-		slices.SortStableFunc(r.undone[m.ID], func(a, b place.Undone) int { return cmp.Compare(b.Before, a.Before) })
+		r.undone[m.ID] = latestFirst(append(m.Undone(now), r.leftOutOf(ctx, m)...))
+		if r.unanswered[m.ID] = r.undone[m.ID]; r.lastWord {
+			r.unanswered[m.ID] = latestFirst(m.Undone(place.Lines{PurgeLine: now.PurgeLine, Cuts: r.cuts, Purges: r.cuts}))
+		}
 	}
 }
 

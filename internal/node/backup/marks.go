@@ -141,9 +141,9 @@ func (r *restoration) markFiles(ctx context.Context, d dayPlan, cuts []place.Cut
 	}
 	for _, source := range r.sources {
 		files := narrowed(filesOf(source, d.files), missing.Intersect)
-		shares := r.sharesOf(source, d.day, files)
+		shares := sharesOf(source, r.undone[source.ID], d.day, files)
 		if r.req.IncludeDeleted {
-			shares = []share{{salted(place.ExtentOf(files), deletedIn(source)), extent.Period{MinTime: first, MaxTime: last}}}
+			shares = []share{{deletedIn(source).Rename(place.ExtentOf(files)), extent.Period{MinTime: first, MaxTime: last}}}
 		}
 		for _, s := range shares {
 			u.Restore.Backup, u.Keys, u.Writes = r.nameOf(source), s.writes.Keys(), s.writes
@@ -237,6 +237,10 @@ func (r *restoration) endReplaced() (ended quorum.Endings) {
 	backup, end := r.sources[0], func(minTime, maxTime int64, keys extent.Ranges, names ...string) {
 		done := r.evidence(minTime, maxTime)
 		done.Ended, done.Keys = slices.Sorted(slices.Values(names)), keys
+		if lasting := done; r.oldGroups && done.MaxTime >= quorum.Lasting.MinTime { // the marks of those stay
+			lasting.MinTime, lasting.Keys = max(done.MinTime, quorum.Lasting.MinTime), keys.Intersect(extent.Ranges{ownKeys()})
+			r.marker.untold.Lift, done.MaxTime = append(r.marker.untold.Lift, lasting), quorum.Lasting.MinTime-1
+		}
 		r.marker.untold.Lift = append(r.marker.untold.Lift, done)
 	}
 	own := []string{string(backup.ID), r.nameOf(backup)}
@@ -258,7 +262,7 @@ func (r *restoration) endReplaced() (ended quorum.Endings) {
 	for _, from := range slices.Sorted(maps.Keys(since)) {
 		for _, times := range []extent.Period{{MinTime: from.Start(), MaxTime: quorum.Lasting.MinTime - 1}, quorum.Lasting} {
 			rest := extent.Ranges{extent.All}.Subtract(extent.RangesOf(unchecked...))
-			for keys, floor := range floorsIn(r.undone[backup.ID], times) {
+			for keys, floor := range floorsIn(r.unanswered[backup.ID], times) {
 				end(floor, times.MaxTime, rest.Intersect(keys), since[from]...)
 				rest = rest.Subtract(keys)
 			}
@@ -295,15 +299,22 @@ func (r *restoration) noteHeld(day extent.Day, files []place.File) {
 		return
 	}
 	files = narrowed(files, func(writes extent.Extent) extent.Extent { return writes.Clip(keys) })
-	held := []extent.Extent{salted(place.ExtentOf(files), leftByPurge)}
+	held := []extent.Extent{leftByPurge.Rename(place.ExtentOf(files))}
 	for _, source := range r.sources {
 		own := filesOf(source, files)
 		if r.req.IncludeDeleted {
-			held = append(held, salted(place.ExtentOf(own), deletedIn(source)))
+			held = append(held, deletedIn(source).Rename(place.ExtentOf(own)))
 		}
-		for _, s := range r.sharesOf(source, day, own) {
+		shares := sharesOf(source, r.undone[source.ID], day, own)
+		if unanswered := r.unanswered[source.ID]; !slices.Equal(unanswered, r.undone[source.ID]) {
+			shares = append(shares, sharesOf(source, unanswered, day, own)...)
+		}
+		for _, s := range shares {
 			if s.times.MinTime == day.Start() {
 				held = append(held, s.writes)
+				for _, id := range r.othersMarked() { // their marks may be of only some of these rows
+					held = append(held, leftIn(id).Rename(s.writes))
+				}
 				continue
 			}
 			done := r.evidence(s.times.MinTime, s.times.MaxTime)

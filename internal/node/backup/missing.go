@@ -91,17 +91,20 @@ func (r *restoration) survey(ctx context.Context) (extent.ByDay, error) {
 // A write's id stands for all of its rows. Two kinds of restore mean something else by it, and so name it differently in their marks.
 // One that includes deleted rows means those of one backup, since a later one may be from after their purge.
 // One whose files a purge has erased, and whose target has no such purge, means only what the purge has left. So does one that leaves out deleted rows.
+// If its place has the last word on those (readback.go), what it gives is evidence under the source's ids too.
 
 // leftByPurge is the salt of the second kind.
-const leftByPurge = 1
+const leftByPurge place.Salt = 1
 
-func deletedIn(m *place.Manifest) uint64 { return xxh3.HashString(string(m.ID)) }
+func deletedIn(m *place.Manifest) place.Salt { return place.Salt(xxh3.HashString(string(m.ID))) }
 
 // maxLackingTenants is how many tenants a day's marks tell apart, since each adds spans to them.
 // If more lack rows, the day's writes get a name of that one backup, and so end no other backup's marks of those rows.
 const maxLackingTenants = 256
 
-func leftIn(m *place.Manifest) uint64 { return xxh3.HashSeed([]byte(m.ID), leftByPurge) }
+func leftIn(id place.ID) place.Salt {
+	return place.Salt(xxh3.HashSeed([]byte(id), uint64(leftByPurge)))
+}
 
 func isCrowded(undone []place.Undone, times extent.Period) bool {
 	lacking := map[string]bool{}
@@ -122,26 +125,26 @@ type share struct {
 }
 
 // sharesOf divides one source's files of a day into what they have in full, under the source's ids, and what a purge has left.
-func (r *restoration) sharesOf(m *place.Manifest, day extent.Day, files []place.File) []share {
+func sharesOf(m *place.Manifest, undone []place.Undone, day extent.Day, files []place.File) []share {
 	whole := extent.Period{MinTime: day.Start(), MaxTime: day.End()}
 	sure := place.ExtentOf(place.Checked(files))
-	shares := []share{{salted(place.ExtentOf(files).Subtract(sure), leftByPurge), whole}}
-	if isCrowded(r.undone[m.ID], whole) {
-		shares, sure = append(shares, share{salted(sure, leftIn(m)), whole}), extent.Extent{}
+	shares := []share{{leftByPurge.Rename(place.ExtentOf(files).Subtract(sure)), whole}}
+	if isCrowded(undone, whole) {
+		shares, sure = append(shares, share{leftIn(m.ID).Rename(sure), whole}), extent.Extent{}
 	}
 	// Two backups may lack different series of the same times, so what a deletion of series has left is named after this one too.
 	// So is what a purge has left of only some of its files, since the others have more than any later backup.
-	for _, u := range r.undone[m.ID] {
+	for _, u := range undone {
 		if (u.Series || m.Uneven) && u.From <= whole.MaxTime && whole.MinTime < u.Before {
 			erased := sure.Clip(rows.TenantRange(u.Tenant))
-			shares, sure = append(shares, share{salted(erased, leftIn(m)), whole}), sure.Subtract(erased)
+			shares, sure = append(shares, share{leftIn(m.ID).Rename(erased), whole}), sure.Subtract(erased)
 		}
 	}
-	for keys, floor := range floorsIn(r.undone[m.ID], whole) {
+	for keys, floor := range floorsIn(undone, whole) {
 		erased := sure.ClipTo(keys)
 		sure = sure.Subtract(erased)
 		shares = append(shares,
-			share{salted(erased, leftByPurge), extent.Period{MinTime: day.Start(), MaxTime: floor - 1}},
+			share{leftByPurge.Rename(erased), extent.Period{MinTime: day.Start(), MaxTime: floor - 1}},
 			share{erased, extent.Period{MinTime: floor, MaxTime: day.End()}})
 	}
 	return slices.DeleteFunc(append(shares, share{sure, whole}), func(s share) bool { return s.writes.IsEmpty() || s.times.MinTime > s.times.MaxTime })

@@ -130,7 +130,7 @@ func onlyChecked(days []dayPlan) []dayPlan {
 func (r *restoration) uncheckedApart(days []dayPlan) (apart []dayPlan) {
 	for _, d := range days {
 		if files := slices.DeleteFunc(slices.Clone(d.files), func(f place.File) bool { return !f.Unchecked() }); len(files) > 0 {
-			apart = append(apart, dayPlan{day: d.day, sel: d.sel.apart(nil, r.manifest.ID+" unchecked"), files: files})
+			apart = append(apart, dayPlan{day: d.day, sel: d.sel.apart(nil, r.manifest.ID.Unchecked()), files: files})
 		}
 	}
 	return apart

@@ -32,14 +32,18 @@ func (o *Outline) lines() place.Lines {
 	return place.Lines{PurgeLine: o.PurgeLine, Horizon: o.Horizon, Cuts: o.Cuts, Purges: o.decidedPurges(), Deletions: o.Deletions, Tenure: o.Tenure}
 }
 
-// purgedSince returns the rows that nodes may have erased between the backup's first outline and a later one.
+// purgedSince returns the purges that nodes may have begun between the backup's first outline and a later one, each from its first row on.
 // The members may not have heard of a purge that some node has begun, but they have stored that it is coming.
-func (c *creation) purgedSince(later *Outline) (gaps []place.Gap) {
-	for _, p := range later.decidedPurges() {
-		own, times := c.purges[p.Tenant], p.Bounds()
-		if from := max(own.Floor(), 0, c.outline.Horizon.Start(), p.From(), times.MinTime); from <= times.MaxTime && !own.Has(p) {
+func (c *creation) purgedSince(later *Outline) []place.Undone {
+	return place.Lines{PurgeLine: max(c.outline.Horizon, 0), Purges: c.outline.Purges}.Lacks(later.decidedPurges())
+}
+
+// gapsOf lists the rows of such purges as lost. A gap cannot name series, and would mark all that their tenant still has.
+func gapsOf(purged []place.Undone) (gaps []place.Gap) {
+	for _, p := range purged {
+		if !p.Series {
 			gaps = append(gaps, place.Gap{
-				Keys: rows.TenantRange(p.Tenant), MinTime: from, MaxTime: times.MaxTime, Accepted: true,
+				Keys: rows.TenantRange(p.Tenant), MinTime: p.From, MaxTime: p.Before - 1, Accepted: true,
 				Cause: fmt.Sprintf("those of the tenant %q were purged during the backup", rows.OwnerOf(p.Tenant)),
 			})
 		}
@@ -48,7 +52,7 @@ func (c *creation) purgedSince(later *Outline) (gaps []place.Gap) {
 }
 
 // replacePurged replaces the draft's files that have purged rows. It takes the other rows from those files, since the
-// cluster may have lost them. For the same reason a file that cannot be read stays as it is, for the next backup to try.
+// cluster may have lost them. A file that is damaged is dropped, so that its rows are copied again. One that gives no answer stays, and is counted.
 func (c *creation) replacePurged(ctx context.Context) error {
 	line, annexLine := int64(math.MinInt64), int64(math.MinInt64)
 	c.purges, c.unread = tenant.Group(c.outline.Purges), 0
@@ -77,25 +81,22 @@ func (c *creation) replacePurged(ctx context.Context) error {
 	}
 	var clean, dirty, replaced []place.File
 	for i, f := range files {
-		switch {
-		case failures[i] != nil:
-			c.unread++
-		case has[i]:
+		if has[i] || failures[i] != nil { // reading all of it shows what is wrong
 			dirty = append(dirty, f)
-		default:
+		} else {
 			clean = append(clean, f)
 		}
 	}
 	held := place.Held(place.Checked(clean)) // an earlier backup may have replaced them already
-	copied := make([]bool, len(dirty))
+	needless := make([]bool, len(dirty))
 	err = c.failure.Each(c.rt, len(dirty), slicesAtOnce, func(i int) (err error) {
-		if copied[i] = held.On(dirty[i].Day).Contains(dirty[i].Extent); !copied[i] {
-			copied[i], err = c.copyFile(ctx, dirty[i])
+		if needless[i] = held.On(dirty[i].Day).Contains(dirty[i].Extent); !needless[i] {
+			needless[i], err = c.copyFile(ctx, dirty[i])
 		}
 		return err
 	})
 	for i, f := range dirty {
-		if copied[i] {
+		if needless[i] {
 			replaced = append(replaced, f)
 		}
 	}
@@ -142,12 +143,12 @@ func (c *creation) hasPurged(ctx context.Context, f place.File) (has bool, err e
 	return has, err
 }
 
-// copyFile adds a file's other rows to the draft, if it can read all of it.
-func (c *creation) copyFile(ctx context.Context, f place.File) (copied bool, err error) {
+// copyFile adds a file's other rows to the draft, or finds it damaged. It reports whether the draft can then do without the file.
+func (c *creation) copyFile(ctx context.Context, f place.File) (needless bool, err error) {
 	buf := make([]byte, f.Size)
 	r, err := c.to.Read(ctx, f, buf)
 	if err != nil {
-		return false, ctx.Err()
+		return c.draft.NoteDamage(ctx, f, err), ctx.Err()
 	}
 	footer := r.Footer()
 	c.progress(c.copied.Add(f.Size))

@@ -120,7 +120,7 @@ func TestAFileThatCannotBeReadAfterAPurgeIsKept(t *testing.T) {
 	}
 }
 
-func TestADamagedFileWithPurgedRowsGoesOnceItHasFailedVerify(t *testing.T) {
+func TestADamagedFileWithPurgedRowsIsCopiedAgainAtOnce(t *testing.T) {
 	play(t, func(s *scene) {
 		source := s.newCluster(threeDays...)
 		source.mustBackUp()
@@ -132,11 +132,26 @@ func TestADamagedFileWithPurgedRowsGoesOnceItHasFailedVerify(t *testing.T) {
 		source.purge("acme", (firstDay + 3).Start())
 		made, err := source.backUp()
 		s.NoError(err)
-		s.Equal(1, made.Unerased)
-		_, err = s.place.Verify(context.Background(), "")
+		s.Equal(place.Whole, made.State)
+		s.Zero(made.Unerased)
+		s.Equal(map[string][]extent.Day{"other": threeDays}, s.allRowsOf(string(made.ID)))
+		all, err := s.place.List(context.Background())
 		s.NoError(err)
-		s.Equal(map[string][]extent.Day{"other": threeDays}, s.allRowsOf(source.mustBackUp()))
+		s.Equal(place.Damaged, all.Backups[0].State)
 	})
+}
+
+func TestAPurgeThatIsDecidedDoesNotOvertakeABackup(t *testing.T) {
+	for _, coming := range [][]place.Cut{upDeleted(), {{Tenant: "acme", Before: (firstDay + 1).Start()}}} {
+		play(t, func(s *scene) {
+			source := s.newCluster(threeDays...)
+			source.outline.Cuts, source.outline.Coming = coming, coming
+			made, err := source.backUp()
+			s.NoError(err)
+			s.Empty(made.Gaps)
+			s.Equal(map[string][]extent.Day{"acme": threeDays[1:], "other": threeDays}, s.allRowsOf(string(made.ID)))
+		})
+	}
 }
 
 func TestABackupThatAPurgeOvertakesBeginsAgain(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -54,6 +55,10 @@ type Restored struct {
 	Unlifted bool `json:"unlifted,omitempty"`
 	// Cuts are the deletions whose rows were left out.
 	Cuts []place.Cut `json:"left_out,omitempty"`
+	// DeletionsAsOf, in another cluster, is the time after which the place knows of no deletion.
+	DeletionsAsOf time.Time `json:"deletions_as_of,omitzero"`
+	// Unrepeated counts the deletions of series among the Cuts that this cluster lacks.
+	Unrepeated int `json:"deletions_not_repeated,omitempty"`
 	// Deleted has the tenants that were left out because this cluster has deleted them.
 	Deleted []string `json:"deleted_here,omitempty"`
 	// Hidden has the days on which the cluster hides all rows of the one tenant. Hides has its other deletions that reach the days.
@@ -85,6 +90,11 @@ type restoration struct {
 	gaps []place.Gap
 	// undone has, for each source, the purges that may have erased rows which the restore is to give.
 	undone map[place.ID][]place.Undone
+	// unanswered has those of them whose rows a mark may still wait for. With the lastWord, that is none which the cuts take.
+	unanswered map[place.ID][]place.Undone
+	lastWord   bool
+	// oldGroups says that the restore leaves out the rule groups, and that an earlier one has given the cluster only some of their changes.
+	oldGroups bool
 	// known has the writes that the backup's own site knows, once it has been surveyed.
 	known *extent.ByDay
 	// turns is held by each file that is being given, lifting while marks are lifted, and surveying for known.
@@ -131,6 +141,9 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 	r.leaveOutDeleted()
 	r.leaveOutReopened(ctx)
 	days := r.plan(ctx)
+	if err := r.leaveOutGroups(ctx); err != nil {
+		return Restored{}, err
+	}
 	shortcoming := r.shortcoming(ctx, days)
 	// In the same cluster even the writes with no row of the tenant may fill a hole that refuses its queries.
 	if shortcoming != nil && len(r.report.Days) == 0 && !r.sameCluster() {
@@ -142,8 +155,10 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 	if len(r.report.Backup.Damage) > 0 {
 		r.report.Backup.State = place.Damaged
 	}
-	r.report.Incomplete = r.incomplete()
-	return r.report, errors.Join(shortcoming, r.overrun(ctx))
+	if r.report.Incomplete = r.incomplete(); r.report.Incomplete == "" && len(r.report.Backup.Damage) == 0 {
+		r.report.Incomplete, err = r.readBack(ctx)
+	}
+	return r.report, errors.Join(shortcoming, err, r.overrun(ctx))
 }
 
 func (r *restoration) giveDays(ctx context.Context, days []dayPlan) error {
@@ -298,6 +313,13 @@ func (r Restored) Print(w io.Writer) {
 	}
 	if len(r.Cuts) > 0 {
 		fmt.Fprintf(w, "Left out the rows that were deleted, or past their tenant's retention. Tenants with such rows: %d (see --json).\n", len(tenant.Group(r.Cuts)))
+	}
+	if r.Unrepeated > 0 {
+		fmt.Fprintf(w, "This cluster lacks some of the source's deletions of series (%d), and shows any of their rows that it already had. "+
+			"`stemma series repeat PLACE` hides those.\n", r.Unrepeated)
+	}
+	if !r.DeletionsAsOf.IsZero() {
+		fmt.Fprintf(w, "The place knows of no deletion after %s. Repeat here any that was ordered since.\n", r.DeletionsAsOf.Format(time.RFC3339))
 	}
 	if n := len(r.Deleted); n > 0 {
 		fmt.Fprintf(w, "Left out the tenants that this cluster has deleted (%d: %s). To have one, undo its deletion or reopen it, and restore it with --tenant.\n",

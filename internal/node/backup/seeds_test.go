@@ -34,11 +34,13 @@ const (
 
 // The invariant: once a restore has begun, each row that its backup owes is in the cluster's answers, or lies under a hole, a doubt or a mark.
 // It is checked after each step of each command. Marks must also end: none outlasts a restore that has its writes, or that has ended its gaps.
+// Each seed also tells of two regions that delete series (regions_test.go).
 func TestMarkSeeds(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount && (!testing.Short() || seed < *firstSeed+100); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			play(t, func(s *scene) { newDrawing(s, seed).run() })
+			play(t, func(s *scene) { newDrawing(s, seed).runRegions() })
 		})
 	}
 }
@@ -72,6 +74,8 @@ type drawing struct {
 	behindGaps map[string]rowSet
 	// wanted has the rows that the other cluster owes even if they are deleted, and waived those that the site's operator has given up.
 	wanted, waived rowSet
+	// purgedSeries has the deletions of series that the site has ever purged. The gaps do not answer for those rows either.
+	purgedSeries []place.Cut
 	// unsure says that something has happened after which the site may rightly be marked for a gap.
 	unsure bool
 }
@@ -276,6 +280,11 @@ func (d *drawing) abandon() {
 	before := d.own.owed
 	_, err := backup.Abandon(context.Background(), c, tenant, false)
 	d.NoError(err)
+	d.waive(before)
+}
+
+// waive notes that the site's operator has given up the rows which it no longer owes.
+func (d *drawing) waive(before rowSet) {
 	d.waived = d.waived.plus(before.where(func(r row) bool { return !d.own.owed[r] }))
 	d.another.owed = d.another.owed.where(func(r row) bool { return !d.waived[r] })
 	d.wanted = d.wanted.where(func(r row) bool { return d.another.owed[r] })
@@ -346,7 +355,7 @@ func (d *drawing) checkEndings(b madeBackup) {
 	_, m, err := d.places[b.place].Choose(context.Background(), string(b.id))
 	d.NoError(err)
 	for _, e := range m.Ended {
-		for r := range d.behindGaps[e.Gaps].where(func(r row) bool { return r.at >= e.From.Start() && !b.owed[r] && !d.waived[r] }) {
+		for r := range d.behindGaps[e.Gaps].where(func(r row) bool { return r.at >= e.From.Start() && !b.owed[r] && !d.waived[r] && !isCut(d.purgedSeries, r) }) {
 			d.fail("backup %s ends %s, and does not answer for the row at %v", b.id, e.Gaps, time.UnixMilli(r.at).UTC())
 		}
 	}

@@ -3,7 +3,6 @@ package backup
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"iter"
 	"math"
@@ -32,9 +31,9 @@ type selection struct {
 	// within, unless it is empty, has the keys of the only tenants that are selected.
 	within extent.Ranges
 	// salt is what new ids are derived with, or 0 if the ids stay.
-	salt uint64
+	salt place.Salt
 	// salts replace it on the slots of keys where some tenant is cut. So a deletion renames only the writes near its tenant.
-	salts map[uint64]uint64
+	salts map[uint64]place.Salt
 }
 
 // slotBits is how many of a key's first bits name its slot. More would cut the restored extents into more spans.
@@ -52,7 +51,7 @@ func newSelection(req Request, day extent.Day, sameCluster bool, cuts []place.Cu
 	if sameCluster && s.minTime == day.Start() && s.maxTime == day.End() {
 		return s
 	}
-	s.cuts, s.salts = tenant.ByTenant{}, map[uint64]uint64{}
+	s.cuts, s.salts = tenant.ByTenant{}, map[uint64]place.Salt{}
 	description := fmt.Appendf(nil, "%q %d %d", s.tenant, s.minTime, s.maxTime)
 	// Release 0.3.0 recorded the cuts of one node, from before its copy. A partial backup's may be old too.
 	unsure := req.IncludeDeleted && (of.Policies == 0 || place.IsPartial(of.Gaps))
@@ -60,10 +59,10 @@ func newSelection(req Request, day extent.Day, sameCluster bool, cuts []place.Cu
 	if !sameCluster && (unsure || slices.ContainsFunc(of.Files, unchecked)) {
 		description = fmt.Appendf(description, " %s", of.ID)
 	}
-	s.salt = max(xxh3.Hash(description), 1)
+	s.salt = place.Salt(max(xxh3.Hash(description), 1))
 	rename := func(tenant string, by any) {
 		slot := slotOf(rows.TenantRange(tenant).First)
-		s.salts[slot] = max(xxh3.HashSeed(fmt.Appendf(nil, "%q %v", tenant, by), cmp.Or(s.salts[slot], s.salt)), 1)
+		s.salts[slot] = place.Salt(max(xxh3.HashSeed(fmt.Appendf(nil, "%q %v", tenant, by), uint64(cmp.Or(s.salts[slot], s.salt))), 1))
 	}
 	for _, c := range cuts {
 		if !c.Reaches(day) || s.tenant != "" && s.tenant != rows.OwnerOf(c.Tenant) {
@@ -89,7 +88,7 @@ func newSelection(req Request, day extent.Day, sameCluster bool, cuts []place.Cu
 
 // apart returns the selection of only the tenants on some keys, under ids that no other backup's rows get.
 func (s selection) apart(keys extent.Ranges, of place.ID) selection {
-	s.within, s.salts, s.salt = keys, nil, max(xxh3.Hash(fmt.Appendf(nil, "%q %d %d apart %s", s.tenant, s.minTime, s.maxTime, of)), 1)
+	s.within, s.salts, s.salt = keys, nil, place.Apart(s.tenant, s.minTime, s.maxTime, of)
 	return s
 }
 
@@ -119,7 +118,7 @@ func (s selection) writes(old extent.Extent) extent.Extent {
 	}
 	var all []extent.Extent
 	for writes, salt := range s.bySalt(old) {
-		all = append(all, salted(writes, salt))
+		all = append(all, salt.Rename(writes))
 	}
 	return extent.UnionAll(all...)
 }
@@ -129,18 +128,19 @@ func (s selection) sourceOf(renamed, among extent.Extent) extent.Extent {
 	if s.salt == 0 {
 		return renamed
 	}
-	was := map[extent.StreamID]extent.StreamID{}
+	var all []extent.Extent
 	for writes, salt := range s.bySalt(among) {
-		for _, run := range writes.IDs().Runs() {
-			was[saltedStream(run.Stream, salt)] = run.Stream
-		}
+		all = append(all, salt.SourceOf(renamed, writes))
 	}
-	return withStreams(renamed, func(stream extent.StreamID) extent.StreamID { return was[stream] })
+	return extent.UnionAll(all...)
 }
 
 // bySalt divides writes by the salts of their keys.
-func (s selection) bySalt(writes extent.Extent) iter.Seq2[extent.Extent, uint64] {
-	return func(yield func(extent.Extent, uint64) bool) {
+func (s selection) bySalt(writes extent.Extent) iter.Seq2[extent.Extent, place.Salt] {
+	return func(yield func(extent.Extent, place.Salt) bool) {
+		if writes.IsEmpty() {
+			return
+		}
 		var own []extent.Range
 		for hull, slot := writes.Hull(), slotOf(writes.Hull().First); len(s.salts) > 0 && slot <= slotOf(hull.Last); slot++ {
 			if salt, has := s.salts[slot]; has {
@@ -151,26 +151,6 @@ func (s selection) bySalt(writes extent.Extent) iter.Seq2[extent.Extent, uint64]
 		}
 		yield(writes.ClipTo(extent.Ranges{extent.All}.Subtract(extent.RangesOf(own...))), s.salt)
 	}
-}
-
-func saltedStream(stream extent.StreamID, salt uint64) extent.StreamID {
-	return extent.StreamID(xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, uint64(stream)), salt))
-}
-
-func salted(writes extent.Extent, salt uint64) extent.Extent {
-	return withStreams(writes, func(stream extent.StreamID) extent.StreamID { return saltedStream(stream, salt) })
-}
-
-func withStreams(writes extent.Extent, rename func(extent.StreamID) extent.StreamID) extent.Extent {
-	var spans []extent.Extent
-	for _, span := range writes.Spans() {
-		runs := slices.Clone(span.IDs.Runs())
-		for i, run := range runs {
-			runs[i].Stream = rename(run.Stream)
-		}
-		spans = append(spans, extent.Of(span.Keys, extent.IDsOf(runs...)))
-	}
-	return extent.UnionAll(spans...)
 }
 
 // from returns the time from which a tenant's rows are selected, which is after maxTime if none are.

@@ -28,7 +28,7 @@ func TestBackupsShareWriteIDsOnlyIfTheyHaveTheSameRows(t *testing.T) {
 }
 
 func TestABackupThatMayHaveMissedADeletionSharesNoWriteIDs(t *testing.T) {
-	salt := func(of place.Manifest) uint64 {
+	salt := func(of place.Manifest) place.Salt {
 		return newSelection(Request{MinTime: math.MinInt64, MaxTime: math.MaxInt64, IncludeDeleted: true}, 20_000, false, nil, &of).salt
 	}
 	confirmed := salt(place.Manifest{ID: "1", Policies: 7})

@@ -2,9 +2,13 @@ package backup_test
 
 import (
 	"context"
+	"math"
 	"testing"
 
+	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/backup"
+	"github.com/corvane-telemetry/stemma/internal/node/salvage"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
@@ -19,7 +23,7 @@ func TestNobodyIsToldToPurgeATenantForADeletionOfSeries(t *testing.T) {
 		source.outline.Cuts = upDeleted()
 		source.mustBackUp()
 		_, err := s.place.Reopening(context.Background(), "acme")
-		s.ErrorContains(err, "delete_series")
+		s.ErrorContains(err, "series repeat")
 		s.NotContains(err.Error(), "delete --now")
 	})
 }
@@ -34,5 +38,37 @@ func TestARestoreOfOneTenantReportsThatTheClusterHidesItsSeries(t *testing.T) {
 			s.NoError(err)
 			s.Len(report.Hides, hides, "tenant %q", name)
 		}
+	})
+}
+
+// deaf is a cluster whose control ends no mark by its name.
+type deaf struct{ *site }
+
+func (c deaf) Mark(ctx context.Context, req *wire.MarkRequest) (*salvage.Marked, error) {
+	for i := range req.Lift {
+		req.Lift[i].Ended = nil
+	}
+	return c.site.Mark(ctx, req)
+}
+
+func TestARestoreSaysThatAMarkHasNotEnded(t *testing.T) {
+	play(t, func(s *scene) {
+		ctx, source, target := context.Background(), s.newSite(), s.newSite()
+		source.save(firstDay, 0)
+		round := func(into backup.Cluster) string {
+			made, err := backup.Create(ctx, source, s.place, func(int64) {})
+			s.NoError(err)
+			req := backup.Request{Backup: string(made.ID), MinTime: math.MinInt64, MaxTime: math.MaxInt64}
+			restored, err := backup.Restore(ctx, s.place, into, req, func(int64) {})
+			s.NoError(err)
+			s.Equal(made.Began, restored.DeletionsAsOf)
+			return restored.Incomplete
+		}
+		source.unvouched = true
+		s.Contains(round(target), "is partial")
+		source.unvouched = false
+		s.Contains(round(deaf{target}), "still marked")
+		s.Empty(round(target))
+		s.Empty(target.marks())
 	})
 }

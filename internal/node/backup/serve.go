@@ -128,7 +128,7 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 		outline.Shards, unplaced = append(outline.Shards, rec.Keys), unplaced.Subtract(extent.Ranges{rec.Keys})
 	}
 	outline.Shards = append(outline.Shards, unplaced...)
-	outline.Lost = lostIn(view.Table(), outline.Cluster)
+	outline.Lost, outline.Marks = lostIn(view.Table(), outline.Cluster), marksIn(view.Table())
 	if req.Ended != nil {
 		if ended, err := s.EndGaps(ctx, req.Ended); err == nil { // backups, and restores for holes, go on without control
 			outline.Ended = ended.Endings

@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/salvage"
@@ -32,6 +33,8 @@ var (
 type row struct {
 	tenant string
 	at     int64
+	// extra has its exemptions.
+	extra string
 }
 
 type rowSet map[row]bool
@@ -82,6 +85,8 @@ type siteState struct {
 	// floors are those of acme's purges, after each of which it was reopened. hidden says that other is deleted, which can be undone.
 	floors []int64
 	hidden bool
+	// series has its deletions of series, and purged those of them that cannot be undone.
+	series, purged tenant.Purges
 	// owed is what its answers must have or warn of. Only the test knows it.
 	owed rowSet
 }
@@ -115,33 +120,50 @@ func (c *site) save(day extent.Day, n int) {
 	c.known, c.held, c.stored = extent.UnionByDay(c.known, write), extent.UnionByDay(c.held, write), maps.Collect(maps.All(c.stored))
 	for _, tenant := range siteTenants {
 		morning := day.Start() + time.Hour.Milliseconds() + int64(n)
-		saved := rowSet{{tenant, morning}: true, {tenant, morning + 12*time.Hour.Milliseconds()}: true}.where(c.keeps)
+		saved := rowSet{c.admit(tenant, morning): true, c.admit(tenant, morning+12*time.Hour.Milliseconds()): true}.where(c.keeps)
 		c.stored[piece{day, stream, tenant}], c.owed = saved, c.owed.plus(saved)
 	}
 }
 
+// admit returns a new row, which is exempt from the deletions that cover it.
+func (c *site) admit(name string, at int64) row {
+	var ids []uint64
+	for _, d := range c.series {
+		if d.Tenant == name && d.During(at, at) {
+			ids = append(ids, uint64(d.Series.ID))
+		}
+	}
+	return row{name, at, rows.WithExemptions("", ids)}
+}
+
 func (c *site) purges() []place.Cut {
 	if len(c.floors) == 0 {
-		return nil
+		return slices.Clone(c.purged)
 	}
-	return []place.Cut{{Tenant: "acme", Before: slices.Max(c.floors)}}
+	return append([]place.Cut{{Tenant: "acme", Before: slices.Max(c.floors)}}, c.purged...)
 }
 
 // keeps reports whether the site has not purged a row.
 func (c *site) keeps(r row) bool { return r.at >= c.purgeLine.Start() && !isCut(c.purges(), r) }
 
 func isCut(cuts []place.Cut, r row) bool {
-	return slices.ContainsFunc(cuts, func(c place.Cut) bool { return c.Tenant == r.tenant && r.at < c.Before })
+	return slices.ContainsFunc(cuts, func(c place.Cut) bool { return c.Tenant == r.tenant && c.Takes(r.at, r.extra) })
 }
 
-// silentlyLacks returns the rows that the site owes, and that a query would skip with no warning.
-func (c *site) silentlyLacks() rowSet {
+// answered returns the rows of the writes that the site knows, hidden or not.
+func (c *site) answered() rowSet {
 	answered := rowSet{}
 	for p, has := range c.stored {
 		if p.in(c.known.On(p.day)) {
 			maps.Copy(answered, has)
 		}
 	}
+	return answered
+}
+
+// silentlyLacks returns the rows that the site owes, and that a query would skip with no warning.
+func (c *site) silentlyLacks() rowSet {
+	answered := c.answered()
 	return c.owed.where(func(r row) bool {
 		keys := rows.TenantRange(r.tenant)
 		warns := func(l quorum.Loss) bool {
@@ -179,10 +201,11 @@ func (c *site) Outline(_ context.Context, req *backup.Inquiry) (*backup.Outline,
 	if len(c.floors) > 0 {
 		o.Deletions = place.Deletions{"acme": append([]int64{0}, c.floors...)}
 	}
+	o.Cuts = append(o.Cuts, slices.DeleteFunc(slices.Clone(c.series), func(d place.Cut) bool { return slices.ContainsFunc(c.purged, d.Same) })...)
 	if c.hidden {
 		o.Cuts = append(o.Cuts, place.Cut{Tenant: "other", Before: math.MaxInt64})
 	}
-	o.Lost = backup.LostIn(c.table, c.id)
+	o.Lost, o.Marks = backup.LostIn(c.table, c.id), backup.MarksIn(c.table)
 	step := "outline"
 	if req.Ended != nil && len(req.Ended.Endings) > 0 {
 		step = "end gaps"
@@ -242,7 +265,7 @@ func (c *site) Read(_ context.Context, need *query.Need) (*backup.Slices, error)
 		one := parttest.Series{Series: *rows.NewSeries(tenant, rows.EncodeLabels(labels.FromStrings("__name__", "up")))}
 		kept := slices.SortedFunc(maps.Keys(c.stored[p].where(c.keeps)), func(a, b row) int { return int(a.at - b.at) })
 		for _, r := range kept {
-			one.Append(r.at, 1, "")
+			one.Append(r.at, 1, r.extra)
 		}
 		if p.in(writes) && len(kept) > 0 {
 			all = append(all, one)
@@ -273,8 +296,8 @@ func (c *site) Give(_ context.Context, given *salvage.Rows) (*salvage.Empty, err
 			series, err := contents.Series(i)
 			c.NoError(err)
 			c.NoError(contents.Samples(i, math.MinInt64, math.MaxInt64, &samples))
-			for _, at := range samples.Times {
-				came[row{series.Tenant, at}] = true
+			for j, at := range samples.Times {
+				came[row{series.Tenant, at, samples.Extra(j)}] = true
 			}
 		}
 		raw = raw[b.Size:]

@@ -41,6 +41,20 @@ func (r *Reader) MayHavePurged(p tenant.Purge, live extent.Ranges) (bool, error)
 	})
 }
 
+// HasPurgedOnlyBy reports whether the part has a row, within some times, that one purge takes and none of its tenant's others does.
+func (r *Reader) HasPurgedOnlyBy(p tenant.Purge, others tenant.Purges, times extent.Period) (bool, error) {
+	var selecting tenant.Purges
+	return r.has(search{
+		tenant: p.Tenant, times: times,
+		block: func(b Block) bool { return p.MayLieIn(b.Keys, b.MinTime, b.MaxTime) },
+		series: func(s *rows.Series) bool {
+			selecting = others.Selecting(s, selecting)
+			return p.Selects(s)
+		},
+		row: func(time int64, extra string) bool { return p.Takes(time, extra) && !selecting.Take(time, extra) },
+	})
+}
+
 // HasUnpurged reports whether the part has a row of a tenant that none of its purges takes.
 func (r *Reader) HasUnpurged(name string, purges tenant.Purges) (bool, error) {
 	var selecting tenant.Purges

@@ -213,6 +213,21 @@ func (d *Draft) Drop(files []File) {
 	d.manifest.Files = slices.DeleteFunc(d.manifest.Files, func(f File) bool { return dropped[f.Name] })
 }
 
+// NoteDamage reports whether a failure to read one of the draft's files shows it to be damaged. If so it marks the file, as Verify
+// does, and the caller must drop it and copy its writes again. It may be called concurrently.
+func (d *Draft) NoteDamage(ctx context.Context, f File, failure error) bool {
+	if !errors.Is(failure, ErrDamaged) || errors.Is(failure, errUnreadable) {
+		return false
+	}
+	_ = d.place.put(ctx, f.Name+damagedSuffix, nil) // otherwise a verify does
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if f.MinTime <= f.MaxTime {
+		d.faulty = append(d.faulty, f.strandedGap())
+	}
+	return true
+}
+
 // Held returns the writes whose rows the backup has so far. Of unchecked files, only those count that a look of its own can check.
 func (d *Draft) Held() extent.ByDay {
 	d.mu.Lock()

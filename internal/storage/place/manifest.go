@@ -124,6 +124,23 @@ type Gap struct {
 
 func (m *Manifest) began() time.Time { return time.UnixMilli(m.Began).UTC() }
 
+// Known returns the backup, and those of its place that it shows to have begun before it. Some may have expired.
+func (m *Manifest) Known() map[ID]bool {
+	known := map[ID]bool{m.ID: true}
+	for _, id := range m.Follows {
+		known[id] = true
+	}
+	for _, f := range m.Files {
+		if writer, _ := writerOf(f.Name); writer < m.ID {
+			known[writer] = true
+		}
+	}
+	for _, g := range m.Forgotten {
+		known[g.Lister()] = true
+	}
+	return known
+}
+
 // isPurged reports whether a file is of a day that no retention brings back. The purge line must be known.
 func (m *Manifest) isPurged(f File) bool { return f.Day < min(*m.PurgeLine, m.Horizon) }
 

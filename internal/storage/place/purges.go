@@ -190,3 +190,28 @@ func (d *Draft) MayHave(f File, c Cut) bool {
 func (d *Draft) NoteSeries(exemptions bool, cleared []tenant.DeletionID) {
 	d.manifest.Exemptions, d.manifest.Cleared = exemptions || d.last.Exemptions, cleared
 }
+
+// SeriesDeletions is what a backup records of one tenant's.
+type SeriesDeletions struct {
+	Tenant         string
+	Hidden, Purged tenant.Scopes
+}
+
+// SeriesDeletions returns the backup's, by the names of their tenants.
+func (m *Manifest) SeriesDeletions() (all []SeriesDeletions) {
+	cuts, purges := tenant.Group(m.Cuts), tableOf(m.Purges)
+	for _, name := range slices.Sorted(maps.Keys(cuts)) {
+		own := SeriesDeletions{Tenant: name}
+		for _, c := range cuts[name] {
+			if purges.hasSeries(c) {
+				own.Purged = append(own.Purged, c.Series)
+			} else if c.Series != nil {
+				own.Hidden = append(own.Hidden, c.Series)
+			}
+		}
+		if len(own.Hidden)+len(own.Purged) > 0 {
+			all = append(all, own)
+		}
+	}
+	return all
+}

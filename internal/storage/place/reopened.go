@@ -146,7 +146,7 @@ func (p Place) Reopening(ctx context.Context, name string) (found Reopening, err
 			"`delete --now` would also purge what it saved after a reopening; put back a copy of that manifest if you have one", unread, name)
 	case hidesSeries:
 		err = fmt.Errorf("the place's last backup records no purge of %q, only deletions of series that could still be undone; "+
-			"to repeat one, call delete_series again, and then send its corrected rows again", name)
+			"`stemma series repeat` repeats those", name)
 	default:
 		err = fmt.Errorf("the place's last backup records no purge of %q, so it has no later rows to spare; "+
 			"check the name, or repeat `delete --now` and `reopen`", name)

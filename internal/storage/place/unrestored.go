@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
@@ -31,11 +32,38 @@ func (p Place) hasUnrestoredRows(ctx context.Context, l *listing, h History, new
 	}
 	last := others[i]
 	purged := tenant.Group(slices.Concat(last.Purges, newest.Purges))
-	if !slices.ContainsFunc(last.Files, func(f File) bool { return p.mayHaveUnpurgedRows(ctx, f, purged) }) {
+	lacking := lessRestored(last.Files, newest, l.of(h).backups, l.backups)
+	if !slices.ContainsFunc(lacking, func(f File) bool { return p.mayHaveUnpurgedRows(ctx, f, purged) }) {
 		return "", nil
 	}
 	return fmt.Sprintf("a superseded history stays, since its backup %s may have the only copy of rows which backup %s lacks, as after a rollback. "+
 		"Restore them and create a backup, or else it stays for one retention. If they are of a hidden day, create a backup once that is purged", last.ID, newest.ID), nil
+}
+
+// lessRestored returns an old history's files, less the writes that the newest backup has under the names which a restore gave them.
+// That was of one of the history's own backups, none of which has fewer of a write's rows than the last. Unchecked files come with any backup.
+func lessRestored(files []File, newest *Manifest, own, all []ID) (left []File) {
+	held := Held(Checked(newest.Files))
+	for _, ofDay := range ByDay(files) {
+		day, writes := ofDay[0].Day, ExtentOf(ofDay)
+		givenAs := func(id ID) extent.Extent { return Apart("", day.Start(), day.End(), id).SourceOf(held.On(day), writes) }
+		var checked, unchecked extent.Extent
+		for _, id := range own {
+			checked = checked.Union(givenAs(id))
+		}
+		for i := 0; i < len(all) && slices.ContainsFunc(ofDay, File.Unchecked); i++ {
+			unchecked = unchecked.Union(givenAs(all[i].Unchecked()))
+		}
+		for _, f := range ofDay {
+			if f.Extent = f.Extent.Subtract(checked); f.Unchecked() {
+				f.Extent = f.Extent.Subtract(unchecked)
+			}
+			if !f.Extent.IsEmpty() {
+				left = append(left, f)
+			}
+		}
+	}
+	return left
 }
 
 // mayHaveUnpurgedRows reports whether a file has such rows of a tenant on the keys of its extent, or cannot be read.

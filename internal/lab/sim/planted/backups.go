@@ -69,7 +69,22 @@ var backupBugs = []bug{
 		{"storage/place/gaps.go", "if d.base == d.last.ID {", "if d.last.ID != \"\" {"},
 	}},
 	{"marks: an erased file lifts those of a whole one", markSeeds, []edit{
-		{"node/backup/missing.go", "floorsIn(r.undone[m.ID], whole)", "floorsIn(r.undone[m.ID][:0], whole)"},
+		{"node/backup/missing.go", "floorsIn(undone, whole)", "floorsIn(undone[:0], whole)"},
+	}},
+	{"marks: any place has the last word on deletions", markSeeds, []edit{
+		{"node/backup/readback.go", "return !known[m.backup()]", "return len(known) == 0"},
+	}},
+	{"marks: they wait for deleted rows", markSeeds, []edit{
+		{"node/backup/leftout.go", "r.lastWord = r.hasLastWord(latest)", "r.lastWord = false"},
+	}},
+	{"marks: a later backup answers for no earlier one's names", markSeeds, []edit{
+		{"node/backup/marks.go", "range r.othersMarked() {", "range r.othersMarked()[:0] {"},
+	}},
+	{"restore: hidden rows pass for restored", markSeeds, []edit{
+		{"node/backup/readback.go", "c.Series == nil || r.req.Tenant", "c.Tenant != \"\" || r.req.Tenant"},
+	}},
+	{"expire: rows under new names do not count", markSeeds, []edit{
+		{"storage/place/unrestored.go", "newest, l.of(h).backups, l.backups)", "newest, nil, l.backups)"},
 	}},
 	{"marks: rows that the members were not told of need none", markSeeds, []edit{
 		{"node/backup/missing.go", "!held.IsEmpty() {", "held.IsEmpty() {"},

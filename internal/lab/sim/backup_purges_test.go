@@ -26,6 +26,7 @@ func TestABackupNamesAPurgeOfWhichNoMemberHasHeard(t *testing.T) {
 			return r.Floor > 0, r.Purged > 0
 		}
 		var wait func()
+		var purgedAt time.Time
 		made := s.backUpAcross(s.a, func() {
 			// The members tell control that they have stored the floor, and hear nothing more. The other node is cut off once it has.
 			s.drop(func(p simnet.Packet) bool {
@@ -39,10 +40,13 @@ func TestABackupNamesAPurgeOfWhichNoMemberHasHeard(t *testing.T) {
 			})
 			wait = s.Go(func() { s.NoError(s.DeleteTenant(deleteNow)) })
 			s.Await("one node purges", func() bool { _, purged := policy(via); return purged })
+			purgedAt = s.World.Now()
 		})
 		_, purged := policy(s.a)
 		s.False(purged)
-		s.True(slices.ContainsFunc(made.Gaps, func(g place.Gap) bool { return g.Keys == rows.TenantRange(sim.Doomed) }), "it claims rows that a node has erased")
+		s.True(slices.ContainsFunc(made.Purges, func(c place.Cut) bool { return c.Tenant == sim.Doomed }), "it claims rows that a node has erased")
+		s.GreaterOrEqual(made.Began, purgedAt.UnixMilli(), "its time says that it has those rows")
+		s.Empty(made.Gaps)
 		s.heal()
 		wait()
 	}, nodes(4), patientControl)

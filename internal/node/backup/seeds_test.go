@@ -355,7 +355,8 @@ func (d *drawing) checkEndings(b madeBackup) {
 	_, m, err := d.places[b.place].Choose(context.Background(), string(b.id))
 	d.NoError(err)
 	for _, e := range m.Ended {
-		for r := range d.behindGaps[e.Gaps].where(func(r row) bool { return r.at >= e.From.Start() && !b.owed[r] && !d.waived[r] && !isCut(d.purgedSeries, r) }) {
+		unpurged := d.behindGaps[e.Gaps].where(func(r row) bool { return !isCut(d.purgedSeries, r) })
+		for r := range unpurged.where(func(r row) bool { return r.at >= e.From.Start() && !b.owed[r] && !d.waived[r] }) {
 			d.fail("backup %s ends %s, and does not answer for the row at %v", b.id, e.Gaps, time.UnixMilli(r.at).UTC())
 		}
 	}

@@ -17,7 +17,7 @@ Package `kept` has one mark for a segment, and the only function that deletes on
 | What a power cut costs | The mark is *quiet*: no warning, no hurried flush, no bar on shipping. It turns *loud* at a fault, a hole or a new loss. | One level for all had been [tried before](bugs/misread-log-tail-is-cut.md), and warned after every reboot. |
 | How to read a quiet segment again | Read only the bytes past its last write, about 1 MiB, and scan it all only if they have changed. | Full scans would read up to 4 GiB a minute on every node of a site. |
 | When to ask for the verdict | When the segment would otherwise be deleted. | A verdict just after the start gives a misreading no time to pass, and nobody may know of the write. |
-| Whom to ask | The node's partners, for the keys of the records that its last process had stored. A census covers any other keys. | A census from every node costs the square of the fleet, and three copies everywhere are rare among hundreds of nodes. |
+| Whom to ask | The node's partners, for the keys of the records that its last process had stored. A census covers any other keys, and [all of them after a fault](bugs/log-of-a-gained-shard-is-given-up.md). | A census from every node costs the square of the fleet, and three copies everywhere are rare among hundreds of nodes. |
 | What a full disk needs | Only that some holder has each row. | Three copies would wait for the very room that the log takes. |
 | Which accepted losses keep a segment | Those that the node had not stored when it began to keep it. | With all of them, one old loss would keep every later reboot's log, and stop every purge. |
 | A purge of a segment that such a loss keeps | It waits, and the operator may delete the file. | Erasing in place cannot work, since nobody can say whose rows the bad bytes are, and they need the labels in the good ones. |

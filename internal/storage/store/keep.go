@@ -16,7 +16,8 @@ import (
 
 // Package kept has the rules for segments that may have writes which the node has not taken. This file applies them.
 
-// keep raises a segment's mark. placed says that its writes can lie only on the keys that the last process had. The caller holds s.mu.
+// keep raises a segment's mark. placed says that only the shards of the last process need be asked. That is never so after
+// a fault, since the bad bytes may be rows of a shard that came later, or a keeper's late rows. The caller holds s.mu.
 func (s *Store) keep(seg *logSegment, level kept.Level, placed bool) {
 	if level == kept.Free {
 		return

@@ -226,3 +226,31 @@ func TestParkedWritesOutliveAMisreadEnd(t *testing.T) {
 		n.checkWhole()
 	})
 }
+
+// The last process's shards do not cover those that came since, or the late rows that a keeper fetches.
+func TestALogWithAFaultMayHaveRowsOfAnyKeys(t *testing.T) {
+	for name, harm := range map[string]func(*world, *node, func()){
+		"at a start": func(_ *world, n *node, misread func()) {
+			n.kill()
+			misread()
+			n.start()
+		},
+		"after its part is lost": func(w *world, n *node, misread func()) {
+			n.flush()
+			misread()
+			n.disk.Delete("bucket", n.files("bucket", ".part")[0])
+			n.scrub()
+			w.sleep(time.Hour)
+		},
+	} {
+		simulate(t, 1, func(w *world) {
+			n := w.started(store.Config{StakeOf: func([]byte) kept.Stake { return kept.Stake{Keys: extent.Ranges{{}}} }})
+			n.write(3)
+			harm(w, n, func() { n.disk.Tell("data", n.files("data", ".log")[0], simdisk.Lie{From: 200, To: 210}) })
+			require.NotEmpty(t, n.Unread(), name)
+			log, err := n.KeptLog(ctx, 0)
+			require.NoError(t, err)
+			require.Equal(t, extent.Ranges{extent.All}, log.Keys, name)
+		})
+	}
+}

@@ -274,7 +274,7 @@ func (s *Store) readLog(ctx context.Context, entries []disk.Entry, loaded index.
 			seg.mark.Missing = errors.Is(failures[i], fs.ErrNotExist)
 		}
 		if file == nil || file.Fault() != nil {
-			s.keep(seg, kept.Loud, !s.found.indexDamaged)
+			s.keep(seg, kept.Loud, false)
 			// Bytes that could not be read may be the zeros past the last write, so only the index can give the length.
 			seg.length, seg.unsized = cmp.Or(toScan[i].Length, seg.length), toScan[i].Length == 0
 		}

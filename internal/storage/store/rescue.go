@@ -165,7 +165,7 @@ func (s *Store) rescue(ctx context.Context, seg *logSegment) error {
 		switch {
 		case missing && was.Missing, was.Cleared():
 		case isFault(err):
-			s.keep(seg, kept.Loud, true)
+			s.keep(seg, kept.Loud, false)
 		case err == nil && seg.unsized:
 			s.keep(seg, kept.Quiet, true)
 		}

@@ -105,7 +105,7 @@ func (g *group) noteAnswer(r *rule, now int64) {
 
 // noteOutage begins the group's wait, if all the members of its shard have begun to serve since it was last known to run.
 func (g *group) noteOutage(now, ran, changed int64, known lease.Progress) {
-	g.extendWait(now, waitAfterTakeover(known, now))
+	g.extendWait(now, known.Wait)
 	g.sourcesWait = max(g.sourcesWait, known.SourcesWait)
 	g.locked(func() {
 		for _, r := range g.rules {

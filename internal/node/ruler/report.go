@@ -43,9 +43,7 @@ type GroupState struct {
 	Evaluated int64
 	Took      time.Duration
 	Version   uint64
-	// Waits is always set. A node of cluster version 7 ends its own waits beside one that lacks it.
-	Waits bool `cbor:",omitempty"`
-	// WaitEnd is the end of its last wait for senders, or that of a group which it depends on. It is 1 if there was none.
+	// WaitEnd is the end of its last wait for senders, or that of a group which it depends on. It is 1 if there was none, since release 0.8.0 takes 0 for a wait that goes on.
 	WaitEnd int64 `cbor:",omitempty"`
 }
 
@@ -100,7 +98,6 @@ func (r *Ruler) serveReport(_ context.Context, tenant *string) (*[]GroupState, e
 func (g *group) state() GroupState {
 	s := describe(g.stored, g.rules)
 	s.Node, s.Known, s.Evaluated, s.Took, s.WaitEnd = g.r.View.Self(), g.known, millis(g.began), g.took, max(g.reportedWait, 1)
-	s.Waits = true
 	for i, r := range g.rules {
 		state := &s.Rules[i]
 		state.Evaluated, state.Took, state.Warnings = millis(r.began), r.took, slices.Concat(g.warnings, r.warnings)

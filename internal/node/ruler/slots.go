@@ -40,8 +40,6 @@ func (g *group) skipTo(last int64) {
 func (g *group) countTakeover(t *trace, known lease.Progress, ran int64, whole bool) {
 	from, changed := max(ran, known.Settled), min(g.stored.Version.Time(), t.now)
 	switch {
-	case owes(known):
-		from = known.Settled
 	case from == 0 || from < t.deletedUntil:
 		if t.now-changed < newFor.Milliseconds() { // it begins with the slot that is due
 			g.excused = g.inherited

@@ -58,7 +58,7 @@ func (r *Ruler) standingsOf(ctx context.Context, tenant string, outlines []outli
 				s.worked = rule.Evaluated
 			}
 			if rule.Held {
-				s.waitEnd = waitEndOf(state, r.wallTime().UnixMilli())
+				s.waitEnd = state.WaitEnd
 			}
 			standings[source{id, i}] = s
 		}

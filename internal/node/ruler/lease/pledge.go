@@ -34,8 +34,6 @@ type Pledge struct {
 type Pledging struct {
 	Key  extent.Key `cbor:"1,keyasint"`
 	Made []Pledge   `cbor:"2,keyasint"`
-	// Ended comes only from a node of cluster version 7.
-	Ended []Pledge `cbor:"3,keyasint,omitempty"`
 	// Lists asks for all the group's pledges instead.
 	Lists bool `cbor:"4,keyasint,omitempty"`
 	// Slot is that of the pledges, if the caller wants to hear that the member is unsure of it.
@@ -92,7 +90,6 @@ func (t *Table) ServePledges(req *Pledging, age time.Duration) []Pledge {
 		held.byID = map[pledgeID]Pledge{}
 	}
 	t.pledges[req.Key] = held
-	held.endPledges(req.Ended)
 	var contrary []Pledge
 	for _, p := range req.Made {
 		if first, found := held.byID[p.id()]; !found {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"strings"
 	"sync"
@@ -59,12 +58,13 @@ func (l *tenantLabel) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// newRuler joins a node's ruler to its queries and writes. It returns the ruler's API, and a function that runs it.
-func (c *rulerFlags) newRuler(f front, reads *engine.Engine, writes api.Config) (http.Handler, func(context.Context)) {
+// newRuler joins a node's ruler to its queries and writes. It adds the ruler to the front's configuration, and returns a function that runs it.
+func (c *rulerFlags) newRuler(f front, reads *engine.Engine, cfg *api.Config) func(context.Context) {
 	alerts := notify.Config{TenantLabel: string(c.AlertTenantLabel), ExternalURL: c.ExternalURL.url.String(), MemoryBytes: c.rulerBytes, Log: f.log, Metrics: f.metrics}
 	for _, address := range c.AlertmanagerURL {
 		alerts.Alertmanagers = append(alerts.Alertmanagers, &address.url)
 	}
+	writes := *cfg
 	writes.WriteMemoryBytes = c.rulerBytes
 	n, notifier, recorder := f.node, notify.New(alerts), api.NewRecorder(writes)
 	r := ruler.New(ruler.Config{
@@ -90,7 +90,12 @@ func (c *rulerFlags) newRuler(f front, reads *engine.Engine, writes api.Config) 
 		OutageWait: func(tenant string) time.Duration { return time.Duration(writes.Limits.Of(tenant).RuleOutageWait) },
 		Notify:     notifier.Notify, ExternalURL: &c.ExternalURL.url, Memory: n.Memory, MemoryBytes: c.rulerBytes, Log: f.log, Metrics: f.metrics,
 	})
-	return rulesapi.New(r, writes.Limits, n.Budget.Shares), func(ctx context.Context) {
+	cfg.Rules, cfg.Writer = rulesapi.New(r, writes.Limits, n.Budget.Shares), r.Watching(writes.Writer)
+	cfg.NoteWrite = func(tenant string, status, rejectedRows int) {
+		writes.NoteWrite(tenant, status, rejectedRows)
+		r.NoteWrite(tenant, status)
+	}
+	return func(ctx context.Context) {
 		var sending sync.WaitGroup
 		sending.Go(func() { notifier.Run(ctx) })
 		r.Run(ctx)

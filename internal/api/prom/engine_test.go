@@ -15,7 +15,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
-	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
@@ -39,17 +38,6 @@ func TestAQueryFromWithinTheNodeWaitsForARestoreButNotForRowsThatAreGivenUp(t *t
 			require.Len(t, warnings, 1)
 		}
 	}
-}
-
-func TestANodesOwnQueryPassesItsTenantsLimitOnSamples(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, engine.Config{Limits: func(string) engine.Limits { return engine.Limits{MaxSamples: 5} }})
-	f.writeSample()
-	const text = "max_over_time(timestamp(load)[1m:1s])"
-	_, _, err := f.api.engine.Instant(t.Context(), "t", text, time.Unix(60, 0))
-	require.ErrorContains(t, err, "5 samples")
-	samples, _, err := f.api.engine.Instant(query.Unlimited(t.Context()), "t", text, time.Unix(60, 0))
-	require.NoError(t, err)
-	require.Len(t, samples, 1)
 }
 
 func TestARangeOfOneStepWarnsThatASortHasNoEffect(t *testing.T) {

@@ -161,14 +161,28 @@ func (w ledgerWriter) Write(ctx context.Context, batch *rows.Batch) error {
 }
 
 func (w ledgerWriter) record(ctx context.Context, tenant string, samples promql.Vector) error {
+	if err := w.Write(ctx, w.batchOf(tenant, samples)); err != nil {
+		return &ruler.RefusedError{Err: err}
+	}
+	return nil
+}
+
+func (w ledgerWriter) batchOf(tenant string, samples promql.Vector) *rows.Batch {
 	batch := rows.NewBatch(len(samples))
 	for _, s := range samples {
 		batch.Add(w.n.Table.Intern(tenant, rows.EncodeLabels(s.Metric)), s.T, math.Float64bits(s.F), "")
 	}
-	if err := w.Write(ctx, batch); err != nil {
-		return &ruler.RefusedError{Err: err}
-	}
-	return nil
+	return batch
+}
+
+// Send saves samples through a node as one of the tenant's senders does, which waits for 10 s at most.
+func (r *Rulers) Send(via *Host, samples promql.Vector) error {
+	return r.Do(via, func(ctx context.Context, own *ruler.Ruler) error {
+		ctx, cancel := own.Runtime.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
+		w := ledgerWriter{r, via.Node}
+		return own.Watching(w).Write(ctx, w.batchOf(Ruled, samples))
+	})
 }
 
 // Flip turns the signal on, or off again.
@@ -180,9 +194,6 @@ func (r *Rulers) isOn(at time.Time) bool {
 }
 
 func (r *Rulers) query(ctx context.Context, rt sched.Runtime, n *node.Node, text string, at time.Time) (promql.Vector, []string, error) {
-	if strings.HasPrefix(text, "count_values(") { // no series has a sender
-		return nil, nil, nil
-	}
 	r.Running++
 	defer func() { r.Running-- }()
 	if r.halted || slices.Contains(r.Refused, text) || (r.Slow > 0 && !sched.Sleep(ctx, rt, r.Slow)) {

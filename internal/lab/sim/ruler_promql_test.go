@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -41,6 +42,8 @@ type queried struct {
 	faults rulegaps.Faults
 	// outageWait is the tenant's limit.
 	outageWait time.Duration
+	// lookFails is why looks for late rows fail, if they do.
+	lookFails error
 	// sendersRefused is why the tenant's writes are refused, if they are.
 	sendersRefused error
 }
@@ -70,7 +73,7 @@ func (q *queried) adapt(h *sim.Host, cfg *ruler.Config) {
 			if cfg.View.Tenant(sim.Ruled).Deletion != nil {
 				return nil
 			}
-			return append(series, q.inputs.In(from, min(to, q.delivered().UnixMilli()), matchers)...)
+			return append(series, q.arrived(from, to, matchers)...)
 		})
 		if refusal != nil {
 			return nil, nil, refusal
@@ -79,6 +82,20 @@ func (q *queried) adapt(h *sim.Host, cfg *ruler.Config) {
 			err = q.onAnswer(ctx, h, text)
 		}
 		return samples, nil, err
+	}
+	cfg.Scan = func(ctx context.Context, req query.Request, each func(query.Series) error) error {
+		all, err := recordedIn(ctx, cfg.Reader, req.MinTime, req.MaxTime, req.Matchers)
+		if err = cmp.Or(err, q.lookFails); err != nil {
+			return err
+		}
+		for _, series := range append(all, q.arrived(req.MinTime, req.MaxTime, req.Matchers)...) {
+			s := query.Series{Series: rows.NewSeries(sim.Ruled, rows.EncodeLabels(series.Metric))}
+			for _, p := range series.Floats {
+				s.Times, s.Values = append(s.Times, p.T), append(s.Values, math.Float64bits(p.F))
+			}
+			_ = each(s) // a look takes every series
+		}
+		return nil
 	}
 	for _, record := range []*func(context.Context, string, promql.Vector) error{&cfg.Record, &cfg.RecordState} {
 		save := *record
@@ -98,6 +115,11 @@ func (q *queried) adapt(h *sim.Host, cfg *ruler.Config) {
 			q.notices = append(q.notices, drawn.Notice{Alert: a, Expr: expr})
 		}
 	}
+}
+
+// arrived returns the inputs' rows that have been delivered.
+func (q *queried) arrived(from, to int64, matchers []*labels.Matcher) []promql.Series {
+	return q.inputs.In(from, min(to, q.delivered().UnixMilli()), matchers)
 }
 
 func recordedIn(ctx context.Context, reader *query.Reader, from, to int64, matchers []*labels.Matcher) (all []promql.Series, _ error) {

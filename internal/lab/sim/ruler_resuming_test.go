@@ -1,18 +1,13 @@
 package sim_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math"
-	"strings"
 	"testing"
 	"time"
 
 	promrules "github.com/prometheus/prometheus/rules"
-
-	"github.com/corvane-telemetry/stemma/internal/lab/sim"
-	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
 func TestAReaderWithAnOffsetWaitsForASourceThatHasChangedHands(t *testing.T) {
@@ -93,32 +88,11 @@ func TestRecordingsWaitForASenderThatScrapesRarely(t *testing.T) {
 	}
 }
 
-func TestRecordingsWaitThoughTheLookForLateRowsIsTooLarge(t *testing.T) {
-	playQueried(t, func(q *queried) {
-		q.gauge("up", 1)
-		q.load(seenGroup)
-		q.onAnswer = func(ctx context.Context, _ *sim.Host, text string) error {
-			if strings.Contains(text, "timestamp(") && !query.IsUnlimited(ctx) {
-				return errors.New("the query would load too many samples")
-			}
-			return nil
-		}
-		q.silenceInAnOutage()
-		q.Sleep(q.replayAt(1.4) + time.Minute)
-		q.seenIsWhole()
-	})
-}
-
 func TestRecordingsWaitForFourOutagesIfEveryLookFails(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		q.gauge("up", 1)
 		q.load(seenGroup)
-		q.onAnswer = func(_ context.Context, _ *sim.Host, text string) error {
-			if strings.Contains(text, "timestamp(") {
-				return errors.New("the query timed out")
-			}
-			return nil
-		}
+		q.lookFails = errors.New("the query timed out")
 		q.silenceInAnOutage()
 		// The group knows the outage's length only to a slot and a lease.
 		blind := 4*(time.Minute+15*time.Second) + 45*time.Second

@@ -140,10 +140,10 @@ func (p *pass) conclude(i int, again bool) {
 	if errors.Is(result.err, errInterrupted) {
 		return
 	}
-	if r.outage.note(now, result); !again {
+	if r.refusals.note(now, result); !again {
 		p.r.metrics.count(result.err)
 	}
-	held := r.lacks != nil && (r.lacks.holds || r.lacks.lasts || r.outage.away || now < p.resumesAt(r))
+	held := r.lacks != nil && (r.lacks.holds || r.lacks.lasts || r.refusals.away || now < p.resumesAt(r))
 	p.locked(func() {
 		if result.saved && !held && (r.held || r.resumed < p.rowTime(p.slotAt(p.wait.OutageEnded()))) {
 			r.resumed = p.rowTime(p.slot)

@@ -65,8 +65,10 @@ type group struct {
 	wait        lease.Wait
 	sourcesWait int64
 	replay      replay
-	// stall is the last that its wait has allowed for.
-	stall stall
+	// outage is the last of its tenant that its wait has allowed for.
+	outage outage
+	// ranAt is the last slot with a sign of it, by a recall that its wait has yet to allow for.
+	ranAt *int64
 	// ended has the series of rules that are gone, which have yet to be marked stale.
 	ended   []seriesSet
 	orphans []*orphans
@@ -190,7 +192,7 @@ func (g *group) step(ctx context.Context) time.Duration {
 		return 0
 	}
 	defer g.noteProgress()
-	g.noteStall(now.UnixMilli())
+	g.heedOutages(now.UnixMilli())
 	g.watchSenders(unchanged, now.UnixMilli())
 	g.evaluateDue(unchanged, evaluating)
 	g.noteProgress()

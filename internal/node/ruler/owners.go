@@ -50,8 +50,9 @@ type offer struct {
 	Abstains bool `cbor:"4,keyasint,omitempty"`
 	// Since is shard.since, which members hand on as they restart in turn.
 	Since int64 `cbor:"5,keyasint,omitempty"`
-	// CannotCommit is in the last entry too.
-	CannotCommit bool `cbor:"6,keyasint,omitempty"`
+	// CannotCommit is in the last entry too, as are the Outages of the tenants whose groups both nodes have.
+	CannotCommit bool     `cbor:"6,keyasint,omitempty"`
+	Outages      []outage `cbor:"7,keyasint,omitempty"`
 }
 
 // peer is another member of a shard. Ruler.mu guards it.
@@ -88,8 +89,9 @@ func (r *Ruler) serveOffer(ctx context.Context, asked *lease.Bids) (*[]offer, er
 			offers = append(offers, o)
 		}
 	}
-	if refused, cannot := r.leases.Vote(rpc.Caller(ctx), asked), r.cannotCommit(); len(refused) > 0 || cannot {
-		offers = append(offers, offer{Refused: refused, Abstains: r.leases.Abstains(), CannotCommit: cannot})
+	outages := r.outagesOn(func(s *shard) bool { return slices.Contains(s.rec.Voters(), rpc.Caller(ctx)) })
+	if refused, cannot := r.leases.Vote(rpc.Caller(ctx), asked), r.cannotCommit(); len(refused) > 0 || cannot || len(outages) > 0 {
+		offers = append(offers, offer{Refused: refused, Abstains: r.leases.Abstains(), CannotCommit: cannot, Outages: outages})
 	}
 	return &offers, nil
 }
@@ -115,16 +117,29 @@ func (r *Ruler) earliest(s *shard, oldest int64, of func(offer) int64) int64 {
 	return oldest
 }
 
-// servingSince returns since when some member of a group's shard has always had a partner, or 0.
-func (r *Ruler) servingSince(key extent.Key) int64 {
+// servingSince returns since when some member of a group's shard has always had a partner, or 0. It also returns the time of
+// the last change to any of the shard's groups well before that, or 0. A later one may have been made just as the members returned.
+func (r *Ruler) servingSince(key extent.Key) (since, changed int64) {
+	note := func(v groups.Version) {
+		if since-v.Time() > newFor.Milliseconds() {
+			changed = max(changed, v.Time())
+		}
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, s := range r.shards {
-		if s.rec.Keys.Contains(key) {
-			return r.earliest(s, s.since, func(o offer) int64 { return o.From })
+		if !s.rec.Keys.Contains(key) {
+			continue
+		}
+		since = r.earliest(s, s.since, func(o offer) int64 { return o.From })
+		for _, h := range s.heads {
+			note(h.Version)
+			for _, v := range h.Former {
+				note(v)
+			}
 		}
 	}
-	return 0
+	return since, changed
 }
 
 func (r *Ruler) answers(p *peer) bool {
@@ -233,6 +248,7 @@ func (r *Ruler) deal(ctx context.Context) {
 			if uptime-resent >= resendLook {
 				all, resent = r.allGroups(), uptime
 				r.leases.Forget(recallSpan)
+				r.forgetOutages(now.UnixMilli())
 				maps.DeleteFunc(r.directories, func(_ string, d *directory) bool { return uptime-d.used > directoryLife })
 			}
 		})
@@ -276,7 +292,7 @@ func (r *Ruler) makeOffers(now time.Time, doubt error) string {
 			s.from = 0
 		}
 		if s.from != 0 {
-			s.since = r.earliest(s, min(cmp.Or(s.since, s.from), s.from), func(o offer) int64 { return o.Since })
+			s.since = r.earliest(s, r.handedSince(s, min(cmp.Or(s.since, s.from), s.from), now.UnixMilli()), func(o offer) int64 { return o.Since })
 		}
 		members, role := r.firstAmong(s, now.UnixMilli())
 		fmt.Fprint(&situation, members, role, r.alone(s), s.refusal == nil)
@@ -407,6 +423,7 @@ func (r *Ruler) askOffers(ctx context.Context, n quorum.NodeID, asked time.Durat
 			if len(p.offers) > 0 {
 				last = p.offers[len(p.offers)-1]
 			}
+			r.noteOutages(r.wallTime().UnixMilli(), last.Outages...)
 			r.leases.TakeVotes(sought, last.Refused, last.Abstains, asked)
 		}
 	})

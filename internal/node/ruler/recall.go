@@ -44,7 +44,7 @@ func (g *group) recall(ctx context.Context) error {
 	// Memory is better than rows if no other node has had the group. A hole or a doubt then does not stop it.
 	if g.evaluated != 0 && g.evaluated <= now && max(known.Evaluated, g.lastNoted(t)) <= g.evaluated && t.latest <= g.rowTime(g.evaluated) && doubt == nil && !t.away && (unsure == nil || g.lease.IsHeld()) {
 		g.takeOn(slices.DeleteFunc(open, func(p lease.Pledge) bool { return p.Slot <= g.evaluated }))
-		g.noteOutage(now, g.evaluated, changed, known)
+		g.takeWaits(now, g.evaluated, known)
 		return nil
 	}
 	if unsure != nil && g.hasState {
@@ -56,8 +56,8 @@ func (g *group) recall(ctx context.Context) error {
 	g.done, g.ended = max(g.slotAt(changed), g.slotAt(now)-g.interval()), nil
 	g.inherited, g.orphans = g.slotAt(now), nil
 	ran, due := max(g.evaluated, known.Evaluated), g.rowTime(g.inherited)
-	// A rule that reads no series runs in the wait after an outage too. Its rows from then must not hide that outage.
-	ranBefore, serving := ran, g.slotAt(g.r.servingSince(g.key))
+	// A rule that reads no series runs in the wait after an outage too. Its rows must not hide that outage.
+	ranBefore := ran
 	// An empty answer leaves no row. It must not be asked for again once later rules have theirs, which it may read.
 	passed, unclaimed := known.Finished == g.inherited, seriesSet{}
 	failed := new(big.Int).SetBytes(known.Failed)
@@ -82,7 +82,7 @@ func (g *group) recall(ctx context.Context) error {
 		if r.failedThen && len(r.readsAhead) == 0 && last != due {
 			r.done = 0
 		}
-		if len(r.selectors) > 0 || own.slot() < serving {
+		if len(r.selectors) > 0 {
 			ranBefore = max(ranBefore, own.slot())
 		}
 		if ran = max(ran, own.slot()); r.alerting != nil {
@@ -106,7 +106,7 @@ func (g *group) recall(ctx context.Context) error {
 	if g.hasState = g.hasState || t.latest != 0; unsure == nil && g.lease.IsHeld() {
 		g.countTakeover(t, known, ran, !slices.ContainsFunc(wholeAt, func(slot int64) bool { return slot < ran }))
 	}
-	g.noteOutage(now, ranBefore, changed, known)
+	g.takeWaits(now, ranBefore, known)
 	return unsure
 }
 

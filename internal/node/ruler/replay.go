@@ -2,23 +2,21 @@ package ruler
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
-	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 
-	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
-// A sender may need longer than the wait to replay its backlog. So while a group waits, it asks the same question about the
-// past again and again: how far have the series come that it records from? If the answer changes, late rows have arrived,
-// and the wait begins again. Silence changes no answer, and so is never taken for a slow sender.
-// A question that gets no answer is not taken for silence either.
+// A sender may need longer than the wait to replay its backlog. So while a group waits, it counts the rows that its selectors have
+// in each second since the outage began, again and again. If a count rises, late rows have arrived, in whatever order, and the wait begins
+// again. A look that gets no answer is not taken for silence. Series that have yet to return hold only the recordings, and only for a time.
 
 const (
 	// maxReplay is how long after an outage its wait may begin again.
@@ -33,8 +31,6 @@ const (
 	maxBacklog = 2 * time.Hour
 	// maxSpacing is the longest time between a series' rows that it allows for.
 	maxSpacing = 2 * time.Minute
-	// maxWatchedMetrics bounds those of one selector that it asks about.
-	maxWatchedMetrics = 64
 	// Past the outage's rows, senders must gain leastGain in one of every two rounds. One that is always late does not.
 	round, leastGain = time.Minute, lookEvery + time.Second
 )
@@ -52,30 +48,45 @@ type replay struct {
 	spacing int64
 }
 
-// input is the series of one metric that a recording rule selects.
+// input is the series of one of the group's selectors.
 type input struct {
-	selector string
+	selector
+	// recorded says that a recording rule reads them.
+	recorded bool
 	// writers are the schedules of the rules that may record some of them. Rows at those instants are no sender's.
 	writers []schedule
-	// newest has how many of them had their newest row at each time, as of the time at. It is nil until that is known.
-	at     int64
-	newest map[int64]float64
+	// last is the last look that worked, or nil, and compared says that there was one before it.
+	last     *tally
+	compared bool
+}
+
+// tally is what one look has found of an input's rows, between two times.
+type tally struct {
+	from, to int64
+	// rows counts them by their second.
+	rows map[int64]int
+	// spacing is the time between the last two before the outage, of the series that has the latest of those.
+	spacing, latest int64
+	// stopped is the oldest of the series' last rows, among those that are no stale marker and were current as the outage began.
+	stopped int64
 }
 
 // nextLook returns when the group looks for late rows, or 0 if it has ceased to.
 func (g *group) nextLook(now int64) int64 {
 	switch {
-	case !slices.ContainsFunc(g.rules, func(r *rule) bool { return r.recording != nil && len(r.selectors) > 0 }):
+	case !slices.ContainsFunc(g.rules, func(r *rule) bool { return len(r.selectors) > 0 }):
 		return 0
-	case g.replay.ended == g.wait.OutageEnded() && g.replay.looked != 0 && g.replay.looked < g.wait.End():
+	case g.replay.ended == g.wait.OutageEnded() && g.replay.looked != 0 && g.replay.looked < g.wait.Over():
 		return g.replay.looked + g.betweenLooks()
-	case now < g.wait.End():
+	case now < g.wait.Over():
 		return now
 	}
 	return 0
 }
 
 func (g *group) betweenLooks() int64 { return min(lookEvery.Milliseconds(), g.wait.For/4) }
+
+func (r *rule) recordsSeries() bool { return r.recording != nil && len(r.selectors) > 0 }
 
 // watchSenders begins the group's wait again if late rows have arrived since it last looked.
 func (g *group) watchSenders(ctx context.Context, now int64) {
@@ -85,7 +96,6 @@ func (g *group) watchSenders(ctx context.Context, now int64) {
 		}
 		return
 	}
-	ctx = query.Unlimited(ctx) // a look holds several times the samples of the rules
 	place, err := g.r.evaluating.Take(ctx, g.Tenant)
 	if err != nil {
 		return
@@ -96,27 +106,44 @@ func (g *group) watchSenders(ctx context.Context, now int64) {
 		*w = replay{ended: g.wait.OutageEnded(), roundFrom: now, least: math.MaxInt64, gained: now}
 	}
 	if !w.listed {
-		w.inputs, err = g.listInputs(ctx, now)
+		w.inputs, err = g.listInputs(ctx)
 		w.listed = err == nil
 	}
-	reached, blind, began := int64(math.MaxInt64), !w.listed, g.r.rt.Uptime()
+	reached, blind, began := int64(math.MaxInt64), !w.listed && slices.ContainsFunc(g.rules, (*rule).recordsSeries), g.r.rt.Uptime()
 	for range w.inputs {
 		if g.r.rt.Uptime()-began < lookFor {
 			slowest, answered := g.look(ctx, &w.inputs[0])
-			reached, blind = min(reached, slowest), blind || !answered
+			reached, blind = min(reached, slowest), blind || (!answered && w.inputs[0].recorded)
 			w.inputs = append(w.inputs[1:], w.inputs[0])
 		}
 	}
 	w.looked = g.r.wallTime().UnixMilli()
+	unseen := slices.ContainsFunc(w.inputs, func(in input) bool { return in.recorded && in.last == nil })
 	switch {
 	case reached != math.MaxInt64 && w.isWorthWaitingFor(reached):
-		g.wait = again(g.wait, w.looked)
-	case !blind || w.looked-w.ended >= blindOutages*(w.ended-g.wait.Began):
-	case w.listed && !slices.ContainsFunc(w.inputs, func(in input) bool { return in.newest == nil }):
+		g.wait = again(g.wait, w.looked, w.looked)
+	case !(blind || unseen) || w.looked-w.ended >= blindOutages*(w.ended-g.wait.Began):
+	case w.listed && !unseen:
 		// The next answer will show whatever has come meanwhile, so the recordings need only wait for that.
-		g.wait = again(g.wait, g.wait.From+w.looked+2*g.betweenLooks()-g.wait.RecordsFrom())
+		g.wait = again(g.wait, w.looked+2*g.betweenLooks()-g.wait.ForRecordings(), w.looked)
 	default:
-		g.wait = again(g.wait, w.looked)
+		g.wait = again(g.wait, w.looked, w.looked)
+	}
+	g.heedSilence()
+}
+
+// heedSilence holds the recordings after a long outage, while some series that they read has had no row since.
+func (g *group) heedSilence() {
+	w := &g.replay
+	silent := func(in input) bool {
+		return in.recorded && in.last != nil && in.last.stopped < min(w.ended, in.last.to-w.spacing-lateBy.Milliseconds())
+	}
+	switch {
+	case g.wait.For < g.fullWait() && g.wait.Silent == 0:
+	case slices.ContainsFunc(w.inputs, silent):
+		g.wait.Silent = w.ended + g.silentWait()
+	case w.listed && !slices.ContainsFunc(w.inputs, func(in input) bool { return in.recorded && !in.compared }):
+		g.wait.Silent = 0
 	}
 }
 
@@ -134,113 +161,96 @@ func (w *replay) isWorthWaitingFor(reached int64) bool {
 	return w.looked-w.gained <= (2*round+lookEvery).Milliseconds()+2*w.spacing
 }
 
-// look returns the time up to which the slowest of an input's series has come that has had late rows. With none, that is the highest.
+// look returns the time of the oldest of an input's rows that have come late since the last look. With none, that is the highest.
 func (g *group) look(ctx context.Context, in *input) (reached int64, answered bool) {
-	// The next look's question is asked first, so that no row arrives unseen between the two.
-	next := *in
-	next.at = g.rowTime(g.r.wallTime().Add(-lateBy).UnixMilli())
-	next.newest = g.newestRows(ctx, &next)
-	if in.newest == nil {
-		g.allowForSpacing(ctx, in)
-		*in = next
-		return math.MaxInt64, next.newest != nil
+	const second = 1000
+	t := &tally{to: g.rowTime(g.r.wallTime().Add(-lateBy).UnixMilli())/second*second - 1, rows: map[int64]int{}, stopped: math.MaxInt64}
+	t.from = max(min(g.wait.Began, t.to)-lookback.Milliseconds(), t.to-maxBacklog.Milliseconds())
+	if in.last != nil && !slices.ContainsFunc(g.rules, (*rule).recordsSeries) {
+		// Such a group has no rows to show when the outage began, so it would read hours of them each time.
+		t.from = max(t.from, min(in.last.stopped, g.replay.ended-2*lookback.Milliseconds()))
 	}
-	reached, now := math.MaxInt64, g.newestRows(ctx, in)
-	for at, series := range now {
-		if series > in.newest[at] {
-			reached = min(reached, at)
+	if err := g.count(ctx, in, t); err != nil {
+		return math.MaxInt64, false
+	}
+	reached = math.MaxInt64
+	if in.compared = in.last != nil; in.compared {
+		for s, rows := range t.rows {
+			if at := s * second; in.last.from <= at && at <= in.last.to && rows > in.last.rows[s] {
+				reached = min(reached, at)
+			}
 		}
 	}
-	if answered = now != nil && next.newest != nil; answered {
-		*in = next
+	// A replay brings a series' rows at least that often, so a full wait must be longer.
+	if in.last = t; in.recorded && g.wait.For >= g.fullWait() && t.spacing > g.replay.spacing {
+		g.replay.spacing = t.spacing
+		g.wait.For = max(g.wait.For, (t.spacing+2*lookEvery.Milliseconds())*4/3)
 	}
-	return reached, answered
+	return reached, true
 }
 
-// allowForSpacing lengthens a full wait to the time between an input's last two rows before the outage. A replay brings them at least that often.
-func (g *group) allowForSpacing(ctx context.Context, in *input) {
-	if g.wait.For < g.fullWait() {
-		return
+// count fills a tally with the rows of an input's senders.
+func (g *group) count(ctx context.Context, in *input, t *tally) error {
+	req := query.Request{Tenant: g.Tenant, MinTime: t.from, MaxTime: t.to}
+	for _, m := range in.matchers {
+		req.Matchers = append(req.Matchers, labels.MustNewMatcher(m.Type, m.Name, m.Value)) // the parser has compiled it before
 	}
-	timeOf := func(text string, at int64) int64 {
-		samples, _, _ := g.query(ctx, text, time.UnixMilli(at))
-		if len(samples) == 0 || in.isRecordedAt(inMillis(samples[0].F)) {
-			return 0
+	var (
+		series string
+		last   int64 // is the time of its last row, or 0 after a marker
+	)
+	endSeries := func() {
+		if last != 0 && last >= g.wait.Began-maxSpacing.Milliseconds() {
+			t.stopped = min(t.stopped, last)
 		}
-		return inMillis(samples[0].F)
 	}
-	last := timeOf(fmt.Sprintf("max(timestamp(%s))", in.selector), g.wait.Began)
-	if last == 0 {
-		return
-	}
-	// A series with no earlier row may have the longest spacing.
-	before := timeOf(fmt.Sprintf("max(timestamp(%s offset 1ms) and timestamp(%[1]s) == time())", in.selector), last)
-	g.replay.spacing = max(g.replay.spacing, min(last-before, maxSpacing.Milliseconds()))
-	g.wait.For = max(g.wait.For, (g.replay.spacing+2*lookEvery.Milliseconds())*4/3)
-}
-
-func inMillis(seconds float64) int64 { return int64(math.Round(seconds * 1000)) }
-
-func (in *input) isRecordedAt(at int64) bool {
-	return slices.ContainsFunc(in.writers, func(s schedule) bool { return s.dates(at) })
-}
-
-// backlogAt returns how long before a time the outage began.
-func (g *group) backlogAt(at int64) time.Duration {
-	return min(time.Duration(max(at-g.wait.Began, 0))*time.Millisecond, maxBacklog)
-}
-
-// newestRows counts an input's series by the time of their newest row, if that is a sender's. It returns nil if that cannot be read.
-func (g *group) newestRows(ctx context.Context, in *input) map[int64]float64 {
-	const step = lookback - time.Minute
-	times := "timestamp(" + in.selector + ")"
-	if backlog := g.backlogAt(in.at); backlog > step {
-		times = fmt.Sprintf("%s or max_over_time(%[1]s[%dms:%dms])", times, backlog.Milliseconds(), step.Milliseconds())
-	}
-	if len(in.writers) == 0 { // whole seconds keep the answer small
-		times = "floor(" + times + ")"
-	}
-	samples, _, err := g.query(ctx, `count_values("second", `+times+`)`, time.UnixMilli(in.at))
-	if err != nil {
+	ctx, cancel := g.r.rt.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	err := g.r.Scan(ctx, req, func(s query.Series) error {
+		if s.Labels != series {
+			endSeries()
+			series, last = strings.Clone(s.Labels), 0
+		}
+		s.OnePerTime()
+		for i, at := range s.Times {
+			if s.Values[i] == value.StaleNaN {
+				last = 0
+				continue
+			}
+			if slices.ContainsFunc(in.writers, func(s schedule) bool { return s.dates(at) }) {
+				continue
+			}
+			// A series with no earlier row may have the longest spacing.
+			if spacing := min(at-last, maxSpacing.Milliseconds()); at <= g.wait.Began && (at > t.latest || (at == t.latest && spacing < t.spacing)) {
+				t.latest, t.spacing = at, spacing
+			}
+			t.rows[at/1000]++
+			last = at
+		}
 		return nil
-	}
-	counts := make(map[int64]float64, len(samples))
-	for _, s := range samples {
-		second, _ := strconv.ParseFloat(s.Metric.Get("second"), 64) // the engine has printed it
-		if at := inMillis(second); !in.isRecordedAt(at) {
-			counts[at] = s.F
-		}
-	}
-	return counts
+	})
+	endSeries()
+	return err
 }
 
-// listInputs returns what the group's recording rules read. Each has one metric, since timestamp refuses series that differ only in their names.
-func (g *group) listInputs(ctx context.Context, now int64) (inputs []input, _ error) {
+// listInputs returns what the group's rules read.
+func (g *group) listInputs(ctx context.Context) (inputs []input, _ error) {
 	others, err := g.r.outlinesOf(ctx, g.Tenant)
 	if err != nil {
 		return nil, err
 	}
-	selectors := map[string]selector{}
+	byText := map[string]input{}
 	for _, r := range g.rules {
 		for _, s := range r.selectors {
-			if r.recording == nil {
-				break
-			}
-			metrics, err := g.metricsOf(ctx, s, now)
-			if err != nil {
-				return nil, err
-			}
-			for _, metric := range metrics {
-				narrowed := s.narrowedTo(metric)
-				selectors[narrowed.text()] = narrowed
-			}
+			text := s.text()
+			byText[text] = input{selector: s, recorded: byText[text].recorded || r.recording != nil}
 		}
 	}
 	g.match(ctx, func(match matching) {
-		for _, text := range slices.Sorted(maps.Keys(selectors)) {
-			in := input{selector: text}
+		for _, text := range slices.Sorted(maps.Keys(byText)) {
+			in := byText[text]
 			for _, o := range others {
-				if slices.ContainsFunc(o.outputs, func(written output) bool { return match.mayRead(selectors[text], written) }) {
+				if slices.ContainsFunc(o.outputs, func(written output) bool { return match.mayRead(in.selector, written) }) {
 					in.writers = append(in.writers, o.schedule)
 				}
 			}
@@ -248,28 +258,4 @@ func (g *group) listInputs(ctx context.Context, now int64) (inputs []input, _ er
 		}
 	})
 	return inputs, ctx.Err()
-}
-
-// metricsOf returns those that a selector has had since just before the outage.
-func (g *group) metricsOf(ctx context.Context, s selector, now int64) (metrics []string, _ error) {
-	if i := slices.IndexFunc(s.matchers, namesOneMetric); i >= 0 {
-		return []string{s.matchers[i].Value}, nil
-	}
-	text := fmt.Sprintf("group by (%s) (last_over_time(%s[%dms]))", rows.MetricName, s.text(), (g.backlogAt(now) + lookback).Milliseconds())
-	found, _, err := g.query(ctx, text, time.UnixMilli(now))
-	for _, metric := range found {
-		metrics = append(metrics, metric.Metric.Get(rows.MetricName))
-	}
-	slices.Sort(metrics)
-	return metrics[:min(len(metrics), maxWatchedMetrics)], err
-}
-
-func namesOneMetric(m labels.Matcher) bool {
-	return m.Name == rows.MetricName && m.Type == labels.MatchEqual
-}
-
-// narrowedTo returns the selector for one of its metrics.
-func (s selector) narrowedTo(metric string) selector {
-	rest := slices.DeleteFunc(slices.Clone(s.matchers), func(m labels.Matcher) bool { return m.Name == rows.MetricName })
-	return selector{matchers: append(rest, labels.Matcher{Name: rows.MetricName, Value: metric}), query: new(byte)}
 }

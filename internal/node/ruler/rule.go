@@ -52,7 +52,7 @@ type rule struct {
 	// written is group.written, if that version had this recording rule.
 	written int64
 
-	outage outage
+	refusals refusals
 	// sourcesResumed is the end of the last outage after which it has found that its sources have.
 	sourcesResumed int64
 	// next, held and resumed are those of its standing.
@@ -104,7 +104,7 @@ func compiledBytes(g *rulefile.Group) (bytes int64) {
 
 // inherit takes the state of the rule that it replaces.
 func (r *rule) inherit(old *rule) {
-	r.series, r.heldBytes, r.done, r.outage, r.outcome = old.series, old.heldBytes, old.done, old.outage, old.outcome
+	r.series, r.heldBytes, r.done, r.refusals, r.outcome = old.series, old.heldBytes, old.done, old.refusals, old.outcome
 	r.next, r.resumed, r.held, r.written = old.next, old.resumed, old.held, old.written
 	r.sourcesResumed = old.sourcesResumed
 	old.series, old.heldBytes = nil, 0

@@ -3,8 +3,8 @@
 // A group is rows of its tenant's annex (package groups). The members of the shard that has those rows each read them (watch.go), and
 // choose which of them evaluates it (owners.go, package lease). That node runs a task for the group (group.go), which first recalls from the
 // tenant's rows and from notes what earlier evaluators have done (recall.go, notes.go). It then evaluates the rules (evaluate.go, alerts.go), saves their rows
-// (save.go, pledge.go), and counts the slots that it misses (slots.go). It never writes for the past. After an outage it first waits for senders
-// (outage.go, replay.go) and for the recordings that it reads (sources.go). Any node reports the outcome (report.go).
+// (save.go, pledge.go), and counts the slots that it misses (slots.go). It never writes for the past. After an outage (outages.go) it first waits for senders
+// (wait.go, replay.go) and for the recordings that it reads (sources.go). Any node reports the outcome (report.go).
 package ruler
 
 import (
@@ -57,6 +57,8 @@ type Config struct {
 
 	// Query evaluates PromQL at an instant. Its answer is whole, but for the accepted losses among its warnings.
 	Query func(ctx context.Context, tenant, text string, at time.Time) (_ promql.Vector, warnings []string, _ error)
+	// Scan hands over series in order, as Reader.Stream does, which is the default. Groups look for late rows with it.
+	Scan func(context.Context, query.Request, func(query.Series) error) error
 	// Record saves samples within the tenant's limits. After an error that is no *RefusedError, the good ones are saved.
 	Record func(ctx context.Context, tenant string, samples promql.Vector) error
 	// RecordState is Record for the rows of alerts and the markers of ended rules, which none of those limits may refuse.
@@ -91,6 +93,9 @@ type Ruler struct {
 	metrics    metrics
 	// replan asks for the groups to be dealt again without waiting for the next tick.
 	replan sched.Signal
+	// senders has the refusals of this node's router, and hasNews says that other nodes should hear of something.
+	senders senders
+	hasNews sched.Signal
 	// resumed says that the node has started with groups on its disk, or has had to withdraw an offer.
 	resumed atomic.Bool
 
@@ -105,8 +110,11 @@ type Ruler struct {
 	// ended has the deletions whose series the node has marked, or is about to.
 	ended       map[groups.ID]groups.Version
 	directories map[string]*directory
-	// stalls has each tenant's last.
-	stalls map[string]stall
+	// outages has each tenant's last.
+	outages map[string]outage
+	// leaving has one handover for each shard that the node has just lost, and handed those of others.
+	leaving []news
+	handed  []handover
 }
 
 // New returns a Ruler, and registers the calls that it serves for other nodes.
@@ -117,6 +125,12 @@ func New(cfg Config) *Ruler {
 	if cfg.OutageWait == nil {
 		cfg.OutageWait = func(string) time.Duration { return 0 }
 	}
+	if cfg.Scan == nil {
+		cfg.Scan = func(ctx context.Context, req query.Request, each func(query.Series) error) error {
+			_, err := cfg.Reader.Stream(ctx, req, each)
+			return err
+		}
+	}
 	if cfg.RefusesSenders == nil {
 		cfg.RefusesSenders = func(context.Context, string) error { return nil }
 	}
@@ -125,7 +139,7 @@ func New(cfg Config) *Ruler {
 		Config:  cfg, rt: cfg.Runtime, tasks: sched.NewGroup(cfg.Runtime), replan: sched.NewSignal(),
 		loading: cfg.Shares.NewHalves(maxLoading), memory: newHoldings(cfg.Memory, cfg.MemoryBytes),
 		peers: map[quorum.NodeID]*peer{}, groups: map[string]map[groups.ID]*group{}, directories: map[string]*directory{},
-		stalls: map[string]stall{},
+		outages: map[string]outage{}, senders: senders{byTenant: map[string]map[path]spell{}, untold: map[string]spell{}}, hasNews: sched.NewSignal(),
 	}
 	r.leases = lease.NewTable(r.rt, r.replan)
 	r.evaluating = cfg.Shares.NewPlaces(maxEvaluating, pace.Most{pace.Alone: maxEvaluating / 2, pace.Light: maxEvaluating / 4, pace.Heavy: maxEvaluating / 8})
@@ -133,6 +147,7 @@ func New(cfg Config) *Ruler {
 	r.metrics = newMetrics(r)
 	r.resumed.Store(!r.Store.Known(extent.All, extent.LastingDay, extent.LastingDay).On(extent.LastingDay).IsEmpty())
 	offerMethod.Handle(cfg.Endpoint, r.serveOffer)
+	newsMethod.Handle(cfg.Endpoint, r.serveNews)
 	pledgeMethod.Handle(cfg.Endpoint, r.servePledge)
 	notesMethod.Handle(cfg.Endpoint, r.serveNotes)
 	reportMethod.Handle(cfg.Endpoint, r.serveReport)
@@ -145,6 +160,7 @@ func (r *Ruler) Run(ctx context.Context) {
 	r.rt.Go(func() { r.loadNotes(); r.keepNotes(ctx); saved.Notify() })
 	defer r.rt.Wait(context.WithoutCancel(ctx), saved, time.Second) // a disk that hangs must not keep the node from stopping
 	r.tasks.Go(func() { r.deal(ctx) })
+	r.tasks.Go(func() { r.tell(ctx) })
 	r.tasks.Join(func() { r.watch(ctx) })
 }
 

@@ -70,7 +70,7 @@ func (r *Ruler) standingsOf(ctx context.Context, tenant string, outlines []outli
 }
 
 // waitEnd returns the end of the last wait for senders of the group, or of one that it depends on.
-func (g *group) waitEnd() int64 { return max(g.wait.End(), g.sourcesWait) }
+func (g *group) waitEnd() int64 { return max(g.wait.Over(), g.sourcesWait) }
 
 // awaitsSources returns a refusal if a rule would read the gap that an outage has left in one of its sources.
 func (p *pass) awaitsSources(ctx context.Context, i int, now int64) (gap error) {

@@ -1,19 +1,14 @@
 package ruler
 
 import (
-	"maps"
 	"slices"
-	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
-// A shard may answer queries and yet save nothing, as when two of its disks are full. That keeps senders from delivering
-// as any outage does, and no rule need be refused. So nodes say with their offers whether they can commit.
-
-// stall is a time in which one of a tenant's shards could save nothing, in Unix milliseconds.
-type stall struct{ first, last int64 }
+// A sender that is refused may back off for long, so refusals do not show how long an outage lasts. But the members see when two
+// of a shard's are away, or say with their offers that they cannot commit, as with full disks.
 
 // cannotCommit is what this node says. The caller holds r.mu.
 func (r *Ruler) cannotCommit() bool {
@@ -23,9 +18,8 @@ func (r *Ruler) cannotCommit() bool {
 	return r.Store.RefusesCommits() || (len(r.shards) > 0 && !slices.ContainsFunc(r.shards, counts))
 }
 
-// noteStalls notes those that go on, and returns the nodes that must be asked to know of them. The caller holds r.mu.
+// noteStalls notes the outages of tenants with a shard that can save nothing, and returns the nodes that must be asked to know of them. The caller holds r.mu.
 func (r *Ruler) noteStalls(now int64) (doubted []quorum.NodeID) {
-	maps.DeleteFunc(r.stalls, func(_ string, s stall) bool { return now < s.first || now-s.last > recallSpan.Milliseconds() })
 	if len(r.shards) == 0 {
 		return nil
 	}
@@ -33,26 +27,21 @@ func (r *Ruler) noteStalls(now int64) (doubted []quorum.NodeID) {
 	if len(unwell) < 2 {
 		return nil
 	}
-	away := func(n quorum.NodeID) bool {
+	lost := func(n quorum.NodeID) bool {
 		p := r.peers[n]
-		return p != nil && !r.answers(p) && r.rt.Uptime()-p.met >= silenceLimit
+		return failing[n] || (p != nil && !r.answers(p) && r.rt.Uptime()-p.met >= silenceLimit)
 	}
-	for tenant := range r.tenants() {
+	// All others seem away to a node that is cut off, or has just been.
+	for _, tenant := range r.tenantsOn(func(s *shard) bool { return s.from != 0 && s.from <= now }) {
 		for _, rec := range r.View.Shards(rows.TenantRange(tenant)) {
 			suspects := slices.DeleteFunc(rec.Voters(), func(n quorum.NodeID) bool { return !unwell[n] })
 			if len(suspects) < 2 {
 				continue
 			}
 			doubted = append(doubted, suspects...)
-			lost := slices.DeleteFunc(suspects, func(n quorum.NodeID) bool { return !failing[n] && !away(n) })
-			if len(lost) < 2 || !slices.ContainsFunc(lost, func(n quorum.NodeID) bool { return failing[n] }) { // with two away, queries are refused
-				continue
+			if len(slices.DeleteFunc(suspects, func(n quorum.NodeID) bool { return !lost(n) })) >= 2 {
+				r.noteOutages(now, outage{tenant, now - silenceLimit.Milliseconds(), now})
 			}
-			s := r.stalls[tenant]
-			if now-s.last > silenceLimit.Milliseconds() {
-				s.first = now
-			}
-			r.stalls[tenant] = stall{s.first, now}
 		}
 	}
 	return doubted
@@ -70,26 +59,4 @@ func (r *Ruler) troubledNodes() (failing, unwell map[quorum.NodeID]bool) {
 		}
 	}
 	return failing, unwell
-}
-
-// tenants returns those that have groups in the node's shards. The caller holds r.mu.
-func (r *Ruler) tenants() map[string]bool {
-	tenants := map[string]bool{}
-	for _, s := range r.shards {
-		for _, h := range s.heads {
-			tenants[h.Tenant] = true
-		}
-	}
-	return tenants
-}
-
-// noteStall extends the group's wait to its tenant's last stall.
-func (g *group) noteStall(now int64) {
-	const noticedWithin = 5 * time.Second
-	var s stall
-	g.r.locked(func() { s = g.r.stalls[g.Tenant] })
-	if s != g.stall {
-		g.stall = s
-		g.extendWait(now, g.waitAfter(s.first-noticedWithin.Milliseconds(), s.last, s.last-s.first+silenceLimit.Milliseconds()))
-	}
 }

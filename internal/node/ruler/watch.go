@@ -91,6 +91,11 @@ func (r *Ruler) follow(records []*quorum.Record) []*shard {
 		slices.SortFunc(s.heads, func(a, b groups.Head) int { return a.Compare(b.ID) })
 		shards[i] = s
 	}
+	for _, old := range r.shards {
+		if !slices.ContainsFunc(records, func(rec *quorum.Record) bool { return rec.Keys == old.rec.Keys }) {
+			r.leave(old)
+		}
+	}
 	r.shards = shards
 	r.readings++
 	r.replan.Notify()

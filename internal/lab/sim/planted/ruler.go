@@ -91,7 +91,16 @@ var rulerBugs = []bug{
 		{"node/ruler/replay.go", "blindOutages = 4", "blindOutages = 0"},
 	}},
 	{"ruler: a replay is seen only within the lookback", "TestRecordingsWaitForAsLongAsASenderGains", []edit{
-		{"node/ruler/replay.go", "backlog > step {", "backlog < 0 {"},
+		{"node/ruler/replay.go", "t.to-maxBacklog.Milliseconds()", "t.to-lookback.Milliseconds()"},
+	}},
+	{"ruler: a router keeps its refusals to itself", "TestRulesWaitForASenderThatQueuesAndBacksOff", []edit{
+		{"node/ruler/senders.go", "if r.View.Ready() &&", "if false &&"},
+	}},
+	{"ruler: a member that leaves hands nothing on", "TestMovingAllSeatsIsNoOutage", []edit{
+		{"node/ruler/watch.go", "r.leave(old)", ""},
+	}},
+	{"ruler: recordings take a silent sender for gone", "TestRecordingsAreWholeIfASilentSenderReturnsWithinTheTenantsLimit", []edit{
+		{"node/ruler/replay.go", "\n\tg.heedSilence()", ""},
 	}},
 	{"ruler: a sender that stays late is waited for", "TestTheWaitForASenderThatNeverCatchesUpIsBounded", []edit{
 		{"node/ruler/replay.go", "return w.looked-w.gained <=", "return 0 <="},

@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -99,9 +98,6 @@ type findings struct {
 // NewCall returns a call that asks for nothing but the tenant's defaults. The caller must finish it.
 func (e *Engine) NewCall(ctx context.Context, tenant string) *Call {
 	limits := e.cfg.Limits(tenant)
-	if query.IsUnlimited(ctx) {
-		limits.MaxSamples, limits.MaxSeries = math.MaxInt32, 0
-	}
 	c := &Call{
 		engine: e, origin: query.AsOneRead(ctx), reader: e.cfg.Reader, tenant: tenant,
 		budget: e.usage.newBudget(tenant, limits), shares: e.cfg.Shares, places: e.places, turn: e.cfg.Shares.Turn(tenant),

@@ -26,10 +26,11 @@ const term = 5 * time.Second
 type Bids struct {
 	Run    uint64 `cbor:"1,keyasint,omitempty"`
 	Serial uint64 `cbor:"2,keyasint,omitempty"`
-	Groups []bid  `cbor:"3,keyasint,omitempty"`
+	Groups []Bid  `cbor:"3,keyasint,omitempty"`
 }
 
-type bid struct {
+// Bid is for one group, with its progress.
+type Bid struct {
 	Key      extent.Key `cbor:"1,keyasint"`
 	Progress Progress   `cbor:"2,keyasint"`
 }
@@ -127,7 +128,7 @@ func (t *Table) BidsFor(n quorum.NodeID) (_ *Bids, sought []*Lease) {
 	slices.SortFunc(sought, func(a, b *Lease) int { return a.key.Compare(b.key) })
 	asked := &Bids{Run: t.run, Serial: t.serial}
 	for _, l := range sought {
-		asked.Groups = append(asked.Groups, bid{l.key, t.progress[l.key].Progress})
+		asked.Groups = append(asked.Groups, Bid{l.key, t.progress[l.key].Progress})
 	}
 	return asked, sought
 }

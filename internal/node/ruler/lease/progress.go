@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -34,13 +35,21 @@ type Wait struct {
 	Began int64 `cbor:"3,keyasint,omitempty"`
 	// Ended is the outage's end, if the wait has begun again since. Otherwise that is From.
 	Ended int64 `cbor:"4,keyasint,omitempty"`
+	// Silent is until when recording rules wait for a sender that has yet to return, or 0.
+	Silent int64 `cbor:"9,keyasint,omitempty"`
 }
+
+// Over is when all rules go on.
+func (w Wait) Over() int64 { return max(w.End(), w.Silent) }
 
 // End is when alerting rules go on.
 func (w Wait) End() int64 { return w.From + w.For }
 
-// RecordsFrom is when recording rules go on. That is before the end, so that alerts then find the series which they read.
-func (w Wait) RecordsFrom() int64 { return w.From + w.For*3/4 }
+// ForRecordings is how long those wait, unless a sender is silent. It is less, so that alerts then find the series which they read.
+func (w Wait) ForRecordings() int64 { return w.For * 3 / 4 }
+
+// RecordsFrom is when recording rules go on.
+func (w Wait) RecordsFrom() int64 { return max(w.From+w.ForRecordings(), w.Silent) }
 
 // OutageEnded is the outage's end.
 func (w Wait) OutageEnded() int64 { return cmp.Or(w.Ended, w.From) }
@@ -54,6 +63,30 @@ type notedProgress struct {
 func (t *Table) takeProgress(key extent.Key, p Progress) {
 	t.progress[key] = notedProgress{p, t.rt.Uptime()}
 	t.dropPledges(key, p)
+}
+
+// ProgressOn returns that of the groups on some keys, in order.
+func (t *Table) ProgressOn(keys extent.Range) (groups []Bid) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for key, p := range t.progress {
+		if keys.Contains(key) {
+			groups = append(groups, Bid{key, p.Progress})
+		}
+	}
+	slices.SortFunc(groups, func(a, b Bid) int { return a.Key.Compare(b.Key) })
+	return groups
+}
+
+// Inherit takes what a former member knows of some groups, where that is later.
+func (t *Table) Inherit(groups []Bid) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, g := range groups {
+		if g.Progress.Evaluated > t.progress[g.Key].Evaluated {
+			t.takeProgress(g.Key, g.Progress)
+		}
+	}
 }
 
 // Progress returns the last that this node has made with the group, or has heard of.

@@ -148,7 +148,7 @@ func TestAfterAnOutageARuleWithNoAlertWaitsForSenders(t *testing.T) {
 		q.down(6*time.Minute, q.Hosts...)
 		q.Sleep(40 * time.Second)
 		q.delivered = q.World.Now
-		q.Sleep(40 * time.Second)
+		q.Sleep(2*lookEvery + time.Minute) // late rows begin the wait again
 		q.Empty(q.notices)
 		q.Empty(q.stateOf("g").Rules[0].Error)
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -19,6 +20,9 @@ import (
 
 // lookEvery is how often a waiting group looks for late rows.
 const lookEvery = 5 * time.Second
+
+// silentWait is how long recordings wait for a sender that does not return.
+const silentWait = 4 * time.Minute
 
 const seenGroup = `{name: g, interval: 5s, rules: [{record: seen, expr: 'sum(count_over_time(up[10s])) or vector(0)'}]}`
 
@@ -58,6 +62,8 @@ func TestRecordingsWaitForAsLongAsASenderGains(t *testing.T) {
 	}{
 		"at once":                        {time.Minute, 0, 1.4},
 		"after a pause":                  {time.Minute, 40 * time.Second, 1.4},
+		"after a long pause":             {time.Minute, 90 * time.Second, 1.4},
+		"after a late retry":             {time.Minute, 2 * time.Minute, 30},
 		"from beyond a query's lookback": {8 * time.Minute, 5 * time.Second, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -67,6 +73,7 @@ func TestRecordingsWaitForAsLongAsASenderGains(t *testing.T) {
 				q.Sleep(20 * time.Second)
 				q.load(`{name: alerts, interval: 5s, rules: [{alert: Unrecorded, expr: absent(seen)}]}`)
 				q.silenceIn(c.outage)
+				q.mayMiss(c.silence)
 				q.Sleep(c.silence)
 				q.Sleep(q.replayAt(c.pace) + 90*time.Second)
 				q.Empty(q.notices)
@@ -106,11 +113,13 @@ func TestTheWaitAfterAnOutageIsAsLongAsStated(t *testing.T) {
 
 // Until a sender returns, nothing tells it from one that has gone for good.
 func TestRecordingsAreWholeIfASilentSenderReturnsWithinTheTenantsLimit(t *testing.T) {
-	for _, c := range []struct{ limit, silence, recordsFrom time.Duration }{
-		{0, 40 * time.Second, 45 * time.Second},
-		{0, 2 * time.Minute, 45 * time.Second},
-		{4 * time.Minute, 2 * time.Minute, 3 * time.Minute},
-		{4 * time.Minute, 5 * time.Minute, 3 * time.Minute},
+	for _, c := range []struct{ limit, silence, recordsFrom, afterLateRows time.Duration }{
+		{0, 40 * time.Second, 4 * time.Minute, 45 * time.Second},
+		{0, 2 * time.Minute, 4 * time.Minute, 45 * time.Second},
+		{0, 5 * time.Minute, 4 * time.Minute, 45 * time.Second},
+		{4 * time.Minute, 2 * time.Minute, 4 * time.Minute, 3 * time.Minute},
+		{4 * time.Minute, 5 * time.Minute, 4 * time.Minute, 3 * time.Minute},
+		{6 * time.Minute, 5 * time.Minute, 6 * time.Minute, 270 * time.Second},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			playQueried(t, func(q *queried) {
@@ -119,13 +128,13 @@ func TestRecordingsAreWholeIfASilentSenderReturnsWithinTheTenantsLimit(t *testin
 				q.load(seenGroup)
 				q.silenceIn(2 * time.Minute)
 				ended := q.World.Now()
-				q.mayMiss(rulegaps.Takeover + c.recordsFrom)
+				q.mayMiss(rulegaps.Takeover + min(c.silence, c.recordsFrom))
 				q.Sleep(c.silence)
 				returned := q.World.Now()
 				if q.delivered = q.World.Now; c.silence < c.recordsFrom {
-					q.mayMiss(lookEvery + c.recordsFrom)
+					q.mayMiss(lookEvery + c.afterLateRows)
 				}
-				q.Sleep(c.recordsFrom + takeover)
+				q.Sleep(c.afterLateRows + takeover)
 				q.oneAtEverySlot("seen", 5*time.Second)
 				short := slices.DeleteFunc(q.valuesOf("seen"), func(v promql.FPoint) bool { return v.F == 10 })
 				q.Equal(c.silence < c.recordsFrom, len(short) == 0, "%v are short", short)
@@ -171,6 +180,8 @@ func TestASelectorOfSeveralMetricsWaitsForASlowSender(t *testing.T) {
 		q.load(`{name: named, interval: 5s, rules: [{record: named, expr: 'time() - max({__name__=~"rx|tx"})'}]}`)
 		q.load(`{name: unnamed, interval: 5s, rules: [{record: unnamed, expr: 'time() - max({job="j"})'}]}`)
 		q.silenceIn(takeover)
+		q.mayMiss(2 * time.Minute)
+		q.Sleep(2 * time.Minute)
 		q.Sleep(q.replayAt(1.4) + time.Minute)
 		for _, name := range []string{"named", "unnamed"} {
 			q.oneAtEverySlot(name, 5*time.Second)
@@ -267,30 +278,41 @@ func TestGroupsThatReadEachOtherResume(t *testing.T) {
 	})
 }
 
-func TestASenderThatNeverReturnsDelaysNoRule(t *testing.T) {
+func TestASenderThatNeverReturnsDelaysOnlyRecordingsAndTheirReaders(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		q.gauge("up", 1)
 		q.load(seenGroup)
 		q.Sleep(20 * time.Second)
 		q.load(`{name: alerts, interval: 5s, rules: [{alert: Gone, expr: absent(up)}, {alert: Unrecorded, expr: absent(seen)}]}`)
 		q.silenceIn(6 * time.Minute)
-		for _, wait := range []time.Duration{80 * time.Second, 200 * time.Second} {
-			q.Sleep(wait)
-			q.Equal([]string{`{alertname="Gone"}`}, q.sentAs(promrules.StateFiring))
-			q.oneAtEverySlot("seen", 5*time.Second)
-			q.Empty(q.stateOf("alerts").Rules[1].Error)
-		}
+		q.mayMiss(rulegaps.Takeover + silentWait)
+		q.Sleep(80 * time.Second)
+		q.Equal([]string{`{alertname="Gone"}`}, q.sentAs(promrules.StateFiring))
+		q.Sleep(200 * time.Second)
+		q.Equal([]string{`{alertname="Gone"}`}, q.sentAs(promrules.StateFiring))
+		q.oneAtEverySlot("seen", 5*time.Second)
+		q.Empty(q.stateOf("alerts").Rules[1].Error)
 	})
 }
 
-func TestAnAlertOnARecordingResumesAMinuteAfterAnOutageThatEndsASeries(t *testing.T) {
-	playQueried(t, func(q *queried) {
-		q.gauge("up", 1)
-		q.load(`{name: g, interval: 5s, rules: [{record: seen, expr: 'sum(count_over_time(up[10s])) or vector(0)'}, {alert: Gone, expr: seen == 0}]}`)
-		q.silenceInAnOutage()
-		q.Sleep(time.Minute + takeover)
-		q.NotEmpty(q.notices, "the alert still waits")
-	})
+func TestAnAlertOnARecordingResumesAfterAnOutageThatEndsASeries(t *testing.T) {
+	for marked, wait := range map[bool]time.Duration{true: time.Minute, false: silentWait} {
+		t.Run(fmt.Sprint("with a marker: ", marked), func(t *testing.T) {
+			playQueried(t, func(q *queried) {
+				set := q.gauge("up", 1)
+				q.load(`{name: g, interval: 5s, rules: [{record: seen, expr: 'sum(count_over_time(up[10s])) or vector(0)'}, {alert: Gone, expr: seen == 0}]}`)
+				if marked {
+					q.Sleep(20 * time.Second)
+					set(math.NaN())
+					q.down(time.Minute, q.Hosts...)
+				} else {
+					q.silenceInAnOutage()
+				}
+				q.Sleep(wait + takeover)
+				q.NotEmpty(q.notices, "the alert still waits")
+			})
+		})
+	}
 }
 
 func TestAnAlertOnARecordingWaitsWhileASenderGains(t *testing.T) {

@@ -191,9 +191,16 @@ func (u *queued) moveAllSeats() {
 
 func TestMovingAllSeatsIsNoOutage(t *testing.T) {
 	playQueued(t, func(u *queued) {
+		for i := range 60 { // so that some are due at each step of the moves
+			u.load(`{name: many%d, interval: 15s, rules: [{record: many, expr: vector(1), labels: {of: %[1]d}}]}`, i)
+		}
+		u.Sleep(takeover)
 		u.moveAllSeats()
 		u.Sleep(time.Minute)
 		u.Zero(u.refusals)
+		for i := range 60 {
+			u.oneAtEverySlot(fmt.Sprintf(`many{of="%d"}`, i), 15*time.Second)
+		}
 	})
 }
 

@@ -124,6 +124,9 @@ func (g *group) fetchNotes(ctx context.Context) {
 
 func (g *group) exchangeNotes(ctx context.Context, req *noting) {
 	partners := g.partners()
+	if req.Wanted != nil {
+		partners = append(partners, g.formerMembers()...)
+	}
 	ctx, cancel := g.r.rt.WithTimeout(ctx, tick)
 	defer cancel()
 	_ = sched.Each(g.r.rt, len(partners), len(partners), func(i int) error {

@@ -47,6 +47,8 @@ type handover struct {
 	Since  int64        `cbor:"2,keyasint"`
 	Left   int64        `cbor:"3,keyasint"`
 	Groups []lease.Bid  `cbor:"4,keyasint,omitempty"`
+	// member is noted by the node that is told.
+	member quorum.NodeID
 }
 
 func (h handover) isOld(now int64) bool {
@@ -106,14 +108,14 @@ func (r *Ruler) tenantsOn(among func(*shard) bool) []string {
 	return slices.Sorted(maps.Keys(tenants))
 }
 
-func (r *Ruler) serveNews(_ context.Context, told *news) (*struct{}, error) {
+func (r *Ruler) serveNews(ctx context.Context, told *news) (*struct{}, error) {
 	now := r.wallTime().UnixMilli()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.noteOutages(now, told.Outages...)
 	for _, h := range told.Handovers {
 		r.leases.Inherit(h.Groups)
-		h.Groups = nil
+		h.Groups, h.member = nil, rpc.Caller(ctx)
 		r.handed = append(r.handed, h)
 	}
 	r.replan.Notify()
@@ -134,6 +136,20 @@ func (r *Ruler) handedSince(s *shard, since, now int64) int64 {
 		}
 	}
 	return since
+}
+
+// formerMembers returns those that have just left a group's shard, in order.
+func (g *group) formerMembers() (members []quorum.NodeID) {
+	now, voters := g.r.wallTime().UnixMilli(), g.lease.Voters()
+	g.r.mu.Lock()
+	defer g.r.mu.Unlock()
+	for _, h := range g.r.handed {
+		if h.Keys.Contains(g.key) && !h.isOld(now) && !slices.Contains(voters, h.member) {
+			members = append(members, h.member)
+		}
+	}
+	slices.Sort(members)
+	return slices.Compact(members)
 }
 
 // leave hands on what the node knows of a shard that it may have lost. The caller holds r.mu.

@@ -64,7 +64,7 @@ func (g *group) openPledges(ctx context.Context) (open []lease.Pledge) {
 	}
 	ctx, cancel := g.r.rt.WithTimeout(ctx, tick)
 	defer cancel()
-	req, partners := &lease.Pledging{Key: g.key, Lists: true}, g.partners()
+	req, partners := &lease.Pledging{Key: g.key, Lists: true}, append(g.partners(), g.formerMembers()...)
 	own, _ := g.r.servePledge(ctx, req) // it cannot fail
 	theirs := make([][]lease.Pledge, len(partners))
 	_ = sched.Each(g.r.rt, len(partners), len(partners), func(i int) error {
@@ -107,7 +107,8 @@ func (g *group) pledge(made []lease.Pledge) ([]lease.Pledge, error) {
 		sure, unsure int
 		failure      = errors.New("one is away")
 	)
-	req, partners := &lease.Pledging{Key: g.key, Made: made, Slot: made[0].Slot}, g.partners()
+	former := g.formerMembers()
+	req, partners := &lease.Pledging{Key: g.key, Made: made, Slot: made[0].Slot}, append(g.partners(), former...)
 	decided, left := sched.NewSignal(), len(partners)+1
 	take := func(reply *[]lease.Pledge, err error) {
 		mu.Lock()
@@ -120,14 +121,19 @@ func (g *group) pledge(made []lease.Pledge) ([]lease.Pledge, error) {
 		default:
 			sure, contrary = sure+1, append(contrary, *reply...)
 		}
-		if sure >= needed || left == 0 {
+		// A member and its successor may both count for a slot at which the seat moved, so then all are heard.
+		if (sure >= needed && len(former) == 0) || left == 0 {
 			decided.Notify()
 		}
 	}
 	take(g.r.servePledge(g.outer, req))
 	for _, n := range partners {
 		g.r.tasks.Go(func() {
-			ctx, cancel := g.r.rt.WithTimeout(g.outer, silenceLimit)
+			patience := silenceLimit
+			if slices.Contains(former, n) { // it may have been stopped
+				patience = tellEvery
+			}
+			ctx, cancel := g.r.rt.WithTimeout(g.outer, patience)
 			defer cancel()
 			take(pledgeMethod.Call(ctx, g.r.Endpoint, g.r.View.Addr(n), req))
 		})

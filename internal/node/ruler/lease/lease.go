@@ -59,8 +59,8 @@ type Table struct {
 	given    map[quorum.NodeID]*votes
 	progress map[extent.Key]notedProgress
 	pledges  map[extent.Key]heldPledges
-	// seats are all the shards in which the node counts.
-	seats []seat
+	// seats are all the shards in which the node counts, and left those in which it lately has.
+	seats, left []seat
 }
 
 // NewTable returns that of a node which has just started. It notifies a signal whenever partners have new bids to hear.

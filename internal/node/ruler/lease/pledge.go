@@ -14,10 +14,13 @@ import (
 // a recording, it pledges the answer's hash to the members of the group's shard. The first pledge for a slot stands, and no other answer is saved.
 //
 // Pledges are in memory. A member that has started or joined since a slot may lack some, so it does not count for that slot. It takes two that
-// do. Any two such pairs share a member, which has both pledges.
+// do. Any two such pairs share a member, which has both pledges. One that has left since the slot still counts, since all seats may move at once.
 
 // lookback is how long queries see a series that has not been marked stale.
 const lookback = 5 * time.Minute
+
+// succession is how long a member counts for new slots once it has left. Its successor may not have noticed its seat before then.
+const succession = 3 * time.Second
 
 // Pledge is of one rule's answer for one slot.
 type Pledge struct {
@@ -47,10 +50,10 @@ type pledgeID struct {
 
 func (p Pledge) id() pledgeID { return pledgeID{p.Slot, p.Rule} }
 
-// seat is a shard in which the node has counted since an uptime.
+// seat is a shard in which the node has counted since an uptime, and until another if it has left.
 type seat struct {
-	keys  extent.Range
-	since time.Duration
+	keys         extent.Range
+	since, until time.Duration
 }
 
 // NoteSeats takes the records of the shards in which the node counts.
@@ -67,7 +70,13 @@ func (t *Table) NoteSeats(records []*quorum.Record) {
 				seats[i].since = max(seats[i].since, old.since)
 			}
 		}
-		seats[i] = seat{rec.Keys, cmp.Or(seats[i].since, t.rt.Uptime())}
+		seats[i] = seat{keys: rec.Keys, since: cmp.Or(seats[i].since, t.rt.Uptime())}
+	}
+	t.left = slices.DeleteFunc(t.left, func(s seat) bool { return t.rt.Uptime()-s.until > lookback })
+	for _, old := range t.seats {
+		if !slices.ContainsFunc(seats, func(s seat) bool { return s.keys == old.keys }) {
+			t.left = append(t.left, seat{old.keys, old.since, t.rt.Uptime() + succession})
+		}
 	}
 	t.seats = seats
 }
@@ -98,7 +107,10 @@ func (t *Table) ServePledges(req *Pledging, age time.Duration) []Pledge {
 			contrary = append(contrary, first)
 		}
 	}
-	if req.Slot != 0 && !slices.ContainsFunc(t.seats, func(s seat) bool { return s.keys.Contains(req.Key) && held.at-s.since > age }) {
+	heldAtSlot := func(s seat) bool {
+		return s.keys.Contains(req.Key) && held.at-s.since > age && (s.until == 0 || held.at-s.until < age)
+	}
+	if req.Slot != 0 && !slices.ContainsFunc(t.seats, heldAtSlot) && !slices.ContainsFunc(t.left, heldAtSlot) {
 		contrary = append(contrary, Pledge{Unsure: true})
 	}
 	return contrary

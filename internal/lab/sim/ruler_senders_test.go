@@ -119,7 +119,7 @@ func TestRecordingsAreWholeIfASilentSenderReturnsWithinTheTenantsLimit(t *testin
 		{0, 5 * time.Minute, 4 * time.Minute, 45 * time.Second},
 		{4 * time.Minute, 2 * time.Minute, 4 * time.Minute, 3 * time.Minute},
 		{4 * time.Minute, 5 * time.Minute, 4 * time.Minute, 3 * time.Minute},
-		{6 * time.Minute, 5 * time.Minute, 6 * time.Minute, 270 * time.Second},
+		{6 * time.Minute, 5 * time.Minute, 6 * time.Minute, 200 * time.Second},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			playQueried(t, func(q *queried) {

@@ -139,7 +139,7 @@ func (g *group) heedSilence() {
 		return in.recorded && in.last != nil && in.last.stopped < min(w.ended, in.last.to-w.spacing-lateBy.Milliseconds())
 	}
 	switch {
-	case g.wait.For < g.fullWait() && g.wait.Silent == 0:
+	case !g.isLongWait() && g.wait.Silent == 0:
 	case slices.ContainsFunc(w.inputs, silent):
 		g.wait.Silent = w.ended + g.silentWait()
 	case w.listed && !slices.ContainsFunc(w.inputs, func(in input) bool { return in.recorded && !in.compared }):
@@ -181,8 +181,8 @@ func (g *group) look(ctx context.Context, in *input) (reached int64, answered bo
 			}
 		}
 	}
-	// A replay brings a series' rows at least that often, so a full wait must be longer.
-	if in.last = t; in.recorded && g.wait.For >= g.fullWait() && t.spacing > g.replay.spacing {
+	// A replay brings a series' rows at least that often, so a long wait must be longer.
+	if in.last = t; in.recorded && g.isLongWait() && t.spacing > g.replay.spacing {
 		g.replay.spacing = t.spacing
 		g.wait.For = max(g.wait.For, (t.spacing+2*lookEvery.Milliseconds())*4/3)
 	}

@@ -45,6 +45,11 @@ func (g *group) fullWait() int64 {
 	return cmp.Or(g.r.OutageWait(g.Tenant), DefaultOutageWait).Milliseconds()
 }
 
+// isLongWait reports whether the outage has earned the full wait, or the default one if that is less.
+func (g *group) isLongWait() bool {
+	return g.wait.For >= min(g.fullWait(), DefaultOutageWait.Milliseconds())
+}
+
 // silentWait returns how long recordings wait for a sender that has yet to return, in milliseconds.
 func (g *group) silentWait() int64 {
 	return max(g.fullWait(), silentWaits*min(g.fullWait(), DefaultOutageWait.Milliseconds()))

@@ -110,7 +110,7 @@ func (g *group) continuedIn(ctx context.Context, r *rule, from, to int64) (serie
 	labels.NewBuilder(r.labels).Set(rows.MetricName, r.name).Labels().Range(func(l labels.Label) {
 		req.Matchers = append(req.Matchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
 	})
-	err := g.whileVisible(func() error {
+	err := g.whileUndeleted(func() []string { return r.metrics }, func() error {
 		gaps, err := g.r.Reader.Stream(ctx, req, func(s query.Series) error {
 			if len(s.Times) > 0 {
 				found.add(rows.DecodeLabels(s.Labels))

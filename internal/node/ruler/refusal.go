@@ -1,13 +1,7 @@
 package ruler
 
 import (
-	"context"
 	"errors"
-	"time"
-
-	"github.com/prometheus/prometheus/promql"
-
-	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 )
 
 // RefusedError is the failure of a query or a write that may work later, and that says nothing of the tenant's rows.
@@ -41,31 +35,13 @@ func refusalOf(err error) *RefusedError {
 
 func isRefusal(err error) bool { return refusalOf(err) != nil }
 
-var (
-	errHidden        = &RefusedError{Err: groups.ErrTenantDeleted, Limit: true}
-	errTenantChanged = &RefusedError{Err: errors.New("the tenant's retention or deletion has just changed"), Limit: true}
-)
+// ShortError is the failure of a write of which the tenant's limits have rejected some series. The others are saved.
+type ShortError struct{ Err error }
 
-// whileVisible refuses a reading or a write if the tenant may have been deleted at any time during it, which hides its rows.
-func (g *group) whileVisible(f func() error) error {
-	before := g.r.View.Tenant(g.Tenant)
-	if before.Deletion != nil {
-		return errHidden
-	}
-	err := f()
-	if after := g.r.View.Tenant(g.Tenant); after.Deletion != nil || after.Commanded() != before.Commanded() {
-		return errTenantChanged
-	}
-	return err
-}
+func (e *ShortError) Error() string { return e.Err.Error() }
+func (e *ShortError) Unwrap() error { return e.Err }
 
-func (g *group) query(ctx context.Context, text string, at time.Time) (samples promql.Vector, warnings []string, err error) {
-	ask := func() (err error) {
-		samples, warnings, err = g.r.Query(ctx, g.Tenant, text, at)
-		return err
-	}
-	if err = g.whileVisible(ask); errors.Is(err, errTenantChanged) {
-		err = g.whileVisible(ask)
-	}
-	return samples, warnings, err
+func isShort(err error) bool {
+	_, short := errors.AsType[*ShortError](err)
+	return short
 }

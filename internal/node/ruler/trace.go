@@ -130,7 +130,7 @@ func (g *group) readTrace(ctx context.Context, t *trace, of []*rule) error {
 			alerted = append(alerted, r.name)
 		}
 	}
-	return g.whileVisible(func() (err error) {
+	return g.whileUndeleted(func() []string { return slices.Concat(recorded, alertMetrics) }, func() (err error) {
 		if len(alerted) > 0 {
 			err = g.stream(ctx, &tracing{trace: t, byName: byName, nameLabel: labels.AlertName}, query.OneOf(rows.MetricName, alertMetrics), query.OneOf(labels.AlertName, alerted))
 		}

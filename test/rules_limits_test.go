@@ -39,3 +39,23 @@ rules:
 	f.must(err)
 	require.Positive(t, failed)
 }
+
+func TestARecordingDoesNotReadOneThatALimitHasCutShort(t *testing.T) {
+	limits := filepath.Join(t.TempDir(), "limits.yml")
+	require.NoError(t, os.WriteFile(limits, []byte("tenants: {acme: {query_samples: 50, series_per_metric: 1}}\n"), 0o600))
+	f := start(t, harness.Config{NodeFlags: []string{"--limits", limits}}, oneTenant)
+	succeed(t, f.operator("rules", "load", "--tenant", "acme", ruleFile(t, `
+name: g
+interval: 1s
+rules:
+  - {record: large, expr: 'count_over_time(vector(1)[10m:1s])'}
+  - {record: of_large, expr: large or vector(0)}
+  - {record: wide, expr: 'count_values("second", vector(time()))'}
+  - {record: of_wide, expr: count(wide)}
+  - {alert: Wide, expr: wide}
+`)))
+	g := f.awaitGroup("acme", f.victim, "both readers to wait", func(g rulesapi.Group) bool {
+		return strings.Contains(g.Rules[1].LastError, `reads the rule "large"`) && strings.Contains(g.Rules[3].LastError, `reads the rule "wide"`)
+	})
+	require.Empty(t, g.Rules[4].LastError)
+}

@@ -73,10 +73,17 @@ func (c *rulerFlags) newRuler(f front, reads *engine.Engine, cfg *api.Config) fu
 			began := time.Now()
 			samples, warnings, err := reads.Instant(ctx, tenant, text, at)
 			n.Admin.Billing.NoteQuery(tenant, time.Since(began))
+			if engine.TooLarge(err) {
+				return nil, warnings, &ruler.RefusedError{Err: err, Limit: true}
+			}
 			return samples, warnings, refusedIf(err, engine.MayPass, engine.OverLimit)
 		},
 		Record: func(ctx context.Context, tenant string, samples promql.Vector) error {
-			return refusedIf(recorder.Record(ctx, tenant, samples), api.MayPass, api.OverLimit)
+			err := recorder.Record(ctx, tenant, samples)
+			if api.OverSeries(err) {
+				return &ruler.ShortError{Err: err}
+			}
+			return refusedIf(err, api.MayPass, api.OverLimit)
 		},
 		RecordState: func(ctx context.Context, tenant string, samples promql.Vector) error {
 			return refusedIf(recorder.RecordState(ctx, tenant, samples), api.MayPass, api.OverLimit)

@@ -51,9 +51,24 @@ func (r *Recorder) record(ctx context.Context, tenant string, samples promql.Vec
 		err = s.save(q)
 	}
 	if result := (outcome{saved: q.samples + q.histograms, rejects: q.collector.Rejects()}); err == nil && result.rejects.Len() > 0 {
+		for reason := range result.rejects.Counts() {
+			if reason == parse.TooManySeries || reason == parse.TooManyOfMetric {
+				return seriesLimitError(result.summary())
+			}
+		}
 		return errors.New(result.summary())
 	}
 	return err
+}
+
+type seriesLimitError string
+
+func (e seriesLimitError) Error() string { return string(e) }
+
+// OverSeries reports whether a limit on series has rejected some of a write's rows.
+func OverSeries(err error) bool {
+	_, over := errors.AsType[seriesLimitError](err)
+	return over
 }
 
 // OverLimit reports whether a write failed because its tenant is over its rate.

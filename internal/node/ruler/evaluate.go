@@ -205,6 +205,10 @@ func (p *pass) ask(ctx context.Context, i int) (promql.Vector, error) {
 	err := p.interrupted(ctx)
 	for _, j := range r.reads {
 		err = cmp.Or(err, p.awaits(j))
+		// Alerts go on, or all those on a recording would be blind for as long as the tenant is at its limit.
+		if err == nil && r.recording != nil && (isShort(p.results[j].err) || (!p.results[j].evaluated && isShort(p.rules[j].err))) {
+			err = &RefusedError{Err: fmt.Errorf("it reads the rule %.100q, which could not save all its series", p.rules[j].name), Limit: true, waits: true}
+		}
 	}
 	if err == nil && len(r.selectors) > 0 {
 		if why := p.r.RefusesSenders(ctx, p.Tenant); why != nil {

@@ -84,6 +84,9 @@ func OverLimit(err error) bool {
 	return timedOut || Classify(err).Status == http.StatusTooManyRequests
 }
 
+// TooLarge reports whether a query failed because it has passed a limit on its size.
+func TooLarge(err error) bool { return errors.Is(err, errTooLarge) }
+
 // MayPass reports whether a query failed for want of rows, room or time, and so may work later.
 func MayPass(err error) bool {
 	return slices.Contains([]int{http.StatusServiceUnavailable, http.StatusTooManyRequests, statusClientClosed}, Classify(err).Status)

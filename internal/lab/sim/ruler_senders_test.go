@@ -211,6 +211,19 @@ func TestASeriesThatEndedBeforeAnOutageIsNotWaitedFor(t *testing.T) {
 	})
 }
 
+func TestASenderThatFellSilentWellBeforeALongOutageIsNotWaitedFor(t *testing.T) {
+	playQueried(t, func(q *queried) {
+		q.gauge("up", 1)
+		q.load(seenGroup)
+		stopped := q.World.Now()
+		q.delivered = func() time.Time { return stopped }
+		q.Sleep(time.Minute)
+		q.down(time.Minute, q.Hosts...)
+		q.Sleep(time.Minute + takeover)
+		q.oneAtEverySlot("seen", 5*time.Second)
+	})
+}
+
 func TestAlertsWaitForAHeldRecordingThroughItsTakeover(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		q.gauge("up", 1)

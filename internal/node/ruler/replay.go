@@ -197,10 +197,11 @@ func (g *group) count(ctx context.Context, in *input, t *tally) error {
 	}
 	var (
 		series string
-		last   int64 // is the time of its last row, or 0 after a marker
+		// last is the time of its last row, or 0 after a marker, and spacing the time from the row before.
+		last, spacing int64
 	)
 	endSeries := func() {
-		if last != 0 && last >= g.wait.Began-maxSpacing.Milliseconds() {
+		if last != 0 && last >= g.rowTime(g.wait.Began)-spacing-3*lateBy.Milliseconds() {
 			t.stopped = min(t.stopped, last)
 		}
 	}
@@ -221,7 +222,7 @@ func (g *group) count(ctx context.Context, in *input, t *tally) error {
 				continue
 			}
 			// A series with no earlier row may have the longest spacing.
-			if spacing := min(at-last, maxSpacing.Milliseconds()); at <= g.wait.Began && (at > t.latest || (at == t.latest && spacing < t.spacing)) {
+			if spacing = min(at-last, maxSpacing.Milliseconds()); at <= g.wait.Began && (at > t.latest || (at == t.latest && spacing < t.spacing)) {
 				t.latest, t.spacing = at, spacing
 			}
 			t.rows[at/1000]++

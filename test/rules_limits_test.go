@@ -42,7 +42,7 @@ rules:
 
 func TestARecordingDoesNotReadOneThatALimitHasCutShort(t *testing.T) {
 	limits := filepath.Join(t.TempDir(), "limits.yml")
-	require.NoError(t, os.WriteFile(limits, []byte("tenants: {acme: {query_samples: 50, series_per_metric: 1}}\n"), 0o600))
+	require.NoError(t, os.WriteFile(limits, []byte("tenants: {acme: {query_samples: 50, max_global_series_per_metric: 1}}\n"), 0o600))
 	f := start(t, harness.Config{NodeFlags: []string{"--limits", limits}}, oneTenant)
 	succeed(t, f.operator("rules", "load", "--tenant", "acme", ruleFile(t, `
 name: g

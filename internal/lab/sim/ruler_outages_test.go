@@ -126,6 +126,13 @@ var outages = []struct {
 		u.failDisks(length, simdisk.Faults{Hung: true}, u.b)
 		u.c.AwaitServing()
 	}},
+	{"writes that only their router knows to fail", func(u *queued, length time.Duration) {
+		for _, h := range u.Hosts {
+			u.drop(calls(h, "ingest."))
+		}
+		u.Sleep(length)
+		u.heal()
+	}},
 	{"two nodes", func(u *queued, length time.Duration) { u.down(length, u.b, u.c) }},
 	{"groups that change as all nodes return", func(u *queued, length time.Duration) {
 		u.down(length, u.Hosts...)

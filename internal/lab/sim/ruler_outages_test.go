@@ -32,7 +32,7 @@ const (
 	queuedSum    = "sum(count_over_time(sent[2m])) or vector(0)"
 )
 
-func playQueued(t *testing.T, tell func(*queued), changes ...setting) {
+func playQueued(t *testing.T, tell func(*queued)) {
 	t.Helper()
 	playLong(t, func(s *story) {
 		tellQueried(s, func(q *queried) {
@@ -59,7 +59,7 @@ func playQueued(t *testing.T, tell func(*queued), changes ...setting) {
 			stopped = true
 			awaitSender()
 		})
-	}, append(changes, patientControl)...)
+	}, patientControl)
 }
 
 // loadGroups loads one that records, and one that only alerts. Their offset covers the time in which an outage is noticed.

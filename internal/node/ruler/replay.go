@@ -122,7 +122,7 @@ func (g *group) watchSenders(ctx context.Context, now int64) {
 	switch {
 	case reached != math.MaxInt64 && w.isWorthWaitingFor(reached):
 		g.wait = again(g.wait, w.looked, w.looked)
-	case !(blind || unseen) || w.looked-w.ended >= blindOutages*(w.ended-g.wait.Began):
+	case (!blind && !unseen) || w.looked-w.ended >= blindOutages*(w.ended-g.wait.Began):
 	case w.listed && !unseen:
 		// The next answer will show whatever has come meanwhile, so the recordings need only wait for that.
 		g.wait = again(g.wait, w.looked+2*g.betweenLooks()-g.wait.ForRecordings(), w.looked)

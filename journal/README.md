@@ -31,6 +31,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Deleting a tenant is a line in time](deleting-tenants.md) |
 | | [One predicate says whether a row is purged](one-purge-predicate.md) |
 | | [Deleting series](deleting-series.md) |
+| | [Confirming an erasure](confirming-an-erasure.md) |
 | | [Rival controls' rules are joined, or left unconfirmed](rival-rules.md) |
 | | [Upgrades with no stop](rolling-upgrades.md) |
 | | [Leaving cluster version 6 behind](leaving-a-version-behind.md) |

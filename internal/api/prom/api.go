@@ -31,6 +31,8 @@ type API struct {
 	// FindMemos gives metadata and exemplars, and NoteQuery is told the status and the time of each request. Either may be set before the first.
 	FindMemos func(context.Context, memo.Query) (_ memo.Batch, warnings []string, _ error)
 	NoteQuery func(tenant string, status int, took time.Duration)
+	// Withholds, if set, reports whether a tenant has series dropped, renamed or deleted. It too is set before the first.
+	Withholds func(tenant string) bool
 	// Queries, if set, lists the running ones with what TokenID says of each. Blocked, if set, refuses some. They too are set before the first.
 	Queries *inflight.Service
 	TokenID func(*http.Request) string

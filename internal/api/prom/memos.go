@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"time"
 
 	jsoniter "github.com/json-iterator/go"
 	"github.com/prometheus/prometheus/model/labels"
@@ -51,6 +52,11 @@ func (a *API) metadata(c *call) error {
 		if err != nil {
 			return err
 		}
+		if len(found.Metadata) > 0 && a.Withholds != nil && a.Withholds(view.Tenant) {
+			if found.Metadata, err = a.ofStoredMetrics(ctx, c, view, found.Metadata); err != nil {
+				return err
+			}
+		}
 		for _, m := range found.Metadata {
 			listed := byMetric[m.Metric]
 			if (listed != nil || limit < 0 || len(byMetric) < limit) && (perMetric <= 0 || len(listed) < perMetric) && !slices.Contains(listed, m) {
@@ -59,6 +65,35 @@ func (a *API) metadata(c *call) error {
 		}
 	}
 	return c.respondWith(2*c.Held(), func(out *jsoniter.Stream) { out.WriteVal(byMetric) })
+}
+
+// metadataSpan is how lately a metric must have had a row for ofStoredMetrics.
+const metadataSpan = time.Hour
+
+// familySuffixes are what a series' name may add to that of its metadata.
+var familySuffixes = []string{"", "_total", "_info", "_created", "_bucket", "_count", "_sum", "_gcount", "_gsum"}
+
+// ofStoredMetrics leaves out the metadata of the metrics that have no recent row. Remote write 1.0
+// sends it apart from the series, so only the rows can show whether a list or a deletion takes a metric.
+func (a *API) ofStoredMetrics(ctx context.Context, c *call, view engine.View, all []memo.Metadata) ([]memo.Metadata, error) {
+	now, err := a.engine.Now(ctx)
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	req := c.Request(now.Add(-metadataSpan).UnixMilli(), now.Add(metadataSpan).UnixMilli())
+	req.Tenant = view.Tenant
+	names, gaps, err := c.Reader().LabelValues(view.Context(ctx), req, rows.MetricName)
+	if err != nil {
+		return nil, c.Failure(ctx, err)
+	}
+	c.NoteGaps(gaps)
+	slices.Sort(names)
+	return slices.DeleteFunc(all, func(m memo.Metadata) bool {
+		return !slices.ContainsFunc(familySuffixes, func(suffix string) bool {
+			_, stored := slices.BinarySearch(names, m.Metric+suffix)
+			return stored
+		})
+	}), nil
 }
 
 func (a *API) exemplars(c *call) error {

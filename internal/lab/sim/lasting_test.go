@@ -359,8 +359,8 @@ func TestGroupsAndLimitsStayMarkedWhenTheirDoubtExpires(t *testing.T) {
 	playLibrary(t, func(l library) {
 		limits := l.StartLimits()
 		l.loseOnTwoDisks(func() {
-			l.NoError(l.rulers.Load(l.a, "lost"))
 			l.NoError(limits.Set(l.a))
+			l.NoError(l.rulers.Load(l.a, "lost")) // last, since the narrowing below is wrong if the group records a row
 		})
 		old := l.World.Now().Add(-40 * oneDay)
 		l.NoError(l.Accept(l.c, adminapi.AcceptRequest{All: true, From: old, To: old}))

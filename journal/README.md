@@ -7,6 +7,7 @@ are those of the code at the time. The [manual](../docs/README.md) states the pr
 repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 
 [`bugs`](bugs) has a page for each bug that has been worked on since d3e39d4: who found it, how it showed, its cause, the fix, its cost and its test.
+[The work on 0.9.0](round-0.9.md) counts the bugs that were found, fixed and left open for that release.
 [What the records admitted](what-the-records-admitted.md) gives the end of each fault that these pages had left standing, or that was only suspected.
 [Contradictions in the manual](contradictions-in-the-manual.md) gives a verdict on each that a review of 0.7.0 found.
 
@@ -36,6 +37,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Upgrades with no stop](rolling-upgrades.md) |
 | | [Leaving cluster version 6 behind](leaving-a-version-behind.md) |
 | | [Placement](placement.md) |
+| | [One rule for where copies may go](where-copies-may-go.md) |
 | | [Joining shards](joining-shards.md) |
 | | [Where shelves go](shelves.md) |
 | | [Health from evidence](health.md) |
@@ -93,6 +95,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Fewer wake-ups, shared shipments and cheaper first meetings](fewer-wake-ups.md) |
 | | [Keeping one tenant from hurting the rest](limits.md) |
 | | [Limits for the whole cluster](cluster-limits.md) |
+| | [Trustees of the limits](trustees-of-the-limits.md) |
 | | [Usage is a book that any node may keep](usage-as-rows.md) |
 | | [An audit that never stops an operator](audit.md) |
 | | [Relabelling at the door](relabelling.md) |
@@ -128,6 +131,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Stand-ins only log](parked-writes.md) |
 | | [A merge barrier, and no write id on rows](barrier-or-row-ids.md) |
 | | [Backups by extent, restores by block](backups.md) |
+| | [Restores and deleted series](restores-and-deleted-series.md) |
 | | [A place's backups form histories](backup-histories.md) |
 | | [A mark ends only on evidence](marks-end-on-evidence.md) |
 | Querying | [Reading one replica, vouched for by two](reading-one-replica.md) |

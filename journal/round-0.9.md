@@ -1,0 +1,76 @@
+# The work on 0.9.0
+
+This release only fixes bugs. Each has a page in [bugs](bugs). The kinds below are model-labelled.
+
+## First landing: lost rows and wrong answers
+
+It begins at 388168da, raises the cluster version to 9, and deletes what served only version 7.
+
+### Found, fixed and open
+
+| Source | Found | Fixed | Open |
+|---|---|---|---|
+| Independent tests of 0.8.0: copies and logs | 14 | 14 | 0 |
+| Healing and status | 11 | 11 | 0 |
+| Relabelling and erasure | 16 | 15, and one in part | 0 |
+| Restores | 9 | 9 | 0 |
+| Rules and bills | 12 | 11 | 1 |
+| The limits of load | 13 | 7 | 6 |
+| nginx, alerts, the audit and clients | 21 | 16 | 5 |
+| Three new independent tests of 0.8.0: a record of clients, the core, and connectors | 23 | 23 | 0 |
+| Three independent tests of the fixes | 9, of which 8 were caused by a fix | SECOND_FIXED | SECOND_OPEN |
+
+Of the bugs that 0.8.0 admitted, these are fixed: `same-hash-sample`, `misread-tail-after-power-cut`, `purge-takes-a-misread-log`, `short-until-a-witness-returns`, `old-disk-repeats-a-purge`,
+`start-waits-for-an-absent-node`, `false-hole-window-grew`, `flapping-node-cancels-each-rebuild` and `erased-label-stays-in-the-log`. Seed 80131611 was a bug of the product, and is fixed too.
+
+REGRESSIONS
+
+### Where the result is less than it looks
+
+- **Restores did not get smaller.** A restore still filters rows, and does not carry deletions. A new command, `stemma series repeat`, does that, and the two scripts about corrected rows hold because a restore without it exits 1. [The page](restores-and-deleted-series.md) says why.
+- **The ruler still guesses in part.** A full restart and a rule's own refusals are judged for each group. After a rate limit, a reader in another group can record one old row, and an alert that counts rows over a gap still fires.
+- **Limits still lapse** with too few [trustees](trustees-of-the-limits.md), and before the finish. Changes of rule groups still get 503s while the limits' shard is unreadable.
+- **A cluster's first day is now always marked.** That alone would make the scripts about a drain and a clean stop hold, so their figures were read too: 100% of the bytes, and 12 of 12 queries. It leaves the script for `usage-of-a-lost-start` with no scene. That bug is open, and its test still shows it.
+- **A deletion's selectors** stay in the policy and in backups unless `redact=true` is given. An admin token sees the texts of queries that are made after a purge, and the manual now says so, which is a weaker promise.
+- **The simulator's disks lie** in two seeded tests of their own, and not in the storms of `TestSeeds`.
+- [Some fault tests changed](changed-tests-0.9.md), and the independent readers call several of them weaker.
+
+### Open with no marked test
+
+- `zone-cut-at-advised-load`, `tenants-list-takes-half-a-minute` and `receiver-evicted-after-a-backfill`, which need load. The collapses at the limits that 0.8.0 admitted were not worked on either.
+- `huge-restore-breaks-control`, `audit-entry-on-one-disk`, `abandoned-call-undoes-a-later-one`, `hangs-that-pass-the-probe`, a rule's stale marker for a deleted series, and the cap of 100 deletions were not touched.
+- Giving up an unreadable file still rests on a census of indexes. Control does not rebuild a keeper whose bucket is gone for good.
+- One evicted slow node holds up a second one's eviction. Two machines that die together in a fleet of under twenty still set the brake.
+
+### Not traced
+
+- Seed 7042 of `TestReturnSeeds`, one of 80 fresh ones, was still fetching after ten minutes, a block in each cycle.
+- `TestANodeRestartsAndTakesWritesWhileS3IsAway` hung once at its first write, on a crowded host. All three nodes were retrying to label their buckets.
+- The script for a returning node with rot reports a bug in its `--one` form. It counts any logged damage, and that damage was mended before the deletion. Nobody else has confirmed that reading.
+- One of three small rebuilds took 16 s, against 6 to 8 for the others and for 0.8.0.
+- `query-nil-dereference` did not show in 102,000 requests under faults.
+
+### What no independent test reached
+
+The fixes of rules, restores and erasure landed too late for one, as did those of the bugs that the fixes caused. Nobody aimed at backups, drains and the other tools of an operator, or at the limits of load.
+Postponed starts, crashes at each new step and bills across midnight were not tried. No run of 2,000 fresh seeds was made: about 1,700 of several kinds ran on earlier commits.
+
+### What the fixes cost a heal
+
+```sh
+stemma bench heal --fault kill --backlog 1000 --span 10 --before 10 --window 4s --requests 1000 --pooled --node-cores 4 --check-rows 200000 --tenants 200
+```
+
+The two builds ran in turn on an idle machine with 32 cores. Each run healed three times, and ended with the proof by wiping, on a sample of 200,000 rows. No request failed.
+d797478a has the fixes of copies, logs, placement and limits, but not those of rules, restores and erasure. Its third run waited 37 s for the host's CPUs, and the others under a second.
+
+| | 388168da | d797478a |
+|---|---|---|
+| Seconds to heal | 0.42; 0.44; 0.42 | 0.43; 0.44; 0.49 |
+| Write p99 in ms, calm and healing | 6.3, 7.4; 4.9, 11.1; 3.8, 9.1 | 5.1, 13.8; 4.3, 10.7; 3.8, 17.7 |
+| Query p99 likewise | 5.8, 5.6; 4.7, 7.5; 4.0, 5.8 | 5.1, 9.6; 4.5, 7.1; 3.9, 9.7 |
+| Rows for a CPU-second in the calm | 25,800; 28,000; 29,300 | 26,000; 25,900; 26,600 |
+
+The heal's p99 looks worse, by up to twice in two of the three pairs, and the cause is not traced. Dense nodes were not measured. [Reading back](reading-back.md) has the cost to a node that returns to its rebuild.
+
+The two worst runs of a lost zone on 0.8.0 are lost, but for the summaries that are now in [the manual](../docs/performance.md#on-one-machine).

@@ -11,4 +11,4 @@ From version 7 on, a purge is meant to outlive its branch (`History.Firm`), so t
 One thing stays as in 0.7.1. If the operator then undoes the deletion, the old disk still lacks the rows that it erased, under the same extents. In one of three runs, and one of five of 0.7.1, a query through that node had none of them.
 Those answers were marked partial, but only because the same events had raised a doubt. So the guarantees say to empty such a disk.
 
-Release 0.9.0 [fixed both](undone-purge-on-an-old-disk.md).
+Release 0.9.0 [fixed the first, and most of the second](undone-purge-on-an-old-disk.md).

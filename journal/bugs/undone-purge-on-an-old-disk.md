@@ -8,4 +8,6 @@
   A start whose disk has purged more than the policy says sets those keys and days aside as damage, and repair fetches them. A running node that hears of such a policy exits, so that no erasing is under way.
   Dropping the parts would have been simpler, but they can have other rows that no other disk has.
 - **Test.** `TestADiskFromAfterAPurgeNeitherRepeatsItNorHidesWhatItLacks`.
-- **Cost.** That disk fetches all of the tenant's rows on those days, even after a deletion of a few series. Writes there that it alone had become a hole.
+- **Cost.** That disk fetches all of the tenant's rows on those days, even after a deletion of a few series.
+- **Still open.** Writes that the disk alone had [first became a hole](denied-purge-discards-the-last-copy.md). It now takes such a part back whole, with its claim to writes that a peer has in full.
+  After an undo, the replicas then differ in the purged rows, as in 0.8.0, and nothing says so. `TestKnownAnUndonePurgeIsMadeGoodInAPartWithALastCopy` shows that. A fix would take back only the writes that nobody else has.

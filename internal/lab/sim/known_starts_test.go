@@ -9,24 +9,11 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 )
 
-func TestKnownAPurgeThatIsConfirmedAgainCostsNoOtherRows(t *testing.T) {
-	knownbug.Fails(t, "denied-purge-discards-the-last-copy", "a purge that the cluster has not kept", func(t *testing.T) {
+func TestKnownAnUndonePurgeIsMadeGoodInAPartWithALastCopy(t *testing.T) {
+	knownbug.Fails(t, "undone-purge-on-an-old-disk", `three copies, but only \[n\d\] have .*leaked@`, func(t *testing.T) {
 		play(t, func(s *story) {
-			s.saveParts(1, s.Hosts...)
-			s.c.Kill()
-			s.saveParts(1, s.a, s.b)
-			s.DeleteMarker()
-			s.Error(s.CleanSeries(s.a, s.Series[0].Tenant), "c cannot show that it has erased them")
-			s.Sleep(time.Minute)
-
-			s.cutPower()
-			s.b.Wipe()
-			s.loseControl()
-			s.startAll(s.Hosts...)
-			s.Sleep(time.Minute)
-			s.confirm(false)
-			s.Sleep(time.Minute)
-			s.Empty(s.Holes(s.a).Holes)
+			s.NoError(s.UndoSeries(s.takeBackAPurge(true)))
+			s.unaided()
 		}, partsOnly, func(s *sim.Settings) { s.SeriesDeletions = true })
 	})
 }

@@ -82,3 +82,42 @@ func TestANodeThatRanOnWhileADeletionOfSeriesWasRolledBackFetchesTheirRows(t *te
 		s.unaided()
 	}, partsOnly, oneControl, patientControl, func(s *sim.Settings) { s.SeriesDeletions = true })
 }
+
+// takeBackAPurge has a rebuild deny a purge of the marker that only a remembers. That disk has the last copy of rows
+// of the other series. If merged, those share a part with a write that c has too, with the marker's row still in it.
+func (s *story) takeBackAPurge(merged bool) *sim.Deletion {
+	s.saveParts(1, s.Hosts...)
+	s.c.Kill()
+	s.NoError(s.Write(s.a, s.NewRows(s.World.Now(), s.Series[1:]...)))
+	s.NoError(s.a.Flush())
+	if merged {
+		s.compact(s.a)
+	}
+	deletion := s.DeleteMarker()
+	s.Error(s.CleanSeries(s.a, s.Series[0].Tenant), "c cannot show that it has erased them")
+	s.Sleep(time.Minute)
+
+	s.cutPower()
+	s.b.Wipe()
+	s.loseControl()
+	s.startAll(s.Hosts...)
+	s.Sleep(time.Minute)
+	s.Empty(s.Holes(s.a).Holes)
+	s.dismiss()
+	return deletion
+}
+
+func TestAPurgeThatIsTakenBackCostsNoOtherRows(t *testing.T) {
+	for name, tell := range map[string]func(*story){
+		"confirmed":         func(s *story) { s.takeBackAPurge(false); s.confirm(false) },
+		"confirmed, merged": func(s *story) { s.takeBackAPurge(true); s.confirm(false) },
+		"undone":            func(s *story) { s.NoError(s.UndoSeries(s.takeBackAPurge(false))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				tell(s)
+				s.unaided()
+			}, partsOnly, func(s *sim.Settings) { s.SeriesDeletions = true })
+		})
+	}
+}

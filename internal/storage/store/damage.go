@@ -133,7 +133,7 @@ func (s *Store) tombstoneForDamage(f finding) (index.Day, bool) {
 // can be read again, as after a good copy was put in its place.
 func (s *Store) regaining(f finding) (index.Day, bool) {
 	p := f.part
-	if !f.complete || !p.Quarantined || p.erased() || p.file.part != p {
+	if !f.complete || !p.Quarantined || p.erased() && !p.file.lastResort || p.file.part != p {
 		return index.Day{}, false
 	}
 	e := p.whole().ClipTo(p.whole().Keys().Subtract(f.bad))

@@ -5,7 +5,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
-// causeErased is that of damage which no reading shows, and so no reading ends.
+// causeErased is that of damage which no reading shows. So a reading ends it only after resortTo.
 const causeErased = "this disk has erased rows for a purge that the cluster has not kept"
 
 // LoseErased takes out of held every write from which some purges may have erased rows, so that repair fetches those again.
@@ -29,6 +29,18 @@ func (s *Store) LoseErased(purges tenant.Purges) error {
 	}
 	_, err := s.record(findings)
 	return err
+}
+
+// resortTo lets the next reading take back the erased ones among some parts, whose writes nobody else seems to have.
+// They lack only rows that an operator has purged, and a hole would take all the others too.
+func (s *Store) resortTo(parts []*Part) {
+	s.locked(func() {
+		for _, p := range parts {
+			if p.erased() {
+				p.file.lastResort = true
+			}
+		}
+	})
 }
 
 // erased reports whether the part has lost keys in that way.

@@ -26,6 +26,9 @@ var startBugs = []bug{
 	{"rule 17: a disk holds the rows that it has erased", "TestADiskFromAfterAPurgeNeitherRepeatsItNorHidesWhatItLacks", []edit{
 		{"node/member/tenants.go", "if len(spared) == 0 {", "if len(spared) >= 0 {"},
 	}},
+	{"rule 17: an erased part stays aside with the last copy", "TestAPurgeThatIsTakenBackCostsNoOtherRows", []edit{
+		{"storage/store/spared.go", "p.file.lastResort = true", "p.file.lastResort = false"},
+	}},
 	{"hangs: one hung file fails the reads of all", "TestAPartThatHangsWhileItIsFetchedHarmsNoOther", []edit{
 		{"sys/disk/waiter.go", "if w.hung[name] > 0 {\n\t\terr = errHung", "if w.allHung > 0 {\n\t\terr = errHung"},
 	}},

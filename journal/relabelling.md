@@ -36,6 +36,7 @@ A run is the rows that one origin has sent without a pause, with the step betwee
 |---|---|---|
 | Is new, or has missed a scrape | It takes over | A successor and a failback look like this. So does the first row of a second live sender, and nothing can tell them apart yet. |
 | Goes on at its own step | Refused, until the holder sends a stale marker or is overdue | It never paused, so the holder's rows lie between two of its scrapes. |
+| Was being refused, and has paused briefly | The same | Otherwise [one missed scrape](bugs/rejected-series-takes-over-after-a-miss.md) would give it the series. |
 | Is new, while another is being refused | The same | Otherwise 40 live senders, too many to remember, would each seem a successor. |
 
 The holder is overdue after its step and a half, and at least 10 s more than its step. Prometheus holds rows for up to 5 s, so with less slack two live senders would swap the series whenever one's batch came first.

@@ -23,6 +23,8 @@ const (
 	// unknownStepMillis stands for the step of an origin that has sent one row. Prometheus scrapes at least so often.
 	unknownStepMillis = 120_000
 	minStepMillis     = 1_000
+	// maxPauseMillis is the most that a long refusal adds to the pause that it outlasts.
+	maxPauseMillis = 300_000
 )
 
 // history is who has sent one stored series, and for which times.
@@ -49,6 +51,13 @@ type run struct {
 func (r *run) goesOn(t int64, step int32, slack int64) bool {
 	usual := int64(cmp.Or(step, unknownStepMillis))
 	return !r.ended && t-r.last <= usual+max(usual/2, slack)
+}
+
+// staysRival reports whether a refused run's origin has only missed some scrapes by t. A failed one leaves a stale marker, so that does not count.
+// It may miss about as many as were refused, so that a short overlap at a failover does not cost the failback a row.
+func (r *run) staysRival(t int64, step int32) bool {
+	usual := int64(cmp.Or(step, unknownStepMillis))
+	return r.refused && t-r.last <= min(r.last-r.first, maxPauseMillis)+2*usual+max(usual/2, jitterMillis)
 }
 
 // stepAt returns the origin's step once it has a row at t. One pause, or one early row, changes it by no more than a factor of two.
@@ -152,9 +161,13 @@ func (h *history) take(origin uint32, t int64, guess int32) bool {
 	refused := holder != nil && holder.origin != origin && (t <= holder.last || h.takesTurns(own, holder, t))
 	step := own.stepAt(t)
 	h.step = cmp.Or(step, h.step)
-	if own != nil && own.refused == refused && (refused || own == holder) && own.goesOn(t, cmp.Or(own.step, guess), jitterMillis) {
+	if own != nil && refused && own.staysRival(t, cmp.Or(own.step, guess, holder.step)) {
+		own.last, own.step, own.ended = t, step, false
+		return false
+	}
+	if own != nil && own == holder && own.goesOn(t, cmp.Or(own.step, guess), jitterMillis) {
 		own.last, own.step = t, step
-		return !refused
+		return true
 	}
 	if own != nil && own.refused {
 		own.ended = true
@@ -170,8 +183,10 @@ func (h *history) takesTurns(own, holder *run, t int64) bool {
 	if !holder.goesOn(t, min(cmp.Or(holder.step, step, h.step), cmp.Or(step, holder.step, h.step)), lagMillis) {
 		return false
 	}
-	if own != nil && own.goesOn(t, cmp.Or(own.step, holder.step, step), jitterMillis) {
-		return true
+	if own != nil {
+		if usual := cmp.Or(own.step, holder.step, step); own.goesOn(t, usual, jitterMillis) || own.staysRival(t, usual) {
+			return true
+		}
 	}
 	return slices.ContainsFunc(h.runs, func(r run) bool {
 		return r.refused && r.first <= t+lagMillis && r.goesOn(t, cmp.Or(r.step, holder.step, h.step), jitterMillis)

@@ -168,6 +168,41 @@ func TestARefusedSenderTakesOverWhenTheOtherEnds(t *testing.T) {
 	}
 }
 
+func TestARefusedSenderGainsNothingByMissedScrapes(t *testing.T) {
+	rapid.Check(t, func(rt *rapid.T) {
+		d, step := newDoor(t), drawStep(rt)
+		offset, marks := rapid.Int64Range(1, step-1).Draw(rt, "offset"), rapid.Bool().Draw(rt, "failed scrapes leave markers")
+		require.Empty(rt, d.send(scrapes(1, 0, step, 8)...))
+		require.Len(rt, d.send(scrapes(2, offset, step, 7)...), 7)
+		sent, missed := scrapes(1, 8*step, step, 40), int64(0)
+		for _, r := range scrapes(2, offset+7*step, step, 40) {
+			if missed >= min(5, 1+300_000/step) || !rapid.Bool().Draw(rt, "misses") {
+				sent, missed = append(sent, r), 0
+			} else if missed++; marks && missed == 1 {
+				r.marker = true
+				sent = append(sent, r)
+			}
+		}
+		for _, batch := range batches(rt, sent) {
+			refused := d.send(batch...)
+			for _, r := range batch {
+				require.Equal(rt, r.origin == 2, slices.Contains(refused, r), "%+v", r)
+			}
+		}
+	})
+}
+
+func TestAFailbackLosesNoRowToAnEarlierOverlap(t *testing.T) {
+	const step = 15_000
+	for _, c := range []struct{ overlap, away int }{{1, 3}, {2, 4}, {8, 10}, {100, 24}} {
+		d := newDoor(t)
+		require.Empty(t, d.send(scrapes(1, 0, step, 10)...))
+		require.Empty(t, d.send(scrapes(2, 9*step+1000, step, c.overlap+c.away)...))
+		require.Len(t, d.send(scrapes(1, 10*step, step, c.overlap)...), c.overlap)
+		require.Empty(t, d.send(scrapes(1, int64(9+c.overlap+c.away)*step, step, 5)...), "%+v", c)
+	}
+}
+
 func TestOthersMaySendThePastOnlyWhereItIsEmptyOrDeleted(t *testing.T) {
 	const minute = 60_000
 	d := newDoor(t)

@@ -95,6 +95,34 @@ func TestAChangeThatFewNodesHaveIsNotConfirmed(t *testing.T) {
 	}, nodes(6))
 }
 
+func TestDrainedNodesNeitherBlockAChangeOfLimitsNorHideIt(t *testing.T) {
+	play(t, func(s *story) {
+		limits := s.StartLimits()
+		members, others := s.byLimits()
+		s.NoError(limits.Set(members[0]))
+		for _, h := range others {
+			s.NoError(s.Drain(h.ID, false))
+		}
+		s.Converge()
+		for _, h := range others {
+			h.Kill()
+		}
+		s.NoError(limits.Set(members[0]))
+
+		// They are most of the trustees, and come back with their old copies.
+		for _, h := range members {
+			h.Kill()
+		}
+		for _, h := range others {
+			h.Start()
+		}
+		others[0].AwaitServing()
+		s.Sleep(5 * time.Second)
+		s.Equal(quota.Value("1"), limitOn(others[0]))
+		s.False(s.confirms(others[0]))
+	}, nodes(9))
+}
+
 func TestOldValuesOfLimitsAreReadOnce(t *testing.T) {
 	play(t, func(s *story) {
 		limits := s.StartLimits()

@@ -212,7 +212,7 @@ func (v *View) Bulk() Bulk {
 	return v.bulk
 }
 
-// Orders returns the operators' latest, which the node only keeps for a rebuild.
+// Orders returns the operators' latest, which the node also keeps for a rebuild.
 func (v *View) Orders() wire.Orders {
 	v.mu.RLock()
 	defer v.mu.RUnlock()

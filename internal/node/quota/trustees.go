@@ -45,6 +45,12 @@ func (s *Service) trustees() (all []quorum.NodeID) {
 	return all
 }
 
+// draining reports whether a node is being drained, or has been. It may be stopped, so changes do without it, and it vouches for none.
+// It keeps its place among the trustees, so that a confirmation still meets the changes from before the drain.
+func (s *Service) draining(n quorum.NodeID) bool {
+	return slices.Contains(s.cfg.View.Orders().Draining, n)
+}
+
 func (s *Service) serveShare(ctx context.Context, req *shareRequest) (*shareReply, error) {
 	if err := s.recall(ctx); err != nil {
 		return nil, err
@@ -53,7 +59,7 @@ func (s *Service) serveShare(ctx context.Context, req *shareRequest) (*shareRepl
 		return nil, err
 	}
 	r := s.replica.Load()
-	reply := &shareReply{Own: r.own, Differs: r.digest != req.Digest || r.known != req.Known}
+	reply := &shareReply{Own: r.own && !s.draining(s.cfg.View.Self()), Differs: r.digest != req.Digest || r.known != req.Known}
 	var err error
 	switch {
 	case req.Keep && (!reply.Differs || len(req.Bytes) > 0):
@@ -91,14 +97,14 @@ func (s *Service) askEach(ctx context.Context, nodes []quorum.NodeID, enough int
 	return int(succeeded.Load())
 }
 
-// tellTrustees returns once half of them have stored all that this node knows.
+// tellTrustees returns once half of those that are not draining have stored all that this node knows.
 func (s *Service) tellTrustees(ctx context.Context) error {
 	if s.cfg.View.ClusterVersion() < compat.V9 {
 		return nil
 	}
 	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, loadTimeout)
 	defer cancel()
-	r, trustees := s.replica.Load(), s.trustees()
+	r, trustees := s.replica.Load(), slices.DeleteFunc(s.trustees(), s.draining)
 	needed, encode := (len(trustees)+1)/2, sync.OnceValues(r.encode)
 	stored := s.askEach(ctx, trustees, needed, func(ctx context.Context, n quorum.NodeID) bool {
 		req := &shareRequest{Digest: r.digest, Known: r.known, Keep: true}
@@ -141,7 +147,7 @@ func (s *Service) askTrustees(ctx context.Context) (Standing, error) {
 			return false
 		}
 		answered.Add(1)
-		return reply.Own && !slices.Contains(doubted, n)
+		return reply.Own && !slices.Contains(doubted, n) && !s.draining(n)
 	})
 	switch noneHasIt := len(trustees) > 0 && int(answered.Load()) == len(trustees); {
 	case vouched >= needed && hidden == nil:

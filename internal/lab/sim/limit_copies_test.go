@@ -176,6 +176,19 @@ func TestANodeThatMissedAChangeLooksBeforeItsNextWrite(t *testing.T) {
 	})
 }
 
+func TestANodeThatIsUpgradedWhileTheLimitsAreInDoubtTakesWrites(t *testing.T) {
+	play(t, func(s *story) {
+		s.loseOnTwoDisks(func() { s.NoError(s.StartLimits().Set(s.a)) })
+		s.drop(func(p simnet.Packet) bool { return p.Method == "quota.share" && p.To != s.c.Addr }) // as if the others ran 0.8.0
+		s.c.Kill()
+		s.c.Disk.Delete(sim.DataDir, quota.FileName)
+		s.c.AwaitServing()
+		s.Sleep(5 * time.Second)
+		s.Equal(quota.Old, s.c.Node.Quota.Standing())
+		s.False(s.confirms(s.c))
+	}, noSeals, beforeTheFinish)
+}
+
 // Release 0.8.0 keeps no copy, and gives none, so the first nodes to be upgraded can get none.
 func TestANodeWithNoCopyOfUnsettledLimitsTakesWrites(t *testing.T) {
 	play(t, func(s *story) {

@@ -137,6 +137,7 @@ func (s *Service) askTrustees(ctx context.Context) (Standing, error) {
 			doubted = append(doubted, rec.Voters()...)
 		}
 	}
+	upgradedInDoubt := hidden != nil && len(doubted) > 0
 	hidden = cmp.Or(hidden, restored)
 	var answered atomic.Int64
 	needed := len(trustees)/2 + 1
@@ -152,7 +153,7 @@ func (s *Service) askTrustees(ctx context.Context) (Standing, error) {
 	switch noneHasIt := len(trustees) > 0 && int(answered.Load()) == len(trustees); {
 	case vouched >= needed && hidden == nil:
 		return Confirmed, nil
-	case s.replica.Load().known || noneHasIt || restored != nil: // in the last two cases, waiting would bring none
+	case s.replica.Load().known || noneHasIt || restored != nil || upgradedInDoubt: // in all but the first case, waiting would bring none
 		return Old, cmp.Or(hidden, errTooFewTrustees)
 	default:
 		return Unread, errTooFewTrustees

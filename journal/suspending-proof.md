@@ -28,7 +28,8 @@ Every byte that can be read is the same in both histories, so a design that heal
 
 For that to be rare, a count must be in several zones. Witnesses were the partners whose ids came next, and all three could share one. `quorum.Witnesses` now takes them from the whole roster, a zone and a machine at a time.
 
-**Cost.** Two nodes in different zones that are dead and not forgotten now hold up a power cut's recovery, in the shards with two members that both witness. In a cluster of up to nine nodes that is every shard. Forgetting either ends it.
+**Cost.** Two nodes in different zones that die in a power cut, or before they are replaced, hold up its recovery in the shards with two members that both witness. In a cluster of up to nine nodes that is every shard. Forgetting either ends it.
+At first that held for [nodes that were replaced long before](bugs/power-cut-waits-for-dead-nodes.md) too. Control now relieves those as witnesses.
 
 ## The whole roster on every disk
 

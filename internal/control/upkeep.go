@@ -109,6 +109,7 @@ func (u *upkeep) round(ctx context.Context, s *state) {
 	u.takeShelves(ctx, s, shelves, plan)
 	u.returnSeats(ctx, s, fleet.Nodes)
 	u.storeWaits(ctx, s, fleet.Nodes)
+	u.relieveWitnesses(ctx, s, fleet.Nodes)
 }
 
 // takeSeats commits the steps for shards, along with the routine work if that is due.

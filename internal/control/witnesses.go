@@ -29,8 +29,8 @@ func (s *state) openStarts(old *nodeEntry, reg *wire.Registration) []wire.OpenSt
 		Last: wire.LodgedCount{Node: id, Disk: reg.Disk, Generation: s.Generation, Start: old.Start, Commits: reg.Commits},
 		Seen: min(reg.Seen, s.Epoch), Unheard: slices.Clip(reg.Unheard),
 	}
-	for _, w := range quorum.Witnesses(reg.Node, s.roster()) { // an old disk has an old roster
-		if len(reg.Heard)+len(reg.Unheard) > 0 && !slices.Contains(reg.Heard, w.ID) && !slices.Contains(o.Unheard, w.ID) {
+	for _, w := range s.witnessesSince(reg) { // an old disk has an old roster
+		if len(reg.Heard)+len(reg.Unheard)+len(reg.Relieved) > 0 && !slices.Contains(reg.Heard, w.ID) && !slices.Contains(o.Unheard, w.ID) {
 			o.Unheard = append(o.Unheard, w.ID)
 		}
 	}

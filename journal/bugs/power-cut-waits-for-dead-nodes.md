@@ -1,13 +1,10 @@
-# After a power cut, queries wait for two nodes that were replaced long before (open)
+# After a power cut, queries waited for two nodes that were replaced long before
 
-- **Found by** an independent test of [suspended proof](../suspending-proof.md), which names this as a cost. But a power cut with intact disks must heal with no operator, and in release 0.8.0 it does.
-- **How it shows.** Every query gets a 503 until an operator forgets one of the two nodes. Before the power cut, status was converged, with three copies.
-- **To repeat it.**
-  1. Run six nodes in three zones, with `--stand-in-after 2s --replace-after 5s`.
-  2. Kill one node and wait for three copies. Do the same in another zone. Draining and stopping the two has the same result.
-  3. Kill the other processes, remove their seals, and start them.
-
-  With only one node away, queries are whole after a second. In a cluster of nine, one replaced node and the loss of another zone are enough too.
-- **Cause.** `quorum.Witnesses` and `state.suspends` leave out only forgotten nodes. So every start has unheard witnesses in two zones, and no two members prove each other.
-- **A possible fix,** not tried. Have control mark a node that is written off or drained as no witness. Nodes then lodge nothing with it, and a start whose disk has that mark need not hear it.
-- **Test.** `TestKnownAPowerCutHealsBesideTwoNodesThatWereReplaced`.
+- **Found by** an independent test of [suspended proof](../suspending-proof.md), before any release had the bug.
+- **How it showed.** Two nodes in different zones had been replaced or drained, and not forgotten. After a power cut with intact disks, every query got a 503 until an operator forgot one. One such node and a lost zone were enough too.
+- **Cause.** Only a forgotten node ceased to be a witness. So every start had unheard witnesses in two zones, and no two members proved each other.
+- **Fix.** Control marks such a node in the roster as relieved, with the epoch, and nodes lodge nothing with it. A start passes it over only if its disk has the mark that control has. Any count on that node is then from before the disk's time.
+- **Passed over.** Ignoring every node that is written off. It may have taken a count before that, from a member whose old disk starts later.
+- **Tests.** Those of `relieved_witnesses_test.go`, and `TestAStartPassesOverOnlyTheReliefsThatItsDiskKnows`.
+- **Cost.** One transaction of control, and one write of each node's roster, when a node is relieved or reinstated.
+- **Left.** A start with no seal, on a disk from before the reliefs, awaits those nodes until they return or are forgotten. That includes a disk that release 0.8.0 wrote last. Proven partners prove it, but two such members of a shard wait at a later power cut.

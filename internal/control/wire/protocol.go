@@ -114,6 +114,8 @@ type Registration struct {
 	Lodged LodgedCount `cbor:",omitzero"`
 	// Unheard has those that have not answered, and Heard the rest.
 	Unheard, Heard []quorum.NodeID `cbor:",omitempty"`
+	// Relieved has the nodes that the disk knows to be no witnesses.
+	Relieved []quorum.Node `cbor:",omitempty"`
 	// Adrift says that the disk has been away or been replaced since Seal was written.
 	Adrift bool `cbor:",omitempty"`
 	// Blank says that the disk, though it may have an id, has never had a record or a write.

@@ -35,6 +35,8 @@ type Node struct {
 	// Machine is empty if the node counts as a machine of its own.
 	Machine string `cbor:"8,keyasint,omitempty"`
 	Role    Role   `cbor:"9,keyasint,omitempty"`
+	// Relieved is the epoch since which the node is no witness, because it is away and replaced or drained. Otherwise it is 0.
+	Relieved Epoch `cbor:"10,keyasint,omitempty"`
 }
 
 // Record is a shard at one epoch. It never changes once published; edit a Clone.

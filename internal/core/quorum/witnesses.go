@@ -12,7 +12,7 @@ const MaxWitnesses = 8
 // Roles and seats do not matter. They are on other machines, if there are any. The first few are in as many zones, and then on as many
 // machines, as they can be. Among equals, the ids that follow the node's come first, so that all nodes share the work.
 func Witnesses(self Node, roster []Node) (chosen []Node) {
-	others := slices.DeleteFunc(slices.Clone(roster), func(n Node) bool { return n.ID == self.ID || n.Forgotten })
+	others := slices.DeleteFunc(slices.Clone(roster), func(n Node) bool { return n.ID == self.ID || !n.mayWitness() })
 	beside := func(n Node) bool { return n.Site() == self.Site() }
 	if slices.ContainsFunc(others, func(n Node) bool { return !beside(n) }) {
 		others = slices.DeleteFunc(others, beside)
@@ -33,14 +33,16 @@ func Witnesses(self Node, roster []Node) (chosen []Node) {
 	return chosen
 }
 
-// OneFaultSilences reports whether some of a roster's nodes are all in one zone or, if it has no other, on one machine.
+func (n Node) mayWitness() bool { return !n.Forgotten && n.Relieved == 0 }
+
+// OneFaultSilences reports whether some of a roster's nodes are all in one zone or, if no other has a witness, on one machine.
 // A count is lodged in several, so such nodes do not have its only copies unless the other witnesses were away too.
 func OneFaultSilences(silent, roster []Node) bool {
 	if len(silent) == 0 {
 		return true
 	}
 	elsewhere := func(n Node) bool { return !n.Forgotten && n.Zone != silent[0].Zone }
-	if slices.ContainsFunc(roster, elsewhere) {
+	if slices.ContainsFunc(roster, func(n Node) bool { return elsewhere(n) && n.mayWitness() }) {
 		return !slices.ContainsFunc(silent, elsewhere)
 	}
 	return !slices.ContainsFunc(silent, func(n Node) bool { return n.Site() != silent[0].Site() })

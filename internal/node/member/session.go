@@ -166,6 +166,7 @@ func (s *Session) Join(ctx context.Context) error {
 	var registered *wire.Registered
 	witnesses, began := quorum.Witnesses(s.Self, s.remembered.Nodes), s.rt.Uptime()
 	unheard := witnesses
+	req.Relieved = slices.DeleteFunc(slices.Clone(s.remembered.Nodes), func(n quorum.Node) bool { return n.Relieved == 0 || n.Forgotten })
 	err := s.persevere(stopping, "register", func() (err error) {
 		if (boot.Seal == nil || boot.Adrift) && !req.Insists {
 			unheard = s.collectLodged(stopping, unheard, len(witnesses), &req.Lodged, began)

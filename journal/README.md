@@ -7,7 +7,7 @@ are those of the code at the time. The [manual](../docs/README.md) states the pr
 repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 
 [`bugs`](bugs) has a page for each bug that has been worked on since d3e39d4: who found it, how it showed, its cause, the fix, its cost and its test.
-[The work on 0.9.0](round-0.9.md) counts the bugs that were found, fixed and left open for that release.
+[The work on 0.9.0](round-0.9.md) counts the bugs that were found, fixed and left open for that release, and [its changed tests](changed-tests-0.9.md) have a page of their own.
 [What the records admitted](what-the-records-admitted.md) gives the end of each fault that these pages had left standing, or that was only suspected.
 [Contradictions in the manual](contradictions-in-the-manual.md) gives a verdict on each that a review of 0.7.0 found.
 

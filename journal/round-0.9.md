@@ -18,12 +18,19 @@ It begins at 388168da, raises the cluster version to 9, and deletes what served 
 | The limits of load | 13 | 7 | 6 |
 | nginx, alerts, the audit and clients | 21 | 16 | 5 |
 | Three new independent tests of 0.8.0: a record of clients, the core, and connectors | 23 | 23 | 0 |
-| Three independent tests of the fixes | 9, of which 8 were caused by a fix | SECOND_FIXED | SECOND_OPEN |
+| Three independent tests of the fixes | 9, of which 8 were caused by a fix | 7 | 2 |
 
 Of the bugs that 0.8.0 admitted, these are fixed: `same-hash-sample`, `misread-tail-after-power-cut`, `purge-takes-a-misread-log`, `short-until-a-witness-returns`, `old-disk-repeats-a-purge`,
 `start-waits-for-an-absent-node`, `false-hole-window-grew`, `flapping-node-cancels-each-rebuild` and `erased-label-stays-in-the-log`. Seed 80131611 was a bug of the product, and is fixed too.
 
-REGRESSIONS
+Seven of those eight are fixed, three of them with something left:
+
+| Caused by a fix | What is left |
+|---|---|
+| `denied-purge-discards-the-last-copy` | Its fix reopens a narrow case of `undone-purge-on-an-old-disk`, which has a mark. |
+| `power-cut-waits-for-dead-nodes` | By reading, a member with no seal on a disk from before those nodes were relieved still waits for them. That includes an upgrade with reboots, so the changelog says to forget dead nodes first. |
+| `rejected-series-takes-over-after-a-miss` | A rival that pauses for longer than it was refused looks like a failback, and takes over. |
+| `intact-log-keeps-a-deleted-tenant` | All of it. The fix of kept logs stays, since the old bug lost rows. |
 
 ### Where the result is less than it looks
 
@@ -33,7 +40,8 @@ REGRESSIONS
 - **A cluster's first day is now always marked.** That alone would make the scripts about a drain and a clean stop hold, so their figures were read too: 100% of the bytes, and 12 of 12 queries. It leaves the script for `usage-of-a-lost-start` with no scene. That bug is open, and its test still shows it.
 - **A deletion's selectors** stay in the policy and in backups unless `redact=true` is given. An admin token sees the texts of queries that are made after a purge, and the manual now says so, which is a weaker promise.
 - **The simulator's disks lie** in two seeded tests of their own, and not in the storms of `TestSeeds`.
-- [Some fault tests changed](changed-tests-0.9.md), and the independent readers call several of them weaker.
+- Two older scripts, `restore-drops-the-doubt-on-rules` and `restore-hides-lost-groups`, fail in their control runs, which expect rule groups from a plain restore. `finish-day-is-called-complete` and `old-control-keeps-gap-marks` were written for a running 0.7.1.
+- [Some fault tests changed](changed-tests-0.9.md), and the independent readers call several of them weaker. Nobody has checked the change that came with the fix of `denied-purge-discards-the-last-copy`.
 
 ### Open with no marked test
 

@@ -32,6 +32,21 @@ Seven of those eight are fixed, three of them with something left:
 | `rejected-series-takes-over-after-a-miss` | A rival that pauses for longer than it was refused looks like a failback, and takes over. |
 | `intact-log-keeps-a-deleted-tenant` | All of it. The fix of kept logs stays, since the old bug lost rows. |
 
+### The gate and the scripts
+
+The gate failed three jobs on 97c3edaa, with seven stories and one planted bug, all since mended. It passed on ac49d8b7 in 23 minutes, beside other work, and on 6644452c in 20, alone. Only this page and three stray files of a property test have changed since.
+
+The 89 scripts of the independent tests of 0.8.0, all but those on the limits of load, ran on 6644452c. With their triggers 81 hold, and without them 86.
+Five show open bugs: `blocked-queries-refuse-mimirs-keys`, `token-expires-unannounced`, `node-without-control-looks-well`, and the two on nginx's queries. Three set no scene, with or without the trigger:
+
+| Script | Why | In the project |
+|---|---|---|
+| `usage-of-a-lost-start` | It needs a complete first day. | Its marked test |
+| `json-passes-terminal-controls` | It looks for a selector in the audit, which now hides it. It held before that change. | `TestPrintedJSONMeansTheSameAndHasNoControlCharacter` |
+| `clean-stop-loses-running-queries` | On an idle machine its queries have ended before the stop, with 0.8.0 too. It held on busy cores. | `TestACleanStopBillsTheQueriesThatItCutsShort` |
+
+Nobody but their author has checked that those tests are as strict as the scripts.
+
 ### Where the result is less than it looks
 
 - **Restores did not get smaller.** A restore still filters rows, and does not carry deletions. A new command, `stemma series repeat`, does that, and the two scripts about corrected rows hold because a restore without it exits 1. [The page](restores-and-deleted-series.md) says why.
@@ -40,7 +55,7 @@ Seven of those eight are fixed, three of them with something left:
 - **A cluster's first day is now always marked.** That alone would make the scripts about a drain and a clean stop hold, so their figures were read too: 100% of the bytes, and 12 of 12 queries. It leaves the script for `usage-of-a-lost-start` with no scene. That bug is open, and its test still shows it.
 - **A deletion's selectors** stay in the policy and in backups unless `redact=true` is given. An admin token sees the texts of queries that are made after a purge, and the manual now says so, which is a weaker promise.
 - **The simulator's disks lie** in two seeded tests of their own, and not in the storms of `TestSeeds`.
-- Two older scripts, `restore-drops-the-doubt-on-rules` and `restore-hides-lost-groups`, fail in their control runs, which expect rule groups from a plain restore. `finish-day-is-called-complete` and `old-control-keeps-gap-marks` were written for a running 0.7.1.
+- Two older scripts, `restore-drops-the-doubt-on-rules` and `restore-hides-lost-groups`, fail in their control runs, which expect rule groups from a plain restore. `finish-day-is-called-complete` and `old-control-keeps-gap-marks` were written for a running 0.7.1, so their holding beside 0.8.0 shows little.
 - [Some fault tests changed](changed-tests-0.9.md), and the independent readers call several of them weaker. Nobody has checked the change that came with the fix of `denied-purge-discards-the-last-copy`.
 
 ### Open with no marked test

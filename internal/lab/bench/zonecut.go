@@ -10,10 +10,15 @@ import (
 )
 
 // cutZone cuts a zone off, and watches its return for half a hold beyond convergence, in which seats still move.
-// Its clients come back to each of its nodes once that is ready.
+// One survivor flushes in the middle of the cut, as each would every few minutes. The zone's clients come back to each of its nodes once that is ready.
 func (f *fleetRun) cutZone(ctx context.Context) error {
 	const maxSeconds = 15
 	cut := window{from: time.Now()}
+	flushed := make(chan error, 1)
+	go func() {
+		wait(ctx, f.Hold/2)
+		flushed <- f.c.Nodes[0].Admin.Flush(ctx)
+	}()
 	err := f.cutOff(ctx, false, func(ctx context.Context, reconnect func() error) error {
 		sheet := startTimeSheet(ctx, f.c, islandZone)
 		defer sheet.stop()
@@ -39,7 +44,7 @@ func (f *fleetRun) cutZone(ctx context.Context) error {
 		return err
 	}
 	f.phases = []phase{{"cut", cut}, {"return", window{cut.to, wait(ctx, f.Hold/2).to}}}
-	return nil
+	return <-flushed
 }
 
 // addZoneCut records the worst ten seconds of each phase, and of all together. Those of the calm show what chance alone gives.

@@ -7,3 +7,5 @@
 - **Fix.** Every disk has [the whole roster](../suspending-proof.md#the-whole-roster-on-every-disk), and control also asks a node's witnesses whether it runs.
 - **Tests.** Those of `roster_test.go`.
 - **Cost.** About 100 bytes for each node of the cluster, whenever a node stores its records.
+
+This was reported as `control-rebuilt-without-keepers`, `returning-keeper-never-finds-control` and `second-keeper-takes-a-running-id`.

@@ -5,3 +5,5 @@
 - **Cause.** Each call replaced a cancellation by its cause for itself, and the export did not.
 - **Fix.** `API.answer` does that for every call.
 - **Test.** `TestACallThatIsKilledBeforeItsFirstByteSaysSo`.
+
+This was reported as `killed-export-gets-a-499`.

@@ -6,3 +6,5 @@
 - **Fix:** the label is set while the rules run. YAML's decoder reads each scalar as the type of its field, and merges are written out. The two systems use different versions of YAML, which disagree on a key with no value and on a key that comes before a `<<`. Those spellings are refused by name.
 - **Cost:** None. While an upgrade rolls, nodes of 0.8.0 still read the label as empty.
 - **Test:** `TestRulesReadTheTenantsNameAsInMimir`, and `TestADrawnSpellingMeansWhatItDoesToPrometheusAndMimir`, which loads each drawn list as both systems do.
+
+This was reported as `tenant-id-rule-drops-all` and `merge-key-in-a-list-refused`.

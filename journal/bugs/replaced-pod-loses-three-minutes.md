@@ -6,3 +6,5 @@
 - **Fix:** from cluster version 9 it is told each row's time, and refuses only rows that [interleave with another's](../relabelling.md#two-series-that-become-one).
 - **Cost:** about 110 bytes a series in place of 40, and a few more bytes a row in the call to the counter. Of two live senders, the first rows are now taken even if they share a request, unless their times overlap.
 - **Test:** `TestNoSuccessorLosesARow`, `TestLiveSendersDoNotTakeTurns` and `TestAStaleMarkerEndsNoSuccessorsSeries`.
+
+This was reported as `replaced-pod-refused-in-one-request`, `replaced-pod-refused-after-a-restart` and `correction-locks-out-the-sender`.

@@ -6,3 +6,5 @@
 - **Fix.** `stemma series repeat` gives a cluster a backup's deletions under their own ids. A restore reads the cluster's deletions back, and exits 1 if one takes a row that the source shows. [The design](../restores-and-deleted-series.md) has the options.
 - **Cost.** A second region's round has a third command, with an admin token. Each restore reads the blocks that the target's own deletions may reach.
 - **Test.** `TestCorrectedValuesOutliveARestoreAndARollback`, and `TestMarkSeeds`.
+
+This was reported as `second-region-hides-corrected-rows`.

@@ -6,3 +6,5 @@
 - **Fix:** each node is watched by the four nearest before it on other machines, and whom a node watches follows from that.
 - **Cost:** a node may watch up to 15 others on machines of twelve disks. It still calls one in each tick, so it notices a fault of theirs later.
 - **Test:** `TestEveryNodeIsWatchedFromOtherMachines`, over 500 drawn rosters.
+
+This was reported as `unwatched-keeper-gets-nothing`.

@@ -1,0 +1,68 @@
+# A lost zone, before and after the work on 0.9.0
+
+This page has the tables that say where a zone's loss and return spend their time. Each change has a page of its own.
+
+## Before
+
+### 408 nodes with history
+
+An independent test ran 388168da once: 408 nodes with TLS, eight to each of 51 virtual machines of eight cores, with 89 thin days stored and 3 million rows and 3,000 queries a second.
+The hosts withheld 15 to 20% of the CPU, and 45 to 68% from seven machines. A zone was cut off for 120 s, and then fetched 2,786 MB.
+
+| From the return, until a node had 90% of its bytes | Half of the nodes | 90% | The last | The limit |
+|---|---|---|---|---|
+| Seconds | 3.5 | 7.3 | 26.4 | 1.2 |
+
+The limit is those bytes at the 141 MB/s that a plain copy reached on each such machine in an earlier run. Status did not say `three_copies` in the 7.5 minutes that followed, mostly because [stand-ins stayed in two zones](bugs/stand-ins-stay-in-two-zones.md).
+Five of the last fourteen nodes were on the machine that lost most CPU.
+
+| Share of a machine's time | Computing and sending | On disk | Withheld | Idle |
+|---|---|---|---|---|
+| Sources in the calm | 41% | 3% | 15% | 42% |
+| Sources in the return's first 12 s | 58% | 3% | 19% | 20% |
+| Receivers then | 35% | 5% | 16% | 44% |
+
+| Median and p99, ms | Calm | The cut's first 25 s | The return's first 25 s |
+|---|---|---|---|
+| The largest tenant's writes | 119; 248 | 316; 715 | 275; 714 |
+| Its queries | 30; 136 | 97; 626, and 7.3% failed | 100; 545, and 1.9% failed |
+| Others' writes | 14; 86 | 43; 312 | 35; 264 |
+| Their queries | 17; 120 | 36; 302 | 38; 325 |
+
+### 102 dense nodes
+
+[The fourth run of a quarter of the target](the-target.md#the-fourth-run) has the table. In a cut's worst ten seconds, 14% of the largest tenant's writes and 27% of its queries failed, while a mean survivor used under half of its cores.
+All but 8 MB of 12.4 GB were back 12 s after the zone, and `three_copies` held without a lapse from 36 s.
+
+### Six dense nodes, with a flush in the cut
+
+This is one run of 6644452c, the first landing of 0.9.0, alone on 32 cores. Four nodes were being profiled. No request was refused or failed, and no answer was wrong.
+
+```sh
+stemma bench fleet zone-cut --nodes 6 --node-cores 4 --node-flag=--memory-bytes=16GiB --series 15000000 --live 1600000 --queries 2400 \
+  --sticky --before 2 --calm 30s --days 3 --verify 0.0005 --timeline seconds.csv
+```
+
+**The calm was only 29% busy,** where the manual advises 40. Both receivers had their 1,422 MB, and status said three copies, after 1.7 s. At the rate of [a plain copy of the log](healing-0.8.md), that takes about 0.8 s. So there is no tail here.
+
+| Seconds from the cut | Survivors' cores: user, kernel, waiting for the disk, idle | Mean commit, ms | The largest tenant's writes: median, p99, worst second's p99, ms | Its queries | Its slowest query, ms |
+|---|---|---|---|---|---|
+| Calm | 19, 6, 2, 71% | 0.5 | 2.2, 4.9, 29 | 1.8, 8.1, 16 | 29 |
+| 0 to 15 | 25, 8, 2, 63% | 0.5 | 2.6, 6.5, 48 | 1.6, 5.6, 23 | 70 |
+| 15 to 35, as stand-ins come | 29, 14, 3, 53% | 0.5 | 2.5, 7.5, 44 | 1.6, 5.9, 16 | **1,896** |
+| 35 to 60 | 30, 11, 3, 54% | 0.4 | 2.3, 5.6, 79 | 1.7, 5.9, 85 | 367 |
+| 60 to 120, as one survivor flushes | 37, 11, 3, 47% | 0.5 | 2.7, 6.4, 32 | 2.1, 8.4, 56 | 458 |
+| The return's first 3 s | 40, 14, 5, 38% | 0.9 | 3.8, 17, 18 | 2.8, 16, 26 | 88 |
+| Its next 12 s | 33, 10, 6, 49% | 0.6 | 2.7, 6.3, 10 | 2.1, 10, 11 | **2,591** |
+| Its next 35 s, as seats return | 30, 13, **16**, 38% | **1.7** | 5.2, 13, 29 | 2.3, 13, 53 | 355 |
+
+The medians and p99s are medians over the seconds. The worst ten seconds had 4.1 times the calm's p99 for those writes, 2.7 for those queries, and 3.7 and 3.6 for the other tenants'.
+
+- The survivors were half idle throughout, so the slow requests were waiting. The worst seconds' p99s are five to ten times the usual in every phase, the calm included, which points to short stalls such as collections.
+- The survivors' CPU rose to 1.96 times the calm's, where the lost zone's share explains 1.5. The one that flushed used 3.5 of its four cores, about half of that for encoding.
+- While the seats returned, commits took four times as long. All six nodes share one disk here.
+- On nodes of one core at 38 to 46% busy, an independent test had such a flush refuse up to 219 queries, in four runs of four.
+
+### What that says to do
+
+At full size the machines are mostly idle, and the time goes to the tail and to waiting. So the work is on coordination first: the return's timers and its slowest nodes, the start and the end of a rebuild, and whatever refuses a request while cores are free.

@@ -66,3 +66,13 @@ The medians and p99s are medians over the seconds. The worst ten seconds had 4.1
 ### What that says to do
 
 At full size the machines are mostly idle, and the time goes to the tail and to waiting. So the work is on coordination first: the return's timers and its slowest nodes, the start and the end of a rebuild, and whatever refuses a request while cores are free.
+
+## Questions for many machines
+
+One machine carries neither 3 million rows a second on 400 nodes, nor a tenant with dozens of dense shards. The first landing also changed placement, witnesses and deletion, whose costs grow with the fleet. So these stay open:
+
+1. Now that stand-ins keep to three zones, what holds `three_copies` back among 408 nodes with history, and what refuses the largest tenant's queries?
+2. Do the changes that follow meet the targets on that fleet?
+3. On 102 dense nodes, do a zone's cut and its restart still fail the largest tenant's requests?
+
+The two layouts above are the smallest that have shown these faults. The first question gets a short run before the changes, and the others one run each after them.

@@ -17,6 +17,7 @@ func TestBenchCutsAZone(t *testing.T) {
 	for _, figure := range []string{
 		"event_largest_write_worst_p99_over_calm", "return_other_query_worst_p99_ms", "event_largest_query_unrefused_worst_p99_ms",
 		"cut_survivors_worst_cpu_over_calm", "slowest_status_seconds", "return_last_finished_seconds", "three_copies_seconds", "verified_rows",
+		"three_copies_for_good_seconds",
 	} {
 		require.Positive(t, report[figure], figure)
 	}

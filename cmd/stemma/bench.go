@@ -262,6 +262,7 @@ type benchFleet struct {
 	Queries  float64       `help:"Checked queries a second." default:"100"`
 	Newcomer float64       `help:"The new tenant's rate as a multiple of --live, for the scenario 'new-tenant'." default:"10"`
 	Sticky   bool          `help:"Keep each agent on one node while that works."`
+	Limping  int           `help:"Nodes that lose two thirds of their time, for the scenario 'zone-cut'."`
 	Busy     float64       `placeholder:"SHARE" help:"Scale the writes and queries until the nodes' cores are this busy, such as 0.3."`
 	Verify   float64       `help:"Share of the rows to export and check at the end." default:"1"`
 }
@@ -282,7 +283,7 @@ func (c *benchFleet) Validate() error {
 	if c.Busy < 0 || c.Busy >= 1 || c.Verify <= 0 {
 		return errors.New("--busy and --verify are shares, such as 0.3")
 	}
-	return notNegative(float64(c.Nodes), float64(c.Hold), float64(c.Before), float64(c.Days), c.Queries)
+	return notNegative(float64(c.Nodes), float64(c.Hold), float64(c.Before), float64(c.Days), float64(c.Limping), c.Queries)
 }
 
 func (c *benchFleet) Run(ctx context.Context) error {
@@ -293,7 +294,7 @@ func (c *benchFleet) Run(ctx context.Context) error {
 	}
 	fleet := bench.Fleet{
 		Scenario: string(c.Scenario), Nodes: c.Nodes, Calm: c.Calm, Hold: c.Hold, Before: c.Before, Parts: c.Parts, Sticky: c.Sticky, Newcomer: c.Newcomer,
-		Series: c.Series, Tenants: c.Tenants, Days: c.Days, Live: c.Live, Queries: c.Queries, Busy: c.Busy, Verify: c.Verify,
+		Series: c.Series, Tenants: c.Tenants, Days: c.Days, Live: c.Live, Queries: c.Queries, Busy: c.Busy, Verify: c.Verify, Limping: c.Limping,
 	}
 	env := c.place(c.env())
 	if !slices.Contains([]string{"zone-cut", "cost", "new-tenant", "full-start"}, string(c.Scenario)) {

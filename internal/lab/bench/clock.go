@@ -50,6 +50,13 @@ func (g goal) seenBy(see ...func(adminapi.Status)) goal {
 	return g
 }
 
+// notBefore returns the goal that is reached only from a time on.
+func (g goal) notBefore(t time.Time) goal {
+	reached := g.reached
+	g.reached = func(s adminapi.AnyStatus) bool { return reached(s) && !time.Now().Before(t) }
+	return g
+}
+
 // timedIn returns the goal with a record of its calls.
 func (g goal) timedIn(calls *loadgen.Record) goal {
 	g.calls = calls

@@ -29,6 +29,7 @@ type Fleet struct {
 	Queries  float64       // a second
 	Newcomer float64       // the rate of the tenant in the scenario "new-tenant", as a multiple of Live
 	Sticky   bool          // each agent stays with one node
+	Limping  int           // nodes that are starved of CPU from the calm on, in the scenario "zone-cut"
 	Busy     float64       // if set, the share of their CPUs that the load is scaled to make the nodes use
 	Verify   float64       // the share of the rows that is read back at the end
 	Calm     time.Duration // how long the cluster is watched before the event
@@ -80,6 +81,9 @@ func (f Fleet) Run(ctx context.Context, env Env) (*Report, error) {
 		return nil, fmt.Errorf("no scenario is named %q", f.Scenario)
 	}
 	f.Nodes, f.Before, f.Hold = cmp.Or(f.Nodes, s.nodes), cmp.Or(f.Before, s.before), cmp.Or(f.Hold, s.hold)
+	if f.Limping > 0 && (f.Scenario != "zone-cut" || f.Limping >= f.Nodes) {
+		return nil, errors.New("nodes limp only in the scenario 'zone-cut', and not all of them")
+	}
 	if s.configure != nil {
 		s.configure(&env.Cluster, f)
 	}
@@ -168,7 +172,12 @@ func (f *fleetRun) watch(ctx context.Context) error {
 		survivorsCPU = startCPULog(ctx, f.c.Without(f.c.InZone(islandZone)...))
 		defer survivorsCPU()
 	}
-	calm, err := f.watchCalm(ctx)
+	if err := f.level(ctx); err != nil {
+		return errors.Join(err, stop())
+	}
+	defer f.limp(ctx)()
+	wait(ctx, f.Calm/2)
+	calm, err := f.report.watchCalm(ctx, f.Calm, f.c, f.d, f.c.Nodes, f.Busy)
 	if err != nil {
 		return errors.Join(err, stop())
 	}
@@ -197,8 +206,8 @@ func (f *fleetRun) watch(ctx context.Context) error {
 	return err
 }
 
-// watchCalm brings the running load to its level, and watches it.
-func (f *fleetRun) watchCalm(ctx context.Context) (window, error) {
+// level brings the running load to its level.
+func (f *fleetRun) level(ctx context.Context) error {
 	level := func(ctx context.Context) error {
 		if f.Busy == 0 {
 			return nil
@@ -212,11 +221,7 @@ func (f *fleetRun) watchCalm(ctx context.Context) (window, error) {
 			return err
 		}, level)
 	}
-	if err := prepare(ctx); err != nil {
-		return window{}, err
-	}
-	wait(ctx, f.Calm/2)
-	return f.report.watchCalm(ctx, f.Calm, f.c, f.d, f.c.Nodes, f.Busy)
+	return prepare(ctx)
 }
 
 // narrate reports the cluster's state until ctx ends.

@@ -7,12 +7,12 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
 
 // cutZone cuts a zone off, and watches its return for half a hold beyond convergence, in which seats still move.
 // One survivor flushes in the middle of the cut, as each would every few minutes. The zone's clients come back to each of its nodes once that is ready.
 func (f *fleetRun) cutZone(ctx context.Context) error {
-	const maxSeconds = 15
 	cut := window{from: time.Now()}
 	flushed := make(chan error, 1)
 	go func() {
@@ -26,25 +26,78 @@ func (f *fleetRun) cutZone(ctx context.Context) error {
 			return err
 		}
 		cut.to = time.Now()
-		admitted := admit(ctx, f.c, f.d.Client, f.c.InZone(islandZone), "ready")
-		if _, err := threeCopies.everySecond().seenBy(sheet.note).timedIn(&f.statuses).await(ctx, f.c.Nodes[0].Admin); err != nil {
-			return err
-		}
-		heal := window{cut.to, time.Now()}
-		f.report.atMost("three_copies_seconds", heal.seconds(), maxSeconds)
-		sheet.end(f.env, f.report, "return", heal)
-		if _, err := converged.everySecond().timedIn(&f.statuses).await(ctx, f.c.Nodes[0].Admin); err != nil {
-			return err
-		}
-		f.report.atMost("converge_seconds", time.Since(cut.to).Seconds(), maxConvergeSeconds)
-		_, err := admitted()
-		return err
+		return f.watchReturn(ctx, cut.to, sheet)
 	})
 	if err != nil {
 		return err
 	}
-	f.phases = []phase{{"cut", cut}, {"return", window{cut.to, wait(ctx, f.Hold/2).to}}}
+	f.phases = []phase{{"cut", cut}, {"return", window{cut.to, time.Now()}}}
 	return <-flushed
+}
+
+// watchReturn asks for the status every second, from the moment that a zone is back.
+// A fleet does not converge while a limping node is evicted, so with such nodes the guard's time stands for that.
+func (f *fleetRun) watchReturn(ctx context.Context, back time.Time, sheet *timeSheet) error {
+	const maxSeconds = 15
+	admitting, cancel := context.WithCancel(ctx)
+	defer cancel()
+	admitted := admit(admitting, f.c, f.d.Client, f.c.InZone(islandZone), "ready")
+	var held spell
+	await := func(g goal) error {
+		reached := g.reached
+		g.reached = func(s adminapi.AnyStatus) bool {
+			if held.note(time.Now(), threeCopies.reached(s)) {
+				f.env.say("  after %.1f s, three copies: %t. %s", time.Since(back).Seconds(), held.holds, s.Outlook.ThreeCopies)
+			}
+			return reached(s)
+		}
+		_, err := g.everySecond().timedIn(&f.statuses).await(ctx, f.c.Nodes[0].Admin)
+		return err
+	}
+	if err := await(threeCopies.seenBy(sheet.note)); err != nil {
+		return err
+	}
+	heal := window{back, time.Now()}
+	f.report.atMost("three_copies_seconds", heal.seconds(), maxSeconds)
+	sheet.end(f.env, f.report, "return", heal)
+	if f.Limping > 0 {
+		if err := await(threeCopies.notBefore(back.Add(maxConvergeSeconds * time.Second))); err != nil {
+			return err
+		}
+	} else {
+		if err := await(converged); err != nil {
+			return err
+		}
+		f.report.atMost("converge_seconds", time.Since(back).Seconds(), maxConvergeSeconds)
+		if _, err := admitted(); err != nil {
+			return err
+		}
+	}
+	err := await(threeCopies.notBefore(time.Now().Add(f.Hold / 2)))
+	f.report.atMost("three_copies_for_good_seconds", held.since.Sub(back).Seconds(), maxSeconds)
+	f.report.add("three_copies_lapses", float64(held.lapses))
+	return err
+}
+
+// spell follows a state that may come and go.
+type spell struct {
+	holds bool
+	// since is when it last began, and lapses counts the times that it has ended.
+	since  time.Time
+	lapses int
+}
+
+// note takes in a look at the state, and reports whether that has changed.
+func (s *spell) note(now time.Time, holds bool) (changed bool) {
+	if holds == s.holds {
+		return false
+	}
+	if s.holds = holds; holds {
+		s.since = now
+	} else {
+		s.lapses++
+	}
+	return true
 }
 
 // addZoneCut records the worst ten seconds of each phase, and of all together. Those of the calm show what chance alone gives.
@@ -64,7 +117,7 @@ func (r *Report) addZoneCut(t traffic, calm window, phases []phase) {
 	writes, queries := t.writes.in(whole), t.queries.in(whole)
 	r.add("refused", float64(writes.Refused+queries.Refused))
 	r.add("failed", float64(writes.Failed+queries.Failed-writes.Refused-queries.Refused))
-	r.Headline = append(r.Headline, "refused", "failed", "three_copies_seconds", "converge_seconds", "stand_ins",
+	r.Headline = append(r.Headline, "refused", "failed", "three_copies_seconds", "three_copies_for_good_seconds", "converge_seconds", "stand_ins",
 		"cut_survivors_worst_cpu_over_calm", "return_survivors_worst_cpu_over_calm", "slowest_status_seconds", "calm_busy_share", "calm_rows_per_second")
 	r.Timeline = t.timeline(slices.Concat([]phase{{"calm", calm}}, phases)...)
 }

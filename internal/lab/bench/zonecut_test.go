@@ -38,3 +38,11 @@ func TestSurvivorsAreJudgedByTheirBusiestTenSeconds(t *testing.T) {
 	require.Equal(t, []string{"cut_survivors_worst_cpu_over_calm is 2, above 1.65"}, r.Misses)
 	require.Subset(t, r.Figures, []Figure{{"cut_survivors_cpu_over_calm", 1.1}, {"cut_busiest_survivor_cores", 3}})
 }
+
+func TestASpellHoldsFromItsLastBeginning(t *testing.T) {
+	var s spell
+	for i, holds := range []bool{false, true, true, false, false, true, false, true, true} {
+		s.note(second(float64(i)), holds)
+	}
+	require.Equal(t, spell{holds: true, since: second(7), lapses: 2}, s)
+}

@@ -78,7 +78,7 @@ func (d *Driver) ask(ctx context.Context, j job[question]) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), d.Timeout)
 	defer cancel()
 	var result []Series
-	req.URL, req.Err = d.Client.Reads.try(func(base string) (err error) {
+	d.Client.Reads.tryFrom(d.Client.Reads.Next(), &req, func(base string) (err error) {
 		result, err = d.Client.Query(ctx, base, q.tenant, expr, w.StepStart(q.to)-1)
 		return err
 	})

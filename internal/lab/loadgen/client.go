@@ -75,7 +75,9 @@ func (r *Rotation) Next() string {
 // try calls attempt with the next URL. Like a load balancer, it passes over a few
 // that take no connection. It returns the URL that it ended with.
 func (r *Rotation) try(attempt func(base string) error) (string, error) {
-	return r.tryFrom(r.Next(), attempt)
+	var req Request
+	r.tryFrom(r.Next(), &req, attempt)
+	return req.URL, req.Err
 }
 
 // of returns the URL that goes with a number, as an agent keeps its connection. When a URL is taken away, only its
@@ -90,12 +92,17 @@ func (r *Rotation) of(n int) (best string) {
 	return best
 }
 
-func (r *Rotation) tryFrom(base string, attempt func(base string) error) (string, error) {
+// tryFrom is try from a given URL, and notes in req how it went.
+func (r *Rotation) tryFrom(base string, req *Request, attempt func(base string) error) {
 	const maxPassedOver = 3
 	for passed := 0; ; passed, base = passed+1, r.Next() {
-		err := attempt(base)
-		if op, ok := errors.AsType[*net.OpError](err); !ok || op.Op != "dial" || passed == maxPassedOver {
-			return base, err
+		req.URL, req.Err = base, attempt(base)
+		op, ok := errors.AsType[*net.OpError](req.Err)
+		if !ok || op.Op != "dial" || passed == maxPassedOver {
+			return
+		}
+		if op.Timeout() {
+			req.WaitedFor = base
 		}
 	}
 }

@@ -61,11 +61,16 @@ func (c *Client) checkServing(ctx context.Context, base string, timeout time.Dur
 	})
 }
 
-// Caught reports whether a request failed on a URL that could not be reached while it was under way.
+// Caught reports whether a request failed on a URL that could not be reached while it was under way,
+// or waited in vain for a connection to one and was then served.
 func (o *Outages) Caught(r Request) bool {
+	url := r.URL
+	if r.Err == nil {
+		url = r.WaitedFor
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return r.Err != nil && slices.ContainsFunc(o.silent[r.URL], func(out outage) bool {
+	return slices.ContainsFunc(o.silent[url], func(out outage) bool {
 		return out.from.Before(r.Due.Add(r.Took)) && out.to.After(r.Due)
 	})
 }

@@ -92,6 +92,10 @@ func TestClientsFailOverFromASilentNodeAndReturn(t *testing.T) {
 	silent.Store(true)
 	require.Eventually(t, func() bool { return !uses(lost) }, time.Minute, time.Millisecond)
 	assert.True(t, outages.Caught(caught))
+	passedOn := loadgen.Request{Due: caught.Due, Took: time.Hour, URL: sound, WaitedFor: lost}
+	assert.True(t, outages.Caught(passedOn))
+	passedOn.Err = context.DeadlineExceeded
+	assert.False(t, outages.Caught(passedOn), "a failure at the next URL is the store's")
 	caught.Due = time.Now().Add(time.Hour)
 	assert.False(t, outages.Caught(caught), "a failure at another time is the store's")
 	silent.Store(false)

@@ -16,7 +16,9 @@ type Request struct {
 	// First is the time from its leaving to the end of the first attempt.
 	First time.Duration
 	URL   string // of the first attempt
-	Rows  int    // saved by a write
+	// WaitedFor is a URL that was passed over before that, once a connection to it had timed out.
+	WaitedFor string
+	Rows      int // saved by a write
 	// Largest says that it was the largest tenant's.
 	Largest bool
 	Err     error // of the first attempt; nil means served whole

@@ -144,7 +144,7 @@ func (d *Driver) write(ctx context.Context, j job[Batch]) error {
 	if d.Sticky {
 		first = d.Client.Writes.of(j.item.Group)
 	}
-	req.URL, req.Err = d.Client.Writes.tryFrom(first, attempt)
+	d.Client.Writes.tryFrom(first, &req, attempt)
 	req.First = time.Since(req.Due) - req.Late
 	const minBackoff, maxBackoff = 10 * time.Millisecond, time.Second
 	err := req.Err

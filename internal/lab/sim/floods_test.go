@@ -64,7 +64,7 @@ func TestWritesThatWaitShareTheirPings(t *testing.T) {
 		via, pings := s.outsiders()[0], 0
 		s.save(via)
 		s.delay(seconds*time.Second, func(p simnet.Packet) bool {
-			if p.Method == "ingest.forward" && !p.Reply && p.Bytes < 80 {
+			if p.Method == "peer.ping" && !p.Reply {
 				pings++
 			}
 			return p.Method == "ingest.replicate" && p.Reply

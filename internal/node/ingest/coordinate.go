@@ -163,7 +163,7 @@ func (r *Router) saved(ctx context.Context, c *coordination) error {
 // awaitPeers waits until the write is decided, or is late and its shard has a newer record. The one peer that could
 // still take it under the old record may be lost, and under the new one its router can save the rows without that peer.
 func (r *Router) awaitPeers(ctx context.Context, c *coordination) error {
-	for !r.rt.Wait(ctx, c.decided, max(r.forwarding.delay(), pingPatience)) {
+	for !r.rt.Wait(ctx, c.decided, max(r.forwarding.delay(), rpc.GoneAfter)) {
 		if ctx.Err() != nil {
 			return errors.New("no second replica committed in time")
 		}
@@ -199,7 +199,7 @@ func (r *Router) serveForward(ctx context.Context, msg *shipment) (*receipt, err
 	if err := ctx.Err(); err != nil {
 		return nil, err // the router has given up, and has handed the writes to another member
 	}
-	if len(msg.Items) > 0 { // a ping never waits
+	if len(msg.Items) > 0 { // the last release pings with an empty one, which never waits
 		defer r.noteIfBehind(msg.Line, len(msg.Bytes), r.rt.Uptime())
 		if r.isGlutted(msg.Line) {
 			r.busy.Inc()

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -66,7 +65,6 @@ type link struct {
 	failed func()
 	// outdated, if set, is told when a call has ended in which the peer refused a write for its epoch. It may block.
 	outdated func([]*parcel, *receipt)
-	pinging  atomic.Bool
 
 	mu         sync.Mutex
 	state      linkState
@@ -105,18 +103,6 @@ func (l *link) send(p *parcel) error {
 		l.rt.Go(l.drain)
 	}
 	return nil
-}
-
-// ping makes an empty call, unless the last is under way or has just ended: every write that
-// waits asks for one. A peer that is only slow answers it at once.
-func (l *link) ping() {
-	if l.pinging.CompareAndSwap(false, true) {
-		l.rt.Go(func() {
-			defer l.pinging.Store(false)
-			_, _ = l.call(nil, false) // the endpoint notes the outcome
-			sched.Sleep(l.life, l.rt, pingPatience/2)
-		})
-	}
 }
 
 // outstanding calls f with the id of each write that is queued or in flight.

@@ -209,7 +209,7 @@ func (f *fetch) finish(list sourceList, req *readRequest) (p *scan.Page, spent [
 		switch {
 		case f.ctx.Err() != nil:
 			return nil, sources, fmt.Errorf("%s sent no rows within %v", joinNodes(sources[:f.asked]), fetchTimeout)
-		case f.asked == len(sources) && f.more != nil && f.rt.Uptime() > f.hedgeAt:
+		case f.asked == len(sources) && f.more != nil && (f.rt.Uptime() > f.hedgeAt || quiet && f.cfg.Endpoint.Gone(sources[f.asked-1])):
 			list = slices.Concat(list, f.more(f.ctx, req.Want).without(sources))
 			sources, f.more = list.nodes(), nil
 		case f.asked == len(sources):

@@ -51,9 +51,15 @@ func (s *Service) hangingLast(nodes []quorum.NodeID) []quorum.NodeID {
 // hangs reports whether a call to a node would probably have to wait. One that fails at once is always
 // tried, so that all go back to it the moment that it has restarted.
 func (s *Service) hangs(n quorum.NodeID) bool {
-	silence, failed := s.cfg.Endpoint.Silence(n)
+	_, failed := s.cfg.Endpoint.Silence(n)
 	_, timedOut := s.timedOut.Load(n)
-	return failed && timedOut || !failed && silence > callTimeout/2
+	return failed && timedOut || !failed && s.isLongSilent(n)
+}
+
+// isLongSilent tells a counter that is lost from one that stalls. That one keeps its tenants, since the next would have to read their series first.
+func (s *Service) isLongSilent(n quorum.NodeID) bool {
+	silence, _ := s.cfg.Endpoint.Silence(n)
+	return silence > callTimeout/2 || s.cfg.Endpoint.CutOff(n)
 }
 
 // ask is the client's call of a counter.
@@ -67,6 +73,8 @@ func (s *Service) ask(ctx context.Context, n quorum.NodeID, req *Request) (*Verd
 func (s *Service) call(ctx context.Context, n quorum.NodeID, req *Request) (*Verdict, error) {
 	s.date(req)
 	began := s.cfg.Runtime.Uptime()
+	ctx, cancel := s.cfg.Endpoint.UnlessGone(ctx, n, func() bool { return s.isLongSilent(n) })
+	defer cancel()
 	v, err := judgeMethod.Call(ctx, s.cfg.Endpoint, s.cfg.View.Addr(n), req)
 	if err != nil && s.cfg.Runtime.Uptime()-began > callTimeout/10 {
 		s.timedOut.Store(n, true)

@@ -44,6 +44,7 @@ type Endpoint struct {
 	transport  Transport
 	health     health
 	healers    healers
+	chosen     chosenWork
 
 	mu      sync.RWMutex
 	methods map[string]served
@@ -61,6 +62,8 @@ func NewEndpoint(rt sched.Runtime, transport Transport, cluster string, self quo
 	e := &Endpoint{Build: compat.This(), cluster: cluster, self: self, transport: transport, methods: map[string]served{}}
 	e.health = health{rt: rt, silent: map[quorum.NodeID]silence{}, late: map[quorum.NodeID]struct{}{}}
 	e.health.back, e.healers.rt = map[quorum.NodeID]time.Duration{}, rt
+	e.health.nextPing = map[quorum.NodeID]time.Duration{}
+	ping.Handle(e, servePing)
 	return e
 }
 
@@ -108,6 +111,10 @@ func (e *Endpoint) Serve(ctx context.Context, method string, req Message) Messag
 	}
 	if !ok {
 		return e.refuse(env, fmt.Errorf("%s does not serve %q", e.self, method), nil)
+	}
+	if isChosenFor(method) {
+		e.chosen.running.Add(1)
+		defer e.chosen.end(e.health.rt)
 	}
 	return handler.remote(context.WithValue(ctx, callerKey{}, env), rest, req.Body)
 }

@@ -35,6 +35,8 @@ type health struct {
 	// back has, for nodes that were unreachable, the uptime until which they count as cold.
 	back  map[quorum.NodeID]time.Duration
 	zones zoneSilences
+	// nextPing has the uptime before which there is no need to ping a node.
+	nextPing map[quorum.NodeID]time.Duration
 	// late has the nodes that have lately taken long over a small call, and slow those that are known to be slow.
 	late map[quorum.NodeID]struct{}
 	slow []quorum.NodeID
@@ -54,7 +56,9 @@ type overtaking struct {
 // silence spans the calls made to a node since its last reply.
 type silence struct {
 	first, last time.Duration
-	failed      bool
+	// pinged is when the first ping among them was made, or 0.
+	pinged time.Duration
+	failed bool
 }
 
 // asked notes a call, and returns the uptime from which its answer is due.
@@ -89,6 +93,7 @@ func (h *health) answered(n quorum.NodeID, late bool) {
 		h.back[n] = now + backFor
 	}
 	delete(h.silent, n)
+	h.nextPing[n] = now + pingGap
 	h.zones.answered(n, now)
 	if late {
 		h.late[n] = struct{}{}
@@ -203,10 +208,12 @@ func (c *congestion) note(took time.Duration) {
 	c.usual.Store(int64(min(usual, maxStretch*promptWithin)))
 }
 
+func (c *congestion) factor() int { return max(int(c.usual.Load()/int64(promptWithin)), 1) }
+
+func (c *congestion) stretch(d time.Duration) time.Duration { return d * time.Duration(c.factor()) }
+
 // Congestion returns 1, or up to maxStretch while most nodes answer late.
-func (e *Endpoint) Congestion() int {
-	return max(int(e.health.congestion.usual.Load()/int64(promptWithin)), 1)
-}
+func (e *Endpoint) Congestion() int { return e.health.congestion.factor() }
 
 // Stretch multiplies d by the Congestion. It is for the pause before a call is repeated, and the patience with one.
-func (e *Endpoint) Stretch(d time.Duration) time.Duration { return d * time.Duration(e.Congestion()) }
+func (e *Endpoint) Stretch(d time.Duration) time.Duration { return e.health.congestion.stretch(d) }

@@ -41,7 +41,7 @@ func (e *Endpoint) ScoreWithin(n quorum.NodeID, patience time.Duration) Score {
 	defer h.mu.Unlock()
 	cold := healing || now < h.back[n] || h.zones.recovering(n, now)
 	switch silence, failed := h.silence(n, now); {
-	case failed || silence > patience || h.zones.cutOff(n, now):
+	case failed || silence > patience || h.isGone(n, now):
 		return Silent
 	case slices.Contains(h.slow, n):
 		return Sick

@@ -22,7 +22,9 @@ const (
 type zoneSilences struct {
 	of  map[quorum.NodeID]*zoneSilence
 	all []*zoneSilence
-	own *zoneSilence
+	// addrs has each node's Address.
+	addrs map[quorum.NodeID]string
+	own   *zoneSilence
 	// replied is the uptime of the last reply from any zone.
 	replied time.Duration
 }
@@ -42,8 +44,10 @@ type zoneSilence struct {
 // SetZones tells the endpoint which zone each node is in.
 func (e *Endpoint) SetZones(nodes []quorum.Node) {
 	of, zones := make(map[quorum.NodeID]*zoneSilence, len(nodes)), map[string]*zoneSilence{}
+	addrs := make(map[quorum.NodeID]string, len(nodes))
 	var all []*zoneSilence
 	for _, n := range nodes {
+		addrs[n.ID] = Address(n)
 		if zones[n.Zone] == nil {
 			zones[n.Zone] = &zoneSilence{}
 			all = append(all, zones[n.Zone])
@@ -56,6 +60,7 @@ func (e *Endpoint) SetZones(nodes []quorum.Node) {
 	e.health.mu.Lock()
 	defer e.health.mu.Unlock()
 	e.health.zones.of, e.health.zones.all, e.health.zones.own = of, all, of[e.self]
+	e.health.zones.addrs = addrs
 }
 
 // Near reports whether n is in this node's zone.
@@ -120,14 +125,10 @@ func (zs *zoneSilences) cutOff(n quorum.NodeID, now time.Duration) bool {
 	return zs.length(n, now)-(now-zs.replied) >= CutOffAfter
 }
 
-// Witnesses returns the nodes to call in order to learn whether all of n's zone, and no other, is silent.
+// witnesses returns the nodes to call in order to learn whether all of n's zone, and no other, is silent.
 // There are some only if the few that have been called there have been silent for a while.
-func (e *Endpoint) Witnesses(n quorum.NodeID) (nodes []quorum.NodeID) {
-	h := &e.health
-	now := h.rt.Uptime()
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	z := h.zones.of[n]
+func (zs *zoneSilences) witnesses(n quorum.NodeID, now time.Duration) (nodes []quorum.NodeID) {
+	z := zs.of[n]
 	if z == nil || len(z.called) == 0 || len(z.nodes) < zoneWitnesses || now-z.first < CutOffAfter/2 {
 		return nil
 	}
@@ -139,10 +140,10 @@ func (e *Endpoint) Witnesses(n quorum.NodeID) (nodes []quorum.NodeID) {
 			nodes = append(nodes, other)
 		}
 	}
-	if now-h.zones.replied < CutOffAfter/2 {
+	if now-zs.replied < CutOffAfter/2 {
 		return nodes
 	}
-	for _, other := range h.zones.all {
+	for _, other := range zs.all {
 		if other != z && len(other.nodes) > 0 {
 			nodes = append(nodes, other.nodes[0])
 		}

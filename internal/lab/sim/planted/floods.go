@@ -27,7 +27,7 @@ var floodBugs = []bug{
 		{"node/repair/partner.go", "if newRecords {", "if true {"},
 	}},
 	{"floods: each write that waits has its ping", "TestWritesThatWaitShareTheirPings", []edit{
-		{"node/ingest/link.go", "l.rt, pingPatience/2)", "l.rt, 0)"},
+		{"peer/rpc/gone.go", "addr != \"\" && now >= h.nextPing[to]", "addr != \"\""},
 	}},
 	{"floods: writes leave their router's zone", "TestWritesAreCoordinatedAndRelayedInTheirRoutersZone", []edit{
 		{"node/ingest/hedge.go", "slices.IndexFunc(nodes, r.endpoint.Near)", "0"},

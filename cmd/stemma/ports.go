@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"sync"
 
 	"github.com/corvane-telemetry/stemma/internal/api"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
@@ -40,6 +41,7 @@ func (c *nodeCmd) listen(credentials *creds.Credentials) (p ports, err error) {
 	if credentials != nil {
 		scheme, p.public = "https", tls.NewListener(p.public, credentials.ServerTLS())
 	}
+	p.public = &closingOnce{Listener: p.public}
 	p.url = cmp.Or(c.URL, scheme+"://"+net.JoinHostPort(host, strconv.Itoa(public.Port)))
 	return p, nil
 }
@@ -50,4 +52,15 @@ func (p ports) close() {
 			_ = l.Close() // the servers have usually closed it already
 		}
 	}
+}
+
+// closingOnce may be closed before its server shuts down, which closes it again.
+type closingOnce struct {
+	net.Listener
+	once sync.Once
+}
+
+func (l *closingOnce) Close() (err error) {
+	l.once.Do(func() { err = l.Listener.Close() })
+	return err
 }

@@ -18,6 +18,8 @@ const (
 	longestWarmUp = 30 * time.Second
 	// A node whose table of series grows by fillingBytes a second meets about 50,000 for the first time, and spends a quarter of a core on that.
 	fillingBytes = 3 << 20
+	// longestWithoutClients is how long after its start a node may keep clients away for being cold.
+	longestWithoutClients = time.Minute
 	// warmthLook is how often a node that is unready until it is warm looks whether it is.
 	warmthLook = 20 * time.Millisecond
 )
@@ -90,6 +92,16 @@ func (n *Node) awaitWarmth() {
 		}
 	}
 	n.warmed.Store(true)
+}
+
+// isTooColdForClients reports whether the start has yet to get that far. Its replay fills its cores, so its own clients would
+// wait a hundred times as long as at a partner. Unlike readiness, this waits for no lost rows.
+func (n *Node) isTooColdForClients() bool {
+	if int64(n.rt.Uptime()) < n.serveBy.Load() && !n.warmed.Load() && n.warmth() != census.Warm && n.mostPartnersAreWarm() {
+		return true
+	}
+	n.serveBy.Store(0)
+	return false
 }
 
 // mostPartnersAreWarm reports whether more than half of the other seats in the node's shards have warm nodes that answer.

@@ -170,6 +170,9 @@ type Node struct {
 	onRestored func([]quorum.NodeID)
 	// warmed says that readiness no longer waits for the start's warm-up.
 	warmed atomic.Bool
+	// serveBy is the uptime from which clients are no longer kept away for that, and retiring says that they are for a stop.
+	serveBy  atomic.Int64
+	retiring atomic.Bool
 }
 
 // Open reads the node's disk and builds the node. It writes nothing and serves nobody until Start.
@@ -289,6 +292,7 @@ func (n *Node) Start(ctx context.Context) error {
 	// An old disk waits for its bucket in Join, and in a stop only the watch ends the reads of one that has fallen silent.
 	n.rt.Go(func() { n.Session.Places.WatchBucket(n.open) })
 	n.sayCold() // before replay begins
+	n.serveBy.Store(int64(n.rt.Uptime() + longestWithoutClients))
 	if err := n.Session.Join(ctx); err != nil {
 		return err
 	}
@@ -338,9 +342,10 @@ func (n *Node) Wait(ctx context.Context) error {
 	return nil
 }
 
-// Stop ends the node's work and closes its store. A node that had started leaves a seal with control.
+// Stop hands over what peers have the node do, ends its work and closes its store. A node that had started leaves a seal with control.
 func (n *Node) Stop(ctx context.Context) error {
 	defer n.close()
+	n.Endpoint.HandOver(n.life)
 	n.halt()
 	n.Session.Places.EndReads()
 	n.tasks.Wait()

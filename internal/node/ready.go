@@ -20,17 +20,36 @@ var (
 	errRefilling = errors.New("the node started on an empty, old or damaged disk, and the rows that it lost are not restored yet; " +
 		"see `stemma status`")
 	errMayBeOld = errors.New("control has lost its count of this disk's commits, and the node has yet to see that it lacks no rows")
+	errRetiring = errors.New("the node is stopping")
 	errUnlisted = errors.New("the node started while S3 was away, and has yet to see that its parts are there")
 )
 
 // NotServing says why a load balancer should send the node no requests, or returns nil.
-func (n *Node) NotServing() error { return cmp.Or(n.View.Unready(), n.Vitals.Unready()) }
+func (n *Node) NotServing() error {
+	if err := cmp.Or(n.outOfService(), n.Vitals.Unready()); err != nil {
+		return err
+	}
+	if n.isTooColdForClients() {
+		return errCold
+	}
+	return nil
+}
+
+// Retire has the node's probes fail, because it is about to stop. It serves as before.
+func (n *Node) Retire() { n.retiring.Store(true) }
+
+func (n *Node) outOfService() error {
+	if n.retiring.Load() {
+		return errRetiring
+	}
+	return n.View.Unready()
+}
 
 // Unready says why the node is not ready, or returns nil. A rolling operation waits for readiness before it
 // takes the next node away, so a node is not ready until it has seen its parts, rows that it lost have all their copies, and it is warm.
 // It serves whatever reaches it all the same.
 func (n *Node) Unready() error {
-	if err := n.View.Unready(); err != nil {
+	if err := n.outOfService(); err != nil {
 		return err
 	}
 	switch disk := n.Session.Disk(); {

@@ -44,11 +44,12 @@ func TestARolloutWaitsForANodeThatIsReplaying(t *testing.T) {
 		s.False(replayed(s.c))
 		s.Contains(s.whyNotStop(s.a), string(s.c.ID)+" is still replaying its log")
 		s.ErrorContains(s.c.Node.Unready(), "replaying its log")
-		s.NoError(s.c.Node.NotServing())
+		s.ErrorContains(s.c.Node.NotServing(), "replaying its log")
 		s.Empty(s.whyNotStop(s.c), "it may go again itself")
 
 		resume()
 		s.soon(10*time.Second, "an idle node is warm", func() bool { return ready(s.c) && s.whyNotStop(s.a) == "" })
+		s.NoError(s.c.Node.NotServing())
 	})
 }
 
@@ -78,6 +79,7 @@ func TestNodesThatStartTogetherAreReadyWhileTheyReplay(t *testing.T) {
 		for _, h := range s.Hosts {
 			s.soon(10*time.Second, h.Addr+" is ready", func() bool { return ready(h) })
 			s.False(replayed(h))
+			s.NoError(h.Node.NotServing())
 		}
 		s.Contains(s.whyNotStop(s.a), "is still replaying its log")
 	})

@@ -68,6 +68,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [What a zone's outage costs](zone-outage.md) |
 | | [Serving through the loss of a zone](zone-cut-at-load.md) |
 | | [What held up a lost zone's clients](a-lost-zones-slowest.md) |
+| | [The edges of a fault](edges-of-a-fault.md) |
 | | [Why a lost zone's stand-ins were late](late-stand-ins.md) |
 | | [Frames on TCP between processes](peer-transport.md) |
 | | [Making the obvious operation safe](safe-operations.md) |

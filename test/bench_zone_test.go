@@ -23,6 +23,15 @@ func TestBenchCutsAZone(t *testing.T) {
 	}
 }
 
+// Small nodes start within a health check's period, so clients meet both the stop and the start.
+func TestAZonesRestartBehindHealthChecksFailsNoRequest(t *testing.T) {
+	report := figures(parallel(t), t, "fleet", "zone-restart", "--dir", t.TempDir(), "--sticky", "--nodes=3", "--days=0",
+		"--series=600", "--tenants=10", "--before=2", "--live=20000", "--queries=200", "--calm=1s", "--hold=2s")
+	require.Positive(t, report["next_zone_seconds"])
+	require.Positive(t, report["verified_rows"])
+	require.Zero(t, report["failed"])
+}
+
 func TestBenchPricesARow(t *testing.T) {
 	report := figures(parallel(t), t, "fleet", "cost", "--dir", t.TempDir(), "--nodes=3",
 		"--series=600", "--tenants=10", "--live=2000", "--queries=20", "--calm=500ms", "--hold=1s", "--verify=1")

@@ -249,7 +249,7 @@ type benchFleet struct {
 	localFlags
 	timelineFlag
 	placeFlags
-	Scenario scenarioArg   `arg:"" help:"One of ${enum}." enum:"idle,index,steady,cost,second-failure,replace,grow,restart,control-down,partition,zone-cut,new-tenant,full-start,storm"`
+	Scenario scenarioArg   `arg:"" help:"One of ${enum}." enum:"idle,index,steady,cost,second-failure,replace,grow,restart,control-down,partition,zone-cut,zone-restart,new-tenant,full-start,storm"`
 	Nodes    int           `help:"Nodes to start with. The default depends on the scenario."`
 	Hold     time.Duration `help:"How long the fault lasts. The default depends on the scenario."`
 	Calm     time.Duration `help:"How long to watch before the event." default:"10s"`
@@ -297,7 +297,7 @@ func (c *benchFleet) Run(ctx context.Context) error {
 		Series: c.Series, Tenants: c.Tenants, Days: c.Days, Live: c.Live, Queries: c.Queries, Busy: c.Busy, Verify: c.Verify, Limping: c.Limping,
 	}
 	env := c.place(c.env())
-	if !slices.Contains([]string{"zone-cut", "cost", "new-tenant", "full-start"}, string(c.Scenario)) {
+	if !slices.Contains([]string{"zone-cut", "zone-restart", "cost", "new-tenant", "full-start"}, string(c.Scenario)) {
 		env.Cluster.OtherBuild = false // the others ask control directly, or time the first start
 	}
 	return c.print(c.save(fleet.Run(ctx, env)))

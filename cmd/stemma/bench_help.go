@@ -51,6 +51,7 @@ func (*benchFleet) Help() string {
 	storm             400  Nodes are killed in turn, and a zone is cut off.
 	partition       1,000  A zone is cut off for five minutes, and all compact.
 	zone-cut           12  A zone is cut off for two minutes.
+	zone-restart       12  A zone restarts, behind health checks.
 	new-tenant         24  A large tenant begins at its full rate.
 	full-start         24  All tenants begin at once, in a new cluster.
 	second-failure     12  A node dies, and then the one that shares most with it.

@@ -63,6 +63,7 @@ var scenarios = map[string]scenario{
 	"control-down":   {nodes: 12, before: 40, hold: 5 * time.Minute, event: (*fleetRun).controlDown, minServed: minServedShare},
 	"partition":      {nodes: 1000, before: 10, hold: 5 * time.Minute, configure: prepareIsland, event: (*fleetRun).partition, minServed: minServedShare},
 	"zone-cut":       {nodes: 12, before: 10, hold: 2 * time.Minute, configure: prepareIsland, event: (*fleetRun).cutZone, minServed: minServedShare, rested: true},
+	"zone-restart":   {nodes: 12, before: 10, hold: 30 * time.Second, event: (*fleetRun).restartZone, minServed: 1, rested: true},
 	"new-tenant":     {nodes: 24, before: 10, hold: time.Minute, event: (*fleetRun).newTenant, minServed: minServedShare},
 	"storm":          {nodes: 400, before: 10, hold: 200 * time.Second, configure: prepareIsland, event: (*fleetRun).storm, minServed: minServedShare},
 }
@@ -168,7 +169,7 @@ func (f *fleetRun) watch(ctx context.Context) error {
 	}
 	stop := f.d.Start(ctx, plan, f.Queries)
 	survivorsCPU := func() cpuLog { return nil }
-	if f.Scenario == "zone-cut" {
+	if f.Scenario == "zone-cut" || f.Scenario == "zone-restart" {
 		survivorsCPU = startCPULog(ctx, f.c.Without(f.c.InZone(islandZone)...))
 		defer survivorsCPU()
 	}

@@ -45,6 +45,8 @@ const (
 	// a starved machine recovers by itself, and starting afresh is more work for it.
 	shortStall = 3 * time.Second
 	longStall  = 3 * time.Minute
+	// reconnectedStall takes the place of longStall from the moment that a cut ends.
+	reconnectedStall = 5 * time.Second
 	// joinTimeout is how long a new member has to become whole.
 	joinTimeout = 20 * time.Second
 	// remindEvery is how often a process logs what it is waiting for.
@@ -171,7 +173,7 @@ func (s *Store) run(ctx context.Context) error {
 
 // attend does a member's duties, and returns the reason why it should stop.
 func (s *Store) attend(ctx context.Context, m *member) string {
-	lastWell, kept := time.Now(), true
+	unwell, kept := stall{began: time.Now()}, true
 	for poll := busyPoll; sched.Sleep(ctx, sched.Real, poll); {
 		if m.stopped() {
 			return "the member was removed"
@@ -180,13 +182,13 @@ func (s *Store) attend(ctx context.Context, m *member) string {
 		if poll = idlePoll; learning || !m.whole() {
 			poll = busyPoll
 		}
-		switch stalled := time.Since(lastWell).Abs(); {
+		switch stalled := time.Since(unwell.began).Abs(); {
 		case m.outdone.Load():
 			return "a more advanced disk has turned up"
 		case m.damaged.Load():
 			return "its copy of the records is damaged"
 		case m.whole():
-			lastWell = time.Now()
+			unwell = stall{began: time.Now()}
 			// A copy came from the leader's database, which has no checksums of its own.
 			if kept && s.intact(ctx) {
 				kept = false
@@ -197,7 +199,7 @@ func (s *Store) attend(ctx context.Context, m *member) string {
 			return "joining took too long"
 		case stalled > shortStall:
 			// A member that is only cut off stays, so that it can carry on without a comparison of disks.
-			if shouldYield(s.canvass(ctx), m.cluster(), s.enoughDisks(), stalled > longStall) {
+			if all := s.canvass(ctx); shouldYield(all, m.cluster(), s.enoughDisks(), unwell.isLong(time.Now(), all)) {
 				return "there is no quorum"
 			}
 			poll = askTimeout

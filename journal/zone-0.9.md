@@ -76,3 +76,31 @@ One machine carries neither 3 million rows a second on 400 nodes, nor a tenant w
 3. On 102 dense nodes, do a zone's cut and its restart still fail the largest tenant's requests?
 
 The two layouts above are the smallest that have shown these faults. The first question gets a short run before the changes, and the others one run each after them.
+
+## 408 nodes on the first landing
+
+This is one run of 6644452c on the layout and load above, with a machine for each control process. It took 84 core-hours. **Its hosts were far better,** and withheld 2 to 4% of the CPU, and over 10% from only three machines.
+So no gain over the first table can be put down to the build, but for `three_copies` coming at all. No answer was wrong, and 12.6 million rows were read back.
+One write of 819,000 failed, on a connection that the node closed as the sender used it. Requests that were caught on the lost zone are left out.
+
+| From the return, of 2,594 MB | Half of the nodes | 90% | The last | `three_copies` | The limit |
+|---|---|---|---|---|---|
+| Seconds | 2.2 | 2.2 | 3.2 | **29** | 1.1 |
+
+The nodes were read once a second. So the bytes had no tail, and the other 26 s were waiting:
+
+| Seconds from the return | What held three copies back |
+|---|---|
+| 3 to 12 | Watchers in the returned zone still had failed probes from the cut, so control called five healthy survivors unreachable for six seconds. |
+| 12 to 27 | Each status took over two seconds, and caught five to eight seats on their way back. |
+
+| Phase | Survivors: computing and sending, on disk, withheld, idle | The largest tenant's writes: median, p99, worst second's p99, ms | Its queries | Others' writes | Their queries |
+|---|---|---|---|---|---|
+| Calm | 25, 1, 2, 72% | 91, 111, 239 | 10, 26, 191 | 7, 16, 94 | 8, 21, 87 |
+| The cut's first 5 s | 33, 1, 3, 62% | 114, 190, **2,176** | 17, 131, **2,064** | 10, 74, **2,038** | 9, 90, **2,025** |
+| Its next 20 s | 44, 1, 4, 51% | 123, 285, 979 | 16, 173, 525 | 12, 112, 396 | 10, 146, 354 |
+| The return's first 12 s | 46, 1, 2, 50% | 94, 133, 666 | 13, 35, 803 | 9, 21, 344 | 8, 22, 611 |
+| Its next 13 s | **55, 9,** 3, 33% | 109, 260, 524 | 20, 110, 350 | 12, 58, 95 | 11, 52, 138 |
+
+Survivors were busiest after the heal, when 15% of their CPU went to [reading back](reading-back.md) their whole logs before stand-ins let go. A minute after the return, control changed 2,400 shelves in one step, and every kind of request had a second with a p99 of 0.7 to 1.7 s.
+The run also showed that [a control process stays out after a cut](bugs/control-stays-out-after-a-cut.md).

@@ -48,26 +48,34 @@ func (s *Store) FlushWrites(ctx context.Context, day extent.Day, e extent.Extent
 
 // flushNow flushes the heads for which chosen, which runs under s.mu, is true.
 func (s *Store) flushNow(ctx context.Context, chosen func(*dayHead) bool) error {
-	defer s.hurryFlush(ctx)()
+	defer s.hurry(ctx, &s.flushesWaiting)()
 	defer s.wakeFlusher.Notify() // segments may be free now
 	return s.flush(ctx, endingWhole, func() []*dayHead {
 		return slices.DeleteFunc(s.allHeads(), func(h *dayHead) bool { return !chosen(h) })
 	})
 }
 
-// hurryFlush makes the flush that is under way as urgent as the work of ctx, until done is called.
-func (s *Store) hurryFlush(ctx context.Context) (done func()) {
+// hurry makes the flush or the replay that is under way as urgent as the work of ctx, until done is called.
+func (s *Store) hurry(ctx context.Context, waiting *[]pace.Class) (done func()) {
 	class, background := pace.ClassOf(ctx)
 	if !background {
 		class = pace.Flush
 	}
-	s.locked(func() { s.flushesWaiting = append(s.flushesWaiting, class) })
+	s.locked(func() { *waiting = append(*waiting, class) })
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		i := slices.Index(s.flushesWaiting, class)
-		s.flushesWaiting = slices.Delete(s.flushesWaiting, i, i+1)
+		i := slices.Index(*waiting, class)
+		*waiting = slices.Delete(*waiting, i, i+1)
 	}
+}
+
+// mostUrgent returns the class of a flush or a replay for which some calls wait.
+func mostUrgent(waiting []pace.Class) pace.Class {
+	if len(waiting) == 0 {
+		return pace.Flush
+	}
+	return min(pace.Flush, slices.Min(waiting))
 }
 
 // Cut ends the heads that overlap keys, so that later writes reach other parts.
@@ -95,11 +103,7 @@ func (s *Store) flushContext(ctx context.Context) context.Context {
 		if s.headBytes >= s.shortBytes() {
 			return pace.Blocking
 		}
-		class := pace.Flush
-		for _, waiting := range s.flushesWaiting {
-			class = min(class, waiting)
-		}
-		return class
+		return mostUrgent(s.flushesWaiting)
 	}, s.nearlyFull.Load)
 }
 

@@ -8,6 +8,8 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // parking returns a node that has parked three writes.
@@ -147,6 +149,26 @@ func TestAReleaseDropsParkedWritesOnlyIfAllAreConfirmed(t *testing.T) {
 				n.checkHonest()
 				n.start()
 			}
+		})
+	}
+}
+
+func TestTheReplayOfParkedWritesGivesWayWhoeverWaitsForIt(t *testing.T) {
+	for name, wait := range map[string]func(*node){
+		"a flush": func(n *node) { n.flush() },
+		"a read":  func(n *node) { n.Snapshot(extent.All, today, today).Close() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(w *world) {
+				budget := pace.New(pace.Config{Runtime: crowded{w.main}, Processors: 1})
+				n, waiter := w.parking(store.Config{Budget: budget}), sched.NewGroup(w.main)
+				budget.Queried()
+				waiter.Go(func() { wait(n) })
+				w.sleep(time.Second / 2)
+				require.True(t, n.Replaying())
+				waiter.Wait()
+				require.False(t, n.Replaying())
+			})
 		})
 	}
 }

@@ -158,7 +158,7 @@ func (s *Store) stopsWriting(h *dayHead) bool {
 
 // awaitInterruption waits for an interrupted flush to commit what it has written, or to fail.
 func (s *Store) awaitInterruption(ctx context.Context, h *dayHead) error {
-	defer s.hurryFlush(ctx)()
+	defer s.hurry(ctx, &s.flushesWaiting)()
 	s.drained.Notify()
 	return s.drained.Until(ctx, s.rt, func() bool { return !s.isInterrupted(h) })
 }

@@ -128,7 +128,9 @@ func (s *Store) counts(e *segment.Entry) bool {
 // replay decodes the planned writes into heads. It also learns the labels of
 // flushed writes, so that the segments can serve wants. At the end it runs finish under s.mu.
 func (s *Store) replay(ctx context.Context, jobs []replayJob, finish func(failed bool)) {
-	ctx = s.cfg.Budget.ForAwaited(ctx, s.replayClass, s.replayIsAwaited)
+	// After a start, all reads wait for the log. A stand-in goes on serving its other shards, whose requests go first.
+	parked := slices.ContainsFunc(jobs, func(job replayJob) bool { return job.parked != nil })
+	ctx = s.cfg.Budget.ForAwaited(ctx, s.replayClass, func() bool { return !parked && s.ReadsAwaitReplay() })
 	slices.SortStableFunc(jobs, func(a, b replayJob) int { return cmp.Compare(b.rows(), a.rows()) })
 	failures := sched.Each(s.rt, len(jobs), s.cfg.Workers, func(i int) error { return s.replaySegment(ctx, jobs[i]) })
 	if ctx.Err() != nil {
@@ -307,16 +309,12 @@ func (s *Store) fillHeads(ctx context.Context, grown []*dayHead) {
 	s.locked(s.recountHeads)
 }
 
-// replayClass makes replay as urgent as a flush, until it is awaited.
+// replayClass makes replay as urgent as a flush, or as any work that waits for it.
 func (s *Store) replayClass() pace.Class {
-	if s.replayIsAwaited() {
-		return pace.Blocking
-	}
-	return pace.Flush
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return mostUrgent(s.replayWaiting)
 }
-
-// replayIsAwaited reports whether a query or a peer waits for replay.
-func (s *Store) replayIsAwaited() bool { return s.replayWaiting.Load() > 0 }
 
 // Replayed reports whether every held write in the keys and days can be read.
 func (s *Store) Replayed(keys extent.Range, from, to extent.Day) bool {
@@ -364,8 +362,7 @@ func (s *Store) awaitReadable(ctx context.Context, segments []*logSegment) error
 
 // await waits for something that replay brings about, unless the store closes first.
 func (s *Store) await(ctx context.Context, done func() bool) error {
-	s.replayWaiting.Add(1)
-	defer s.replayWaiting.Add(-1)
+	defer s.hurry(ctx, &s.replayWaiting)()
 	var stopped bool
 	err := s.drained.Until(ctx, s.rt, func() bool {
 		s.locked(func() { stopped = s.state != running })

@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/head"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
 // replayPatience is the longest that Snapshot waits for the log to be replayed.
@@ -42,7 +43,7 @@ type HeadView struct {
 func (s *Store) Snapshot(keys extent.Range, from, to extent.Day) *Snapshot {
 	s.cfg.Budget.Queried()
 	if !s.Replayed(keys, from, to) {
-		ctx, cancel := s.rt.WithTimeout(context.Background(), replayPatience)
+		ctx, cancel := s.rt.WithTimeout(s.cfg.Budget.For(context.Background(), pace.Blocking), replayPatience)
 		s.endParking(keys, from, to)
 		s.readsWaiting.Add(1)
 		_ = s.awaitReplay(ctx, keys, from, to)

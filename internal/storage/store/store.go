@@ -170,12 +170,12 @@ type Store struct {
 	troubles   [troubleSources]trouble
 	// flushFailed says that the flusher is retrying.
 	flushFailed bool
-	// flushesWaiting has the class of each call that waits for a flush, and replayWaiting counts those that need replay.
-	flushesWaiting []pace.Class
+	// flushesWaiting has the class of each call that waits for a flush, and replayWaiting of each that needs replay.
+	flushesWaiting, replayWaiting []pace.Class
 	// restDue is the uptime until which more pieces of heads are expected.
 	restDue time.Duration
-	// replayWaiting counts all that wait for replay, and readsWaiting the snapshots among them.
-	replayWaiting, readsWaiting atomic.Int64
+	// readsWaiting counts the snapshots that wait for replay.
+	readsWaiting atomic.Int64
 	// nearlyFull says that writes will soon be refused unless a flush ends.
 	nearlyFull atomic.Bool
 }

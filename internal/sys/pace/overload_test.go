@@ -119,7 +119,7 @@ func TestOnlyAHeavyTenantsStandingLineIsShedAndOnlyInAnOverload(t *testing.T) {
 		n.keepBusy(3) // as when a disk or the host is slow
 		held := n.queue(places, "heavy", 2)
 		n.queue(places, "other", 2)
-		time.Sleep(time.Second)
+		time.Sleep(stallLasts)
 		require.False(t, places.Sheds("heavy"))
 
 		n.keepBusy(6)
@@ -300,7 +300,52 @@ func TestALineThatIsNeverEmptyButMovesQuicklyIsNotShed(t *testing.T) {
 			first.Leave()
 			inTurn = inTurn[1:]
 		}
-		time.Sleep(burstLasts)
+		time.Sleep(stallLasts)
 		require.True(t, places.Sheds("heavy"))
+	})
+}
+
+func TestTheLineThatAStallLeavesIsNotShedButOneThatGrowsIs(t *testing.T) {
+	const gap = 10 * time.Millisecond
+	for each, sheds := range map[time.Duration]bool{gap * 8 / 10: false, gap * 15 / 10: true} {
+		withHeavy(t, func(n tenants) {
+			places := n.Shares.NewPlaces(math.MaxInt, Most{1, 1, 1})
+			n.keepBusy(6)
+			stalled := <-n.queue(places, "heavy", 1)
+			time.AfterFunc(2*time.Second, stalled.Leave)
+			var refused int
+			var wait atomic.Int64
+			for range 20 * time.Second / gap {
+				if time.Sleep(gap); places.Sheds("heavy") {
+					refused++
+					continue
+				}
+				go func() {
+					came := time.Now()
+					place, _ := places.Take(n.t.Context(), "heavy")
+					wait.Store(int64(time.Since(came)))
+					time.Sleep(each)
+					place.Leave()
+				}()
+			}
+			require.Equal(t, sheds, refused > 0)
+			require.Less(t, time.Duration(wait.Load()), stallLasts/2)
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
+func TestWorkThatOnlyFillsIdleTimeIsNoOverload(t *testing.T) {
+	withHeavy(t, func(n tenants) {
+		n.keepBusy(6)
+		began := time.Now()
+		n.Shares.load.spareTime = func() time.Duration { return time.Since(began) }
+		time.Sleep(time.Second)
+		n.writeLate(2 * lateLasts)
+		require.False(t, n.Shares.Overloaded())
+
+		n.Shares.load.spareTime = func() time.Duration { return n.Shares.load.spared }
+		time.Sleep(time.Second)
+		require.True(t, n.Shares.Overloaded())
 	})
 }

@@ -85,6 +85,8 @@ type account struct {
 	// shed has no Tenant. Its last request was refused at the uptime shedAt, and its last write at writeShedAt.
 	shed                Shed
 	shedAt, writeShedAt time.Duration
+	// overloadsTill is the uptime until which its queries are known to be more than the node can serve.
+	overloadsTill time.Duration
 }
 
 func (a *account) use(now time.Duration) float64 {
@@ -99,7 +101,7 @@ func (a *account) use(now time.Duration) float64 {
 func NewShares(rt sched.Runtime, processors int) *Shares {
 	s := &Shares{rt: rt, processors: processors, accounts: map[string]*account{}}
 	s.crowded = func() bool { return sched.Crowded(rt) }
-	s.load = load{cpuTime: func() time.Duration { return sched.CPUTime(rt) }, used: sched.CPUTime(rt), readAt: rt.Uptime()}
+	s.load = newLoad(rt, processors)
 	s.turns = s.newPlaces(s.turnRule)
 	s.turns.lends, s.turns.forQueries = s.hasIdleProcessor, true
 	return s
@@ -282,7 +284,7 @@ func (t *Turn) GiveWay() {
 	rt := t.shares.rt
 	before := rt.Uptime()
 	if took := t.used + before - t.began; took > shortWork[t.standing] && !t.isShortWrite(took, before) {
-		rt.GiveWay(sliceTime)
+		sched.LetOthersFirst(rt, sliceTime)
 		if waited := rt.Uptime() - before; waited > sliceTime/100 {
 			t.began += waited
 		}
@@ -303,7 +305,7 @@ func (s *Shares) Yielder(tenant string) func() {
 	began, standing := s.rt.Uptime(), sync.OnceValue(func() Standing { return s.Standing(tenant) })
 	return func() {
 		if took := s.rt.Uptime() - began; took > shortWork[Heavy] && standing() != Alone && took > shortWork[standing()] {
-			s.rt.GiveWay(sliceTime)
+			sched.LetOthersFirst(s.rt, sliceTime)
 		}
 	}
 }

@@ -32,8 +32,30 @@ const (
 
 // turn is what is known of one of Go's processors. A sync.Pool keeps a value with the processor that put it there.
 type turn struct {
-	ends  int64
-	tasks [3]metrics.Sample
+	ends int64
+	// spareFrom is when its slice began, if background work has that only because no other task wanted it. It is zero otherwise.
+	spareFrom int64
+	tasks     [3]metrics.Sample
+}
+
+// spare adds up such slices.
+var spare atomic.Int64
+
+// SpareTime returns for how long background work has had processors that would have been idle without it.
+func SpareTime(rt Runtime) time.Duration {
+	if Simulated(rt) {
+		return 0
+	}
+	return time.Duration(spare.Load())
+}
+
+// LetOthersFirst is Runtime.GiveWay for a request that has had its fair share. Its time is never spare.
+func LetOthersFirst(rt Runtime, patience time.Duration) {
+	if Simulated(rt) {
+		rt.GiveWay(patience)
+		return
+	}
+	giveWay(patience, false)
 }
 
 // latestEnd is the end of the slice that began last. A new turn goes on with that slice, since the pool
@@ -49,15 +71,20 @@ var turns = sync.Pool{New: func() any {
 	}
 }}
 
-func (goRuntime) GiveWay(patience time.Duration) {
+func (goRuntime) GiveWay(patience time.Duration) { giveWay(patience, true) }
+
+func giveWay(patience time.Duration, background bool) {
 	t := turns.Get().(*turn)
 	defer turns.Put(t)
 	over := time.Duration(nanotime() - t.ends)
 	if over < 0 {
 		return
 	}
+	if background && t.spareFrom != 0 && over < longestStep {
+		spare.Add(min(t.ends+int64(over)-t.spareFrom, int64(longestSlice)))
+	}
 	Pulse()
-	slice, processors := Slice, int64(runtime.GOMAXPROCS(0))
+	slice, processors, idle := Slice, int64(runtime.GOMAXPROCS(0)), true
 	switch ready, all := t.count(); {
 	case ready == 0 && over >= longestStep && quiet.On():
 		// The task has most likely just woken, so the network has just been looked at.
@@ -71,10 +98,14 @@ func (goRuntime) GiveWay(patience time.Duration) {
 		}
 		// Patience is for each processor, so that many tasks get no more than a few would.
 		patience = scale(patience, max(line.length.Add(1), processors), processors)
-		t.awaitIdle(time.Now().Add(patience), processors)
+		deadline := time.Now().Add(patience)
+		t.awaitIdle(deadline, processors)
+		idle = time.Now().Before(deadline)
 		line.length.Add(-1)
 	}
-	t.ends = nanotime() + int64(slice)
+	if t.ends, t.spareFrom = nanotime()+int64(slice), 0; background && idle {
+		t.spareFrom = t.ends - int64(slice)
+	}
 	latestEnd.Store(t.ends)
 }
 

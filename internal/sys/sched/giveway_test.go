@@ -65,3 +65,18 @@ func TestWorkThatGivesWayEndsOnProcessorsThatAreNeverIdle(*testing.T) {
 	done.Store(true)
 	requests.Wait()
 }
+
+func TestOnlyBackgroundWorkOnAnIdleProcessorIsSpare(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	spare := func(giveWay func()) time.Duration {
+		before := sched.SpareTime(sched.Real)
+		for range 50 {
+			useSlice()
+			giveWay()
+		}
+		return sched.SpareTime(sched.Real) - before
+	}
+	require.Positive(t, spare(func() { sched.Real.GiveWay(time.Minute) }))
+	require.Zero(t, spare(func() { sched.LetOthersFirst(sched.Real, time.Minute) }))
+	require.Zero(t, spare(func() { sched.Real.GiveWay(0) }), "its patience has run out")
+}

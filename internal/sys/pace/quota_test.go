@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -34,7 +33,7 @@ func oneCPU(t *testing.T) string {
 	return group
 }
 
-func TestKnownAProcessThatUsesItsWholeQuotaIsOverloaded(t *testing.T) {
+func TestAProcessThatUsesItsWholeQuotaIsOverloaded(t *testing.T) {
 	const confined = "STEMMA_TEST_CONFINED"
 	if os.Getenv(confined) != "" {
 		shares := NewShares(sched.Real, sched.Cores()) // as a node without --cores
@@ -49,11 +48,9 @@ func TestKnownAProcessThatUsesItsWholeQuotaIsOverloaded(t *testing.T) {
 		return
 	}
 	group := oneCPU(t)
-	known.Fails(t, "cpu-limit-hides-overload", "it is never overloaded", func(t *testing.T) {
-		// It joins before it runs, since Go reads the quota as it starts.
-		child := exec.CommandContext(t.Context(), "sh", "-c", `echo $$ > "$0"/cgroup.procs && exec "$@"`, group, os.Args[0], "-test.run", t.Name())
-		child.Env = append(os.Environ(), confined+"=1", "GOMAXPROCS=")
-		output, err := child.CombinedOutput()
-		require.NoError(t, err, "%s", output)
-	})
+	// It joins before it runs, since Go reads the quota as it starts.
+	child := exec.CommandContext(t.Context(), "sh", "-c", `echo $$ > "$0"/cgroup.procs && exec "$@"`, group, os.Args[0], "-test.run", t.Name())
+	child.Env = append(os.Environ(), confined+"=1", "GOMAXPROCS=")
+	output, err := child.CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }

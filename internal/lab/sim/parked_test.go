@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
 // In these stories c is away, and its stand-in keeps writes only in its log.
@@ -133,4 +134,20 @@ func TestARestartedStandInDoesNotIndexItsHeads(t *testing.T) {
 		s.Zero(standIn.Node.IndexedSeries())
 		s.lookUpEach(standIn)
 	}, nodes(4), lateFlushes, func(s *sim.Settings) { s.Tenants, s.SeriesPerTenant = 1, 100 })
+}
+
+func TestASurvivorThatAnswersOnlyAfterSecondsFailsNoQuery(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.c.Isolate()
+		s.delay(3500*time.Millisecond, func(p simnet.Packet) bool { return p.To == s.b.Addr && calls(s.a, "query.")(p) })
+		writes := s.Go(func() {
+			for range 10 {
+				s.NoError(s.Write(s.a, s.NewRows(s.World.Now(), s.Series[0])))
+				s.Sleep(time.Second)
+			}
+		})
+		s.NoError(s.Count(s.a, query.Request{Tenant: s.Series[0].Tenant, MaxTime: s.World.Now().UnixMilli(), NoCache: true}))
+		writes()
+	})
 }

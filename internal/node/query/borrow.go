@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -28,8 +29,15 @@ type lender struct {
 }
 
 // lenders returns those who hold some of want, best first. A borrower finds the keepers by itself.
+// It would hedge to any of them, so one that is replaying lends only if no other can.
 func (as answers) lenders(want extent.ByDay, self quorum.NodeID) (lenders []lender) {
-	for _, n := range as.sources(want, self) {
+	nodes := as.sources(want, self)
+	if slices.ContainsFunc(as, func(a answer) bool {
+		return a.reply != nil && !a.reply.Replaying && a.held.Overlaps(want.Since(a.reply.Open))
+	}) {
+		nodes = slices.DeleteFunc(nodes, func(n quorum.NodeID) bool { return as.of(n).reply.replaysFor(want) })
+	}
+	for _, n := range nodes {
 		lenders = append(lenders, lender{Node: n, Held: want.Intersect(as.of(n).held)})
 	}
 	return lenders
@@ -89,6 +97,7 @@ func (r *Reader) borrow(ctx context.Context, req *readRequest, want extent.ByDay
 			sources[i].unheard = true // the asker may reach nodes that this one cannot
 		}
 		read := &readRequest{Request: scan.Request{Selection: *raw, Want: rest, Open: req.Open, Optional: sources.hasSpare(), Long: req.Long}}
+		read.Shorthanded = req.Shorthanded
 		p, spent, err := r.beginFetch(ctx, sources[0].node, read).finish(sources, read)
 		switch tried = append(tried, spent...); {
 		case ctx.Err() != nil:

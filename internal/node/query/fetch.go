@@ -30,15 +30,24 @@ const (
 	maxPageBytes = rpc.MaxMessageBytes
 )
 
-// readErrors are errSwamped and the final ones, in which every replica would fail.
-var readErrors = []error{errSwamped, scan.ErrLarge, scan.ErrLong, scan.ErrSlow, scan.ErrTooLong, pushdown.ErrDeclined, pushdown.ErrPaired}
+// readErrors are the refusals, which say that one replica has no time for a read now, and then the final ones, in which all would fail.
+var readErrors = []error{
+	errSwamped, scan.ErrBusy, scan.ErrCold,
+	scan.ErrLarge, scan.ErrLong, scan.ErrSlow, scan.ErrTooLong, pushdown.ErrDeclined, pushdown.ErrPaired,
+}
+
+var refusals, finalErrors = readErrors[:3], readErrors[3:]
 
 var readMethod = rpc.NewMethod[readRequest, readReply]("query.read", readErrors...).On(rpc.Rows)
 
 var pingMethod = rpc.NewMethod[struct{}, struct{}]("query.ping")
 
 func isFinal(err error) bool {
-	return slices.ContainsFunc(readErrors[1:], func(final error) bool { return errors.Is(err, final) })
+	return slices.ContainsFunc(finalErrors, func(final error) bool { return errors.Is(err, final) })
+}
+
+func isRefusal(err error) bool {
+	return slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) })
 }
 
 // readRequest asks for the selected rows of the writes in Want, lowest keys first.
@@ -50,6 +59,8 @@ type readRequest struct {
 	// MayBorrow lets a replica that evaluates a plan read what it lacks from Lenders and from keepers.
 	MayBorrow bool     `cbor:"10,keyasint,omitempty"`
 	Lenders   []lender `cbor:"11,keyasint,omitempty"`
+	// Shorthanded says that a member of the shard is away.
+	Shorthanded bool `cbor:"12,keyasint,omitempty"`
 }
 
 // readReply is a page, with its series or its groups in the payload.
@@ -104,7 +115,7 @@ func (r *Reader) readFrom(ctx context.Context, node quorum.NodeID, req *readRequ
 	if node == r.cfg.View.Self() {
 		return r.scan(ctx, req)
 	}
-	reply, err := callUnlessSpared(ctx, r, readMethod, tenantAt{tenant: req.Selection.Tenant, node: node}, req)
+	reply, err := callUnlessSpared(ctx, r, readMethod, tenantAt{req.Selection.Tenant, node, req.kind()}, req)
 	if err != nil {
 		return nil, err
 	}
@@ -135,8 +146,8 @@ type fetch struct {
 	req    *readRequest
 	ctx    context.Context
 	cancel context.CancelFunc
-	// more, if set, is called once, to find further sources when all the known ones have stalled.
-	more func(context.Context, extent.ByDay) sourceList
+	// more, if set, finds further sources while all the known ones are at work.
+	more func(_ context.Context, want extent.ByDay, asked []quorum.NodeID, waited time.Duration) sourceList
 
 	asked int
 	// hedgeAt is when the next replica is asked anyway, and heardAt when one was last asked or showed life.
@@ -187,16 +198,24 @@ func (f *fetch) start(node quorum.NodeID, read func() (*scan.Page, error)) {
 // is no point in asking again.
 func (f *fetch) finish(list sourceList, req *readRequest) (p *scan.Page, spent []quorum.NodeID, err error) {
 	defer f.cancel()
-	sources, binding := list.nodes(), new(*req)
-	binding.Optional = false // only the first may decline
+	began, sources := f.rt.Uptime(), list.nodes()
+	// working has those that have been asked, and have not replied. declined is one that has passed the read on.
+	working, declined := slices.Clone(list[:1]), sourceList(nil)
+	askNext := func() {
+		next, again := list[f.asked], *req
+		again.Optional = next.declined // only the first may decline
+		working = append(working, next)
+		f.ask(next.node, &again)
+	}
 	for len(spent) < len(sources) {
 		quiet := !f.rt.Wait(f.ctx, f.ended, max(pingEvery, f.overdue()))
 		f.mu.Lock()
 		fresh := f.outcomes[len(spent):]
 		f.mu.Unlock()
 		for _, o := range fresh {
+			src := list[slices.Index(sources, o.node)]
 			if o.err == nil {
-				f.noteSupply(&req.Selection, list[slices.Index(sources, o.node)], o.page)
+				f.noteSupply(&req.Selection, src, o.page)
 				if o.node != f.first && len(spent) == 0 {
 					f.putLast(f.first) // it was asked long before, and has still not answered
 				}
@@ -204,23 +223,33 @@ func (f *fetch) finish(list sourceList, req *readRequest) (p *scan.Page, spent [
 			if spent = append(spent, o.node); o.err == nil || isFinal(o.err) {
 				return o.page, spent, o.err
 			}
-			err = fmt.Errorf("%s: %w", o.node, o.err)
+			err, working = fmt.Errorf("%s: %w", o.node, o.err), working.without([]quorum.NodeID{o.node})
+			if src.declined = o.node == f.first && (isRefusal(o.err) || errors.Is(o.err, errDeclined)); src.declined {
+				declined = sourceList{src}
+			}
+		}
+		late := quiet && f.rt.Uptime() > f.hedgeAt
+		if quiet && f.asked == len(sources) && len(working) > 0 {
+			if f.more != nil {
+				list = slices.Concat(list, f.more(f.ctx, req.Want, sources, f.rt.Uptime()-began))
+			}
+			if late { // it may have its index by now, while the other still waits for one
+				list, declined = slices.Concat(list, declined), nil
+			}
+			sources = list.nodes()
 		}
 		switch {
 		case f.ctx.Err() != nil:
-			return nil, sources, fmt.Errorf("%s sent no rows within %v", joinNodes(sources[:f.asked]), fetchTimeout)
-		case f.asked == len(sources) && f.more != nil && (f.rt.Uptime() > f.hedgeAt || quiet && f.cfg.Endpoint.Gone(sources[f.asked-1])):
-			list = slices.Concat(list, f.more(f.ctx, req.Want).without(sources))
-			sources, f.more = list.nodes(), nil
+			return nil, sources, fmt.Errorf("%s sent no rows within %v", joinNodes(working.nodes()), fetchTimeout)
 		case f.asked == len(sources):
-			if quiet && f.areAway(slices.Clone(list).without(spent)) {
-				return nil, sources, fmt.Errorf("no answer from %s", joinNodes(slices.Clone(list).without(spent).nodes()))
+			if quiet && f.areAway(working) {
+				return nil, sources, fmt.Errorf("no answer from %s", joinNodes(working.nodes()))
 			}
 		case len(fresh) > 0:
-			f.ask(sources[f.asked], binding)
-		case quiet && (f.rt.Uptime() > f.hedgeAt || !f.answersPing(f.ctx, sources[f.asked-1])):
+			askNext()
+		case late || quiet && !f.answersPing(f.ctx, sources[f.asked-1]):
 			f.metrics.hedges.Inc()
-			f.ask(sources[f.asked], binding)
+			askNext()
 		}
 	}
 	return nil, spent, err

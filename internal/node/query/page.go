@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -15,8 +14,6 @@ import (
 const (
 	// maxRecounts is how often the holders are asked again for one page's remainder.
 	maxRecounts = 4
-	// maxDetours is how often a read goes round a node that is replaying its log, before it waits for that.
-	maxDetours = 4
 	// recountPause, times the number of recounts so far, comes before each.
 	recountPause = 10 * time.Millisecond
 )
@@ -32,7 +29,9 @@ func (s *shardRead) nextPage(ctx context.Context) (*scan.Page, error) {
 	raw := s.sel.Raw()
 	got, tried := s.readBothSides(ctx, raw)
 	var failure error
+	began, pause := s.rt.Uptime(), sched.Backoff(recountPause)
 	for recounts := 0; ; recounts++ {
+		var refused bool
 		for rest := s.missing(got); ; rest = s.missing(got) {
 			if len(rest) == 0 {
 				return got, nil
@@ -51,7 +50,7 @@ func (s *shardRead) nextPage(ctx context.Context) (*scan.Page, error) {
 			case isFinal(err):
 				return nil, err
 			case err != nil:
-				failure = err
+				failure, refused = err, refused || isRefusal(err)
 			default:
 				got.Merge(p)
 			}
@@ -60,6 +59,10 @@ func (s *shardRead) nextPage(ctx context.Context) (*scan.Page, error) {
 			return got, s.giveUp(heard, rest, failure)
 		}
 		tried = nil
+		if refused && s.rt.Uptime()-began < limpPatience && recounts > 0 {
+			recounts-- // the rows are there, and their holder only asks for time
+			sched.Sleep(ctx, s.rt, pause.Next(recountPause, sparedFor))
+		}
 		sched.Sleep(ctx, s.rt, time.Duration(recounts)*recountPause)
 		heard, err := s.recount(ctx, s.missing(got))
 		if err != nil {
@@ -94,7 +97,7 @@ func (s *shardRead) readBothSides(ctx context.Context, raw *scan.Selection) (got
 	}
 	pages, spent := make([]*scan.Page, len(sides)), make([][]quorum.NodeID, len(sides))
 	_ = sched.Each(s.rt, len(sides), len(sides), func(i int) error {
-		if sources := s.untried(sides[i], nil); len(sources) > 0 {
+		if sources := s.untried(sides[i], nil).replayedIfAny(); len(sources) > 0 && !sources[0].replaying {
 			var err error
 			if pages[i], spent[i], err = s.fetch(ctx, sources, s.request(raw, sides[i])); isFinal(err) {
 				spent[i] = nil // it is not the node's failure, and will recur
@@ -119,33 +122,6 @@ func (s *shardRead) untried(want extent.ByDay, tried []quorum.NodeID) sourceList
 		dir.pastDays.Shelves = nil // every keeper has been asked, so nothing is presumed
 	}
 	return dir.sources(want).without(tried)
-}
-
-// readable is untried, unless the best of those would wait for its replay, which can take seconds. It then returns the other nodes
-// a few times, tried or not: one may have lacked only writes that were in flight, or not have answered yet.
-func (s *shardRead) readable(ctx context.Context, want extent.ByDay, tried []quorum.NodeID) sourceList {
-	sources := s.untried(want, tried)
-	if len(sources) == 0 || sources[0].current || s.detours == maxDetours {
-		return sources
-	}
-	heard := s.poll.answers()
-	isReplayed := func(a answer) bool { return a.reply != nil && !a.reply.Replaying }
-	if best := heard.of(sources[0].node); best == nil || best.reply == nil || !best.reply.Replaying || !slices.ContainsFunc(heard, isReplayed) {
-		return sources
-	}
-	s.poll.ask(ctx, true)
-	sched.Sleep(ctx, s.rt, time.Duration(s.detours)*recountPause)
-	s.detours++
-	var others sourceList
-	for _, a := range s.poll.answers() {
-		if isReplayed(a) {
-			others = append(others, source{node: a.node})
-		}
-	}
-	slices.SortStableFunc(others, func(a, b source) int {
-		return falseFirst(slices.Contains(tried, a.node), slices.Contains(tried, b.node))
-	})
-	return append(others, sources.without(others.nodes())...)
 }
 
 // missing returns what a page lacks on its keys. An answer that has come in

@@ -17,7 +17,8 @@ import (
 // bury them, so that they neither save rows nor hand any seat over. So a node that is swamped with writes gives each tenant's
 // queries a ration of its time, and a node that it refuses leaves it alone for a while. journal/bugs/large-new-tenant.md has the figures.
 //
-// Questions have a ration of their own. Another member can take over a read, but while a zone is away every query needs this one's answer.
+// Another member can take over a read, but while a zone is away every query needs this one's answer, and some need its rows.
+// So questions have a ration of their own, and a read that no other member can take is refused only if the tenant's have piled up.
 
 const (
 	// rationShare is the part of a swamped node's processors that one tenant's queries may take, by its denominator.
@@ -92,7 +93,14 @@ func (r *Reader) admitAsk(ctx context.Context, req *askRequest) (*askReply, erro
 
 // admitRead serves a read within its tenant's ration. Its waits count too, so the ration buys less as the node falls behind.
 func (r *Reader) admitRead(ctx context.Context, req *readRequest) (*readReply, error) {
-	if tenant := req.Selection.Tenant; r.rationed(ctx, tenant) {
+	switch tenant := req.Selection.Tenant; {
+	case !r.rationed(ctx, tenant):
+	case req.kind() == neededRead:
+		if r.Scanner.Scans(tenant) >= pileOfScans {
+			r.metrics.shed.Inc()
+			return nil, errSwamped
+		}
+	default:
 		began := r.rt.Uptime()
 		if !r.rations.take(tenant, r.price(readTime), began) {
 			r.metrics.shed.Inc()
@@ -106,25 +114,44 @@ func (r *Reader) admitRead(ctx context.Context, req *readRequest) (*readReply, e
 	return r.compileAndRead(ctx, req)
 }
 
-// tenantAt names one tenant's reads from one node, or its questions.
+// callKind says which of a node's bounds a call counts against.
+type callKind uint8
+
+const (
+	plainRead callKind = iota
+	neededRead
+	question
+)
+
+func (req *readRequest) kind() callKind {
+	if req.Shorthanded && !req.Optional {
+		return neededRead
+	}
+	return plainRead
+}
+
+// isShorthanded reports whether a shard has fewer than three members of its own that answer.
+func (r *Reader) isShorthanded(rec *quorum.Record) bool {
+	return rec.Move != nil && rec.Move.For != "" || slices.ContainsFunc(rec.Members[:], func(m quorum.Member) bool { return m.For != "" || r.isAway(m.Node) })
+}
+
+// tenantAt names one tenant's calls of one kind to one node.
 type tenantAt struct {
 	tenant string
 	node   quorum.NodeID
-	asks   bool
+	kind   callKind
 }
 
 // refusesReads reports whether a node has just refused a read of a tenant's.
 func (r *Reader) refusesReads(tenant string, node quorum.NodeID) bool {
-	return r.spared.On(r.rt, tenantAt{tenant: tenant, node: node})
+	return r.spared.On(r.rt, tenantAt{tenant, node, plainRead})
 }
 
-// isFutile reports whether refusals have left no member to be read, other than some.
+// isFutile reports whether refusals have left no member to be read, other than some. Only a flood does that to all three.
 func (p *poll) isFutile(useless ...quorum.NodeID) bool {
 	voters, refuses := p.rec.Voters(), func(n quorum.NodeID) bool { return p.refusesReads(p.req.Tenant, n) }
-	mayServe := func(n quorum.NodeID) bool {
-		return !refuses(n) && !slices.Contains(useless, n) && !p.cfg.Endpoint.Suspect(n)
-	}
-	return slices.ContainsFunc(voters, refuses) && !slices.ContainsFunc(voters, mayServe)
+	mayServe := func(n quorum.NodeID) bool { return !refuses(n) && !slices.Contains(useless, n) }
+	return slices.ContainsFunc(voters, refuses) && !slices.ContainsFunc(voters, mayServe) && !p.isShorthanded(p.rec)
 }
 
 // lacking returns the nodes that have said that they hold none of want.

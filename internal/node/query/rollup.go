@@ -134,7 +134,7 @@ func (s *shardRead) nextRolledPage(ctx context.Context) (*scan.Page, error) {
 	for {
 		sources := s.readable(ctx, s.want, tried)
 		sources = slices.DeleteFunc(sources, func(src source) bool { return src.lacks > maxBorrowedShare })
-		if len(sources) == 0 {
+		if len(sources) == 0 || sources[0].replaying && len(tried) > 0 { // the others may have all the rows between them
 			return nil, nil
 		}
 		req := s.request(s.sel, s.want)

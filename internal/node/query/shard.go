@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -40,8 +41,9 @@ type shardRead struct {
 	room pace.Place
 	// needsRoom says that a page has been too large to do without.
 	needsRoom bool
-	// detours counts the times that the read has gone round a node that is replaying.
-	detours int
+	// detours counts the times that the read has gone round a node that is replaying, since the uptime detoursBegan.
+	detours      int
+	detoursBegan time.Duration
 }
 
 // read delivers the pages.
@@ -79,7 +81,7 @@ func (s *shardRead) readPages(ctx context.Context) (err error) {
 		if err == nil {
 			s.keys = s.keys.Subtract(extent.Ranges{extent.UpTo(p.Last)})
 			s.want = s.want.Without(extent.UpTo(p.Last))
-			s.paged = true
+			s.paged, s.detours = true, 0
 			err = s.accept(p, &s.room)
 		}
 	}
@@ -234,7 +236,10 @@ func (s *shardRead) readAhead(ctx context.Context) {
 }
 
 func (s *shardRead) request(sel *scan.Selection, want extent.ByDay) *readRequest {
-	return &readRequest{Request: scan.Request{Selection: *sel, Want: want, Open: s.cfg.View.PastDays().Open, Small: !s.room.Held()}}
+	return &readRequest{
+		Request:     scan.Request{Selection: *sel, Want: want, Open: s.cfg.View.PastDays().Open, Small: !s.room.Held()},
+		Shorthanded: s.isShorthanded(s.rec),
+	}
 }
 
 // fetch gets a page from the first of the sources that supplies it. One with a long series waits its turn.
@@ -261,7 +266,7 @@ func (s *shardRead) fetchShort(ctx context.Context, sources sourceList, req *rea
 	if ahead := s.ahead; ahead != nil {
 		if s.ahead = nil; s.suits(ahead, sources[0].node, req) {
 			others := sources.without([]quorum.NodeID{ahead.first})
-			ahead.more = s.unpolled
+			ahead.more = s.latecomers
 			return ahead.finish(slices.Insert(others, 0, source{node: ahead.first}), req)
 		}
 		if ahead.cancel(); ahead.req.Ask != nil && !s.poll.answers().hasReply(ahead.first) {
@@ -269,15 +274,8 @@ func (s *shardRead) fetchShort(ctx context.Context, sources sourceList, req *rea
 		}
 	}
 	f := s.beginFetch(ctx, sources[0].node, req)
-	f.more = s.unpolled
+	f.more = s.latecomers
 	return f.finish(sources, req)
-}
-
-// unpolled asks the members that the poll has spared, and returns those of them that hold some of want.
-func (s *shardRead) unpolled(ctx context.Context, want extent.ByDay) sourceList {
-	spared := slices.DeleteFunc(slices.Clone(s.rec.Voters()), s.poll.answers().hasReply)
-	s.poll.hearSome(ctx, spared...)
-	return slices.DeleteFunc(s.untried(want, nil), func(src source) bool { return !slices.Contains(spared, src.node) })
 }
 
 // suits reports whether a read that began ahead is likely to supply req, as well as the best source would.

@@ -161,7 +161,7 @@ func (p *poll) hearBy(ctx context.Context, i int, deadline time.Duration) (a ans
 
 // askAndRead gets a node's answer and a page in one call.
 func (p *poll) askAndRead(ctx context.Context, i int, req *readRequest) (*scan.Page, error) {
-	reply, err := callUnlessSpared(ctx, p.Reader, readMethod, tenantAt{tenant: p.req.Tenant, node: p.answers()[i].node}, req)
+	reply, err := callUnlessSpared(ctx, p.Reader, readMethod, tenantAt{p.req.Tenant, p.answers()[i].node, req.kind()}, req)
 	if err == nil && reply.Answer == nil {
 		err = scan.ErrMalformed
 	}

@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -109,5 +110,29 @@ func TestQueriesAreAnsweredWhileNoLabelFileCanBeWrittenAndHoldUpNoIndexedOnes(t 
 		failure = nil
 		sched.Sleep(context.Background(), s.rt, 5*time.Minute)
 		require.Less(t, s.askForPods(1, 0)[0], alone/4)
+	})
+}
+
+func TestAQueryThatWaitsForAnIndexGoesBackToTheMemberThatHasItFirst(t *testing.T) {
+	tell(t, querytest.Options{BlockBytes: 4 << 10, CacheBytes: 1, Workers: 1}, func(s *story) {
+		s.Write(scrape("up", unindexedPods, noon))
+		s.c.Down = true
+		var first *querytest.Node
+		for _, n := range s.Nodes[:2] {
+			n.FlushUnindexed()
+			onRead(n, func() {
+				if first = cmp.Or(first, n); n != first {
+					sched.Sleep(context.Background(), s.rt, time.Second)
+				}
+			})
+		}
+		indexer := sched.NewGroup(s.rt)
+		indexer.Go(func() {
+			sched.Sleep(context.Background(), s.rt, time.Second)
+			first.IndexOpenDays()
+		})
+		require.Less(t, s.askForPods(1, 0)[0], 5*time.Second)
+		indexer.Wait()
+		sched.Sleep(context.Background(), s.rt, time.Hour)
 	})
 }

@@ -6,7 +6,7 @@ var replayBugs = []bug{
 		{"storage/store/replay.go", "r.done = !errors.Is(r.err, rows.ErrUnknownSeries)", "r.done = true"},
 	}},
 	{"replay: a read waits for it, though another member has the rows", "TestAReadGoesRoundANodeThatIsReplaying", []edit{
-		{"node/query/page.go", "maxDetours = 4", "maxDetours = 0"},
+		{"node/query/detours.go", "!sources[0].replaying || ctx.Err() != nil {", "true {"},
 	}},
 	{"cold: ok-to-stop counts a member that is replaying", "TestARolloutWaitsForANodeThatIsReplaying", []edit{
 		{"node/census/risks.go", "return c.coldPartners(r, stopped[0])", "return nil"},

@@ -25,8 +25,8 @@ const (
 	manyNewSeries, fewNewSeries = 8 << 10, 256
 )
 
-// errCold sends a read on to another replica while this one lacks the label index for it.
-var errCold = errors.New("the rows have no label index yet")
+// ErrCold sends a read on to another replica while this one lacks the label index for it.
+var ErrCold = errors.New("the rows have no label index yet")
 
 // search is a scan's use of one label file, which many of its sources may share.
 type search struct {
@@ -141,7 +141,7 @@ func (sc *scan) filesOfHead(ctx context.Context, src *source) []*labelindex.Stor
 	unlisted := src.head.CountSince(listing.Cursor, src.keys.Hull())
 	listing.NoteMissed(unlisted)
 	if unlisted > coldSeries && sc.optional {
-		sc.abandon(errCold)
+		sc.abandon(ErrCold)
 		return nil
 	}
 	if unlisted > fewNewSeries && unlisted*sc.Scans(sc.sel.Tenant) > manyNewSeries {
@@ -252,7 +252,7 @@ func (sc *scan) declineIfCold(ctx context.Context) {
 			series += sc.seriesIn(src, coldSeries-series)
 		}
 		if series > coldSeries {
-			sc.abandon(errCold)
+			sc.abandon(ErrCold)
 			return
 		}
 	}

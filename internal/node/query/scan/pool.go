@@ -22,7 +22,8 @@ const scansPerWorker, minScans, maxScans = 4, 16, 512
 // fewScans of one tenant are let in however many the others have, up to another maxScans.
 const fewScans = 8
 
-var errBusy = errors.New("too many reads at once")
+// ErrBusy refuses a scan because too many wait already.
+var ErrBusy = errors.New("too many reads at once")
 
 // pool shares a node's processors and memory among its scans. A quarter of the processors
 // is never lent, so that writes and small queries do not queue behind a large one.
@@ -71,7 +72,7 @@ func (c *pool) admit(ctx context.Context, tenant string, optional bool) (*place,
 	if optional {
 		limit = 2 * c.places
 	}
-	p, err := &place{pool: c, tenant: tenant}, errBusy
+	p, err := &place{pool: c, tenant: tenant}, ErrBusy
 	// A tenant with few scans is not refused for another's many.
 	if all, own := c.count(tenant, 1); all <= limit || (own <= fewScans && all <= limit+maxScans) {
 		err = p.take(ctx, c.small)

@@ -28,7 +28,7 @@ func TestOneTenantsScansLeavePlacesForAnother(t *testing.T) {
 		synctest.Wait()
 		require.Len(t, running, c.places/2)
 		_, err := c.admit(t.Context(), "flood", false)
-		require.ErrorIs(t, err, errBusy)
+		require.ErrorIs(t, err, ErrBusy)
 		for range largeScans {
 			go func() { _ = (<-running).take(t.Context(), c.large) }()
 		}

@@ -136,3 +136,16 @@ func TestAQueryThatWaitsForAnIndexGoesBackToTheMemberThatHasItFirst(t *testing.T
 		sched.Sleep(context.Background(), s.rt, time.Hour)
 	})
 }
+
+func TestAnUnreadReplicaIndexesALargePartOfADayThatKeepsChanging(t *testing.T) {
+	tell(t, querytest.Options{}, func(s *story) {
+		s.Write(scrape("up", unindexedPods, noon), s.a)
+		for step := range int64(2) {
+			s.Write(scrape("other", 10, noon+step), s.a)
+			s.a.FlushUnindexed()
+			require.Empty(t, labelFiles(s.a))
+			s.a.LookAtDays()
+		}
+		require.NotEmpty(t, labelFiles(s.a))
+	})
+}

@@ -82,6 +82,8 @@ type dayState struct {
 	// unindexed is the size of the parts that wait for a file, since the uptime waiting.
 	unindexed int64
 	waiting   time.Duration
+	// large says that the day is open, and that one of those is worth a file of its own.
+	large bool
 	// After a failure, the next attempt is at the uptime retry.
 	retry   time.Duration
 	backoff sched.Backoff
@@ -133,7 +135,7 @@ func (b *Builder) Run(ctx context.Context) {
 }
 
 // Step looks at every day, and then writes the files that are due, the newest day's first.
-// A day's file is due at the second Step that finds it the same. Calls must not overlap.
+// A day's file is due at the second Step that finds it the same, or finds a large part of an open day unindexed. Calls must not overlap.
 func (b *Builder) Step(ctx context.Context) {
 	index := b.cfg.Index
 	if index.list(ctx) != nil {
@@ -173,8 +175,10 @@ func (b *Builder) survey(ctx context.Context) (due []extent.Day) {
 		pace.Yield(ctx)
 		state := cmp.Or(before[day], &dayState{})
 		b.days[day] = state
+		// A busy node's open day never stays the same, and a replica that nobody reads gets a lost zone's queries all at once.
+		wasLarge := state.large
 		changed := b.look(ctx, day, parts[day], state)
-		if state.unindexed > 0 && (!changed || b.overdue(state)) && b.rt.Uptime() >= state.retry {
+		if state.unindexed > 0 && (!changed || b.overdue(state) || wasLarge && state.large) && b.rt.Uptime() >= state.retry {
 			due = append(due, day)
 		}
 	}
@@ -194,6 +198,7 @@ func (b *Builder) look(ctx context.Context, day extent.Day, parts []*store.Part,
 	if state.unindexed == 0 {
 		state.waiting = b.rt.Uptime()
 	}
+	state.large = !b.cfg.Closed(day) && slices.ContainsFunc(p.parts, isLarge)
 	if state.shape, state.unindexed = shape, bytesIn(p.parts); len(p.parts) == 0 {
 		b.discard(p.drop)
 	}

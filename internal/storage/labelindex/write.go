@@ -28,10 +28,11 @@ const (
 
 var errNoRoom = fmt.Errorf("label files leave the last %d%% of the disk free: %w", freePercent, syscall.ENOSPC)
 
+func isLarge(p *store.Part) bool { return p.Series >= deltaSeries }
+
 // write adds a whole file for some parts. It copies what it can from peers, and reads the other parts.
 // On an open day, a large part gets a delta instead.
 func (b *Builder) write(ctx context.Context, day extent.Day, parts []*store.Part) error {
-	isLarge := func(p *store.Part) bool { return p.Series >= deltaSeries }
 	for !b.cfg.Closed(day) && slices.ContainsFunc(parts, isLarge) {
 		i := slices.IndexFunc(parts, isLarge)
 		if err := b.writeDeltaOf(ctx, parts[i]); err != nil || len(parts) == 1 {

@@ -394,10 +394,13 @@ func (n *Node) Index() {
 
 // IndexOpenDays is Index while every day is open.
 func (n *Node) IndexOpenDays() {
-	n.builder.Step(context.Background())
-	n.builder.Step(context.Background())
-	n.builder.Step(context.Background())
+	for range 3 {
+		n.LookAtDays()
+	}
 }
+
+// LookAtDays makes one of the routine looks for parts that have no label file.
+func (n *Node) LookAtDays() { n.builder.Step(context.Background()) }
 
 // FlushUnindexed is Flush, and leaves the parts without label files, as if they had been fetched.
 func (n *Node) FlushUnindexed() {

@@ -19,6 +19,16 @@ func TestRepetitionsAreCharged(t *testing.T) {
 	f.fails(`query?time=0&query=up{job=~"`+strings.Repeat(".{1000}", 60)+`"}`, http.StatusUnprocessableEntity, "2.0 MiB in memory")
 }
 
+func TestALongExpressionIsChargedForItsPeak(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 16 << 20})
+	for _, call := range []string{"query?time=0&query=", "series?match[]=", "export?match[]="} {
+		for _, expr := range []string{strings.Repeat("x.", 30_000), `\pL{990}` + "`,b=~`" + `\pL{980}`} {
+			f.fails(call+"up{a=~`"+expr+"`}", http.StatusUnprocessableEntity, "16 MiB in memory to compile")
+		}
+	}
+	f.answers(`query?time=0&query=up{a=~"`+strings.Repeat("word|", 12_000)+`"}`, "success")
+}
+
 // The match would take several minutes.
 func TestASlowMatchEndsItsScanWithItsRequest(t *testing.T) {
 	f := newFixture(t, querytest.Options{}, engine.Config{})

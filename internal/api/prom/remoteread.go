@@ -175,11 +175,15 @@ func (c *call) sendSamples() error {
 	return err
 }
 
-// patternsOf returns a request's matchers as PromQL's strings, so that they meet the same limits.
+// patternsOf returns a request's matchers as PromQL, so that they meet the same limits.
 func patternsOf(req *prompb.ReadRequest) (texts []string) {
 	for _, q := range req.GetQueries() {
 		for _, m := range q.Matchers {
-			texts = append(texts, strconv.Quote(m.Value))
+			operator := "="
+			if m.Type == prompb.LabelMatcher_RE || m.Type == prompb.LabelMatcher_NRE {
+				operator = "=~"
+			}
+			texts = append(texts, "{"+strconv.Quote(m.Name)+operator+strconv.Quote(m.Value)+"}")
 		}
 	}
 	return texts

@@ -18,7 +18,7 @@ import (
 )
 
 func TestLongRegularExpressionsAreCharged(t *testing.T) {
-	small, large := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 4 << 20}), newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 16 << 20})
+	small, large := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 4 << 20}), newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 48 << 20})
 	large.writeSample()
 	selector := `up{job=~"` + strings.Repeat(`web.example.com|`, 6000) + `api"}`
 	for _, request := range []string{

@@ -105,6 +105,9 @@ type filter struct {
 	limit           int
 }
 
+// maxFilterBytes bounds the compiled selectors of a filter, which each of maxCalls may hold.
+const maxFilterBytes = 2 << 20
+
 func parseFilter(w http.ResponseWriter, r *http.Request) (f filter, err error) {
 	r.Body = http.MaxBytesReader(w, r.Body, prom.MaxRequestBytes)
 	if err := r.ParseForm(); err != nil {
@@ -128,6 +131,9 @@ func parseFilter(w http.ResponseWriter, r *http.Request) (f filter, err error) {
 	}
 	if err := engine.CheckQuery(strings.Join(f.values("match"), " ")); err != nil {
 		return f, err
+	}
+	if tally, err := pattern.Check(f.values("match")...); err != nil || pattern.TermBytes*tally.Terms() > maxFilterBytes {
+		return f, fmt.Errorf("the regular expressions of match[] exceed the limit of %d MiB for compiling them", maxFilterBytes>>20)
 	}
 	selectors, err := rulefile.Parser.ParseMetricSelectors(f.values("match"))
 	for _, matchers := range selectors {

@@ -42,13 +42,14 @@ func (m Stored) Matches(value string) bool {
 
 // compileLean takes Prometheus's shortcuts, unless they would list far more values than the expression spells out.
 func compileLean(expr string) (test func(string) bool, terms int) {
-	own, more := programTerms+len(expr)+RepeatedTerms(expr), MatcherTerms(expr)
-	if more == 0 { // a bare list is kept as a set of its words
+	e := extrasOf(expr)
+	own := e.program + len(expr) + RepeatedTerms(expr)
+	if isBare(expr) {
 		own = programTerms + 2*strings.Count(expr, "|") + 2*len(expr)/TermBytes
-	} else if more > 2*own {
+	} else if e.lists > 2*own || e.listing > max(peakTerms*own, FreeTerms) {
 		if re, err := compileWithin(`^(?s:`, expr, `)$`); err == nil {
 			return re.MatchString, own
 		}
 	}
-	return labels.MustNewMatcher(labels.MatchRegexp, "", expr).Matches, own + more
+	return labels.MustNewMatcher(labels.MatchRegexp, "", expr).Matches, own + e.lists
 }

@@ -66,8 +66,8 @@ func CheckQuery(text string) error {
 	if err := CheckOperators(text, MaxOperators); err != nil {
 		return errors.Unwrap(errors.Unwrap(err)) // it is no parameter
 	}
-	repeated, _ := addedTerms([]string{text})
-	return checkRepeats(repeated)
+	_, err := pattern.Check(text)
+	return err
 }
 
 // Evaluate makes one attempt at a query. Its notes are the call's by the time that use gets the result.

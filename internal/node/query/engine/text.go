@@ -8,9 +8,8 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/dustin/go-humanize"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/util/strutil"
 
 	"github.com/corvane-telemetry/stemma/internal/core/pattern"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
@@ -39,7 +38,7 @@ func (t *Text) Read(p []byte) (int, error) {
 }
 
 func (t *Text) add(length int) error {
-	if t.length += int64(length); t.length <= scan.FreeTerms {
+	if t.length += int64(length); t.length <= pattern.FreeTerms {
 		return nil
 	}
 	more := 2*t.length - t.bytes // as it was sent, and decoded
@@ -73,15 +72,21 @@ func (c *Call) chargeText(ctx context.Context) (err error) {
 	if err := pay(length); err != nil {
 		return err
 	}
-	var repeated, more int
-	if err := c.InTurn(ctx, func() error { repeated, more = addedTerms(texts); return nil }); err != nil {
-		return err
+	var tally pattern.Tally
+	for _, count := range []func(...string){tally.ReadPromQL, tally.ParsePromQL} {
+		paid := tally.Terms()
+		if err := c.InTurn(ctx, func() error { count(texts...); return nil }); err != nil {
+			return err
+		}
+		if tally.Repeated > pattern.MaxRepeatedTerms {
+			return &Error{http.StatusBadRequest, "bad_data", pattern.ErrRepeats}
+		}
+		if err := pay(tally.Terms() - paid); err != nil {
+			return err
+		}
 	}
-	if err := checkRepeats(repeated); err != nil {
-		return &Error{http.StatusBadRequest, "bad_data", err}
-	}
-	if err := pay(repeated + more); err != nil || c.ParseFilters == nil {
-		return err
+	if c.ParseFilters == nil {
+		return nil
 	}
 	return c.InTurn(ctx, func() error {
 		c.filters, err = c.ParseFilters()
@@ -89,47 +94,26 @@ func (c *Call) chargeText(ctx context.Context) (err error) {
 	})
 }
 
-// CheckSelectors bounds the memory of compiling some selectors outside a call.
+// CheckSelectors bounds the memory of some selectors that are compiled and kept outside a call.
 func CheckSelectors(texts []string) error {
-	repeated, more := addedTerms(texts)
-	return checkRepeats(repeated + more)
-}
-
-func checkRepeats(terms int) error {
-	if terms > pattern.MaxRepeatedTerms {
+	tally, err := pattern.Check(texts...)
+	if err == nil && tally.KeptTerms() > pattern.MaxRepeatedTerms {
 		return pattern.ErrRepeats
 	}
-	return nil
+	return err
 }
 
 func (c *Call) compiledBytes() int64 { return scan.CompiledBytes(c.terms) }
 
 // InTurn parses some of the call's PromQL within the tenant's share of the processors, unless that takes next to no time.
 func (c *Call) InTurn(ctx context.Context, parse func() error) error {
-	if c.terms > scan.FreeTerms {
+	if c.terms > pattern.FreeTerms {
 		if c.turn.Begin(ctx) != nil {
 			return context.Cause(ctx)
 		}
 		defer c.turn.End()
 	}
 	return parse()
-}
-
-// addedTerms takes each string in some PromQL for a regular expression. It returns what their repetitions add, and what more
-// they take as matchers. It stops counting past the limit on the former.
-func addedTerms(texts []string) (repeated, more int) {
-	for _, text := range texts {
-		var item parser.Item
-		for lexer := parser.Lex(text); item.Typ != parser.EOF && item.Typ != parser.ERROR && repeated <= pattern.MaxRepeatedTerms; {
-			if lexer.NextItem(&item); item.Typ == parser.STRING {
-				expr, _ := strutil.Unquote(item.Val)
-				if repeated += pattern.RepeatedTerms(expr); repeated <= pattern.MaxRepeatedTerms {
-					more += pattern.MatcherTerms(expr)
-				}
-			}
-		}
-	}
-	return repeated, more
 }
 
 // Narrow returns some selectors within the call's filters. Each gets a copy of every filter, so the call first pays for those.
@@ -154,5 +138,10 @@ func termsOf(selectors [][]*labels.Matcher) (terms int) {
 func (c *Call) payTerms(terms int) error {
 	paid := c.compiledBytes()
 	c.terms += terms
-	return c.charge(query.Cost{Bytes: c.compiledBytes() - paid})
+	err := c.charge(query.Cost{Bytes: c.compiledBytes() - paid})
+	if c.compiledBytes() > c.usage.maxBytes {
+		return &Error{http.StatusUnprocessableEntity, "execution", fmt.Errorf("%w of %s in memory to compile; shorten its regular expressions",
+			errTooLarge, humanize.IBytes(uint64(c.usage.maxBytes)))}
+	}
+	return err
 }

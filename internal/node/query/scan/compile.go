@@ -2,37 +2,35 @@ package scan
 
 import (
 	"context"
-	"strings"
+	"fmt"
 
+	"github.com/dustin/go-humanize"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/corvane-telemetry/stemma/internal/core/pattern"
 )
 
 const (
-	// FreeTerms of a request are not charged for, so that ordinary ones never wait. Each byte of its text is a term.
-	FreeTerms = 4096
-	// patternShare is the size of each budget for them, as a denominator of Limits.ScanBytes.
+	// patternShare is the size of each budget for regular expressions, as a denominator of Limits.ScanBytes.
 	patternShare = 2
+	// leastPatternBytes is what one selection's may take on the smallest node.
+	leastPatternBytes = 64 << 20
 )
 
-// CompiledBytes returns the memory that is charged for so many terms.
-func CompiledBytes(terms int) int64 { return pattern.TermBytes * int64(max(terms-FreeTerms, 0)) }
+// CompiledBytes returns the memory that is charged for so many terms. Each byte of a text is one.
+func CompiledBytes(terms int) int64 {
+	return pattern.TermBytes * int64(max(terms-pattern.FreeTerms, 0))
+}
 
-// compiledBytes bounds the memory that is charged for compiling the matchers, given the terms that only parsing them shows.
-func (ms matchers) compiledBytes(more int) int64 {
-	length, repeated := 0, 0
+// eachExpression visits the regular expressions, and returns their length.
+func (ms matchers) eachExpression(visit func(string)) (length int) {
 	for _, m := range ms {
-		if m.Type != labels.MatchRegexp && m.Type != labels.MatchNotRegexp {
-			continue
-		}
-		if length += len(m.Value); length <= FreeTerms {
-			repeated += pattern.RepeatedTerms(m.Value)
-		} else if strings.Contains(m.Value, "{") || strings.Contains(m.Value, `\p`) || strings.Contains(m.Value, `\P`) {
-			repeated = pattern.MaxRepeatedTerms // counting them would take memory too
+		if m.Type == labels.MatchRegexp || m.Type == labels.MatchNotRegexp {
+			visit(m.Value)
+			length += len(m.Value)
 		}
 	}
-	return CompiledBytes(length + more + min(repeated, pattern.MaxRepeatedTerms))
+	return length
 }
 
 // Compile makes a selection from another node ready for use. One with long regular expressions waits for their memory, and
@@ -42,19 +40,16 @@ func (r *Scanner) Compile(ctx context.Context, sel *Selection, borrows bool) (re
 	if borrows {
 		from = r.borrowersPatterns
 	}
-	var more int
-	if release, err = r.withMemory(ctx, from, sel.Tenant, ms.compiledBytes(0), func() error {
-		for _, m := range ms {
-			if m.Type == labels.MatchRegexp || m.Type == labels.MatchNotRegexp {
-				more += pattern.MatcherTerms(m.Value)
-			}
-		}
+	var tally pattern.Tally
+	length := ms.eachExpression(tally.Read)
+	if release, err = r.withMemory(ctx, from, sel.Tenant, CompiledBytes(length+tally.Terms()), func() error {
+		ms.eachExpression(tally.Parse)
 		return nil
 	}); err != nil {
 		return nil, err
 	}
 	release() // to wait for more while holding some could deadlock
-	return r.withMemory(ctx, from, sel.Tenant, ms.compiledBytes(more), func() (err error) {
+	return r.withMemory(ctx, from, sel.Tenant, CompiledBytes(length+tally.Terms()), func() (err error) {
 		for i := 0; i < len(ms) && err == nil; i++ {
 			ms[i], err = labels.NewMatcher(ms[i].Type, ms[i].Name, ms[i].Value)
 		}
@@ -66,6 +61,10 @@ func (r *Scanner) Compile(ctx context.Context, sel *Selection, borrows bool) (re
 func (r *Scanner) withMemory(ctx context.Context, from *claims, tenant string, bytes int64, work func() error) (release func(), err error) {
 	if bytes == 0 {
 		return func() {}, work()
+	}
+	// That is as much as this node's own queries have by default. The one that asks may be larger.
+	if most := max(2*r.cfg.ScanBytes, leastPatternBytes); bytes > most {
+		return nil, fmt.Errorf("the regular expressions exceed a replica's limit of %s for compiling them", humanize.IBytes(uint64(most)))
 	}
 	if release, err = from.reserve(ctx, tenant, bytes); err != nil {
 		return nil, err

@@ -73,12 +73,27 @@ func TestATenantsPatternsLeaveMemoryForTheOthers(t *testing.T) {
 	})
 }
 
-func TestTheRepetitionsOfALongPatternAreChargedUncounted(t *testing.T) {
-	long := strings.Repeat("w.b|", FreeTerms)
-	for _, more := range []string{".{1000}", `\pL`, `\PL`} {
-		ms := matchers{{Type: labels.MatchRegexp, Name: "job", Value: long + more}}
-		require.Greater(t, ms.compiledBytes(0), CompiledBytes(len(long)+100), more)
-	}
+func TestTheRepetitionsOfALongPatternAreCharged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		held := func(more string) int64 {
+			r := newCompiler(1 << 30)
+			_, err := r.Compile(t.Context(), &Selection{Matchers: matchers{{Type: labels.MatchRegexp, Value: strings.Repeat("w.", 4096) + more}}}, false)
+			require.NoError(t, err)
+			return r.patterns.Held()
+		}
+		for _, more := range []string{".{1000}", `\pL`, `\PL`} {
+			require.Greater(t, held(more), held(strings.Repeat("x", 100)), more)
+		}
+	})
+}
+
+func TestASmallReplicaRefusesWhatALargeNodeMayCompile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newCompiler(16 << 20)
+		_, err := r.Compile(t.Context(), &Selection{Matchers: matchers{{Type: labels.MatchRegexp, Value: strings.Repeat("x.", 125_000)}}}, false)
+		require.ErrorContains(t, err, "limit of 64 MiB for compiling")
+		require.Zero(t, r.patterns.Held())
+	})
 }
 
 func TestTheValuesThatPatternsListAreCharged(t *testing.T) {

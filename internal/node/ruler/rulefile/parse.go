@@ -17,6 +17,8 @@ import (
 	"github.com/prometheus/prometheus/model/rulefmt"
 	"github.com/prometheus/prometheus/promql/parser"
 	"go.yaml.in/yaml/v3"
+
+	"github.com/corvane-telemetry/stemma/internal/core/pattern"
 )
 
 // The limits that hold for every tenant.
@@ -45,7 +47,7 @@ const (
 )
 
 // Parser reads a rule's PromQL.
-var Parser = parser.NewParser(parser.Options{})
+var Parser = pattern.UnchargedParser{Parser: parser.NewParser(parser.Options{})}
 
 // File is one YAML document.
 type File struct {

@@ -162,7 +162,7 @@ func (s *server) importRecords(q *request, format importFormat) error {
 			collected++
 			pendingBytes += len(records.Bytes())
 		}
-		if err == nil && (!more || q.collector.Len() >= q.batchRows() || pendingBytes+q.collector.RepeatedLabelBytes() >= importBatchBytes) {
+		if err == nil && (!more || q.collector.Len() >= q.batchRows() || pendingBytes+q.collector.AddedBytes() >= importBatchBytes) {
 			err = save()
 		}
 		if err != nil {

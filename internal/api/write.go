@@ -182,6 +182,9 @@ func (s *server) rowLimits(q *request) parse.Limits {
 	if blocking := s.Tenant(q.lease.tenant).Blocking(); len(blocking) > 0 {
 		rowLimits.Blocking = &tenant.Sieve{Scopes: blocking}
 	}
+	if exempting := s.Tenant(q.lease.tenant).Exempting(); len(exempting) > 0 {
+		rowLimits.Exempting = &tenant.Sieve{Scopes: exempting}
+	}
 	if s.Memos != nil {
 		rowLimits.WantsMetadata = s.Memos.Wants
 	}

@@ -57,6 +57,8 @@ type Limits struct {
 	Quota     limits.Quota
 	// Blocking, if set, has the deletions of series whose rows are rejected.
 	Blocking *tenant.Sieve
+	// Exempting, if set, has the deletions that the rows which they cover are going to name.
+	Exempting *tenant.Sieve
 	// WantsMetadata, if set, says which metadata is worth collecting. It must keep none of its strings.
 	WantsMetadata func(tenant string, m memo.Metadata) bool
 	// Reserve, if set, is told of the memory that parsing takes as it grows.
@@ -101,7 +103,8 @@ type Collector struct {
 	lastStart      int64
 	lastStartExtra string // the encoding of lastStart
 
-	repeatedLabelBytes int
+	// addedBytes is what saving adds to the rows, and weighed is how many have had their exemptions counted in that.
+	addedBytes, weighed int
 
 	unreserved int
 	err        error // why the parser must stop
@@ -146,7 +149,7 @@ func (c *Collector) Len() int { return c.batch.Len() }
 func (c *Collector) Clear() {
 	c.batch.Reset()
 	c.admission.truncate(0)
-	c.repeatedLabelBytes, c.relabelledBy = 0, nil
+	c.addedBytes, c.weighed, c.relabelledBy = 0, 0, nil
 }
 
 // Batch returns the good rows so far, and says how many of them are native
@@ -169,6 +172,7 @@ func (c *Collector) Whole(parse func() error) error {
 		b.Series, b.Times, b.Values, b.Extras = b.Series[:kept], b.Times[:kept], b.Values[:kept], b.Extras[:min(kept, len(b.Extras))]
 		c.pending.count, c.pending.arena, c.rejects, c.err = 0, c.pending.arena[:0], rejects, nil
 		c.admission.truncate(kept)
+		c.weighed = min(c.weighed, kept)
 	}
 	return err
 }

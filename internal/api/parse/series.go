@@ -83,6 +83,7 @@ func (p *chunk) push(labels []byte, raw bool) {
 // will be used refers to the body.
 func (c *Collector) finish() error {
 	c.settle()
+	c.chargeExemptions()
 	return c.err
 }
 
@@ -243,8 +244,18 @@ func (c *Collector) labelsOverflow() bool { return c.pairBytes > MaxLabelsBytes 
 // labelCopies is how many times such labels are held: for each of two peers, and for the log.
 const labelCopies = 3
 
-// RepeatedLabelBytes returns the bytes of labels that the good rows so far have on other days than their first.
-func (c *Collector) RepeatedLabelBytes() int { return c.repeatedLabelBytes }
+// AddedBytes returns what saving adds to the good rows so far: their labels on other days than their first, and their exemptions.
+func (c *Collector) AddedBytes() int { return c.addedBytes }
+
+// chargeExemptions charges for those that the new rows will be given. They are held as often as labels, and once in the batch.
+func (c *Collector) chargeExemptions() {
+	if c.limits.Exempting == nil || c.err != nil {
+		return
+	}
+	bytes := c.limits.Exempting.ExemptionBytes(&c.batch, min(c.weighed, c.batch.Len()))
+	c.addedBytes, c.weighed = c.addedBytes+bytes, c.batch.Len()
+	c.charge((labelCopies + 1) * bytes)
+}
 
 // chargeDays charges for the labels of the pending series that are kept, on each day but that of the batch's first row.
 func (c *Collector) chargeDays(kept [][]byte) {
@@ -255,7 +266,7 @@ func (c *Collector) chargeDays(kept [][]byte) {
 	for i, labels := range kept {
 		bytes := len(labels) * otherDays(rest[:c.pending.rows[i]], first)
 		rest = rest[c.pending.rows[i]:]
-		c.repeatedLabelBytes += bytes
+		c.addedBytes += bytes
 		c.charge(labelCopies * bytes)
 	}
 }

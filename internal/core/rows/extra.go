@@ -182,3 +182,6 @@ func readList[T any](c *cursor, readOne func(*cursor) T) []T {
 	}
 	return list
 }
+
+// ExemptionsBytes returns the most that so many exemptions add to an extra.
+func ExemptionsBytes(count int) int { return 2 + exemptionBytes*count }

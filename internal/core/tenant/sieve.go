@@ -182,16 +182,24 @@ func (ss Scopes) eachCovered(batch *rows.Batch) iter.Seq2[int, Scopes] {
 		if len(ss) == 0 {
 			return
 		}
-		sieve := Sieve{Scopes: ss.During(batch.Bounds())}
+		if during := ss.During(batch.Bounds()); len(during) > 0 {
+			(&Sieve{Scopes: during}).eachCovered(batch, 0)(yield)
+		}
+	}
+}
+
+// eachCovered is the same for the sieve's deletions, from one row on.
+func (sv *Sieve) eachCovered(batch *rows.Batch, first int) iter.Seq2[int, Scopes] {
+	return func(yield func(int, Scopes) bool) {
 		var (
 			last                *rows.Handle
 			text                []byte
 			selecting, covering Scopes
 		)
-		for row := 0; row < batch.Len() && len(sieve.Scopes) > 0; row++ {
+		for row := first; row < batch.Len(); row++ {
 			if h := batch.Series[row]; h != last {
 				last, text = h, h.AppendLabels(text[:0])
-				selecting = sieve.Selecting(fields.View(text))
+				selecting = sv.Selecting(fields.View(text))
 			}
 			covering = covering[:0]
 			for _, s := range selecting {
@@ -206,12 +214,28 @@ func (ss Scopes) eachCovered(batch *rows.Batch) iter.Seq2[int, Scopes] {
 	}
 }
 
+// Exempting returns the deletions that a new row names if they cover it.
+func (r *Policy) Exempting() Scopes {
+	return r.mayApply(func(d SeriesDeletion) bool { return !d.Blocks })
+}
+
+// ExemptionBytes returns what naming the sieve's deletions would add to a batch, from one row on.
+func (sv *Sieve) ExemptionBytes(batch *rows.Batch, first int) (bytes int) {
+	if times := batch.Times[first:]; len(times) == 0 || len(sv.Scopes.During(slices.Min(times), slices.Max(times))) == 0 {
+		return 0
+	}
+	for _, covering := range sv.eachCovered(batch, first) {
+		bytes += rows.ExemptionsBytes(len(covering))
+	}
+	return bytes
+}
+
 // Exempt has the rows of a batch of the tenant's, which have no exemptions yet, name the deletions that cover them and do not block.
 // It must come before the rows get a write's id, since one id means the same bytes everywhere.
 func (r *Policy) Exempt(batch *rows.Batch) {
 	var ids, lastIDs []uint64
 	var sent, exempt string
-	for row, covering := range r.mayApply(func(d SeriesDeletion) bool { return !d.Blocks }).eachCovered(batch) {
+	for row, covering := range r.Exempting().eachCovered(batch) {
 		ids = ids[:0]
 		for _, s := range covering {
 			ids = append(ids, uint64(s.ID))

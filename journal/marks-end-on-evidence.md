@@ -87,7 +87,7 @@ Exact writes enlarge the records. `BenchmarkMarksOfAFleet` restores 90 days of 8
 Release 0.7.1 had one mark for each shard. Every process holds the whole table while the restore runs, and each lifting, at most once a minute, rewrites it.
 Control stores at most 64 MiB at once, so a restore marks 16,384 cells in each transaction. Applying one to 8,000 records took up to 0.96 s, and 0.11 s once the request named its keys.
 These marks store no reason, which would add 120 bytes to each, and `stemma holes` joins their days.
-No real fleet has been restored. The table must fit in one message of 256 MiB, so a larger restore has to go by ranges of days.
+No real fleet has been restored. Tables of this size [could break control](bugs/huge-restore-breaks-control.md), so since 0.9.0 such a restore is marked in bulk.
 
 A gap whose ending never reached control is marked though nothing is missing. `restore --abandon --gaps` is the operator's word for that.
 

@@ -41,6 +41,10 @@ func (d *draft) markRestores(req *wire.MarkRequest) (records []*quorum.Record, e
 			records = append(records, old)
 		}
 	}
+	if len(req.Add) > 0 && isOverfull(d.table, before, after) {
+		return nil, fmt.Errorf("%w: the marks of restores would take more than the limit of %d MiB; end some restores first, or restore fewer days at a time",
+			wire.ErrRefused, wire.MaxMarkBytes>>20)
+	}
 	if err := d.checkConfirmed(before...); err != nil {
 		return nil, err
 	}
@@ -53,6 +57,18 @@ func (d *draft) markRestores(req *wire.MarkRequest) (records []*quorum.Record, e
 		d.Lifted = d.Epoch
 	}
 	return append(records, after...), nil
+}
+
+// isOverfull reports whether replacing some of a table's records would add to its marks, and leave more than control can store.
+func isOverfull(table, before, after []*quorum.Record) bool {
+	size := func(records []*quorum.Record) (bytes int) {
+		for _, r := range records {
+			bytes += wire.MarkBytes(r.Losses)
+		}
+		return bytes
+	}
+	growth := size(after) - size(before)
+	return growth > 0 && size(table)+growth > wire.MaxMarkBytes
 }
 
 func (t *term) endGaps(ctx context.Context, req *wire.EndedGaps) (*wire.EndedGaps, error) {

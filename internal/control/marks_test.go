@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,5 +21,22 @@ func TestALateRestoreMarksNothingThatALaterOneHasLifted(t *testing.T) {
 		_, err := try(w, wire.Mark, first)
 		require.ErrorIs(t, err, wire.ErrLate)
 		require.Empty(t, w.first().Losses)
+	})
+}
+
+// Control could not be founded again with more than fits in a transaction.
+func TestMarksThatControlCouldNotStoreAreRefused(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		large := func(at int64) wire.MarkRequest {
+			u := &quorum.Unrestored{Pending: true, Keys: extent.Ranges{w.first().Keys}}
+			return wire.MarkRequest{Add: []quorum.Loss{{MinTime: at, MaxTime: at, Reason: strings.Repeat("x", wire.MaxMarkBytes*2/3), Unrestored: u}}}
+		}
+		call(w, wire.Mark, large(10))
+		call(w, wire.Mark, large(10)) // the same again adds nothing
+		_, err := try(w, wire.Mark, large(20))
+		require.ErrorIs(t, err, wire.ErrRefused)
+		require.Len(t, w.first().Losses, 1)
+		call(w, wire.Mark, wire.MarkRequest{Abandon: true})
+		call(w, wire.Mark, large(20))
 	})
 }

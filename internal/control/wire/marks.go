@@ -3,6 +3,8 @@ package wire
 import (
 	"slices"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -13,6 +15,9 @@ const (
 	MaxShardLosses = 4096
 	// maxPendingMarks is how many more it may have of rows that are to come, which take one for each day and cannot be joined.
 	maxPendingMarks = 16384
+	// MaxMarkBytes bounds the marks of all records. Whenever control is founded anew, it stores all that it has in one transaction
+	// of at most 64 MiB. That leaves room for the other entries, and for the copies that splits make of marks.
+	MaxMarkBytes = 24 << 20
 	// MaxEndings bounds those that control keeps, since each transaction stores them.
 	MaxEndings = 256
 )
@@ -121,4 +126,15 @@ func IsCrowded(r, old *quorum.Record) bool {
 		}
 	}
 	return len(r.Losses) > max(MaxShardLosses+min(pending, maxPendingMarks), len(old.Losses))
+}
+
+// MarkBytes returns the stored size of the marks among some losses.
+func MarkBytes(losses []quorum.Loss) (bytes int) {
+	for _, l := range losses {
+		if l.IsMark() {
+			encoded, _ := cbor.Marshal(l) // a loss always encodes
+			bytes += len(encoded)
+		}
+	}
+	return bytes
 }

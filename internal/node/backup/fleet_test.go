@@ -102,8 +102,18 @@ func (s *scene) restoreFleet(shards, streams int, days extent.Day, into int) *fl
 
 func TestManyShardsAreMarkedInSeveralTransactions(t *testing.T) {
 	play(t, func(s *scene) {
-		target := s.restoreFleet(24, 3, 90, 600)
+		target := s.restoreFleet(24, 3, 90, 400)
+		s.Greater(target.stored, 1<<20, "they name their writes")
 		s.Less(target.largest, target.stored/2)
+	})
+}
+
+func TestALargeFleetIsMarkedInBulk(t *testing.T) {
+	play(t, func(s *scene) {
+		const shards = 1500
+		target := s.restoreFleet(24, 3, 90, shards)
+		s.Greater(target.stored, 100*shards)
+		s.Less(target.stored, 500*shards)
 	})
 }
 

@@ -38,6 +38,8 @@ type marker struct {
 	come extent.ByDay
 	// undoable has the marks of deleted tenants. The writes that come without their rows would lift them, so each lifting adds them again.
 	undoable []quorum.Loss
+	// bulk has the days that are marked in bulk.
+	bulk map[extent.Day]*bulkDay
 	// needless says that the backup's own site needs no mark. The restore can then do without control.
 	needless bool
 }
@@ -72,7 +74,7 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 	if err != nil {
 		return err
 	}
-	m.untold.Add = append(m.untold.Add, slices.Concat(marks...)...)
+	m.untold.Add = slices.Concat(m.untold.Add, r.withinRoom(days, slices.Concat(marks[:len(days)]...)), slices.Concat(marks[len(days):]...))
 	r.noteUnplanned(all)
 	ended := r.endReplaced()
 	m.toldAt = r.rt.Uptime()
@@ -243,7 +245,7 @@ func (r *restoration) endReplaced() (ended quorum.Endings) {
 		}
 		r.marker.untold.Lift = append(r.marker.untold.Lift, done)
 	}
-	own := []string{string(backup.ID), r.nameOf(backup)}
+	own := []string{string(backup.ID), r.nameOf(backup), string(backup.ID) + inBulk, r.bulkName()}
 	if r.req.Backup == "" {
 		own = append(own, string(backup.ID)+"+") // as release 0.7.1 named a restore of several histories
 	}
@@ -258,6 +260,11 @@ func (r *restoration) endReplaced() (ended quorum.Endings) {
 	since := map[extent.Day][]string{}
 	for _, e := range backup.Ended {
 		since[e.From] = append(since[e.From], e.Gaps)
+	}
+	for _, m := range r.marksOfSource() {
+		if r.isEarlierBulk(m) {
+			since[backup.Horizon] = append(since[backup.Horizon], m.Restore.Backup)
+		}
 	}
 	for _, from := range slices.Sorted(maps.Keys(since)) {
 		for _, times := range []extent.Period{{MinTime: from.Start(), MaxTime: quorum.Lasting.MinTime - 1}, quorum.Lasting} {
@@ -336,6 +343,7 @@ func (r *restoration) endDay(ctx context.Context, d dayPlan, damaged []place.Fil
 	m, due := &r.marker, false
 	r.locked(func() {
 		r.noteHeld(d.day, d.files)
+		r.endInBulk(d.day)
 		m.untold.Add = append(m.untold.Add, marks...)
 		if due = r.rt.Uptime()-m.toldAt >= liftEvery; due {
 			m.toldAt = r.rt.Uptime()

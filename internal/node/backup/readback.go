@@ -110,7 +110,8 @@ func (r *restoration) shouldHaveEnded(m Marks) bool {
 	case r.selects() || r.report.Unlifted || m.Restore.Source != backup.Cluster || m.Restore.Deleted:
 		return false
 	case m.Pending:
-		from, ended = backup.Horizon, slices.Contains(backup.Follows, place.ID(m.Restore.Backup)) || r.oldGroups && m.backup() == backup.ID
+		name, _, _ := strings.Cut(m.Restore.Backup, inBulk)
+		from, ended = backup.Horizon, slices.Contains(backup.Follows, place.ID(name)) || r.oldGroups && m.backup() == backup.ID
 	case m.Times.MinTime >= quorum.Lasting.MinTime: // they may have been settled
 		return false
 	}

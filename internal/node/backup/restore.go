@@ -35,6 +35,9 @@ type Request struct {
 	MinTime, MaxTime int64
 	// IncludeDeleted asks for the rows that the backed-up cluster had deleted too.
 	IncludeDeleted bool
+
+	// exactBytes, unless it is 0, takes the place of the constant.
+	exactBytes int
 }
 
 // Restored is the report of a restore.

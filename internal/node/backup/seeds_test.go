@@ -41,6 +41,11 @@ func TestMarkSeeds(t *testing.T) {
 			t.Parallel()
 			play(t, func(s *scene) { newDrawing(s, seed).run() })
 			play(t, func(s *scene) { newDrawing(s, seed).runRegions() })
+			play(t, func(s *scene) {
+				d := newDrawing(s, seed)
+				d.inBulk = true
+				d.run()
+			})
 		})
 	}
 }
@@ -78,6 +83,8 @@ type drawing struct {
 	purgedSeries []place.Cut
 	// unsure says that something has happened after which the site may rightly be marked for a gap.
 	unsure bool
+	// inBulk has most restores mark as those of a large fleet do.
+	inBulk bool
 }
 
 var placeDirs = [2]string{placeDir, "another"}
@@ -139,7 +146,7 @@ func (d *drawing) check() {
 		}
 	}
 	for _, mark := range d.own.marks() {
-		if !d.unsure && mark.Unrestored.Writes.IsEmpty() {
+		if u := mark.Unrestored; !d.unsure && u.Writes.IsEmpty() && !strings.Contains(u.Restore.Backup, " in bulk") {
 			d.fail("a site that was never put back is marked: %s", mark.Reason)
 		}
 	}
@@ -385,6 +392,9 @@ func (d *drawing) restore() {
 }
 
 func (d *drawing) restoreAs(c *site, b madeBackup, req backup.Request, calm bool) (report backup.Restored, err error) {
+	if d.inBulk && !d.oneIn(4) {
+		req = req.WithExactBytes(1)
+	}
 	d.tell("restore %s into cluster %d: %+v", b.id, c.id, req)
 	var cuts []place.Cut
 	if c != d.own && !req.IncludeDeleted {
@@ -464,7 +474,7 @@ func (d *drawing) finish() {
 			deleted := c != d.own && slices.ContainsFunc(report.Cuts, func(cut place.Cut) bool { return u.Keys.Overlaps(rows.TenantRange(cut.Tenant)) })
 			switch purged := len(m.Purges) > 0 && u.Keys.Overlaps(rows.TenantRange("acme")); {
 			case u.Restore.Deleted || purged || deleted || slices.ContainsFunc(m.Files, unchecked) || day < c.purgeLine || c != d.own && day < m.Horizon:
-			case u.Pending && u.Restore.Backup == string(m.ID), ended && day >= from:
+			case u.Pending && strings.TrimSuffix(u.Restore.Backup, " in bulk") == string(m.ID), ended && day >= from:
 				d.fail("cluster %d keeps a mark that was ended: %+v", c.id, u)
 			case len(report.Backup.Damage) == 0 && place.Held(place.Checked(m.Files)).On(day).Overlaps(u.Writes):
 				d.fail("cluster %d keeps a mark of writes that it was given: %+v", c.id, u)

@@ -14,7 +14,7 @@ const (
 	slowRoundTrip = 40 * time.Millisecond
 	// minWatchers is how many nodes must have seen the same, so that one with a fault of its own convicts nobody.
 	minWatchers = 2
-	// arrivalGrace is how long a node that has just come back may still be reported silent.
+	// arrivalGrace is how long a node that has just come back may still be reported silent, or report that others are.
 	arrivalGrace = 5 * time.Second
 )
 
@@ -53,7 +53,8 @@ type evidence struct {
 	usualAnswer time.Duration
 }
 
-func gather(nodes []Node) evidence {
+// gather leaves out the silences of watchers that have just come back, since those are from the time in which they were cut off.
+func gather(nodes []Node, justBack func(quorum.NodeID) bool) evidence {
 	e := evidence{sightings: map[quorum.NodeID][]Sighting{}, answered: map[quorum.NodeID]int{}}
 	var roundTrips, answers []time.Duration
 	syncs := map[bool][]time.Duration{}
@@ -69,7 +70,7 @@ func gather(nodes []Node) evidence {
 				e.answered[s.Node]++
 				answers = append(answers, s.RoundTrip)
 			}
-			if credible(s, n.Report.Sightings) {
+			if credible(s, n.Report.Sightings) && (!s.Silent || !justBack(n.ID)) {
 				e.sightings[s.Node] = append(e.sightings[s.Node], s)
 			}
 		}

@@ -58,7 +58,8 @@ type nodeCase struct {
 // Review takes in the evidence after some more time has passed. A node is evicted once it has been unwell for evictAfter, or at once if only its disk hangs.
 // The result has the nodes that are not OK or have strikes, in the order of nodes.
 func (j *Judge) Review(nodes []Node, passed, evictAfter time.Duration) []Verdict {
-	e, known := gather(nodes), j.cases
+	known := j.cases
+	e := gather(nodes, func(id quorum.NodeID) bool { return known[id] == nil || known[id].inTouchFor < arrivalGrace })
 	j.cases = make(map[quorum.NodeID]*nodeCase, len(nodes))
 	var inTouch []*nodeCase
 	for _, n := range nodes {

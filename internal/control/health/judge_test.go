@@ -310,3 +310,23 @@ func TestANodeThatHasBeenDealtWithUsesUpNoAllowance(t *testing.T) {
 		require.Len(t, f.after(1), 2, name)
 	}
 }
+
+func TestWatchersThatAreJustBackConvictNobody(t *testing.T) {
+	f := newFleet(9)
+	f.after(10)
+	var reports []*health.Report
+	for i := range 3 { // which with n3 watch n4
+		reports, f.nodes[i].Report = append(reports, f.nodes[i].Report), nil
+	}
+	f.after(60)
+	for i, report := range reports {
+		report.Sightings[3-i].Silent, f.nodes[i].Report = true, report
+	}
+	state := func(seconds int) health.State {
+		f.after(seconds)
+		verdict, _ := f.Of("n4")
+		return verdict.State
+	}
+	require.Equal(t, health.OK, state(7), "they may not have called it since")
+	require.Equal(t, health.Unreachable, state(2))
+}

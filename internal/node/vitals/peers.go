@@ -48,6 +48,8 @@ type peer struct {
 	calling bool
 	// answered counts its answers, and missed the pings since the last.
 	answered, missed int
+	// mayBeBack says that it is silent, and that another which was has answered since its last ping began.
+	mayBeBack bool
 	// echoesDue is how many of its next pings are to be followed by an echo, and turns counts its turns since one was due.
 	echoesDue, turns int
 	// pingsOnly says that it has answered a ping and no echo, and not both since.
@@ -137,8 +139,8 @@ func (m *Monitor) checkPeers(ctx context.Context, round int) {
 		}
 		undecided := p.watched && !p.isSilent() && (p.answered == 0 || p.missed > 0)
 		looksCloser := (inDoubt(p) || slices.Contains(late, p.node.ID)) && (round+i)%every == 0
-		if !p.calling && (itsTurn || undecided || looksCloser) {
-			p.calling = true
+		if !p.calling && (itsTurn || undecided || looksCloser || p.mayBeBack) {
+			p.calling, p.mayBeBack = true, false
 			m.rt.Go(func() { m.call(ctx, p) })
 		}
 	}
@@ -177,6 +179,11 @@ func (m *Monitor) call(ctx context.Context, p *peer) {
 		p.echoesDue = echoesAfterMiss
 	} else if echoes {
 		p.echoesDue = max(p.echoesDue-1, 0)
+	}
+	if p.isSilent() { // the others have probably returned with it, or this node has. In their turns they would be silent for many seconds yet
+		for _, other := range m.peers {
+			other.mayBeBack = other != p && other.watched && other.isSilent()
+		}
 	}
 	p.answered, p.missed, p.disk = p.answered+1, 0, reply.Disk
 	p.roundTrip.add(took)

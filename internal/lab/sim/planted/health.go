@@ -24,7 +24,7 @@ var healthBugs = []bug{
 		{"control/health/judge.go", " && !c.sharesFault(current)", ""},
 	}},
 	{"health: any watcher is believed", "TestWatchersWithBadLinksEvictNobody", []edit{
-		{"control/health/evidence.go", "if credible(s, n.Report.Sightings) {", "if true {"},
+		{"control/health/evidence.go", "if credible(s, n.Report.Sightings) &&", "if"},
 	}},
 	{"health: writes go to a slow member", "TestRequestsGoRoundASlowMember", []edit{
 		{"peer/rpc/score.go", "case slices.Contains(h.slow, n):", "case slices.Contains(h.slow, n) && false:"},

@@ -27,6 +27,9 @@ const (
 	readAtOnce = 4
 	// repairPatience is how long each step of the readings waits for a repair to end, and repairLook how often it looks.
 	repairPatience, repairLook = 10 * time.Second, 100 * time.Millisecond
+	// A pass over the log costs as much for one shard as for all, and a zone's seats return one by one. So each
+	// pass earns a rest of logRestFactor times as long, up to maxLogRest, and the readings that come meanwhile share the next.
+	logRestFactor, maxLogRest = 50, 45 * time.Second
 )
 
 // readBackMethod asks an owner which of some writes it has read back intact, and has it read the others.
@@ -202,10 +205,14 @@ func (r *reader) advance(one *reading, tried, intact extent.ByDay) {
 // readLoop reads one day of each reading in turn, so that a few late rows do not wait for a whole disk.
 // Only it changes a reading's due and begun, so it looks at those without the lock.
 func (k *Keeper) readLoop(ctx context.Context) {
+	var restTill time.Duration
 	for ctx.Err() == nil {
-		readings := k.reader.pending(k.rt.Uptime())
+		readings, idle := k.reader.pending(k.rt.Uptime()), sched.Forever
+		if rest := restTill - k.rt.Uptime(); rest > 0 {
+			readings, idle = slices.DeleteFunc(readings, k.needsLog), rest
+		}
 		if len(readings) == 0 {
-			k.rt.Wait(ctx, k.reader.work, sched.Forever)
+			k.rt.Wait(ctx, k.reader.work, idle)
 			continue
 		}
 		for patience := k.rt.Uptime() + repairPatience; k.Budget.Repairing() && k.rt.Uptime() < patience; {
@@ -213,7 +220,8 @@ func (k *Keeper) readLoop(ctx context.Context) {
 				return
 			}
 		}
-		k.readLog(ctx, slices.DeleteFunc(slices.Clone(readings), func(one *reading) bool { return one.begun }))
+		took := k.readLog(ctx, slices.DeleteFunc(slices.Clone(readings), func(one *reading) bool { return one.begun }))
+		restTill = max(restTill, k.rt.Uptime()+min(logRestFactor*took, maxLogRest))
 		_ = sched.Each(k.rt, len(readings), readAtOnce, func(i int) error {
 			if one := readings[i]; len(one.due) > 0 {
 				d := one.due[0]
@@ -225,9 +233,14 @@ func (k *Keeper) readLoop(ctx context.Context) {
 	}
 }
 
-// readLog begins some readings, with one pass over the log for them all. Late rows are flushed instead:
-// they are few, and may come all the time. The rows of an open day are many, and seldom change hands.
-func (k *Keeper) readLog(ctx context.Context, readings []*reading) {
+// needsLog reports whether a reading has yet to begin, and has rows of open days that are only in the log.
+func (k *Keeper) needsLog(one *reading) bool {
+	return !one.begun && one.due.Since(one.open).Overlaps(k.Store.Unflushed(one.keys, extent.MaxDay))
+}
+
+// readLog begins some readings, with one pass over the log for them all, and returns how long that took.
+// Late rows are flushed instead: they are few, and may come all the time. The rows of an open day are many, and seldom change hands.
+func (k *Keeper) readLog(ctx context.Context, readings []*reading) (took time.Duration) {
 	all := make([]extent.ByDay, len(readings))
 	for i, one := range readings {
 		for _, d := range one.due.Intersect(k.Store.Unflushed(one.keys, one.open)) {
@@ -236,11 +249,14 @@ func (k *Keeper) readLog(ctx context.Context, readings []*reading) {
 		all[i] = one.due
 	}
 	if len(all) == 0 {
-		return
+		return 0
 	}
+	began := k.rt.Uptime()
 	logged, _ := k.Store.ReadBackLog(ctx, extent.UnionByDay(all...)) // the next question tries again
+	took = k.rt.Uptime() - began
 	for _, one := range readings {
 		intact := one.due.Intersect(logged)
 		k.reader.advance(one, intact, intact)
 	}
+	return took
 }

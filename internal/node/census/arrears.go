@@ -62,12 +62,12 @@ func (a *arrears) isSettled() bool {
 // keys returns where anything is left, but for what is deferred.
 func (a *arrears) keys() extent.Ranges { return a.uncounted.Union(a.owed.Keys()) }
 
-// note takes in a census that has itemized the shards on a.keys.
-func (a *arrears) note(c *Census) {
+// note takes in a census of the shards on a.keys. shortIn returns the writes of one that lack a copy, if that is known.
+func (a *arrears) note(c *Census, shortIn func(*quorum.Record) (extent.ByDay, bool)) {
 	var counted []extent.Range
 	var owed []extent.ByDay
 	for _, r := range c.Table {
-		if writes, ok := c.owedIn(r, a.brought, a.lenient); ok {
+		if writes, ok := shortIn(r); ok {
 			counted, owed = append(counted, r.Keys), append(owed, writes)
 		}
 	}
@@ -75,6 +75,11 @@ func (a *arrears) note(c *Census) {
 	unseen := a.owed.ClipTo(extent.Ranges{extent.All}.Subtract(keys))
 	a.owed = extent.UnionByDay(unseen, a.owed.Intersect(short), short.ClipTo(a.uncounted))
 	a.uncounted = a.uncounted.Subtract(keys)
+}
+
+// noteOwed is note for a census that has itemized the shards.
+func (a *arrears) noteOwed(c *Census) {
+	a.note(c, func(r *quorum.Record) (extent.ByDay, bool) { return c.owedIn(r, a.brought, a.lenient) })
 }
 
 // owedIn returns the writes of a shard that are short of a copy which can be made, unless that is not known.
@@ -164,7 +169,7 @@ func (t *Taker) AwaitRestored(ctx context.Context, keys extent.Ranges, unchecked
 			if slices.Contains(c.present, self) && !slices.Contains(c.Unwell, self) {
 				left.brought = t.cfg.Store.Held(extent.All, extent.MinDay, extent.MaxDay)
 				before := left
-				if left.note(c); !slices.Equal(left.uncounted, before.uncounted) || len(before.owed.Subtract(left.owed)) > 0 {
+				if left.noteOwed(c); !slices.Equal(left.uncounted, before.uncounted) || len(before.owed.Subtract(left.owed)) > 0 {
 					away = phrase.SortedSet(append(away, c.away()...))
 				}
 				if unchecked != nil {
@@ -200,7 +205,7 @@ func (t *Taker) LastingShortages(ctx context.Context) (c *Census, uncounted, owe
 	var pause sched.Backoff
 	for {
 		c := t.countCopies(ctx, repair.Terms{Keys: all, Itemize: true})
-		if left.note(c); len(left.keys()) == 0 || rt.Uptime() >= deadline || !sched.Sleep(ctx, rt, pause.Next(firstCopyLook, lastCopyLook)) {
+		if left.noteOwed(c); len(left.keys()) == 0 || rt.Uptime() >= deadline || !sched.Sleep(ctx, rt, pause.Next(firstCopyLook, lastCopyLook)) {
 			return c, left.uncounted, left.owed.Keys()
 		}
 	}

@@ -34,11 +34,14 @@ const (
 	// A census looks again at the shards that it caught in the middle of a move, until it has paused for movePatience.
 	// On busy nodes the looks themselves take time, and none begins after moveTimeout.
 	movePatience, moveTimeout = 2 * time.Second, 5 * time.Second
-	// It waits for no more than so many nodes to repair, and for only crowdedTimeout if more shards are moving.
-	// Some of so many would still be at it.
-	maxAwaitedNodes, maxAwaitedShards = 64, 256
-	crowdedTimeout                    = 500 * time.Millisecond
-	firstMovePause                    = 20 * time.Millisecond
+	// It waits for no more than so many nodes to repair, and for only crowdedTimeout if more shards
+	// are moving, and more than one in awaitedShare. Some of so many would still be at it.
+	maxAwaitedNodes, maxAwaitedShards, awaitedShare = 64, 256, 4
+	crowdedTimeout                                  = 500 * time.Millisecond
+	firstMovePause                                  = 20 * time.Millisecond
+	// Shards with a follower or a former member get spareLooks though nothing is seen to change: one to list what is short,
+	// and one to see that arrive. That is unless they are more than minSpareShards, and than one in awaitedShare.
+	spareLooks, minSpareShards = 2, 8
 
 	// OverviewLifetime is how long control's answer, or its silence, is reused.
 	OverviewLifetime = 500 * time.Millisecond
@@ -114,6 +117,9 @@ type Census struct {
 	// Overview is nil, and controlErr set, if control did not answer.
 	Overview   *wire.Overview
 	ControlErr error
+
+	// secured is the keys on which every row that was saved before the census has been seen with three copies, at one look or another.
+	secured extent.Ranges
 
 	seats map[seat]*repair.ShardStatus
 	Down  map[quorum.NodeID]bool

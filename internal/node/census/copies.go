@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
 )
@@ -22,13 +23,14 @@ type Copies struct {
 
 // CopiesOf joins the members' counts. Each sees a part of any shortage, or all of it, so the largest stands.
 func (c *Census) CopiesOf(r *quorum.Record) (all Copies) {
-	fullest, content := c.Fullest(r), 0
+	fullest, content, secured := c.Fullest(r), 0, c.secured.Covers(r.Keys)
 	for _, m := range r.Members {
 		seat := c.Seat(m.Node, r)
 		if seat == nil {
 			continue
 		}
 		all.Past.Join(seat.Past)
+		secured = secured && len(seat.Holes) == 0
 		onTwo, onOne := seat.ShortOfOpen(fullest)
 		all.BytesOnTwo = max(all.BytesOnTwo, seat.Past.BytesOnTwo+onTwo)
 		all.BytesOnOne = max(all.BytesOnOne, seat.Past.BytesOnOne+onOne)
@@ -41,11 +43,26 @@ func (c *Census) CopiesOf(r *quorum.Record) (all Copies) {
 			content++
 		}
 	}
-	all.Three = (all.Three || content == quorum.Replicas || c.followed(r)) && len(r.Doubts) == 0
+	all.Three = (secured || all.Three || content == quorum.Replicas || c.followed(r)) && len(r.Doubts) == 0
 	if all.Three {
 		return Copies{Counted: true, Three: true}
 	}
 	return all
+}
+
+// exposedIn returns all the writes of a shard that lack a copy, unless that is not known. Members share the counting, so it takes the word of each.
+func (c *Census) exposedIn(r *quorum.Record) (exposed extent.ByDay, known bool) {
+	if c.CopiesOf(r).Three {
+		return nil, true
+	}
+	for _, n := range r.Voters() {
+		seat := c.Seat(n, r)
+		if seat == nil || seat.Record.Epoch != r.Epoch || seat.Copies != repair.Shared && len(seat.Exposed) == 0 {
+			return nil, false
+		}
+		exposed = extent.UnionByDay(exposed, seat.Exposed)
+	}
+	return exposed, len(exposed) > 0 && len(r.Doubts) == 0
 }
 
 // followed reports whether a shard's follower and its two lasting members each have all that they should.

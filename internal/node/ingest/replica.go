@@ -125,9 +125,18 @@ func (r *Router) Heard(peer quorum.NodeID) {
 // as they do a member. It takes them as it would from a repair, and its copy never counts toward
 // saving one. The rows are then in its zone again long before the seat is.
 
-// SetFollowed replaces the keys on which a peer has asked to follow this node's writes.
-func (r *Router) SetFollowed(peer quorum.NodeID, keys extent.Ranges) {
-	r.peer(peer).replica.followed.Store(&keys)
+// SetFollowed has a peer follow this node's writes on keys, and on no others within about. It returns those that it did not follow before.
+func (r *Router) SetFollowed(peer quorum.NodeID, about, keys extent.Ranges) (begun extent.Ranges) {
+	for followed := &r.peer(peer).replica.followed; ; {
+		var before extent.Ranges
+		old := followed.Load()
+		if old != nil {
+			before = *old
+		}
+		if followed.CompareAndSwap(old, new(before.Subtract(about).Union(keys))) {
+			return keys.Subtract(before)
+		}
+	}
 }
 
 // follows reports whether the peer is a follower of a shard.

@@ -19,6 +19,8 @@ const (
 	arrivalWait, deliveryWait = 50 * time.Millisecond, 1500 * time.Millisecond
 	// newEpochFor is how long after a shard's record has changed a member puts a shortage down to that.
 	newEpochFor = 10 * time.Second
+	// maxExposed is the most days of pieces that a report lists as short. More are no passing shortage.
+	maxExposed = 16
 )
 
 // awaitArrival takes out of due, which parallels findings, the writes that the node comes to hold in a moment.
@@ -58,6 +60,21 @@ func (r *Repairer) awaitHeld(ctx context.Context, due []extent.ByDay) {
 			return
 		}
 	}
+}
+
+// listExposed names the writes for which a shard is Short, so that a second look can tell whether those very writes still are.
+// Only members wait for what is being sent to them, so beside a follower some write is short at every look.
+func (r *Repairer) listExposed(t *Terms, status *ShardStatus, pt *pastTally) {
+	if status.Copies != Short || !t.routine() || pt.vague || len(pt.exposed) > maxExposed ||
+		r.followed(t, pt.record) || slices.ContainsFunc(pt.record.Owners(), t.away) {
+		return
+	}
+	arriving := hasGuest(pt.record)
+	for _, d := range pt.exposed {
+		status.Exposed = extent.UnionByDay(status.Exposed, extent.ByDay{d})
+		arriving = arriving && pt.undecided.outside(d.Extent).IsEmpty()
+	}
+	status.Changing = status.Changing || arriving
 }
 
 // takenSince returns those of some writes of a day that a member has taken since the finding, when no member knew of them.

@@ -164,6 +164,7 @@ func (r *Repairer) judge(ctx context.Context, t *Terms, status *ShardStatus, pas
 	if settling && (past.Short && !past.stuck() || past.Unlearnt) {
 		status.Changing = true // the keepers are fetching the late rows of the change
 	}
+	r.listExposed(t, status, past)
 	if len(f.record.Doubts) > 0 {
 		status.Uninformed = r.uninformed(ctx, f, due)
 	}
@@ -192,7 +193,10 @@ func (r *Repairer) countOpen(t *Terms, status *ShardStatus, past *pastTally, due
 			shares = append(shares, share{h.node, store.CellOn(h.cells, day).Held})
 		}
 		copies, safe := r.count(t, writes, shares)
-		if exposed = exposed || !safe.Contains(writes); t.Itemize {
+		if !safe.Contains(writes) {
+			exposed, past.exposed = true, append(past.exposed, extent.DayExtent{Day: day, Extent: writes.Subtract(safe)})
+		}
+		if t.Itemize {
 			short := writes.Subtract(safe).Subtract(f.unsaved(day))
 			owed, unmet := r.ownershipOfOpen(t, f.record).owed(t, short, copies, shares)
 			status.Owed, status.Unmet = status.Owed.With(day, owed), status.Unmet.With(day, unmet)

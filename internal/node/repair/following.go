@@ -19,8 +19,6 @@ const (
 	reunionSpread = 3 * time.Second
 	// followLook is how often a node looks whether it has become well enough to follow.
 	followLook = 250 * time.Millisecond
-	// followerGrace outlasts the calls and dials that began while a follower was cut off, and fail after it is back.
-	followerGrace = 10 * time.Second
 )
 
 // following is how far a node has come with a shard whose seat is kept for it.
@@ -32,65 +30,62 @@ const (
 	keepingUp
 )
 
-// followShards has the node follow each shard that awaits it, until ctx ends. It begins with all
-// at once: their sources only copy, and do that at the pace of their background budgets.
-func (r *Repairer) followShards(ctx context.Context) {
-	for ctx.Err() == nil {
-		changed := r.view.Changed()
-		awaiting := slices.DeleteFunc(r.view.Mine(), func(rec *quorum.Record) bool { return !rec.MayFollow(r.view.Self()) })
-		switch due := r.dueToFollow(awaiting); {
-		case len(awaiting) == 0:
-			r.rt.Wait(ctx, changed, sched.Forever)
-		case len(due) == 0:
-			r.rt.Wait(ctx, r.mayFollow, followLook)
-		default:
-			r.beginToFollow(due...)
-		}
+// toFollow returns those of the node's shards that it should follow. A node that is evicted for being slow is
+// spared their writes, unless they would then be in too few zones: its copy counts, and no request waits for it.
+func (r *Repairer) toFollow(mine []*quorum.Record) []*quorum.Record {
+	works, evicted := r.cfg.TakesWork()
+	return slices.DeleteFunc(slices.Clone(mine), func(rec *quorum.Record) bool {
+		return !works || !rec.MayFollow(r.view.Self()) || evicted && !r.view.StaysForZone(rec.Members[0].Node, rec.Members[1].Node, rec.Members[2].Node)
+	})
+}
+
+// refollow makes followed the shards that the node follows, and tells the members of those that it begins or ends with. It begins with all at
+// once: their sources only copy. It returns what gives up the questions from the time of a cut, which may hang for seconds yet. The caller holds r.mu.
+func (r *Repairer) refollow(mine, followed []*quorum.Record) (hanging []context.CancelFunc) {
+	before := r.following
+	r.following = make(map[extent.Range]following, len(followed))
+	for _, rec := range followed {
+		r.following[rec.Keys] = max(before[rec.Keys], catchingUp)
 	}
-}
-
-// dueToFollow stops following the shards that the node no longer can, and returns those that it could and does not.
-func (r *Repairer) dueToFollow(awaiting []*quorum.Record) (due []*quorum.Record) {
-	able := len(awaiting) > 0 && r.cfg.TakesWork()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	kept := map[extent.Range]following{}
-	for _, rec := range awaiting {
-		switch state := r.following[rec.Keys]; {
-		case !able || len(r.presentMembers(rec)) < 2:
-		case state != notFollowing:
-			kept[rec.Keys] = state
-		case rec.Move == nil:
-			due = append(due, rec)
+	for _, rec := range mine {
+		if r.following[rec.Keys] == before[rec.Keys] {
+			continue
 		}
-	}
-	r.following = kept
-	return due
-}
-
-// presentMembers returns the last answers of those members of a shard that are answering. The caller holds r.mu.
-func (r *Repairer) presentMembers(rec *quorum.Record) []copyOf {
-	return slices.DeleteFunc(r.copies(rec), func(c copyOf) bool { return c.reliance != present || rec.Member(c.node) == nil })
-}
-
-// beginToFollow has the members asked at once. A question from the time of the cut may hang for seconds yet, and so is given up.
-func (r *Repairer) beginToFollow(records ...*quorum.Record) {
-	var hanging []context.CancelFunc
-	r.mu.Lock()
-	for _, rec := range records {
-		r.following[rec.Keys] = catchingUp
 		for _, n := range rec.Voters() {
 			if p := r.partners[n]; p != nil {
-				if p.wake.Notify(); p.abandon != nil {
+				if p.wake.Notify(); p.abandon != nil && before[rec.Keys] == notFollowing {
 					hanging = append(hanging, p.abandon)
 				}
 			}
 		}
 	}
-	r.mu.Unlock()
-	for _, abandon := range hanging {
+	return hanging
+}
+
+func giveUp(questions []context.CancelFunc) {
+	for _, abandon := range questions {
 		abandon()
 	}
+}
+
+// awaitRecords waits for new records. If a seat is kept for the node, it follows as its health allows meanwhile.
+func (r *Repairer) awaitRecords(ctx context.Context, changed <-chan struct{}) {
+	mine, look := r.view.Mine(), sched.Forever
+	if slices.ContainsFunc(mine, func(rec *quorum.Record) bool { return rec.MayFollow(r.view.Self()) }) {
+		look = followLook
+	}
+	for !r.rt.Wait(ctx, changed, look) && ctx.Err() == nil {
+		followed := r.toFollow(mine)
+		r.mu.Lock()
+		hanging := r.refollow(mine, followed)
+		r.mu.Unlock()
+		giveUp(hanging)
+	}
+}
+
+// presentMembers returns the last answers of those members of a shard that are answering. The caller holds r.mu.
+func (r *Repairer) presentMembers(rec *quorum.Record) []copyOf {
+	return slices.DeleteFunc(r.copies(rec), func(c copyOf) bool { return c.reliance != present || rec.Member(c.node) == nil })
 }
 
 // awaitReunion puts off a survey that nothing waits for, of a partner that has been out of touch.
@@ -123,9 +118,15 @@ func (r *Repairer) followedKeys() extent.Ranges {
 	return extent.RangesOf(slices.Collect(maps.Keys(r.following))...)
 }
 
-// isSupplied reports whether the node follows a shard, and every member that answers knows it. The caller holds r.mu.
+// followsAny reports whether the node follows any of the shards of which n is a member. The caller holds r.mu.
+func (r *Repairer) followsAny(records []*quorum.Record, n quorum.NodeID) bool {
+	return slices.ContainsFunc(records, func(rec *quorum.Record) bool { return r.following[rec.Keys] != notFollowing && rec.Counts(n) })
+}
+
+// isSupplied reports whether the node follows a shard, and at least two members answer, all of which know it. The caller holds r.mu.
 func (r *Repairer) isSupplied(rec *quorum.Record) bool {
-	return r.following[rec.Keys] != notFollowing && !slices.ContainsFunc(r.presentMembers(rec), func(c copyOf) bool { return !c.followed })
+	members := r.presentMembers(rec)
+	return r.following[rec.Keys] != notFollowing && len(members) >= 2 && !slices.ContainsFunc(members, func(c copyOf) bool { return !c.followed })
 }
 
 // noteKeepingUp notes that the node lacks nothing of a shard, if it follows that.
@@ -144,27 +145,12 @@ func (r *Repairer) keepsUp(rec *quorum.Record) bool {
 	return r.following[rec.Keys] == keepingUp && rec.MayFollow(r.view.Self())
 }
 
-// dropFollower ends the writes to a partner that cannot be reached, which asks again when it is back.
-// One that has just asked is kept. It would not know that it had been dropped, and would miss every write until its next survey.
-func (r *Repairer) dropFollower(p *partner) {
-	r.mu.Lock()
-	lapsed := r.rt.Uptime() >= p.followedAt+followerGrace
-	r.mu.Unlock()
-	if lapsed {
-		r.setFollowed(p.id, nil)
-	}
-}
-
-// setFollowed replaces the keys on which a peer follows this node's writes. Late rows have three copies from
+// setFollowed takes in which of the keys that a survey is about its asker follows. Late rows have three copies from
 // then on, so the keepers are told at once of those that came before, which the follower does not fetch.
-func (r *Repairer) setFollowed(peer quorum.NodeID, keys extent.Ranges) {
-	r.cfg.Writes.SetFollowed(peer, keys)
-	var begun extent.Ranges
-	r.mu.Lock()
-	if p := r.partners[peer]; p != nil {
-		begun, p.followed, p.followedAt = keys.Subtract(p.followed), keys, r.rt.Uptime()
-	}
-	r.mu.Unlock()
+//
+// A follower that cannot be reached is kept, as a member is: the link to it stops, and tells it of the gap once it is back.
+func (r *Repairer) setFollowed(asker quorum.NodeID, about, followed extent.Ranges) {
+	begun := r.cfg.Writes.SetFollowed(asker, about, followed)
 	for _, shard := range begun {
 		if late := r.store.Held(shard, r.view.PurgeLine(), r.view.PastDays().Open-1); len(late) > 0 {
 			r.cfg.Keeper.Recheck()

@@ -200,10 +200,14 @@ func hasGuest(rec *quorum.Record) bool {
 	return slices.ContainsFunc(rec.Voters(), func(n quorum.NodeID) bool { return isGuest(rec, n) })
 }
 
+// lastingMembers returns the voters that are no stand-ins.
+func lastingMembers(rec *quorum.Record) []quorum.NodeID {
+	return slices.DeleteFunc(rec.Voters(), func(n quorum.NodeID) bool { return rec.Member(n).For != "" })
+}
+
 // followed reports whether a shard's follower has said that it keeps up, and its copy would be the third that counts.
 func (r *Repairer) followed(t *Terms, rec *quorum.Record) bool {
-	lasting := slices.DeleteFunc(rec.Voters(), func(n quorum.NodeID) bool { return rec.Member(n).For != "" })
-	return t.routine() && len(lasting) == 2 && hasGuest(rec) && t.agreed(rec) != nil && r.sound(t, rec.Owners())
+	return t.routine() && len(lastingMembers(rec)) == 2 && hasGuest(rec) && t.agreed(rec) != nil && r.sound(t, rec.Owners())
 }
 
 // agreed returns the joint glance at a shard, or nil.

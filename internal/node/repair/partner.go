@@ -39,9 +39,6 @@ type partner struct {
 	holdings map[extent.Range]*holding
 	contact  contact
 	followUp followUp
-	// followed is the keys on which it follows this node's writes, and followedAt the uptime at which it last said so.
-	followed   extent.Ranges
-	followedAt time.Duration
 	// untold is what the next survey will tell it.
 	untold news
 	// cut is what this node held when the partner last began to miss writes.
@@ -121,7 +118,7 @@ func (r *Repairer) untilTimer() time.Duration {
 func (r *Repairer) longestRetry(p *partner) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.awaitsAny(p.shared, p.id) {
+	if r.awaitsAny(p.shared, p.id) || r.followsAny(p.shared, p.id) {
 		return min(urgentRetry, r.cfg.SyncInterval)
 	}
 	return r.cfg.SyncInterval
@@ -183,9 +180,6 @@ func (r *Repairer) surveyPartner(p *partner, shared []*quorum.Record) ([]*holdin
 	r.mu.Unlock()
 
 	holdings, err := r.ask(ctx, p.id, shared, func(rec *quorum.Record) purpose { return r.purposeOf(rec, p.id) }, tell)
-	if err != nil && r.cfg.Endpoint.Unreachable(p.id) {
-		r.dropFollower(p)
-	}
 	r.file(p, holdings, err, tell)
 	r.cfg.Keeper.Survey(r.closedNews(holdings))
 	return holdings, err
@@ -220,7 +214,6 @@ func knowsAll(rec *quorum.Record, node quorum.NodeID) bool {
 // file keeps the outcome of a survey, and wakes the fetch loop if it may have work.
 func (r *Repairer) file(p *partner, holdings []*holding, err error, told news) {
 	defer r.surveyed.Notify()
-	defer r.mayFollow.Notify()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err != nil {
@@ -250,7 +243,7 @@ func (r *Repairer) file(p *partner, holdings []*holding, err error, told news) {
 			continue
 		}
 		keys := h.record.Keys
-		if _, lagging := r.lagging[keys]; lagging || len(since(h.differing, h.open)) > 0 || kept[keys] == nil || h.followed != kept[keys].followed {
+		if _, lagging := r.lagging[keys]; lagging || r.following[keys] == catchingUp || len(since(h.differing, h.open)) > 0 || kept[keys] == nil || h.followed != kept[keys].followed {
 			r.markDirty(keys)
 		}
 		kept[keys] = h

@@ -64,6 +64,9 @@ type pastTally struct {
 	// unheard says that there are such writes on other pieces.
 	unheld  extent.ByDay
 	unheard bool
+	// exposed is the writes that were found short, in no order. vague says that there are more, which were not counted one by one.
+	exposed []extent.DayExtent
+	vague   bool
 	// nowKept is what is to be added to seen.kept, and the others what to ShardStatus.Owed and Unmet.
 	nowKept, owed, unmet []extent.ByDay
 }
@@ -149,6 +152,7 @@ func (r *Repairer) uncounted(t *Terms, pt *pastTally) (ask []keep.Piece) {
 			ask = append(ask, pt.expecting(p))
 		case seen.stuck != nil:
 			pt.add(*seen.stuck)
+			pt.vague = true
 		case seen.whole != nil:
 			p = pt.expecting(p)
 			if p.OnlySize = len(p.Expected.Subtract(pt.seen.kept)) == 0; len(p.Expected) > 0 {
@@ -218,8 +222,8 @@ type pieceCount struct {
 	Past
 	// kept is what all three keepers hold and will go on holding, and unheld what no holder has.
 	kept, unheld extent.ByDay
-	// owed and unmet are its shares of ShardStatus.Owed and Unmet.
-	owed, unmet extent.ByDay
+	// exposed, owed and unmet are its shares of those of ShardStatus.
+	exposed, owed, unmet extent.ByDay
 	// hopeless says that a keeper is away, and that some rows cannot have three copies until it is back or replaced.
 	hopeless bool
 	// unheard says that some rows were not shown, and that a holder has not answered.
@@ -284,7 +288,7 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 		if exposed.IsEmpty() {
 			continue
 		}
-		if c.Short = true; t.Itemize {
+		if c.Short, c.exposed = true, c.exposed.With(d.Day, exposed); t.Itemize {
 			short := exposed.Subtract(pt.unsaved(d.Day))
 			owed, unmet := r.ownershipOfPast(t, p, d.Day, short, tally, shares).owed(t, short, tally, shares)
 			c.owed, c.unmet = c.owed.With(d.Day, owed), c.unmet.With(d.Day, unmet)
@@ -382,6 +386,7 @@ func keptBy(shelf *quorum.Shelf, copies []keep.Copy) (kept extent.ByDay) {
 // fileCount adds a piece's count to its shard's, and notes what later checks can rely on.
 func (r *Repairer) fileCount(t *Terms, pt *pastTally, p keep.Piece, c pieceCount) {
 	pt.unheard = pt.unheard || c.unheard
+	pt.exposed, pt.vague = append(pt.exposed, c.exposed...), pt.vague || c.Short && len(c.exposed) == 0
 	if pt.add(c.Past); len(c.owed) > 0 {
 		pt.owed = append(pt.owed, c.owed)
 		pt.unmet = append(pt.unmet, c.unmet)

@@ -39,8 +39,9 @@ type Writes interface {
 	InFlight(peer quorum.NodeID, keys extent.Ranges) extent.IDs
 	// Heard says that peer is alive.
 	Heard(peer quorum.NodeID)
-	// SetFollowed says on which keys peer is to be sent this node's writes while a stand-in has its seat.
-	SetFollowed(peer quorum.NodeID, keys extent.Ranges)
+	// SetFollowed says on which keys peer is to be sent this node's writes while a stand-in has its seat, and returns those that are new.
+	// What it has asked for outside about stays as it is.
+	SetFollowed(peer quorum.NodeID, about, keys extent.Ranges) (begun extent.Ranges)
 }
 
 // Config is what repair needs from its node.
@@ -56,8 +57,8 @@ type Config struct {
 	Propose func(context.Context, []wire.Change) error
 	// Refilling reports whether the node may have lost rows with its disk that are not restored yet.
 	Refilling func() bool
-	// TakesWork reports whether the node is well enough to ask for writes that it need not take.
-	TakesWork func() bool
+	// TakesWork reports whether the node can commit writes, however slowly, and whether it is evicted all the same.
+	TakesWork func() (works, evicted bool)
 	// StoreChanged is set when the store has lost or adopted rows by itself.
 	StoreChanged sched.Signal
 	Log          *slog.Logger
@@ -79,8 +80,6 @@ type Repairer struct {
 	phase time.Duration
 	// untidy wakes the loop that disowns and releases.
 	untidy sched.Signal
-	// mayFollow is set when a record or an answer has come that may let the node follow another shard.
-	mayFollow sched.Signal
 	// work is the Fetcher's signal that there may be new wants.
 	work      sched.Signal
 	surveyed  sched.Broadcast
@@ -115,7 +114,7 @@ func New(cfg Config) *Repairer {
 	cfg.SyncInterval = cmp.Or(cfg.SyncInterval, DefaultSyncInterval)
 	r := &Repairer{
 		cfg: cfg, rt: cfg.Runtime, view: cfg.View, store: cfg.Store,
-		untidy: cfg.Keeper.Untidy, work: cfg.Fetcher.Work(), mayFollow: sched.NewSignal(),
+		untidy: cfg.Keeper.Untidy, work: cfg.Fetcher.Work(),
 		partners: map[quorum.NodeID]*partner{}, lagging: map[extent.Range]lag{}, completing: map[quorum.Ref][]quorum.NodeID{},
 	}
 	r.closed = newClosedMemory()
@@ -131,7 +130,6 @@ func (r *Repairer) Run(ctx context.Context) {
 	tasks := sched.NewGroup(r.rt)
 	tasks.Go(func() { r.tidyLoop(ctx) })
 	tasks.Go(func() { r.finishStarting(ctx) })
-	tasks.Go(func() { r.followShards(ctx) })
 	tasks.Go(func() {
 		for r.rt.Wait(ctx, r.cfg.StoreChanged, sched.Forever) && ctx.Err() == nil {
 			r.reconsider()
@@ -139,16 +137,18 @@ func (r *Repairer) Run(ctx context.Context) {
 	})
 	for ctx.Err() == nil {
 		changed := r.view.Changed()
-		r.meetPartners(ctx, tasks)
-		r.rt.Wait(ctx, changed, sched.Forever)
+		giveUp(r.meetPartners(ctx, tasks))
+		r.awaitRecords(ctx, changed)
 	}
 	tasks.Wait()
 }
 
 // meetPartners gives each holder of this node's shards a task, and wakes those whose records have changed.
-func (r *Repairer) meetPartners(ctx context.Context, tasks *sched.Group) {
+// Their first survey at a record already says whether the node follows it. It returns what refollow does.
+func (r *Repairer) meetPartners(ctx context.Context, tasks *sched.Group) (hanging []context.CancelFunc) {
 	shared := map[quorum.NodeID][]*quorum.Record{}
 	mine := quorum.Table(r.view.Mine())
+	followed := r.toFollow(mine)
 	r.closed.keepOnly(mine)
 	for _, rec := range mine {
 		for _, n := range rec.Holders() {
@@ -183,7 +183,7 @@ func (r *Repairer) meetPartners(ctx context.Context, tasks *sched.Group) {
 		}
 	}
 	r.untidy.Notify()
-	r.mayFollow.Notify()
+	return r.refollow(mine, followed)
 }
 
 // Missed tells repair that this node or peer lacks writes that the other coordinated.

@@ -31,7 +31,7 @@ type ShardStatus struct {
 	Converged bool `cbor:"3,keyasint,omitempty"`
 	// Reason says why a member has not converged.
 	Reason string `cbor:"4,keyasint,omitempty"`
-	// Changing says that the shard is in the middle of a move or has a new epoch, and may converge in a moment.
+	// Changing says that the shard is in the middle of a move, has a new epoch or has writes on their way to a follower, and may be in order in a moment.
 	Changing bool `cbor:"5,keyasint,omitempty"`
 	// Uninformed says why a member of a shard in doubt may not know of every write that a holder has. It is empty if it does.
 	Uninformed string `cbor:"6,keyasint,omitempty"`
@@ -59,6 +59,8 @@ type ShardStatus struct {
 	OnTwo float64 `cbor:"13,keyasint,omitempty"`
 	OnOne float64 `cbor:"14,keyasint,omitempty"`
 	Past  Past    `cbor:"15,keyasint,omitzero"`
+	// Exposed, if it is set, is all the writes that it counted and found Short.
+	Exposed extent.ByDay `cbor:"22,keyasint,omitempty"`
 	// Owed, if the terms ask for it, is those of the writes that it counted which wait for a copy that can be made.
 	Owed extent.ByDay `cbor:"16,keyasint,omitempty"`
 	// Unmet is those of them that every owner which is waited for has, so that only Terms.Loser can make the copy.

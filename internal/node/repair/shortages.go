@@ -52,7 +52,7 @@ func (s *shortages) standing(t *Terms, rec *quorum.Record, now time.Duration) (S
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last, ok := s.shards[rec.Ref()]
-	return last.status, ok && now < last.until && t.routine() && s.under(t)
+	return last.status, ok && now < last.until && t.routine() && !t.Afresh && s.under(t)
 }
 
 func (s *shortages) under(t *Terms) bool {
@@ -62,12 +62,21 @@ func (s *shortages) under(t *Terms) bool {
 // note remembers a shard's status, if it is such a shortage. crowded says that its members alone cannot keep rows safe.
 func (s *shortages) note(t *Terms, status ShardStatus, stuck, crowded bool, now time.Duration) {
 	rec := status.Record
-	waits := stuck || slices.ContainsFunc(rec.Members[:], func(m quorum.Member) bool { return m.For != "" && (crowded || t.absent(m.For)) })
-	if !waits || status.Copies != Short || status.Changing || len(rec.Doubts)+len(status.Holes) > 0 || !t.routine() {
+	// Only the short way tells of a follower that has caught up, and only a shard with one stand-in is checked so.
+	awaitsFollower := crowded && len(lastingMembers(rec)) == 2 && hasGuest(rec)
+	waits := stuck || awaitsFollower || slices.ContainsFunc(rec.Members[:], func(m quorum.Member) bool {
+		return m.For != "" && (t.absent(m.For) || crowded && t.away(m.For))
+	})
+	if !t.routine() {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !waits || status.Copies != Short || status.Changing || len(rec.Doubts)+len(status.Holes) > 0 {
+		delete(s.shards, rec.Ref())
+		return
+	}
+	status.Exposed = nil // there will be later writes
 	if s.shards == nil || !s.under(t) {
 		s.nodes, s.unwell, s.shards = t.Nodes, t.Unwell, map[quorum.Ref]shortage{}
 	}
@@ -76,5 +85,5 @@ func (s *shortages) note(t *Terms, status ShardStatus, stuck, crowded bool, now 
 			delete(s.shards, ref)
 		}
 	}
-	s.shards[rec.Ref()] = shortage{status, now + shortageStands, crowded && hasGuest(rec) && !slices.ContainsFunc(rec.Voters(), t.away)}
+	s.shards[rec.Ref()] = shortage{status, now + shortageStands, awaitsFollower && !slices.ContainsFunc(rec.Voters(), t.away)}
 }

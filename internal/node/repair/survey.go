@@ -263,8 +263,6 @@ func (r *Repairer) serveSurvey(ctx context.Context, req *surveyRequest) (*survey
 	asker := rpc.Caller(ctx)
 	r.view.Adopt(req.Records...)
 	r.view.AdoptPastDays(req.Open)
-	r.setFollowed(asker, extent.RangesOf(req.Followed...))
-	r.heard(asker, req.news)
 
 	// The epoch and the proof are taken before the wait, so that the answer has every
 	// write of an earlier epoch and all that the proof rests on.
@@ -277,6 +275,9 @@ func (r *Repairer) serveSurvey(ctx context.Context, req *surveyRequest) (*survey
 			keys, moving = append(keys, rec.Keys), moving || (query.Purpose >= catchUp && rec.Entering(asker))
 		}
 	}
+	// A survey from the time of a cut may arrive after a later one. It is about older records, and so ends no following.
+	r.setFollowed(asker, extent.RangesOf(keys...), extent.RangesOf(req.Followed...))
+	r.heard(asker, req.news)
 	if err := r.store.Sync(ctx); err != nil {
 		return nil, err
 	}

@@ -24,6 +24,8 @@ type Terms struct {
 	LeaversKeys extent.Ranges
 	// Agreed is this node's share of what Agree made of the glances that came with the stamps.
 	Agreed []Glance
+	// Afresh says that no shortage is to be reported from memory.
+	Afresh bool `cbor:",omitempty"`
 	// Zones is in how many zones each row should be, and Machines on how many machines.
 	Zones    int
 	Machines int `cbor:",omitempty"`

@@ -69,13 +69,13 @@ func (m *Monitor) Rejoin(ctx context.Context, caughtUp func() bool, refresh func
 	}
 }
 
-// TakesWork reports whether the node is well enough to ask for work that others are doing in its place.
-// It may still count as unreachable, since that verdict outlasts a cut.
-func (m *Monitor) TakesWork() bool {
+// TakesWork reports whether the node can commit writes, however slowly, and whether it is evicted all the same.
+// One that is not evicted may still count as unreachable, since that verdict outlasts a cut.
+func (m *Monitor) TakesWork() (works, evicted bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	own := m.ownVerdict()
-	return m.disk.found.Failure == "" && !own.Evicted && (own.State == health.OK || own.State == health.Unreachable)
+	return m.disk.found.Failure == "" && (own.State.Works() || own.State == health.Unreachable && !own.Evicted), own.Evicted
 }
 
 // greet opens the connections that requests use to every other node. That only saves

@@ -37,6 +37,7 @@ var shippingBugs = []bug{
 		{"storage/store/release.go", "h.keys.Overlaps(keys) && !released(h)", "h.keys.Overlaps(keys)"},
 	}},
 	{"shipping: a zone follows its shards one by one", "TestAZoneFollowsAllItsShardsAtOnceAndNobodyFlushesForIt", []edit{
-		{"node/repair/following.go", "r.beginToFollow(due...)", "r.beginToFollow(due[0]); sched.Sleep(ctx, r.rt, time.Second)"},
+		{"node/repair/following.go", "for _, rec := range followed {", "for _, rec := range followed[:min(len(followed), len(before)+1)] {"},
+		{"node/repair/following.go", "look = followLook", "look = time.Second"},
 	}},
 }

@@ -36,7 +36,16 @@ var statusBugs = []bug{
 		{"node/ingest/replica.go", `seat.For == ""`, `seat.For == "" || p.write.Day < extent.DayOf(r.rt.Now().UnixMilli())-1`},
 	}},
 	{"status: a seat's return counts as a shortage", "TestStatusOutwaitsASeatsReturn", []edit{
-		{"node/census/moves.go", " && !r.Joining(m.For)", ""},
+		{"node/census/moves.go", "case c.changes(r):", "case c.changes(r) && !slices.ContainsFunc(r.Members[:], func(m quorum.Member) bool { return m.For != \"\" }):"},
+	}},
+	{"status: a write that is short at every look counts as on its way", "TestBesideTwoStandInsOnlyWritesThatAFollowerHasMissedAreShort", []edit{
+		{"node/census/moves.go", "terms.Keys.Subtract(left.keys())", "terms.Keys.Subtract(left.uncounted)"},
+	}},
+	{"status: a second look counts later writes too", "TestBesideTwoStandInsOnlyWritesThatAFollowerHasMissedAreShort", []edit{
+		{"node/census/arrears.go", "a.owed.Intersect(short), ", "short, "},
+	}},
+	{"followers: an evicted node follows although its zone has the stand-in", "TestAnEvictedNodeFollowsOnlyWhileItsZoneNeedsIt", []edit{
+		{"node/repair/following.go", "|| evicted &&", "|| evicted && false &&"},
 	}},
 	{"followers: the keepers are not told of earlier late rows", "TestLateRowsThatAFollowerHasMissedDoNotWaitForTheKeepersNextLook", []edit{
 		{"node/repair/following.go", "; len(late) > 0 {", "; len(late) < 0 {"},

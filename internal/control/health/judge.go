@@ -40,6 +40,8 @@ type nodeCase struct {
 	stuck bool
 	// badLink says that its link was found slow outside a rebuild, and that it has not recovered since.
 	badLink bool
+	// slowFor is the Reason for which it was Slow, if it has been Unreachable ever since. Peers notice a cut sooner than control does.
+	slowFor string
 	// early says that it was evicted for that, and has yet to be unwell for evictAfter.
 	early bool
 	// inTouchFor is 0 while the node is not in touch with control.
@@ -136,6 +138,8 @@ func resume(n Node, evictAfter time.Duration) *nodeCase {
 // One that still answers its peers slowly is no death.
 func (c *nodeCase) lose(link finding, step, evictAfter time.Duration) {
 	switch {
+	case c.Evicted && c.State == Unreachable && c.slowFor != "":
+		c.State, c.Reason = Slow, c.slowFor
 	case c.Evicted:
 	case link.state != OK:
 		c.hear(link, step, evictAfter)
@@ -161,6 +165,11 @@ func (c *nodeCase) hear(f finding, step, evictAfter time.Duration) {
 		c.unwellFor, c.wellFor = min(c.unwellFor+step, max(evictAfter, confirmAfter)), 0
 		c.early = c.early && c.unwellFor < evictAfter
 		if c.unwellFor >= confirmAfter || c.State != OK {
+			if c.State == Slow {
+				c.slowFor = c.Reason
+			} else if c.State != Unreachable {
+				c.slowFor = ""
+			}
 			c.State, c.Reason = f.state, f.reason
 		}
 		return

@@ -330,3 +330,24 @@ func TestWatchersThatAreJustBackConvictNobody(t *testing.T) {
 	require.Equal(t, health.OK, state(7), "they may not have called it since")
 	require.Equal(t, health.Unreachable, state(2))
 }
+
+func TestANodeThatIsEvictedForBeingSlowIsNoWorseForACut(t *testing.T) {
+	f := newFleet(9)
+	f.disk(4).Sync = time.Second
+	require.NotEmpty(t, f.after(20))
+	silence := func(silent bool) {
+		for i := range 4 {
+			f.nodes[i].Report.Sightings[3-i].Silent = silent
+		}
+	}
+	report := f.nodes[4].Report
+	silence(true)
+	f.after(2)
+	f.nodes[4].Report = nil
+	f.after(60)
+	silence(false)
+	f.nodes[4].Report, report.Disk.Sync = report, ms
+	require.NotEmpty(t, f.after(1))
+	verdict, _ := f.Of("n4")
+	require.Equal(t, health.Slow, verdict.State, "so its copies count")
+}

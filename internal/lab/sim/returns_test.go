@@ -42,6 +42,7 @@ func (s *story) cutUntilStoodIn(of, via *sim.Host) {
 		s.save(via)
 		s.Sleep(time.Second)
 	}
+	s.Sleep(15 * time.Second) // until no member probes its links to the zone
 }
 
 func replicatesTo(h *sim.Host) func(simnet.Packet) bool {
@@ -51,8 +52,9 @@ func replicatesTo(h *sim.Host) func(simnet.Packet) bool {
 func TestAReturnAmongLimpingNodesHasThreeCopiesSoonAndForGood(t *testing.T) {
 	playLong(t, func(s *story) {
 		via, survivor, returner := s.Hosts[0], s.Hosts[4], s.Hosts[5]
-		s.lifts = append(s.lifts, survivor.SlowLink(), returner.SlowLink())
+		s.lifts = append(s.lifts, survivor.SlowLink())
 		s.awaitEviction(survivor)
+		s.lifts = append(s.lifts, returner.SlowLink())
 		s.save(via)
 		s.cutUntilStoodIn(returner, via)
 		defer s.streamRows()()

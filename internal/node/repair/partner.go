@@ -26,7 +26,7 @@ const (
 
 // partner is another holder of this node's shards. Repairer.mu guards the fields that change.
 type partner struct {
-	// abandon ends the survey that is under way, if the partner was out of touch when that began. Repairer.mu guards it.
+	// abandon ends the survey that is under way, if any is.
 	abandon context.CancelFunc
 	id      quorum.NodeID
 	life    context.Context //nolint:containedctx // ends when the two share no shard
@@ -171,9 +171,7 @@ func (r *Repairer) surveyPartner(p *partner, shared []*quorum.Record) ([]*holdin
 	ctx, cancel := context.WithCancel(p.life)
 	defer cancel()
 	r.mu.Lock()
-	if p.abandon = nil; p.contact.state != answering {
-		p.abandon = cancel
-	}
+	p.abandon = cancel
 	tell := p.untold
 	tell.Busy = tell.Busy || commits != p.commits
 	p.untold, p.commits = news{}, commits

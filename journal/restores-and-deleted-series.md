@@ -45,6 +45,6 @@ One seed showed that a backup may replace a damaged file by that of an interrupt
 
 ## What is left
 
-- After a rollback, a repeated deletion takes matching rows that were saved between the rollback and the command, and `delete --now` all that a reopened tenant has saved. Those rows have the same bytes as the ones that were meant.
+- After a rollback, a repeated deletion took matching rows that were saved between the rollback and the command. It [now spares them](bugs/repeated-delete-takes-new-rows.md). `delete --now` is a new order, and takes all that a reopened tenant has saved.
 - A backup cannot know of a deletion that followed it. The restore prints the time from which that is so.
 - The marks of 90 days of 400 nodes take as much room in control as before.

@@ -70,18 +70,22 @@ func (c *repeatSeriesCmd) Run(ctx context.Context, series *seriesCmd) error {
 			return fmt.Errorf("--tenant: %w", err)
 		}
 	}
-	of, err := withPlace(c.placeArg, false, func(p place.Place) (*place.Manifest, error) {
-		if c.Backup == "" {
-			return p.LatestCuts(ctx)
+	_, err := withPlace(c.placeArg, false, func(p place.Place) (adminapi.SeriesDeletions, error) {
+		of, err := c.manifest(ctx, p)
+		if err != nil {
+			return adminapi.SeriesDeletions{}, err
 		}
-		_, m, err := p.Choose(ctx, c.Backup)
-		return m, err
-	})
-	if err != nil {
-		return err
-	}
-	_, err = operate(series.operator, func(client *adminapi.Client) (adminapi.SeriesDeletions, error) {
-		return client.RepeatSeries(ctx, of, name, c.DryRun)
+		return operate(series.operator, func(client *adminapi.Client) (adminapi.SeriesDeletions, error) {
+			return (&adminapi.Repetition{Client: client, From: p, DryRun: c.DryRun}).Series(ctx, of, name)
+		})
 	})
 	return err
+}
+
+func (c *repeatSeriesCmd) manifest(ctx context.Context, p place.Place) (*place.Manifest, error) {
+	if c.Backup == "" {
+		return p.LatestCuts(ctx)
+	}
+	_, m, err := p.Choose(ctx, c.Backup)
+	return m, err
 }

@@ -89,15 +89,18 @@ type repeatPurgeCmd struct {
 }
 
 func (c *repeatPurgeCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
-	as, err := withPlace(c.placeArg, false, func(p place.Place) (place.Reopening, error) { return p.Reopening(ctx, c.Name) })
-	if err != nil {
-		return err
-	}
-	progress("The place knows the tenant's purges up to %s. Before you restore, repeat any deletion of the tenant or its series that was not purged by then.",
-		as.AsOf.Format(time.RFC3339))
-	return tenants.call(func(client *adminapi.Client) (adminapi.Tenants, error) {
-		return client.RepeatPurge(ctx, c.Name, as, c.DryRun)
+	_, err := withPlace(c.placeArg, false, func(p place.Place) (adminapi.Tenants, error) {
+		as, err := p.Reopening(ctx, c.Name)
+		if err != nil {
+			return adminapi.Tenants{}, err
+		}
+		progress("The place knows the tenant's purges up to %s. Before you restore, repeat any deletion of the tenant or its series that was not purged by then.",
+			as.AsOf.Format(time.RFC3339))
+		return operate(tenants.operator, func(client *adminapi.Client) (adminapi.Tenants, error) {
+			return (&adminapi.Repetition{Client: client, From: p, DryRun: c.DryRun}).Purge(ctx, c.Name, as)
+		})
 	})
+	return err
 }
 
 type confirmPoliciesCmd struct {

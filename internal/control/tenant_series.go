@@ -55,7 +55,11 @@ func (t *term) addSeries(d *draft, c *wire.TenantChange, r *tenant.Policy, scope
 	if c.Endless {
 		added.Since = tenant.Endless
 	}
-	if r.Series = r.Series.With(added); c.Action == wire.RepeatPurge {
+	held := r.Series.Find(scope.ID).Held()
+	if held {
+		r.Series = r.Series.Without(func(s tenant.SeriesDeletion) bool { return s.ID == scope.ID })
+	}
+	if r.Series = r.Series.With(added); c.Action == wire.RepeatPurge || c.Endless || held {
 		return nil // these were within the limits once
 	}
 	total := scope.Bytes()

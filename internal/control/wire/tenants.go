@@ -70,7 +70,8 @@ type TenantChange struct {
 	// Series and IDs are the deletions of series that the action is on.
 	Series tenant.Scopes       `cbor:",omitempty"`
 	IDs    []tenant.DeletionID `cbor:",omitempty"`
-	// Endless gives the Series of a DeleteSeries a grace that only an operator ends, since another cluster may yet undo them.
+	// Endless gives the Series of a DeleteSeries a grace that only an operator ends, since another cluster may yet undo them,
+	// or since newer rows have yet to be spared. The same change without it starts the usual grace.
 	Endless bool `cbor:",omitempty"`
 	// DryRun only says what the policies would be.
 	DryRun bool
@@ -121,7 +122,7 @@ func (c *TenantChange) HoldsIn(r *tenant.Policy) bool {
 		holds = (!c.RepeatsFloor(r) || r.Deletion == nil && r.Floor == c.Floor) &&
 			!slices.ContainsFunc(c.Series, func(s *tenant.Scope) bool { return r.Series.Find(s.ID).Stage < tenant.GivenUp })
 	case DeleteSeries:
-		return !slices.ContainsFunc(c.Series, func(s *tenant.Scope) bool { return !r.Confirms(s.ID) })
+		return !slices.ContainsFunc(c.Series, func(s *tenant.Scope) bool { return !r.Confirms(s.ID) || r.Series.Find(s.ID).Held() && !c.Endless })
 	case UndoSeries:
 		return !slices.ContainsFunc(c.IDs, func(id tenant.DeletionID) bool { return r.AllSeries().Find(id).Stage != 0 })
 	case PurgeSeries:

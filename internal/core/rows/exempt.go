@@ -56,6 +56,14 @@ func IsExempt(extra string, id uint64) bool {
 	return false
 }
 
+// Exemptions returns the deletions that an extra names.
+func Exemptions(extra string) (all []uint64) {
+	for ids, _ := cutExemptions(extra); ids != ""; ids = ids[exemptionBytes:] {
+		all = append(all, binary.LittleEndian.Uint64([]byte(ids[:exemptionBytes])))
+	}
+	return all
+}
+
 // AsSent returns an extra without its exemptions.
 func AsSent(extra string) string {
 	ids, rest := cutExemptions(extra)

@@ -31,6 +31,9 @@ type SeriesDeletion struct {
 // Endless is the Since of a deletion of series whose grace does not end by itself.
 const Endless time.Duration = math.MaxInt64
 
+// Held reports whether the deletion only hides its rows, until an operator says more.
+func (d SeriesDeletion) Held() bool { return d.Stage == Hidden && d.Since == Endless }
+
 // SeriesStage is how far a SeriesDeletion has come. The numbers are stored.
 type SeriesStage uint8
 

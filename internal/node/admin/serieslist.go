@@ -28,7 +28,7 @@ func describeSeries(r *tenant.Policy, d tenant.SeriesDeletion) adminapi.SeriesDe
 	}
 	return adminapi.SeriesDeletion{
 		ID: d.ID, Tenant: r.Name, State: state, Selectors: d.Selectors, Start: within(d.MinTime), End: within(d.MaxTime),
-		Blocks: d.Blocks, Redacted: d.Salt != 0, DeletedAt: adminapi.TimeAt(d.At),
+		Blocks: d.Blocks, Redacted: d.Salt != 0, DeletedAt: adminapi.TimeAt(d.At), Held: d.Held(),
 	}
 }
 

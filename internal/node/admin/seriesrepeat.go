@@ -24,7 +24,7 @@ func (a *Admin) RepeatSeries(ctx context.Context, req adminapi.RepeatRequest) (a
 	audit.Note(ctx, "id", req.Scope.ID.String())
 	change := wire.TenantChange{Action: wire.RepeatPurge, Names: []string{req.Tenant}, Series: tenant.Scopes{req.Scope}, DryRun: req.DryRun}
 	if !req.Purged {
-		change.Action, change.Endless = wire.DeleteSeries, req.Cluster != a.cfg.Endpoint.Cluster().String()
+		change.Action, change.Endless = wire.DeleteSeries, req.Held || req.Cluster != a.cfg.Endpoint.Cluster().String()
 	}
 	changed, err := a.tellChange(ctx, change)
 	if err == nil && !req.DryRun {
@@ -43,7 +43,7 @@ func (a *Admin) RepeatSeries(ctx context.Context, req adminapi.RepeatRequest) (a
 
 func (a *Admin) postRepeatSeries(ctx context.Context, f *form) (any, error) {
 	req := adminapi.RepeatRequest{
-		Tenant: f.tenant(), Cluster: f.Form.Get("cluster"),
+		Tenant: f.tenant(), Cluster: f.Form.Get("cluster"), Held: optional(f, "held", strconv.ParseBool),
 		Purged: optional(f, "purged", strconv.ParseBool), DryRun: optional(f, "dry_run", strconv.ParseBool),
 		Scope: optional(f, "series", func(text string) (scope *tenant.Scope, err error) {
 			err = json.Unmarshal([]byte(text), &scope)

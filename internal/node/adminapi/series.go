@@ -54,6 +54,8 @@ type SeriesDeletion struct {
 	Blocks    bool      `json:"blocks"`
 	Redacted  bool      `json:"redacted"`
 	DeletedAt time.Time `json:"deleted_at"`
+	// Held says that its grace does not end by itself.
+	Held bool `json:"held,omitempty"`
 }
 
 // SeriesDeletions returns those of one tenant, or with no name of all.

@@ -4,6 +4,7 @@
 // would have to cover, less what the place has, and reads those writes as blocks (create.go, purge.go, looks.go, serve.go).
 // [Restore] gives blocks to their owners as a salvage does, and then tells the members (restore.go, plan.go,
 // selection.go). What has not come is marked meanwhile (marks.go, missing.go).
+// [Spare] keeps a deletion that is repeated after a rollback from the rows that were saved since (spare.go, logged.go).
 package backup
 
 import (
@@ -113,6 +114,8 @@ type Slices struct {
 	Long *Piece `cbor:",omitempty"`
 	// Purges are those that the holder knows may have erased rows of the slices.
 	Purges []place.Cut
+	// Logged says that the slices come from a log, and so have only the rows of their writes.
+	Logged bool `cbor:",omitempty"`
 }
 
 // Progress is told the bytes that have been copied so far, perhaps by several tasks at once.

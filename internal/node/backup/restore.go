@@ -265,18 +265,23 @@ func (r *restoration) giveFile(
 	return given, intact, nil
 }
 
+// giftOf returns a slice as a new part, whose rows may lie at any time of its day.
+func giftOf(rt sched.Runtime, s place.Slice, raw []byte, from string) *salvage.Rows {
+	id := lineage.PartID(max(rt.Uint64(), 1))
+	return &salvage.Rows{
+		Payload: rpc.Payload{Bytes: raw},
+		Part:    store.OfferedPart{Info: part.Info{ID: id, Day: s.Day, Extent: s.Extent}, Tenants: s.Tenants, Blocks: s.Blocks},
+		Chain:   []lineage.Claim{place.RootClaim(id, s.Extent, from)},
+		Times:   extent.AllDay(s.Extent).Times, Restoring: true,
+	}
+}
+
 func (r *restoration) give(ctx context.Context, s place.Slice, raw []byte) error {
 	s, raw, err := withoutPurged(s, raw, r.purges)
 	if err != nil {
 		return err
 	}
-	id := lineage.PartID(max(r.rt.Uint64(), 1))
-	_, err = insist(ctx, r.rt, r.to.Give, &salvage.Rows{
-		Payload: rpc.Payload{Bytes: raw},
-		Part:    store.OfferedPart{Info: part.Info{ID: id, Day: s.Day, Extent: s.Extent}, Tenants: s.Tenants, Blocks: s.Blocks},
-		Chain:   []lineage.Claim{place.RootClaim(id, s.Extent, "backup "+string(r.report.Backup.ID))},
-		Times:   extent.AllDay(s.Extent).Times, Restoring: true,
-	})
+	_, err = insist(ctx, r.rt, r.to.Give, giftOf(r.rt, s, raw, "backup "+string(r.report.Backup.ID)))
 	if err != nil {
 		return err
 	}

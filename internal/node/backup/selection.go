@@ -208,11 +208,15 @@ func (s selection) cut(name string, blocks []part.Block, raw []byte, tenants []s
 	return footer.Blocks, out.Bytes()[:part.Bytes(footer.Blocks)], err
 }
 
-func (s selection) addRows(w *part.Writer, name string, b part.Block, raw []byte) error {
+func decodeChecked(name string, b part.Block, raw []byte) (*part.Contents, error) {
 	if xxh3.Hash(raw) != b.Checksum {
-		return fmt.Errorf("%s: a block fails its checksum", name)
+		return nil, fmt.Errorf("%s: a block fails its checksum", name)
 	}
-	contents, err := part.Decode(name, b, raw)
+	return part.Decode(name, b, raw)
+}
+
+func (s selection) addRows(w *part.Writer, name string, b part.Block, raw []byte) error {
+	contents, err := decodeChecked(name, b, raw)
 	if err != nil {
 		return err
 	}

@@ -268,6 +268,9 @@ func (s *Server) serveRead(ctx context.Context, req *readRequest) (*Slices, erro
 }
 
 func (s *Server) readOwn(ctx context.Context, need *query.Need, room, longBytes int64) (*Slices, error) {
+	if need.Logged {
+		return s.readLogged(ctx, need, room)
+	}
 	terms := store.Terms{MaxBytes: sliceBytes}
 	offer, err := s.store.Offer(ctx, need.Day, need.Extent, terms)
 	if err == nil && len(offer.Parts) == 0 && !offer.Unflushed.IsEmpty() {

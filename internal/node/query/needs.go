@@ -39,6 +39,8 @@ type Need struct {
 	Periods extent.Periods
 	// Holders are the nodes that may have the rows, the owners first.
 	Holders []quorum.NodeID
+	// Logged has a reading take the writes only from a log. Release 0.8.0 ignores it.
+	Logged bool `cbor:",omitempty"`
 }
 
 // Needs polls the members of the shards on keys, as a query does, about the days from first on, hidden or not.
@@ -81,7 +83,7 @@ func (s *shardRead) addNeeds(ctx context.Context, needs *Needs, have extent.ByDa
 		add := func(writes extent.Extent, holders []quorum.NodeID) {
 			if !writes.IsEmpty() {
 				accepted := writes.Intersect(s.rec.Accepted(d.Day))
-				needs.Cells = append(needs.Cells, Need{d.Day, writes, accepted, heard.periods(d.Day, writes), holders})
+				needs.Cells = append(needs.Cells, Need{Day: d.Day, Extent: writes, Accepted: accepted, Periods: heard.periods(d.Day, writes), Holders: holders})
 			}
 		}
 		// Turning the owners by the day spreads a long read over all of them.

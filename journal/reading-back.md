@@ -15,7 +15,8 @@ So [a node that returned with rot](bugs/returning-node-with-rot-deletes-last-cop
 | `Rewriting.Commit` | The inputs of a merge or a split | It has read them with their checksums, and the outputs are durable |
 | `bucket.Unpack` | A pack, once its parts have files of their own | The bytes that it copies [pass their checksums](bugs/unpacking-copies-a-misread.md), or nobody needs the bad ones |
 | Retiring a log segment | Rows that were flushed | The parts have just been written and synced |
-| `Store.DropUnread` | A file whose contents nobody knows | It still cannot be read, and a census shows three copies of every row. That census rests on indexes, since nobody can say which rows to read back |
+| `Store.DropUnread` | A file whose contents nobody knows | It still cannot be read, and a census shows three copies of every row. The owners have read back all the cluster's writes of its day, or for a pack of every day. It used to [trust their indexes](bugs/unread-file-goes-on-a-census.md) |
+| `Store.Heed` | A kept log segment | The node holds every write that its partners know, and has read the segment once more. After a fault, every other shard must have three copies too, which still rests on indexes |
 | `Store.Expire`, and the eraser | Rows past their retention, or deleted | The [purge line](hide-then-purge.md). No other copy is relied on |
 
 `Store.Disown` forgets writes that nobody holds, and a report of recovered rows ends an accepted loss. Neither deletes a byte.

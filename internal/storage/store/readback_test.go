@@ -124,7 +124,7 @@ func TestAMisreadPartIsNotCopiedOutOfItsPack(t *testing.T) {
 			n.start()
 			w.sleep(store.DefaultKeepUnread + time.Second)
 			mend := n.misread("bucket", name, func(b []byte) []byte { b[10]++; return b })
-			require.ErrorIs(t, n.DropUnread(ctx), pack.ErrDamaged)
+			require.ErrorIs(t, n.DropUnread(ctx, n.UnreadOutside()), pack.ErrDamaged)
 			if w.sleep(time.Second); lasting {
 				n.heal(source)
 				require.NoError(t, n.Sweep(ctx, always))

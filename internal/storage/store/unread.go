@@ -18,7 +18,7 @@ import (
 
 // Of some files nobody can say which rows they have: a part that was found with no readable
 // footer, a pack with no table, and the log segments of keep.go. No word of another node about some writes
-// can clear them. They are read again now and then, and kept until no saved row anywhere is short of a copy.
+// can clear them. They are read again now and then, and kept until every saved row that they may have has been read back elsewhere.
 
 const givingUp = "giving up a file that cannot be read, since no row is short of a copy"
 
@@ -82,24 +82,20 @@ func (s *Store) fileNamed(name string) *file {
 	return nil
 }
 
-// DropUnread tries once more to read the Unread files of the bucket, and deletes those that it still cannot.
-// The caller has just seen three copies of every saved row in the cluster, except at the times that are lost.
-// A file that may have rows of those times stays. Only a part's name says which day its rows are of.
-func (s *Store) DropUnread(ctx context.Context, lost ...extent.Period) error {
-	if !s.isRunning() {
-		return ErrClosed
-	}
-	if len(lost) == 0 {
-		return s.dropUnreadObjects(ctx, func(string) bool { return true })
-	}
-	return s.dropUnreadObjects(ctx, func(name string) bool {
+// UnreadOutside returns those of the UnreadObjects that can have no rows of some times. Only a part's name says which day its rows are of.
+func (s *Store) UnreadOutside(lost ...extent.Period) []string {
+	return slices.DeleteFunc(s.UnreadObjects(), func(name string) bool {
 		day, _, isPart := part.ParseName(name)
-		return isPart && !slices.ContainsFunc(lost, func(p extent.Period) bool { return p.MinTime <= day.End() && day.Start() <= p.MaxTime })
+		return slices.ContainsFunc(lost, func(p extent.Period) bool { return !isPart || p.MinTime <= day.End() && day.Start() <= p.MaxTime })
 	})
 }
 
-func (s *Store) dropUnreadObjects(ctx context.Context, mayGo func(name string) bool) error {
-	if !slices.ContainsFunc(s.UnreadObjects(), mayGo) {
+// DropUnread tries once more to read some of the UnreadObjects, and deletes those that it still cannot.
+// The caller has had three copies read back of every saved row that they may have.
+func (s *Store) DropUnread(ctx context.Context, names []string) error {
+	if !s.isRunning() {
+		return ErrClosed
+	} else if len(names) == 0 {
 		return nil
 	}
 	if err := s.scrubbing.Acquire(ctx); err != nil {
@@ -113,7 +109,7 @@ func (s *Store) dropUnreadObjects(ctx context.Context, mayGo func(name string) b
 	s.locked(func() { unread = maps.Clone(s.unreadObjects) })
 	var errs []error
 	for _, name := range slices.Sorted(maps.Keys(unread)) {
-		if mayGo(name) && s.rt.Uptime() >= unread[name].since+s.cfg.KeepUnread {
+		if slices.Contains(names, name) && s.rt.Uptime() >= unread[name].since+s.cfg.KeepUnread {
 			errs = append(errs, s.dropUnreadObject(ctx, name))
 		}
 	}

@@ -20,7 +20,7 @@ import (
 // dropUnread does what a node does once it has seen three copies of every row for a while.
 func (n *node) dropUnread() {
 	sched.Sleep(ctx, n.cfg.Runtime, cmp.Or(n.cfg.KeepUnread, store.DefaultKeepUnread)+time.Millisecond)
-	require.NoError(n.t, n.DropUnread(ctx))
+	require.NoError(n.t, n.DropUnread(ctx, n.UnreadOutside()))
 	n.judge(kept.Safe)
 }
 
@@ -278,7 +278,7 @@ func TestAPackThatIsBeingCopiedInIsLeftAlone(t *testing.T) {
 			n.disk.Put("bucket", name, data[:size])
 			n.scrub()
 			w.sleep(time.Minute)
-			require.NoError(t, n.DropUnread(ctx))
+			require.NoError(t, n.DropUnread(ctx, n.UnreadOutside()))
 			require.Contains(t, n.files("bucket", ""), name)
 		}
 		n.disk.Put("bucket", name, data)
@@ -346,7 +346,7 @@ func TestAFileThatCannotBeDeletedIsGivenUpAllTheSame(t *testing.T) {
 		require.Equal(t, []string{name}, n.Stats().Unread)
 
 		w.sleep(store.DefaultKeepUnread)
-		require.NoError(t, n.DropUnread(ctx))
+		require.NoError(t, n.DropUnread(ctx, n.UnreadOutside()))
 		w.sleep(time.Hour)
 		require.Empty(t, n.Stats().Unread, "a drain would wait for ever")
 	})
@@ -382,7 +382,7 @@ func TestAnUnreadPackStaysForALossOfAnyDay(t *testing.T) {
 		require.NoError(t, n.Sweep(ctx, always))
 
 		w.sleep(store.DefaultKeepUnread)
-		require.NoError(t, n.DropUnread(ctx, extent.Period{MinTime: (today - 9).Start(), MaxTime: (today - 9).End()}))
+		require.NoError(t, n.DropUnread(ctx, n.UnreadOutside(extent.Period{MinTime: (today - 9).Start(), MaxTime: (today - 9).End()})))
 		require.Equal(t, []string{name}, n.Stats().Unread)
 	})
 }

@@ -6,6 +6,7 @@ var noReadBack = edit{"node/keep/readback.go", "len(c.Writes) > 0 {", "false {"}
 // copyBugs each take an entry in an index for a copy.
 var copyBugs = []bug{
 	{"copies: a returned keeper's index allows a deletion", "TestAKeeperThatReturnsWithRotCostsNoGoodCopy", []edit{noReadBack}},
+	{"copies: a census allows an unread file to go", "TestAnUnreadFileStaysUntilItsDayIsReadBack", []edit{noReadBack}},
 	{"copies: a returned member's index allows a release", "TestAStandInHandsNoDayBackToRottenParts", []edit{noReadBack}},
 	{"copies: a reading outlives its version of the shelf", "TestAKeeperThatThawsWithoutItsFilesCostsNoGoodCopy", []edit{
 		{"node/keep/readback.go", "old.subject == of &&", "old.keys == of.keys &&"},

@@ -12,4 +12,4 @@
 - **Cause.** The rebuild makes the purge unconfirmed. `Session.loseErased` then marks all of the tenant's keys as damaged, on every day that the purge reaches, before anyone has decided whether it stands. `Store.regaining` never took back such a part.
 - **Fix.** Before writes count as a hole, a search has every holder read its quarantined parts again. That search, and a salvage, now take back an erased part too. A scrub and the background rechecker still do not, so writes that peers have are fetched from them.
 - **Test.** `TestAPurgeThatIsTakenBackCostsNoOtherRows`.
-- **Cost.** The part comes back whole, so [the earlier bug](undone-purge-on-an-old-disk.md) stays open for it. The search also waits until every holder answers, or is replaced.
+- **Cost.** At first the part came back whole, which [reopened the earlier bug](undone-purge-on-an-old-disk.md). The search waits until every holder answers, or is replaced.

@@ -9,5 +9,7 @@
   Dropping the parts would have been simpler, but they can have other rows that no other disk has.
 - **Test.** `TestADiskFromAfterAPurgeNeitherRepeatsItNorHidesWhatItLacks`.
 - **Cost.** That disk fetches all of the tenant's rows on those days, even after a deletion of a few series.
-- **Still open.** Writes that the disk alone had [first became a hole](denied-purge-discards-the-last-copy.md). It now takes such a part back whole, with its claim to writes that a peer has in full.
-  After an undo, the replicas then differ in the purged rows, as in 0.8.0, and nothing says so. `TestKnownAnUndonePurgeIsMadeGoodInAPartWithALastCopy` shows that. A fix would take back only the writes that nobody else has.
+- **Last copies.** Writes that the disk alone had [first became a hole](denied-purge-discards-the-last-copy.md). Then it took such a part back whole, with its claim to writes that a peer had in full, so the replicas differed after an undo.
+  Both fixes decided for a whole part. Now a search's second round names the writes that no holder had in the first, and only those are taken back. The rest are fetched. `TestAnUndonePurgeIsMadeGoodInAPartWithALastCopy` shows that.
+- **Still open.** If such a write had purged rows, no disk has them any more, and after an undo answers lack them. Only the undo's reply says that this may be so.
+  A part does not record which write an erased row was of, so a mark would have to cover every such write, and would bring back the hole for rows that are intact. `TestKnownAnUndonePurgeMarksTheRowsThatItCannotBringBack` shows it.

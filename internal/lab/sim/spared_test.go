@@ -93,6 +93,11 @@ func (s *story) takeBackAPurge(merged bool) *sim.Deletion {
 	if merged {
 		s.compact(s.a)
 	}
+	return s.purgeAndForgetIt()
+}
+
+// purgeAndForgetIt purges the marker while c is away, and then loses the disks of b and of control.
+func (s *story) purgeAndForgetIt() *sim.Deletion {
 	deletion := s.DeleteMarker()
 	s.Error(s.CleanSeries(s.a, s.Series[0].Tenant), "c cannot show that it has erased them")
 	s.Sleep(time.Minute)

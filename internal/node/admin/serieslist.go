@@ -106,14 +106,15 @@ func (a *Admin) ShowSeriesDeletion(ctx context.Context, id tenant.DeletionID) (a
 // UndoSeries brings back the rows of a deletion during its grace.
 func (a *Admin) UndoSeries(ctx context.Context, id tenant.DeletionID) (adminapi.SeriesDeletions, error) {
 	policy, err := a.policyWith(ctx, id)
+	message := fmt.Sprintf("The deletion %v is undone. Its rows are back, unless another deletion covers them, and rows that were sent since stay.", id)
 	if err == nil {
+		if policy.AllSeries().Find(id).Stage > tenant.Hidden {
+			message += " But its purge had begun. Rows whose every copy was erased do not come back, and no answer says so."
+		}
 		audit.Note(ctx, "tenant", policy.Name)
 		_, err = a.openTenant(ctx, wire.TenantChange{Action: wire.UndoSeries, Names: []string{policy.Name}, IDs: []tenant.DeletionID{id}})
 	}
-	return adminapi.SeriesDeletions{
-		Message:   fmt.Sprintf("The deletion %v is undone. Its rows are back, unless another deletion covers them, and rows that were sent since stay.", id),
-		Deletions: []adminapi.SeriesDeletion{},
-	}, err
+	return adminapi.SeriesDeletions{Message: message, Deletions: []adminapi.SeriesDeletion{}}, err
 }
 
 func (a *Admin) routeSeries(mux *http.ServeMux) {

@@ -23,6 +23,8 @@ type searchRequest struct {
 	Shelves quorum.Shelves
 	// Ignore is the writes that the asker is not looking for.
 	Ignore extent.ByDay
+	// Nowhere, in the second round, is the damaged writes that no holder had in the first.
+	Nowhere extent.ByDay `cbor:",omitempty"`
 }
 
 type searchReply struct {
@@ -65,6 +67,7 @@ func (k *Keeper) Search(ctx context.Context, pastDays quorum.PastDays, rec *quor
 	if err != nil {
 		return nil, err
 	}
+	req.Nowhere = nowhere(req, closed, first)
 	second, err := k.search(ctx, s.Holders, req)
 	if err != nil {
 		return nil, err
@@ -76,6 +79,16 @@ func (k *Keeper) Search(ctx context.Context, pastDays quorum.PastDays, rec *quor
 		s.Found, s.Damaged = extent.UnionByDay(s.Found, first[i].Found, second[i].Found), append(s.Damaged, second[i].Damaged)
 	}
 	return s, nil
+}
+
+// nowhere returns the sought writes that some holders have lost and none has, on the days and keys whose holders were all asked.
+func nowhere(req *searchRequest, closed extent.Ranges, replies []*searchReply) extent.ByDay {
+	var damaged, found extent.ByDay
+	for _, r := range replies {
+		damaged, found = extent.UnionByDay(damaged, r.Damaged), extent.UnionByDay(found, r.Found)
+	}
+	lost := damaged.Clip(req.Shard.Keys).Subtract(found).Subtract(req.Ignore)
+	return extent.UnionByDay(lost.Before(req.Open).ClipTo(closed), lost.Since(req.Open))
 }
 
 func (k *Keeper) search(ctx context.Context, nodes []quorum.NodeID, req *searchRequest) ([]*searchReply, error) {
@@ -94,6 +107,7 @@ func (k *Keeper) search(ctx context.Context, nodes []quorum.NodeID, req *searchR
 func (k *Keeper) recheckCopies(ctx context.Context, req *searchRequest) {
 	ctx, cancel := k.rt.WithTimeout(ctx, askTimeout/3)
 	defer cancel()
+	k.Store.ResortTo(req.Nowhere)
 	k.Store.Recheck(ctx, req.Shard.Keys, req.Ignore)
 }
 

@@ -133,16 +133,21 @@ func (s *Store) tombstoneForDamage(f finding) (index.Day, bool) {
 // can be read again, as after a good copy was put in its place.
 func (s *Store) regaining(f finding) (index.Day, bool) {
 	p := f.part
-	if !f.complete || !p.Quarantined || p.erased() && !p.file.lastResort || p.file.part != p {
+	if !f.complete || !p.Quarantined || p.file.part != p {
 		return index.Day{}, false
 	}
 	e := p.whole().ClipTo(p.whole().Keys().Subtract(f.bad))
+	if p.erased() {
+		if e = e.Intersect(p.Extent.Union(p.file.lastResort)); p.Extent.Contains(e) {
+			return index.Day{}, false
+		}
+	}
 	if s.dayIfAny(p.Day).settle(extent.All).inParts.Contains(e) && (len(f.bad) > 0 || !e.Equal(p.Extent)) {
 		return index.Day{}, false // it has been healed from elsewhere, and Sweep will take it
 	}
 	entry := p.entry()
 	entry.ID, entry.Extent = s.newID(), e
-	if len(f.bad) == 0 {
+	if len(f.bad) == 0 && e.Equal(p.whole()) {
 		entry.Damage = nil
 	}
 	s.readers.reopen(p.file) // it may have the old file open

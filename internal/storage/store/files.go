@@ -50,8 +50,8 @@ type file struct {
 	freshTill time.Duration
 	// overdue counts the reads that Recheck has stopped waiting for, and that have not ended.
 	overdue int
-	// lastResort says that it may have the last copy of some writes, and so counts even if rows were erased from it.
-	lastResort bool
+	// lastResort is the writes of which it has the last copy, and for which it counts even if rows were erased from it.
+	lastResort extent.Extent
 	// about bounds what it has: it is what the index last listed, or the source of a copy that is being fetched. It may be nil.
 	about *Part
 	// deriving says that a flush or a rewrite is still writing it.

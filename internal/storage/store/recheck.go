@@ -63,7 +63,6 @@ func (s *Store) recheckStrays() {
 func (s *Store) Recheck(ctx context.Context, keys extent.Range, ignore extent.ByDay) {
 	parts := s.pinNeeded(keys, ignore)
 	defer s.unpinAll(parts)
-	s.resortTo(parts)
 	_ = sched.Each(s.rt, len(parts), suspectsAtOnce, func(i int) error {
 		f := parts[i].file
 		s.attempt(ctx, &f.overdue, func() { s.recheckFile(ctx, f) })
@@ -141,9 +140,7 @@ func (s *Store) attempt(ctx context.Context, overdue *int, read func()) {
 
 // RereadQuarantined reads every quarantined file now, and takes back the blocks that are good after all.
 func (s *Store) RereadQuarantined(ctx context.Context) error {
-	parts := s.pinParts((*Part).erased)
-	defer s.unpinAll(parts)
-	s.resortTo(parts)
+	s.resortTo((*Part).whole)
 	return s.reread(ctx, func(p *Part) bool { return p.Quarantined })
 }
 

@@ -5,7 +5,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
-// causeErased is that of damage which no reading shows. So a reading ends it only after resortTo.
+// causeErased is that of damage which no reading shows. So a reading ends it only after ResortTo.
 const causeErased = "this disk has erased rows for a purge that the cluster has not kept"
 
 // LoseErased takes out of held every write from which some purges may have erased rows, so that repair fetches those again.
@@ -31,14 +31,18 @@ func (s *Store) LoseErased(purges tenant.Purges) error {
 	return err
 }
 
-// resortTo lets the next reading take back the erased ones among some parts, whose writes nobody else seems to have.
-// They lack only rows that an operator has purged, and a hole would take all the others too.
-func (s *Store) resortTo(parts []*Part) {
+// ResortTo lets the next reading take back, from erased parts, some writes that no holder has. They lack only rows that an
+// operator has purged, and a hole would take all the others too. The parts' other writes stay given up, and so are fetched whole.
+func (s *Store) ResortTo(nowhere extent.ByDay) {
+	s.resortTo(func(p *Part) extent.Extent { return nowhere.On(p.Day) })
+}
+
+func (s *Store) resortTo(writesOf func(*Part) extent.Extent) {
+	parts := s.pinParts((*Part).erased)
+	defer s.unpinAll(parts)
 	s.locked(func() {
 		for _, p := range parts {
-			if p.erased() {
-				p.file.lastResort = true
-			}
+			p.file.lastResort = p.file.lastResort.Union(writesOf(p).Intersect(p.whole()))
 		}
 	})
 }

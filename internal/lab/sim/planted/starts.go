@@ -27,7 +27,10 @@ var startBugs = []bug{
 		{"node/member/tenants.go", "if len(spared) == 0 {", "if len(spared) >= 0 {"},
 	}},
 	{"rule 17: an erased part stays aside with the last copy", "TestAPurgeThatIsTakenBackCostsNoOtherRows", []edit{
-		{"storage/store/spared.go", "p.file.lastResort = true", "p.file.lastResort = false"},
+		{"node/keep/search.go", "k.Store.ResortTo(req.Nowhere)", ""},
+	}},
+	{"rule 17: an erased part comes back whole", "TestAnUndonePurgeIsMadeGoodInAPartWithALastCopy", []edit{
+		{"storage/store/spared.go", "writesOf(p).Intersect(p.whole())", "p.whole().ClipTo(writesOf(p).Keys())"},
 	}},
 	{"hangs: one hung file fails the reads of all", "TestAPartThatHangsWhileItIsFetchedHarmsNoOther", []edit{
 		{"sys/disk/waiter.go", "if w.hung[name] > 0 {\n\t\terr = errHung", "if w.allHung > 0 {\n\t\terr = errHung"},

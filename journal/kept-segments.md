@@ -20,6 +20,7 @@ Package `kept` has one mark for a segment, and the only function that deletes on
 | Whom to ask | The node's partners, for the keys of the records that its last process had stored. A census covers any other keys, and [all of them after a fault](bugs/log-of-a-gained-shard-is-given-up.md). | A census from every node costs the square of the fleet, and three copies everywhere are rare among hundreds of nodes. |
 | What a full disk needs | Only that some holder has each row. | Three copies would wait for the very room that the log takes. |
 | Which accepted losses keep a segment | Those that the node had not stored when it began to keep it. | With all of them, one old loss would keep every later reboot's log, and stop every purge. |
+| Which keep a quiet one | Only those of writes that the node has never had, and only until it has once lacked nothing. | With any later loss, [an intact log held up purges](bugs/intact-log-keeps-a-deleted-tenant.md). |
 | A purge of a segment that such a loss keeps | It waits, and the operator may delete the file. | Erasing in place cannot work, since nobody can say whose rows the bad bytes are, and they need the labels in the good ones. |
 
 The marks use the index's two old lists of numbers, so 0.8.0 keeps what it would have kept itself. It drops the new key with the keys and the earlier losses, which only makes the next verdict stricter.

@@ -58,13 +58,18 @@ func (n *Node) judgeKeptLog(ctx context.Context, log *slog.Logger) {
 
 // verdictOn asks only the node's partners if it can, since every node has kept segments after a power cut of the site.
 func (n *Node) verdictOn(ctx context.Context, log store.KeptLog) kept.Verdict {
-	if !n.View.Ready() {
+	if log.Settled() && !log.Loud {
+		return kept.Safe
+	} else if !n.View.Ready() {
 		return kept.Unknown
 	}
 	f := findings{KeptLog: log, horizon: n.View.Horizon(), unproven: log.Keys}
+	if !log.Loud {
+		f.taken = n.Store.OutOfReach(extent.All, extent.MinDay, extent.MaxDay)
+	}
 	for _, seat := range n.Repairer.Check(ctx, &repair.Terms{Keys: log.Keys}).Shards {
 		if seat.Record.Member(n.View.Self()) != nil {
-			f.add(seat.Record, hasOpenHole(seat), lacksNothing(seat, log.Pressed && !log.Loud))
+			f.add(seat.Record, f.hasOpenHole(seat), lacksNothing(seat, !log.Loud && (log.Pressed || n.hasHeardAll(seat))))
 		}
 	}
 	if len(f.unproven) > 0 && log.Due && !f.hole {
@@ -82,11 +87,18 @@ func (n *Node) verdictOn(ctx context.Context, log store.KeptLog) kept.Verdict {
 	return f.verdict()
 }
 
-func hasOpenHole(seat repair.ShardStatus) bool {
-	return slices.ContainsFunc(seat.Holes, func(h repair.Hole) bool { return !seat.Record.Accepted(h.Day).Contains(h.Extent) })
+func (f *findings) hasOpenHole(seat repair.ShardStatus) bool {
+	return slices.ContainsFunc(seat.Holes, func(h repair.Hole) bool {
+		return !seat.Record.Accepted(h.Day).Union(f.taken.On(h.Day)).Contains(h.Extent)
+	})
 }
 
-// lacksNothing reports whether a member has every row of its shard. If its disk is full, it is enough that some holder has each.
+// hasHeardAll reports whether a member has all that its one remaining partner knows. A successor of the forgotten one could tell it no more.
+func (n *Node) hasHeardAll(seat repair.ShardStatus) bool {
+	return seat.Wants == 0 && !seat.Past.Unlearnt && slices.ContainsFunc(seat.Record.Voters(), n.View.Forgotten)
+}
+
+// lacksNothing reports whether a member has every row of its shard. If it cannot wait for three copies, it is enough that some holder has each.
 func lacksNothing(seat repair.ShardStatus, pressed bool) bool {
 	if !seat.Proven || seat.Copies == repair.Uncounted || seat.Unsettled || seat.NoCopy > 0 || len(seat.Record.Doubts) > 0 {
 		return false
@@ -101,6 +113,8 @@ type findings struct {
 	// unproven is the keys whose shards have not been found whole.
 	unproven       extent.Ranges
 	hole, accepted bool
+	// taken is the writes that the node had, until damage took them. A segment with no sign of a fault is not kept for those.
+	taken extent.ByDay
 }
 
 func (f *findings) add(r *quorum.Record, hole, whole bool) {
@@ -108,7 +122,7 @@ func (f *findings) add(r *quorum.Record, hole, whole bool) {
 		f.unproven = f.unproven.Subtract(extent.Ranges{r.Keys})
 	}
 	f.accepted = f.accepted || slices.ContainsFunc(r.ShownLosses(f.horizon), func(l quorum.Loss) bool {
-		isOver := !l.Extent.IsEmpty() && (l.Day < f.horizon || l.Standing().IsEmpty())
+		isOver := !l.Extent.IsEmpty() && (l.Day < f.horizon || f.taken.On(l.Day).Contains(l.Standing()))
 		return !isOver && !slices.Contains(f.Earlier, l.At)
 	})
 }

@@ -37,6 +37,7 @@ func TestTheUndoOfAPurgeSaysThatRowsMayBeErased(t *testing.T) {
 			}
 			return err
 		}))
+		s.NoError(s.UndoSeries(deletion)) // for the ledger
 	}, partsOnly, func(s *sim.Settings) { s.SeriesDeletions = true })
 }
 

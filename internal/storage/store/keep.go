@@ -71,6 +71,8 @@ type KeptLog struct {
 	Pressed bool
 
 	all, due []uint64
+	// stake is replaced whenever a segment is kept anew.
+	stake *kept.Stake
 }
 
 // KeptLog waits until some segments are kept, and then until one that is quiet is due or patience has passed.
@@ -78,7 +80,7 @@ func (s *Store) KeptLog(ctx context.Context, patience time.Duration) (log KeptLo
 	look := func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		log = KeptLog{Pressed: s.diskIsFull()}
+		log = KeptLog{Pressed: s.diskIsFull(), stake: s.stake}
 		for _, seg := range s.segments {
 			if seg.mark.Kept() {
 				log.Stake, log.all, log.Loud = *s.stake, append(log.all, seg.Number), log.Loud || seg.loud()
@@ -122,6 +124,8 @@ func (s *Store) Heed(ctx context.Context, log KeptLog, verdict kept.Verdict) err
 		}
 		if !slices.ContainsFunc(s.segments, func(seg *logSegment) bool { return seg.mark.Kept() }) {
 			s.stake = nil
+		} else if verdict == kept.Safe && !log.Loud && !log.Pressed && s.stake == log.stake && !log.Settled() {
+			s.stake, changed = new(kept.Stake), true
 		}
 	})
 	if !changed {

@@ -146,6 +146,24 @@ func TestAPurgeWaitsForALogThatMayHaveAnAcceptedLoss(t *testing.T) {
 	})
 }
 
+func TestAKeptLogThatAnOperatorDeletesIsClosed(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{})
+		n.write(3)
+		n.kill()
+		name := n.files("data", ".log")[0]
+		n.start()
+		n.DropLog()
+		w.sleep(time.Minute)
+		n.judge(kept.Accepted)
+		w.sleep(time.Hour)
+		open := n.disk.OpenFiles()
+		n.disk.Delete("data", name)
+		w.sleep(2 * time.Minute)
+		require.Equal(t, open-1, n.disk.OpenFiles())
+	})
+}
+
 func TestTheMisreadEndOfAFlushedLogIsNoProofThatItLacksALostWrite(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		n, firstPart := w.stoppedWithAKeptLog()

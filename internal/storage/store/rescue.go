@@ -159,23 +159,27 @@ func (s *Store) rescue(ctx context.Context, seg *logSegment) error {
 	if err == nil {
 		err = s.takeFrom(ctx, seg, file)
 	}
-	var raised, listed, told bool
+	var raised, listed, told, open bool
 	s.locked(func() {
 		was, missing := seg.mark, errors.Is(err, fs.ErrNotExist)
 		switch {
 		case missing && was.Missing, was.Cleared():
 		case isFault(err):
 			s.keep(seg, kept.Loud, false)
-		case err == nil && seg.unsized:
+		case err == nil && seg.unsized && !was.Kept():
 			s.keep(seg, kept.Quiet, true)
 		}
 		if file != nil && !was.Kept() { // its writes were all flushed
 			seg.mark.Taken, seg.mark.Tail = file.Intact, file.Tail
 		}
 		seg.reread.tried(began, s.rt.Uptime())
+		open = seg.stage == retired && !s.mayHaveLost(seg)
 		seg.mark.Missing, raised, listed, told = missing, seg.mark.Level() > was.Level(), seg.listed(), missing && was.Missing
 	})
 	replaced := err == nil && !listed && s.replaceSegment(seg, newLogSegment(file.Segment, retired, file.Length()))
+	if errors.Is(err, fs.ErrNotExist) && open { // or the bytes of a file that an operator has deleted would stay
+		s.replaceSegment(seg, newLogSegment(&segment.Segment{Number: seg.Number, Torn: seg.Torn}, dormant, seg.knownLength()))
+	}
 	if file != nil && !replaced {
 		_ = file.Close() // it was only read
 	}

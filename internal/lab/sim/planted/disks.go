@@ -36,6 +36,10 @@ var diskBugs = []bug{
 	{"misread: an accepted loss does not keep a log", "TestAPurgeLeavesTheMisreadLogOfAnAcceptedLoss", []edit{
 		{"node/keptlog.go", "return kept.Accepted", "return kept.Safe"},
 	}},
+	{"kept: a later loss keeps an intact log", "TestALossAfterANodeHasCaughtUpKeepsNoIntactLog", []edit{
+		{"node/keptlog.go", "if log.Settled() && !log.Loud {", "if false {"},
+		{"storage/store/keep.go", "s.stake, changed = new(kept.Stake), true", ""},
+	}},
 	{"disks: a read is waited for without end", "TestAPartWhoseReadsNeverReturnStallsNothing", []edit{
 		{"sys/disk/waiter.go", "Patience = 30 * time.Second", "Patience = 30 * time.Hour"},
 	}},

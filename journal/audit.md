@@ -27,7 +27,7 @@ changes with no entry. For the same reason the entry that is written before a de
 | **A file before the change, and a row after it** | Chosen. The file is replaced if the row cannot be saved, and removed once it is. Saving twice is harmless, since a listing shows each id once. |
 
 An operator's reply waits two seconds for the row. A node that remembered the last failure could answer at once, but then it would also confirm changes from one disk in the moments after an outage.
-A tenant gets a 503 in place of that weaker promise. The cost is that all tenants' changes of rules depend on one shard, the one that also has the limits. Their rules go on being evaluated.
+An entry that is no row by then is [held by control](bugs/audit-entry-on-one-disk.md). A tenant gets a 503 instead. The cost is that all tenants' changes of rules depend on one shard, the one that also has the limits. Their rules go on being evaluated.
 
 A node may hear of `upgrade finish` after it has answered that very command. So before the finish, an entry waits in memory for ten seconds, and is saved if the version rises by then.
 

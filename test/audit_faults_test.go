@@ -115,7 +115,7 @@ func TestTheAuditHasEveryConfirmedChangeOnceThroughFaults(t *testing.T) {
 	lone := f.peers[0]
 	f.must(harness.Each(f.Without(lone), func(n *harness.Node) error { return n.Kill(f.ctx) }))
 	confirm(lone, throttle)
-	require.Regexp(t, `(?s)throttle .* ok \(only on `+lone.ID+` so far\).*warning: these nodes did not answer`, succeed(t, f.operator("audit")))
+	require.Regexp(t, `(?s)throttle .* ok \(only on `+lone.ID+` and in control so far\).*warning: these nodes did not answer`, succeed(t, f.operator("audit")))
 	f.must(lone.Kill(f.ctx))
 	stop()
 	clients.Wait()

@@ -29,7 +29,7 @@ func (c *auditCmd) Run(ctx context.Context) error {
 func (f front) openAudit() (*audit.Log, *audit.Lister) {
 	n := f.node
 	log := audit.NewLog(audit.Config{
-		Runtime: sched.Reusing, Self: n.View.Self(), Dir: n.Dir, Write: n.Router.Write, Log: f.log, Metrics: f.metrics,
+		Runtime: sched.Reusing, Self: n.View.Self(), Dir: n.Dir, Write: n.Router.Write, Control: audit.ControlOf(n.Session), Log: f.log, Metrics: f.metrics,
 	})
 	return log, audit.NewLister(ask.Peers{Runtime: sched.Reusing, Endpoint: n.Endpoint, View: n.View}, n.Reader, log)
 }

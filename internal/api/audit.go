@@ -117,7 +117,7 @@ func (s *server) serveAudited(w http.ResponseWriter, r *http.Request, need creds
 			call.Result = reply.result()
 		}
 		maps.Copy(call.Arguments, remarks.Arguments)
-		if err := call.End(ctx); err != nil && call.Status/100 == 2 {
+		if err := call.End(ctx); err != nil && call.Status/100 == 2 && !isStep { // restores go on without control
 			deny(w, r, unavailable("%v", err))
 			return
 		}

@@ -100,6 +100,8 @@ func New(cfg Config) *Controller {
 	serve(c, wire.ChangeTenants, (*term).changeTenants)
 	serve(c, wire.GetTenantSpread, (*term).tenantSpread)
 	serve(c, wire.PresentTenants, (*term).presentTenants)
+	serve(c, wire.ChangeHeldEntries, (*term).changeHeldEntries)
+	serve(c, wire.GetHeldEntries, (*term).heldEntries)
 	serve(c, wire.Reshelve, (*term).reshelve)
 	serve(c, wire.FinishUpgrade, (*term).finishUpgrade)
 	wire.Describe.Handle(cfg.Endpoint, c.describe)

@@ -27,6 +27,7 @@ const (
 	shardPrefix  = "shard/"
 	shelfPrefix  = "shelf/"
 	tenantPrefix = "tenant/"
+	auditPrefix  = "audit/"
 
 	valueMagic = "STMC"
 	// Version 1 lacks the shelves and the committed time, and version 2 the digest. Their other fields mean the same.
@@ -55,7 +56,7 @@ func encodeEntry(format byte, key string, v any) Entry {
 
 func versionOf(e Entry) byte { return e.Value[len(valueMagic)] }
 
-// decodeEntry returns a *head, a *nodeEntry, a *quorum.Record, a *quorum.Shelf or a *tenant.Policy.
+// decodeEntry returns a *head, a *nodeEntry, a *quorum.Record, a *quorum.Shelf, a *tenant.Policy or a *wire.HeldEntry.
 func decodeEntry(e Entry) (any, error) {
 	end := len(e.Value) - checksumBytes
 	switch {
@@ -78,6 +79,8 @@ func decodeEntry(e Entry) (any, error) {
 		v = new(quorum.Shelf)
 	case strings.HasPrefix(e.Key, tenantPrefix):
 		v = new(tenant.Policy)
+	case strings.HasPrefix(e.Key, auditPrefix):
+		v = new(wire.HeldEntry)
 	default:
 		return nil, errors.New("unknown key")
 	}
@@ -128,6 +131,8 @@ func decodeState(entries []Entry) (*state, error) {
 			s.shelves = append(s.shelves, v)
 		case *tenant.Policy:
 			s.tenants.List = append(s.tenants.List, v)
+		case *wire.HeldEntry:
+			s.audit = append(s.audit, *v)
 		}
 	}
 	s.tenants.Version, s.tenants.Base, s.tenants.Ancestry = s.TenantsVersion, s.TenantsBase, s.TenantsAncestry

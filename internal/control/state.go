@@ -146,6 +146,8 @@ type state struct {
 	// shelves tile the keys, from soon after that.
 	shelves quorum.Shelves
 	tenants tenant.Policies
+	// audit is never changed in place.
+	audit []wire.HeldEntry
 	// involving lists the records that involve each node, in key order.
 	involving map[quorum.NodeID][]*quorum.Record
 }

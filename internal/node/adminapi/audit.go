@@ -103,7 +103,7 @@ func resultOf(e audit.Entry) string {
 		result += fmt.Sprintf(": %.200s", e.Result)
 	}
 	if e.Unsaved {
-		result += fmt.Sprintf(" (only on %s so far)", e.Node)
+		result += fmt.Sprintf(" (only on %s%s so far)", e.Node, phrase.Choose(e.Held, " and in control", ""))
 	}
 	return result
 }

@@ -49,8 +49,9 @@ type Entry struct {
 	// Status is that of HTTP, or 0 if the node stopped during the call.
 	Status int    `json:"status"`
 	Result string `json:"result,omitempty"`
-	// Unsaved says, in a listing, that only its node has it so far.
+	// Unsaved says, in a listing, that it is no row yet, and Held that control has a copy of it meanwhile.
 	Unsaved bool `json:"unsaved,omitempty"`
+	Held    bool `json:"held,omitempty"`
 }
 
 // bounded returns the entry as it may be stored: of a limited size, and with no token in its texts.

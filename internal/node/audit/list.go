@@ -65,6 +65,7 @@ type Listing struct {
 type Lister struct {
 	peers  ask.Peers
 	reader *query.Reader
+	log    *Log
 }
 
 // NewLister returns a Lister, and serves the log's unsaved entries to those of other nodes.
@@ -80,7 +81,7 @@ func NewLister(peers ask.Peers, reader *query.Reader, log *Log) *Lister {
 		}
 		return &texts, nil
 	})
-	return &Lister{peers, reader}
+	return &Lister{peers, reader, log}
 }
 
 // List returns what can be had, and says what cannot.
@@ -91,6 +92,7 @@ func (l *Lister) List(ctx context.Context, f Filter) (Listing, error) {
 	// The nodes come first. An entry that leaves one meanwhile is then among the rows.
 	found := &latest{Filter: f, Listing: Listing{Entries: []Entry{}}}
 	l.askNodes(ctx, found)
+	l.askControl(ctx, found)
 	l.readRows(ctx, found)
 	if found.trim(); found.unreadable > 0 {
 		found.Warnings = append(found.Warnings, "entries that cannot be decoded are left out: "+fmt.Sprint(found.unreadable))
@@ -110,12 +112,22 @@ func (l *Lister) askNodes(ctx context.Context, found *latest) {
 			continue
 		}
 		for _, text := range *reply {
-			found.add(text, true)
+			found.add(text, onItsNode)
 		}
 	}
 	if len(silent) > 0 {
 		found.Warnings = append(found.Warnings,
 			"these nodes did not answer, so any entries that they could not save yet are missing: "+phrase.Inline(silent, phrase.MaxInline))
+	}
+}
+
+func (l *Lister) askControl(ctx context.Context, found *latest) {
+	held, err := l.log.held(ctx)
+	if err != nil {
+		found.Warnings = append(found.Warnings, "control did not answer, so any entries that it holds for a lost node are missing")
+	}
+	for _, h := range held {
+		found.add([]byte(h.Text), inControl)
 	}
 }
 
@@ -127,7 +139,7 @@ func (l *Lister) readRows(ctx context.Context, found *latest) {
 		req.MaxTime = rowTime(found.To)
 	}
 	gaps, err := l.reader.Stream(ctx, req, func(s query.Series) error {
-		found.add([]byte(rows.LabelValue(s.Labels, entryLabel)), false)
+		found.add([]byte(rows.LabelValue(s.Labels, entryLabel)), inARow)
 		return nil
 	})
 	if err != nil {
@@ -145,21 +157,31 @@ type latest struct {
 	unreadable int
 }
 
-func (l *latest) add(text []byte, unsaved bool) {
+// whereabouts is where an entry was found.
+type whereabouts uint8
+
+const (
+	inARow whereabouts = iota
+	onItsNode
+	inControl
+)
+
+func (l *latest) add(text []byte, at whereabouts) {
 	var e Entry
 	if json.Unmarshal(text, &e) != nil {
 		l.unreadable++
-	} else if e.Unsaved = unsaved; l.takes(e) {
+	} else if e.Unsaved, e.Held = at != inARow, at == inControl; l.takes(e) {
 		if l.Entries = append(l.Entries, e); len(l.Entries) > 2*l.Count {
 			l.trim()
 		}
 	}
 }
 
-// trim keeps one entry of each id: that with a result, and then that which its node calls unsaved. A partial reading finds rows that one replica has.
+// trim keeps one entry of each id: that with a result, and then that which control or its node calls unsaved. A partial reading finds rows that one replica has.
 func (l *latest) trim() {
 	slices.SortFunc(l.Entries, func(a, b Entry) int {
-		return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.ID, b.ID), cmp.Compare(b.Status, a.Status), phrase.Choose(b.Unsaved, 1, 0)-phrase.Choose(a.Unsaved, 1, 0))
+		return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.ID, b.ID), cmp.Compare(b.Status, a.Status),
+			phrase.Choose(b.Held, 1, 0)-phrase.Choose(a.Held, 1, 0), phrase.Choose(b.Unsaved, 1, 0)-phrase.Choose(a.Unsaved, 1, 0))
 	})
 	l.Entries = slices.CompactFunc(l.Entries, func(a, b Entry) bool { return a.ID == b.ID })
 	if over := len(l.Entries) - l.Count; over > 0 {

@@ -43,6 +43,8 @@ type Config struct {
 	Self    quorum.NodeID
 	Dir     disk.Dir
 	Write   func(context.Context, *rows.Batch) error
+	// Control may be nil.
+	Control Control
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -77,7 +79,7 @@ func NewLog(cfg Config) *Log {
 		l.waiting = append(l.waiting, &Call{Entry: e, log: l, filed: filed})
 	}
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "stemma_audit_unsaved_entries", Help: "Audit entries that only this node has, because their rows could not be saved yet.",
+		Name: "stemma_audit_unsaved_entries", Help: "Audit entries that wait on this node, because their rows could not be saved yet.",
 	}, func() float64 { return float64(len(l.Unsaved())) })
 	return l
 }
@@ -111,7 +113,7 @@ func (c *Call) Drop(ctx context.Context) {
 	}
 }
 
-// End saves the entry, or else keeps it for later. It fails only for a tenant, whose change must then not be confirmed.
+// End saves the entry, or else keeps it for later. If it fails, the change must not be confirmed.
 func (c *Call) End(ctx context.Context) error {
 	l, ctx, patience := c.log, context.WithoutCancel(ctx), operatorPatience
 	if c.Entry = c.bounded(); c.Tenant != "" {
@@ -124,7 +126,8 @@ func (c *Call) End(ctx context.Context) error {
 	}
 	l.cfg.Log.Warn("an audit entry is not saved yet", "id", c.ID, "call", c.Call, "token", c.Token, "address", c.Address, "status", c.Status, "err", err)
 	c.keep(ctx)
-	if l.postpone(c); c.Tenant == "" {
+	defer l.postpone(c) // only after control has it, so that control hears when it is saved
+	if c.Tenant == "" && (!l.controlHolds() || l.hold(ctx, c.Entry) == nil) {
 		return nil
 	}
 	return fmt.Errorf("the change has been made, but its entry in the audit is not saved yet: %w", err)
@@ -198,12 +201,16 @@ func (l *Log) save(ctx context.Context, patience time.Duration, calls ...*Call) 
 
 // Run saves the entries that wait, until ctx ends.
 func (l *Log) Run(ctx context.Context) {
-	for pause := firstRetry; ctx.Err() == nil; {
+	for pause, look := firstRetry, l.rt.Uptime(); ctx.Err() == nil; {
+		if now := l.rt.Uptime(); now >= look {
+			look = now + adoptEvery
+			l.adopt(ctx)
+		}
 		calls := l.snapshot()
 		switch calls = calls[:min(len(calls), entriesAtOnce)]; {
 		case len(calls) == 0:
 			pause = firstRetry
-			l.rt.Wait(ctx, l.added, sched.Forever)
+			l.rt.Wait(ctx, l.added, adoptEvery)
 		case l.save(ctx, tenantPatience, calls...) == nil:
 			l.forget(ctx, calls)
 		default:
@@ -218,6 +225,7 @@ func (l *Log) forget(ctx context.Context, saved []*Call) {
 	for _, c := range saved {
 		c.Drop(ctx)
 	}
+	l.release(ctx, saved)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.waiting = slices.Delete(l.waiting, 0, len(saved))

@@ -111,7 +111,7 @@ once no reader uses it, and only while the bucket's label names this start.
 | The inputs of a merge or a split | | The outputs are durable, and the index records the claim. | `storage/store/rewrite.go` |
 | A part that a fetch has made redundant | | Other intact parts on this node cover it. | `storage/store/job.go` |
 | A quarantined part | | This node holds its writes again, and the other owners were seen to hold them. | `Store.Sweep` |
-| A segment, part or pack [of unknown contents](../docs/store.md#what-a-node-does-not-delete) | | Status has three copies of every row, no accepted loss can be of its rows, and one more attempt to read it has failed. | `node/unread.go`, `Store.DropUnread` |
+| A segment, part or pack [of unknown contents](../docs/store.md#what-a-node-does-not-delete) | | Status has three copies of every row, no accepted loss can be of its rows, for a part or pack the owners have [read back](reading-back.md) all that it may have, and one more attempt to read it has failed. | `node/unread.go`, `Store.DropUnread` |
 | The outputs of a flush, merge or fetch that failed | | The index never listed them. | `storage/store/job.go` |
 | A part that the index does not list | | Its day is purged, or the index records that it was being deleted, or intact listed parts cover it. At a start the index may be old, so the last holds only for a file that the index itself removed. Any other is adopted. | `storage/store/reconcile.go` |
 | A [pack](../docs/formats/pack.md) | | Its last part is deleted. On S3 its first is, and the others have objects of their own. | `storage/bucket` |

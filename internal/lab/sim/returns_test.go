@@ -15,16 +15,16 @@ import (
 
 // These stories are of a zone's return, in which nothing may wait for a timer or a seat, and three copies may not lapse.
 
-// streamRows sends a row to two series ten times a second, through the first two hosts, and now and then a late one.
-func (s *story) streamRows() (stop func()) {
+// streamRows sends a row to so many series ten times a second, through the first two hosts, and now and then a late one.
+func (s *story) streamRows(series int) (stop func()) {
 	var stopped bool
 	wait := s.Go(func() {
 		for turn := 0; !stopped; turn++ {
-			at, first := s.World.Now(), 2*turn%len(s.Series)
+			at, first := s.World.Now(), series*turn%len(s.Series)
 			if turn%21 == 0 {
 				at = at.AddDate(0, 0, -3)
 			}
-			_ = s.Write(s.Hosts[turn%2], s.NewRows(at, s.Series[first:first+2]...)) // the ledger knows the outcome
+			_ = s.Write(s.Hosts[turn%2], s.NewRows(at, s.Series[first:first+series]...)) // the ledger knows the outcome
 			s.Sleep(100 * time.Millisecond)
 		}
 	})
@@ -57,7 +57,7 @@ func TestAReturnAmongLimpingNodesHasThreeCopiesSoonAndForGood(t *testing.T) {
 		s.lifts = append(s.lifts, returner.SlowLink())
 		s.save(via)
 		s.cutUntilStoodIn(returner, via)
-		defer s.streamRows()()
+		defer s.streamRows(2)()
 		s.Net.Heal()
 		s.soon(6*time.Second, "three copies", func() bool { return s.Status(via).ThreeCopies })
 		for back := s.World.Elapsed(); s.World.Elapsed() < back+50*time.Second; s.Sleep(time.Second) {
@@ -143,7 +143,7 @@ func TestBesideTwoStandInsOnlyWritesThatAFollowerHasMissedAreShort(t *testing.T)
 		s.drop(func(p simnet.Packet) bool { return p.Method == "control.propose" })
 		s.drop(fetches(follower))
 
-		slow, stop := s.delay(300*time.Millisecond, replicatesTo(follower)), s.streamRows()
+		slow, stop := s.delay(300*time.Millisecond, replicatesTo(follower)), s.streamRows(len(s.Series))
 		for range 3 {
 			s.Sleep(500 * time.Millisecond)
 			s.True(s.Status(via).ThreeCopies, "some write is on its way at every look")

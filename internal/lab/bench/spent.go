@@ -94,6 +94,33 @@ func (t *timeSheet) note(status adminapi.Status) {
 	}
 }
 
+// meter reads the receivers' own counts until the function that it returns is called, in place of note. It is
+// for receivers that run all along, and whose heal may be over before a status of a large fleet has answered.
+func (t *timeSheet) meter(ctx context.Context) (end func()) {
+	const every = 250 * time.Millisecond
+	read := func(ctx context.Context, s *nodeSheet) {
+		if !s.receives {
+			return
+		}
+		asked := time.Now() // the count is read at once, though the answer may wait for other figures
+		if bytes, err := s.node.Counter(ctx, "stemma_repair_fetched_bytes_total"); err == nil {
+			s.fetched = append(s.fetched, fetchedAt{at: asked, bytes: int64(bytes)})
+		}
+	}
+	t.each(func(s *nodeSheet) { read(ctx, s) })
+	stop := inBackground(ctx, func(ctx context.Context) {
+		t.each(func(s *nodeSheet) {
+			for s.receives && loadgen.Sleep(ctx, every) {
+				read(ctx, s)
+			}
+		})
+	})
+	return sync.OnceFunc(func() {
+		stop()
+		t.each(func(s *nodeSheet) { read(ctx, s) })
+	})
+}
+
 // close takes the last readings, as soon as the heal has ended.
 func (t *timeSheet) close() {
 	t.open.to = time.Now()

@@ -22,11 +22,16 @@ func (f *fleetRun) cutZone(ctx context.Context) error {
 	err := f.cutOff(ctx, false, func(ctx context.Context, reconnect func() error) error {
 		sheet := startTimeSheet(ctx, f.c, islandZone)
 		defer sheet.stop()
+		metered := sheet.meter(ctx)
+		defer metered()
 		if err := reconnect(); err != nil {
 			return err
 		}
 		cut.to = time.Now()
-		return f.watchReturn(ctx, cut.to, sheet)
+		return f.watchReturn(ctx, cut.to, func(heal window) {
+			metered()
+			sheet.end(f.env, f.report, "return", heal)
+		})
 	})
 	if err != nil {
 		return err
@@ -35,9 +40,9 @@ func (f *fleetRun) cutZone(ctx context.Context) error {
 	return <-flushed
 }
 
-// watchReturn asks for the status every second, from the moment that a zone is back.
+// watchReturn asks for the status every second, from the moment that a zone is back, and calls healed at the first three copies.
 // A fleet does not converge while a limping node is evicted, so with such nodes the guard's time stands for that.
-func (f *fleetRun) watchReturn(ctx context.Context, back time.Time, sheet *timeSheet) error {
+func (f *fleetRun) watchReturn(ctx context.Context, back time.Time, healed func(window)) error {
 	const maxSeconds = 15
 	admitting, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -54,12 +59,12 @@ func (f *fleetRun) watchReturn(ctx context.Context, back time.Time, sheet *timeS
 		_, err := g.everySecond().timedIn(&f.statuses).await(ctx, f.c.Nodes[0].Admin)
 		return err
 	}
-	if err := await(threeCopies.seenBy(sheet.note)); err != nil {
+	if err := await(threeCopies); err != nil {
 		return err
 	}
 	heal := window{back, time.Now()}
 	f.report.atMost("three_copies_seconds", heal.seconds(), maxSeconds)
-	sheet.end(f.env, f.report, "return", heal)
+	healed(heal)
 	if f.Limping > 0 {
 		if err := await(threeCopies.notBefore(back.Add(maxConvergeSeconds * time.Second))); err != nil {
 			return err

@@ -234,7 +234,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		},
 		Shares: n.Budget.Shares, SpanShards: cfg.SpanShards, RelayBytes: cfg.RelayBytes, LinkRows: cfg.LinkRows, Overloaded: cfg.Overloaded,
 		Processors: cmp.Or(cfg.Workers, store.DefaultWorkers), IntakeBytes: cfg.IntakeBytes, Crowd: cfg.Crowd,
-		Memory:  n.Memory,
+		Memory: n.Memory, PartnersAreWarm: n.mostPartnersAreWarm,
 		Missed:  func(peer quorum.NodeID) { n.Repairer.Missed(peer) },
 		Stopped: func(peer quorum.NodeID) { n.Repairer.Stopped(peer) },
 	})

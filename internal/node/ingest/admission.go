@@ -116,7 +116,7 @@ func (r *Router) await(ctx context.Context, t *ticket, mayWait bool) error {
 	if t.door, _ = r.door.TakeWithin(ctx, t.tenant, patience); !t.door.Held() {
 		return ErrOverShare
 	}
-	a.window.narrowed.Store(r.cfg.Store.ReadsAwaitReplay())
+	a.window.narrowed.Store(r.cfg.Store.ReadsAwaitStart() && !r.cfg.PartnersAreWarm())
 	in := a.enter(t, r.rt.Uptime(), mayWait)
 	if !in && t.admitted != nil {
 		waitTill := func(d time.Duration) bool { return r.rt.Wait(ctx, t.admitted, max(came+d-r.rt.Uptime(), 0)) }

@@ -67,6 +67,8 @@ type Config struct {
 	Missed func(peer quorum.NodeID)
 	// Stopped is told that peer has begun to miss this node's writes, or is about to. It must not block.
 	Stopped func(peer quorum.NodeID)
+	// PartnersAreWarm reports whether most reads could go round this node.
+	PartnersAreWarm func() bool
 	// OnCommit, if set, sees each write that this node has queued in its log. It must not block.
 	OnCommit func(rows.Write)
 	// Overloaded, if set, returns an error while peers' shipments must not be decoded, for lack of memory.

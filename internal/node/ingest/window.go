@@ -59,7 +59,7 @@ type window struct {
 	// carried is the most cost under way with which a request has lately taken no longer than alone, and carriedAt when that was saved.
 	carried   int
 	carriedAt time.Duration
-	// narrowed says that reads wait for the node to replay its log, each step of which would queue behind a whole window.
+	// narrowed says that reads, which no other node can serve, wait for a start to replay its log. Each step of that would queue behind a whole window.
 	narrowed atomic.Bool
 	// contended says that several tenants share a fleet that is short of CPU.
 	contended atomic.Bool

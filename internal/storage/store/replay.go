@@ -130,7 +130,7 @@ func (s *Store) counts(e *segment.Entry) bool {
 func (s *Store) replay(ctx context.Context, jobs []replayJob, finish func(failed bool)) {
 	// After a start, all reads wait for the log. A stand-in goes on serving its other shards, whose requests go first.
 	parked := slices.ContainsFunc(jobs, func(job replayJob) bool { return job.parked != nil })
-	ctx = s.cfg.Budget.ForAwaited(ctx, s.replayClass, func() bool { return !parked && s.ReadsAwaitReplay() })
+	ctx = s.cfg.Budget.ForAwaited(ctx, s.replayClass, func() bool { return !parked && s.readsWaiting.Load() > 0 })
 	slices.SortStableFunc(jobs, func(a, b replayJob) int { return cmp.Compare(b.rows(), a.rows()) })
 	failures := sched.Each(s.rt, len(jobs), s.cfg.Workers, func(i int) error { return s.replaySegment(ctx, jobs[i]) })
 	if ctx.Err() != nil {

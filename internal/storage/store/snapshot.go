@@ -53,8 +53,13 @@ func (s *Store) Snapshot(keys extent.Range, from, to extent.Day) *Snapshot {
 	return s.snapshot(keys, from, to, true)
 }
 
-// ReadsAwaitReplay reports whether a Snapshot is waiting for the log.
-func (s *Store) ReadsAwaitReplay() bool { return s.readsWaiting.Load() > 0 }
+// ReadsAwaitStart reports whether a Snapshot is waiting while the start replays the log.
+func (s *Store) ReadsAwaitStart() (waiting bool) {
+	if s.readsWaiting.Load() > 0 {
+		s.locked(func() { waiting = s.replaying })
+	}
+	return waiting
+}
 
 // SnapshotParts is Snapshot without the heads. It neither waits for replay nor hurries it.
 func (s *Store) SnapshotParts(keys extent.Range, from, to extent.Day) *Snapshot {

@@ -220,6 +220,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	n.Vitals = vitals.New(vitals.Config{
 		Runtime: rt, Endpoint: n.Endpoint, Nodes: n.View.Roster, Store: n.Store, Dir: cfg.Dir, RemoteBucket: cfg.RemoteBucket,
 		BucketDir: cfg.BucketDir, Metrics: cfg.Metrics, SwampedBy: func() *extent.Range { return n.Router.SwampedBy() },
+		KeepsClientsWaiting: func() bool { return n.Router.KeepsClientsWaiting() },
 	})
 	n.Session = member.NewSession(member.SessionConfig{
 		View: n.View, Store: n.Store, Places: places, Log: log, Self: cfg.Self, Home: cfg.Home, Controls: cfg.Controls,

@@ -99,6 +99,7 @@ func (r *Router) Admit(ctx context.Context, tenant string, rows int, mayWait boo
 	if refusal != nil {
 		leave()
 		r.shed.Inc()
+		r.noteWaiting()
 		r.cfg.Shares.NoteShed(pace.Shed{Tenant: tenant, Writes: 1})
 		return nil, nil, refusal
 	}
@@ -161,9 +162,17 @@ func (r *Router) admitted(ctx context.Context, tenant string, rows int, save fun
 	r.admission.correct(t, rows)
 	err := save(t)
 	r.admission.leave(t, r.rt.Uptime(), err == nil)
-	r.cfg.Shares.NoteWrite(r.rt.Uptime() - t.began)
+	took := r.rt.Uptime() - t.began
+	if r.cfg.Shares.NoteWrite(took); took > slowWrite {
+		r.noteWaiting()
+	}
 	return err
 }
+
+func (r *Router) noteWaiting() { r.waitingTill.Store(int64(r.rt.Uptime() + maxWait)) }
+
+// KeepsClientsWaiting reports whether a request that came to this node has just been slow, or been refused for an overload.
+func (r *Router) KeepsClientsWaiting() bool { return int64(r.rt.Uptime()) < r.waitingTill.Load() }
 
 // enter reports whether t is admitted at once. If not, and it has joined a line, t.admitted is set.
 func (a *admission) enter(t *ticket, now time.Duration, mayWait bool) bool {

@@ -126,8 +126,8 @@ type Router struct {
 	forwardTurns, replicateTurns *sched.Semaphore
 	// arrears is the cost, in rows, of the writes that are kept for the members of a later epoch.
 	arrears atomic.Int64
-	// These are the uptimes until which the node counts as turning rows away, and as late with them.
-	swampedTill, lateTill atomic.Int64
+	// These are the uptimes until which the node counts as turning rows away, as late with them, and as keeping its own clients waiting.
+	swampedTill, lateTill, waitingTill atomic.Int64
 
 	rowsCommitted, coordinated, hedges, dropped, shed, givenUp, relayRefusals, busy, bundledPieces, pooledRequests prometheus.Counter
 

@@ -33,6 +33,8 @@ const (
 	// detourAbove is the least time, to sync or to answer, for which a node is gone round.
 	// It is below control's limits, since a detour costs next to nothing.
 	detourAbove = 15 * time.Millisecond
+	// Slow nodes send their clients away only while at most one in fewSlowAmong is slow, since the others get those clients.
+	fewSlowAmong = 4
 )
 
 // Config is what a Monitor needs from its node.
@@ -50,6 +52,8 @@ type Config struct {
 	Metrics   prometheus.Registerer
 	// SwampedBy, if set, gives that part of a health.Report.
 	SwampedBy func() *extent.Range
+	// KeepsClientsWaiting, if set, reports whether the writes of the node's own clients have just been slow or refused.
+	KeepsClientsWaiting func() bool
 }
 
 // Monitor is safe for concurrent use.
@@ -79,6 +83,8 @@ type Monitor struct {
 	toldAt   time.Duration
 	// rejoining is set from when the node is found to be cut off until it is fit for clients again.
 	rejoining bool
+	// overtaxed says that it has kept its clients waiting since control last began to find it slow.
+	overtaxed bool
 }
 
 // New returns a Monitor that answers other nodes' calls, and finds nothing amiss until it is run.
@@ -169,6 +175,9 @@ func (m *Monitor) Unready() error {
 		return fmt.Errorf("others stand in for the node until it has been well for a while; it was found %v: %s", own.State, own.Reason)
 	case own.State == health.Unreachable && 2*alike < m.nodes:
 		return fmt.Errorf("the node is unreachable: %s", own.Reason)
+	case m.overtaxed && fewSlowAmong*alike <= m.nodes:
+		// Any node can take its clients, while the writes of its shards may have no other member to go to.
+		return fmt.Errorf("the node is slow, and has kept its clients waiting: %s", own.Reason)
 	}
 	if m.rejoining && !m.linksFailAll() && !m.othersAreCold() {
 		return errRejoining
@@ -186,10 +195,12 @@ func (m *Monitor) isUnreachable(id quorum.NodeID) bool {
 	return slices.ContainsFunc(m.current(), func(v health.Verdict) bool { return v.Node == id && v.State == health.Unreachable })
 }
 
-// steer tells the endpoint which nodes to go round.
+// steer tells the endpoint which nodes to go round, and decides whether clients should go round this one.
 func (m *Monitor) steer() {
+	waiting := m.cfg.KeepsClientsWaiting != nil && m.cfg.KeepsClientsWaiting()
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.overtaxed = m.ownVerdict().State == health.Slow && (m.overtaxed || waiting)
 	m.cfg.Endpoint.SetSlow(m.slow())
 }
 

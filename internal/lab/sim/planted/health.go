@@ -5,6 +5,9 @@ var healthBugs = []bug{
 	{"health: an evicted node keeps its seats", "TestANodeThatCannotWorkLosesItsSeatsUntilItIsWell", []edit{
 		{"control/placement/standins.go", "(!gone && !away.Evicted)", "!gone"},
 	}},
+	{"health: any number of slow nodes send their clients away", "TestSlowNodesKeepTheirClientsIfTheyAreMany", []edit{
+		{"node/vitals/vitals.go", "m.overtaxed && fewSlowAmong*alike <= m.nodes", "m.overtaxed"},
+	}},
 	{"health: an idle disk is never tried", "TestAnIdleNodeFindsThatItsDiskHasFailed", []edit{
 		{"node/vitals/disk.go", "doubted || now-d.steppedAt >= idleTrialEvery", "doubted"},
 	}},

@@ -4,16 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/prometheus/prometheus/promql"
 	promrules "github.com/prometheus/prometheus/rules"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
-	"github.com/corvane-telemetry/stemma/internal/node/ruler"
 )
 
 func (q *queried) loadWatchersOfUp() {
@@ -84,31 +81,6 @@ func TestARuleThatFailsIsNotHealthyAfterATakeover(t *testing.T) {
 		q.Sleep(takeover)
 		for i, want := range []string{"failed", "a mistake", "a mistake"} {
 			q.Contains(q.stateOf("g").Rules[i].Error, want)
-		}
-	})
-}
-
-func TestAfterALimitARecordingReadsWhatThereIsOfItsSource(t *testing.T) {
-	playQueried(t, func(q *queried) {
-		q.input("clock", func(at time.Time) float64 { return float64(at.Unix()) })
-		q.load(`{name: source, interval: 5s, rules: [{record: copied, expr: clock}]}`)
-		q.Sleep(15 * time.Second)
-		for i := range 8 {
-			q.load(`{name: g%d, interval: 5s, rules: [{record: age, expr: time() - copied, labels: {of: %[1]d}}]}`, i)
-		}
-		q.Sleep(15 * time.Second)
-		q.onRecord = func(context.Context, *sim.Host, promql.Vector) error {
-			return &ruler.RefusedError{Err: errStoryRefuses, Limit: true}
-		}
-		q.mayMiss(40 * time.Second)
-		q.Sleep(40 * time.Second)
-		q.onRecord = nil
-		q.Sleep(takeover)
-		for i := range 8 {
-			own := fmt.Sprintf(`age{of="%d"}`, i)
-			q.oneAtEverySlot(own, 5*time.Second)
-			old := slices.DeleteFunc(q.valuesOf(own), func(v promql.FPoint) bool { return v.F <= 6 })
-			q.LessOrEqual(len(old), 1, "only its first slot may come before its source's")
 		}
 	})
 }

@@ -138,7 +138,7 @@ func TestAnAlertLooksBackOnTheRecordingsOfASlowGroup(t *testing.T) {
 	})
 }
 
-func TestARecordingReadsWhatThereIsOfANamesakeThatIsOverALimit(t *testing.T) {
+func TestARecordingWaitsForANamesakeThatIsOverALimit(t *testing.T) {
 	playQueried(t, func(q *queried) {
 		q.input("clock", func(at time.Time) float64 { return float64(at.Unix()) })
 		q.load(`{name: first, interval: 2s, rules: [{record: a, expr: clock, labels: {level: pod}}]}`)
@@ -146,7 +146,7 @@ func TestARecordingReadsWhatThereIsOfANamesakeThatIsOverALimit(t *testing.T) {
 		q.load(`{name: second, interval: 2s, rules: [{record: a, expr: 'sum(a{level="pod"})', labels: {level: all}}]}`)
 		q.Sleep(takeover)
 		began := q.World.Now().UnixMilli()
-		q.mayMiss(20 * time.Second)
+		q.mayMiss(40 * time.Second)
 		for _, word := range []string{"", "clock"} {
 			q.onAnswer = func(_ context.Context, _ *sim.Host, text string) error {
 				if strings.Contains(text, word) {
@@ -157,10 +157,12 @@ func TestARecordingReadsWhatThereIsOfANamesakeThatIsOverALimit(t *testing.T) {
 			q.Sleep(20 * time.Second)
 		}
 		q.onAnswer = nil
+		lifted := q.World.Now()
 		q.Sleep(takeover)
+		q.mayMissUntilARowOf(`a{level="pod"}`, lifted)
 		q.oneAtEverySlot(`a{level="all"}`, 2*time.Second)
 		for _, v := range q.valuesOf(`a{level="all"}`) {
-			q.False(v.T > began && v.T < began+18_000, "a slot has been filled in")
+			q.False(v.T > began && v.T < lifted.UnixMilli(), "a slot has been filled in, or has its source's old row")
 		}
 		q.isPrometheuss(`a{level="all"}`, `sum(a{level="pod"})`)
 	})

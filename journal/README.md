@@ -151,6 +151,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Evaluating rules on the members of their shard](evaluating-rules.md) |
 | | [The ruler never writes for the past](rules-never-write-for-the-past.md) |
 | | [One record of a tenant's outage](one-record-of-an-outage.md) |
+| | [Telling readers that a recording lacks rows](shortfalls-of-recordings.md) |
 | Design | [Four mechanisms that looked spare](what-could-go.md) |
 | Testing | [Ordinary blocking code under a deterministic simulator](blocking-code-under-a-simulator.md) |
 | | [A simulator that runs the real node](simulator.md) |

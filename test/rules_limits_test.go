@@ -53,9 +53,11 @@ rules:
   - {record: wide, expr: 'count_values("second", vector(time()))'}
   - {record: of_wide, expr: count(wide)}
   - {alert: Wide, expr: wide}
+  - {alert: Few, expr: count(wide) < 2}
 `)))
-	g := f.awaitGroup("acme", f.victim, "both readers to wait", func(g rulesapi.Group) bool {
-		return strings.Contains(g.Rules[1].LastError, `reads the rule "large"`) && strings.Contains(g.Rules[3].LastError, `reads the rule "wide"`)
+	g := f.awaitGroup("acme", f.victim, "the readers to wait", func(g rulesapi.Group) bool {
+		return strings.Contains(g.Rules[1].LastError, `reads the rule "large"`) && strings.Contains(g.Rules[3].LastError, `reads the rule "wide"`) &&
+			strings.Contains(g.Rules[5].LastError, `reads the rule "wide"`)
 	})
 	require.Empty(t, g.Rules[4].LastError)
 }

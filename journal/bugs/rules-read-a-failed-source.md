@@ -1,9 +1,8 @@
-# Rules read a recording that a limit had stopped (open in part)
+# Rules read a recording that a limit had stopped
 
 - **Found by:** an independent test of 0.8.0, whose manual then stated it.
-- **Showed as:** A later rule recorded from its source's old or partial rows, once that had passed `query_series`, `query_samples` or `active_series`. After a rate limit, a reader in another group could resume one slot before its source.
-- **Cause:** Only refusals held a rule's readers, and only outages made them wait for other groups.
-- **Fix:** A query that is too large holds its readers as a 429 does. A write that a limit on series has cut short holds the recordings that read it.
-- **Left:** Alerts still read a recording that lacks some series, since holding them would blind them all while the tenant is at its limit. A reader in another group does not wait, as in Prometheus, so it can still record one old row after a rate limit.
-- **Tried:** A recording that a limit had refused waited for its sources in other groups, for five minutes at most. That ended the old row in the simulator. But on real processes a drawn group then missed a slot after the limit was lifted, and one 429 would cost five minutes beside a source that always fails. It was taken out.
-- **Tests:** `TestARecordingDoesNotReadOneThatALimitHasCutShort`. `TestKnownAfterALimitARecordingWaitsForItsSourceInAnotherGroup` shows the old row, and `TestAfterALimitARecordingReadsWhatThereIsOfItsSource` that there is only one.
+- **Showed as:** A rule recorded from its source's old or partial rows, once that had passed a rate, `query_series`, `query_samples` or `active_series`. In another group it did so for up to five minutes, and alerts fired on sums that lacked series.
+- **Cause:** Only refusals held a rule's readers, and only in its own group. Nothing but an outage told other groups that a recording lacked rows.
+- **Fix:** The source's evaluator tells the tenant's nodes the times at which its rows are missing or short, and [readers are refused for those times](../shortfalls-of-recordings.md).
+- **Cost:** Readers in other groups miss the slots that their source does, and those until its next row. An alert that combines a short recording's series keeps its state for as long as the tenant is at its limit. Nothing is sent while no recording lacks rows.
+- **Tests:** `ruler_shortfalls_test.go` in the simulator, with two planted bugs, and `TestARecordingDoesNotReadOneThatALimitHasCutShort`.

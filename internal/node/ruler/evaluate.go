@@ -56,6 +56,8 @@ type result struct {
 	pledge *lease.Pledge
 	// unconfirmed says that a recording's write has failed, and may be stored all the same.
 	unconfirmed bool
+	// cautions are warnings about the recordings that it reads.
+	cautions []string
 }
 
 func answer(samples promql.Vector) rules.QueryFunc {
@@ -136,10 +138,11 @@ func (p *pass) conclude(i int, again bool) {
 	}
 	r.lacks, r.tried = result.lack(), now
 	// Alerts that have moved on must not do so twice.
-	r.mayRetry = r.lacks != nil && !r.lacks.Limit && !r.lacks.lasts && (r.recording != nil || result.series == nil)
+	r.mayRetry = r.lacks != nil && (!r.lacks.Limit || r.lacks.pending) && !r.lacks.lasts && (r.recording != nil || result.series == nil)
 	if errors.Is(result.err, errInterrupted) {
 		return
 	}
+	p.noteShortfall(r, result)
 	if r.refusals.note(now, result); !again {
 		p.r.metrics.count(result.err)
 	}
@@ -204,11 +207,10 @@ func (p *pass) ask(ctx context.Context, i int) (promql.Vector, error) {
 	}
 	err := p.interrupted(ctx)
 	for _, j := range r.reads {
-		err = cmp.Or(err, p.awaits(j))
-		// Alerts go on, or all those on a recording would be blind for as long as the tenant is at its limit.
-		if err == nil && r.recording != nil && (isShort(p.results[j].err) || (!p.results[j].evaluated && isShort(p.rules[j].err))) {
-			err = &RefusedError{Err: fmt.Errorf("it reads the rule %.100q, which could not save all its series", p.rules[j].name), Limit: true, waits: true}
-		}
+		err = cmp.Or(err, p.awaits(j), p.awaitsShort(ctx, i, j))
+	}
+	if err == nil {
+		err = p.awaitsShortfalls(ctx, i)
 	}
 	if err == nil && len(r.selectors) > 0 {
 		if why := p.r.RefusesSenders(ctx, p.Tenant); why != nil {
@@ -219,6 +221,7 @@ func (p *pass) ask(ctx context.Context, i int) (promql.Vector, error) {
 		return nil, err
 	}
 	samples, warnings, err := p.query(p.reads(ctx), r.expr, time.UnixMilli(p.rowTime(p.slot)))
+	warnings = append(warnings, p.results[i].cautions...)
 	p.results[i].warnings = warnings
 	return samples, cmp.Or(p.interrupted(ctx), err)
 }
@@ -240,10 +243,14 @@ func (p *pass) awaits(j int) error {
 	if cause.holds {
 		why = "waits for senders"
 	}
-	return &RefusedError{
+	refusal := &RefusedError{
 		Err:   fmt.Errorf("it reads the rule %.100q, which %s", p.rules[j].name, why),
-		Limit: cause.Limit, waits: true, holds: cause.holds, lasts: cause.lasts,
+		Limit: cause.Limit, waits: true, holds: cause.holds, lasts: cause.lasts, pending: cause.pending,
 	}
+	if cause.isShortfall() {
+		refusal.via = append(slices.Clip(cause.via), p.rules[j].noteID)
+	}
+	return refusal
 }
 
 // relabel gives an answer a recording rule's name and labels, unless those alone would be too much to remember.

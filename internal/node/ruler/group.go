@@ -160,6 +160,9 @@ func (g *group) run() {
 		}
 		g.r.rt.Wait(g.life, g.changed, wait)
 	}
+	if g.deleted.Load() {
+		g.endShortfalls(nil)
+	}
 }
 
 // step does what is due, and returns how long there is nothing more to do.
@@ -287,6 +290,7 @@ func (g *group) load(ctx context.Context) error {
 	case err != nil || (doubts.Refusal != nil && (len(found) == 0 || g.stored.Group != nil)):
 		return cmp.Or(err, doubts.Refusal)
 	case len(found) == 0:
+		g.endShortfalls(nil)
 		g.forget()
 		g.locked(func() { g.stored, g.rules, g.warnings = groups.Stored{}, nil, doubts.Warnings })
 		return errGone
@@ -311,6 +315,7 @@ func (g *group) adopt(ctx context.Context, stored groups.Stored) error {
 		return err
 	}
 	g.emptyNotes(rules)
+	g.endShortfalls(rules)
 	changed, was := min(g.r.wallTime().UnixMilli(), stored.Version.Time()), g.stored
 	running := g.done != 0
 	if running {

@@ -185,16 +185,20 @@ func (r *Ruler) tell(ctx context.Context) {
 	}
 }
 
+// votersOn returns those of the shards on some keys, in order.
+func (r *Ruler) votersOn(keys extent.Range) (voters []quorum.NodeID) {
+	for _, rec := range r.View.Shards(keys) {
+		voters = append(voters, rec.Voters()...)
+	}
+	slices.Sort(voters)
+	return slices.Compact(voters)
+}
+
 // gatherNews returns what to tell each other node, and the outages that this one has seen as a router.
 func (r *Ruler) gatherNews() (byNode map[quorum.NodeID]*news, refused []outage) {
 	byNode = map[quorum.NodeID]*news{}
 	add := func(keys extent.Range, told news) {
-		var members []quorum.NodeID
-		for _, rec := range r.View.Shards(keys) {
-			members = append(members, rec.Voters()...)
-		}
-		slices.Sort(members)
-		for _, n := range slices.Compact(members) {
+		for _, n := range r.votersOn(keys) {
 			if n != r.View.Self() {
 				all := cmp.Or(byNode[n], new(news))
 				all.Outages, all.Handovers = append(all.Outages, told.Outages...), append(all.Handovers, told.Handovers...)

@@ -249,6 +249,7 @@ func (r *Ruler) deal(ctx context.Context) {
 				all, resent = r.allGroups(), uptime
 				r.leases.Forget(recallSpan)
 				r.forgetOutages(now.UnixMilli())
+				r.shortfalls.forget(now.UnixMilli())
 				maps.DeleteFunc(r.directories, func(_ string, d *directory) bool { return uptime-d.used > directoryLife })
 			}
 		})

@@ -17,16 +17,18 @@ type selector struct {
 	matchers []labels.Matcher
 	// query is the same for all the selectors of one query.
 	query *byte
+	// needsAll says that the query's answer can be wrong, and not only short, if some of the series are missing.
+	needsAll bool
 }
 
 func selectorsOf(expr parser.Expr) (selectors []selector) {
 	query := new(byte)
-	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
 		vector, ok := node.(*parser.VectorSelector)
 		if !ok {
 			return nil
 		}
-		s := selector{query: query}
+		s := selector{query: query, needsAll: combines(append(slices.Clip(path), node))}
 		for _, m := range vector.LabelMatchers {
 			s.matchers = append(s.matchers, labels.Matcher{Type: m.Type, Name: m.Name, Value: m.Value})
 		}
@@ -34,6 +36,38 @@ func selectorsOf(expr parser.Expr) (selectors []selector) {
 		return nil
 	})
 	return selectors
+}
+
+// combines reports whether any node on a path down to a selector makes one result of several of its series, or of their absence.
+func combines(path []parser.Node) bool {
+	for i, node := range path {
+		switch n := node.(type) {
+		case *parser.AggregateExpr:
+			return true
+		case *parser.Call:
+			if slices.Contains(combining, n.Func.Name) {
+				return true
+			}
+		case *parser.BinaryExpr:
+			left, m := path[i+1] == n.LHS, n.VectorMatching
+			if (n.Op == parser.LOR && left) || (n.Op == parser.LUNLESS && !left) || (m != nil && m.FillValues != parser.VectorMatchFillValues{}) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+var combining = []string{"absent", "absent_over_time", "scalar", "info", "histogram_quantile", "histogram_quantiles", "histogram_fraction"}
+
+// metric returns the one that the selector names, if it does.
+func (s selector) metric() (name string, one bool) {
+	for _, m := range s.matchers {
+		if m.Name == rows.MetricName && m.Type == labels.MatchEqual {
+			return m.Value, true
+		}
+	}
+	return "", false
 }
 
 func (s selector) hasName() bool {

@@ -48,3 +48,19 @@ func TestASlowMatchOfOneRuleOnAnotherEndsWhenItIsNotPaidFor(t *testing.T) {
 	}, new(compiledMatchers)}.link(rules)
 	require.Equal(t, []int{0}, rules[1].reads, "a match that was stopped counts as one, and a finished one would not")
 }
+
+func TestASelectorNeedsAllItsSeriesOnlyIfTheQueryCombinesThem(t *testing.T) {
+	for text, needsAll := range map[string]bool{
+		`a > 1`: false, `rate(a[5m]) / on (pod) b > 1`: false, `a unless b`: false, `b or a`: false, `b and a`: false, `a > scalar(b)`: false,
+		`max_over_time(a[5m:]) > sum(b)`: false, `b unless a`: true, `a or b`: true, `sum(a) > 1`: true, `topk(1, a)`: true, `absent(a)`: true,
+		`b > scalar(a)`: true, `histogram_quantile(0.9, rate(a[5m]))`: true, `max_over_time(count(a)[5m:])`: true,
+	} {
+		expr, err := rulefile.Parser.ParseExpr(text)
+		require.NoError(t, err)
+		for _, s := range selectorsOf(expr) {
+			if metric, _ := s.metric(); metric == "a" {
+				require.Equal(t, needsAll, s.needsAll, text)
+			}
+		}
+	}
+}

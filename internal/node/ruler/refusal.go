@@ -15,6 +15,9 @@ type RefusedError struct {
 	waits bool
 	// holds says that the wait is one after an outage, and lasts that no retry for the same slot can end it.
 	holds, lasts bool
+	// via has the rules through which a shortfall has reached this one. pending says that its end may yet be heard of.
+	via     []uint64
+	pending bool
 }
 
 func (e *RefusedError) Error() string { return e.Err.Error() }

@@ -193,13 +193,7 @@ func (r *Ruler) isNew(ctx context.Context, stored groups.Stored, compiled []*rul
 
 // askEvaluators asks the members of a tenant's shards, and returns the latest state of each group.
 func (r *Ruler) askEvaluators(ctx context.Context, tenant string, heads []groups.Head) map[groups.ID]GroupState {
-	var nodes []quorum.NodeID
-	for _, rec := range r.View.Shards(rows.TenantRange(tenant)) {
-		nodes = append(nodes, rec.Voters()...)
-	}
-	slices.Sort(nodes)
-	nodes = slices.Compact(nodes)
-
+	nodes := r.votersOn(rows.TenantRange(tenant))
 	ctx, cancel := r.rt.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	var mu sync.Mutex

@@ -90,6 +90,7 @@ type Ruler struct {
 	memory     *holdings
 	notes      *notebook
 	leases     *lease.Table
+	shortfalls *shortfalls
 	metrics    metrics
 	// replan asks for the groups to be dealt again without waiting for the next tick.
 	replan sched.Signal
@@ -141,6 +142,7 @@ func New(cfg Config) *Ruler {
 		peers: map[quorum.NodeID]*peer{}, groups: map[string]map[groups.ID]*group{}, directories: map[string]*directory{},
 		outages: map[string]outage{}, senders: senders{byTenant: map[string]map[path]spell{}, untold: map[string]spell{}}, hasNews: sched.NewSignal(),
 	}
+	r.shortfalls = newShortfalls()
 	r.leases = lease.NewTable(r.rt, r.replan)
 	r.evaluating = cfg.Shares.NewPlaces(maxEvaluating, pace.Most{pace.Alone: maxEvaluating / 2, pace.Light: maxEvaluating / 4, pace.Heavy: maxEvaluating / 8})
 	r.notes = &notebook{memory: r.memory, byRule: map[uint64]alertnote.Note{}}
@@ -148,6 +150,7 @@ func New(cfg Config) *Ruler {
 	r.resumed.Store(!r.Store.Known(extent.All, extent.LastingDay, extent.LastingDay).On(extent.LastingDay).IsEmpty())
 	offerMethod.Handle(cfg.Endpoint, r.serveOffer)
 	newsMethod.Handle(cfg.Endpoint, r.serveNews)
+	shortfallsMethod.Handle(cfg.Endpoint, r.serveShortfalls)
 	pledgeMethod.Handle(cfg.Endpoint, r.servePledge)
 	notesMethod.Handle(cfg.Endpoint, r.serveNotes)
 	reportMethod.Handle(cfg.Endpoint, r.serveReport)
@@ -161,6 +164,7 @@ func (r *Ruler) Run(ctx context.Context) {
 	defer r.rt.Wait(context.WithoutCancel(ctx), saved, time.Second) // a disk that hangs must not keep the node from stopping
 	r.tasks.Go(func() { r.deal(ctx) })
 	r.tasks.Go(func() { r.tell(ctx) })
+	r.tasks.Go(func() { r.tellShortfalls(ctx) })
 	r.tasks.Join(func() { r.watch(ctx) })
 }
 

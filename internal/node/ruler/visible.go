@@ -78,11 +78,11 @@ func metricsOf(text string) []string {
 	}
 	metrics := []string{}
 	for _, s := range selectorsOf(expr) {
-		i := slices.IndexFunc(s.matchers, func(m labels.Matcher) bool { return m.Name == rows.MetricName && m.Type == labels.MatchEqual })
-		if i < 0 {
+		metric, one := s.metric()
+		if !one {
 			return nil
 		}
-		metrics = append(metrics, s.matchers[i].Value)
+		metrics = append(metrics, metric)
 	}
 	return metrics
 }

@@ -5,6 +5,12 @@ var rulerBugs = []bug{
 	{"ruler: a refused query counts as an empty answer", "TestARefusedQueryResolvesNoAlert", []edit{
 		{"node/ruler/evaluate.go", "p.results[i].warnings = warnings", "p.results[i].warnings, err = warnings, nil"},
 	}},
+	{"ruler: other nodes hear of no shortfall", "TestAChainOfGroupsRecordsNoOldRowThroughDrawnLimits", []edit{
+		{"node/ruler/shortfalls.go", "if s != nil {", "if false {"},
+	}},
+	{"ruler: a rule waits for a shortfall that it has caused", "TestGroupsThatReadEachOtherResumeAfterALimit", []edit{
+		{"node/ruler/lacking.go", "slices.Contains(s.Spans[k].Via, r.noteID) || ", ""},
+	}},
 	{"ruler: a firing alert is not sent again", "TestARefusedQueryResolvesNoAlert", []edit{
 		{"node/ruler/send.go", "now.Sub(a.LastSentAt).Abs() < resendDelay", "!a.LastSentAt.IsZero()"},
 	}},

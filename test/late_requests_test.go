@@ -1,7 +1,10 @@
 package test
 
 import (
+	"bufio"
+	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -70,4 +73,45 @@ func TestAOneCallClientThatHangsUpOnAFrozenNodeChangesNothing(t *testing.T) {
 		require.Equal(t, http.StatusOK, status, text)
 		require.NotContains(t, text, change)
 	}
+}
+
+// The connections stay open, as those of a proxy that does not pass a close on.
+func TestAOneCallChangeThatWaitedInAFrozenNodeUndoesNoLaterOne(t *testing.T) {
+	const retention, limits, rules = "/admin/v1/tenants/retention?tenant=acme&retention=", "/admin/v1/tenants/limits?tenant=acme&active_series=", "/prometheus/config/v1/rules/ns"
+	const group = "name: g\nrules: [{record: %s, expr: vector(1)}]"
+	f := start(t, harness.Config{}, uneven)
+	f.write(1)
+	post := func(n *harness.Node, path, body string) (status func() int) {
+		req, err := http.NewRequestWithContext(f.ctx, http.MethodPost, n.URL+path, strings.NewReader(body))
+		f.must(err)
+		req.Header.Set("X-Scope-OrgID", "acme")
+		conn, err := new(net.Dialer).DialContext(f.ctx, "tcp", req.Host)
+		f.must(err)
+		f.must(req.Write(conn))
+		return func() int {
+			reply, err := http.ReadResponse(bufio.NewReader(conn), req)
+			f.must(err)
+			f.must(errors.Join(reply.Body.Close(), conn.Close()))
+			return reply.StatusCode
+		}
+	}
+	f.must(f.victim.Pause())
+	paused := time.Now()
+	late := []func() int{
+		post(f.victim, retention+"1d", ""), post(f.victim, limits+"77", ""), post(f.victim, rules, fmt.Sprintf(group, "late")),
+		post(f.victim, "/api/v1/admin/tsdb/delete_series?match[]=up", ""),
+	}
+	require.Equal(t, http.StatusAccepted, post(f.peers[0], rules, fmt.Sprintf(group, "wanted"))())
+	time.Sleep(time.Until(paused.Add(3 * time.Second)))
+	f.must(f.victim.Resume())
+	for i, status := range late {
+		require.Equal(t, http.StatusServiceUnavailable, status(), "request %d", i)
+	}
+	f.expect("acme", f.peers[0], rules, "", http.StatusOK, "wanted")
+	f.must(harness.Await(f.ctx, "the node to take changes again", 500*time.Millisecond, func(context.Context) error {
+		if status := post(f.victim, rules, fmt.Sprintf(group, "again"))(); status != http.StatusAccepted {
+			return fmt.Errorf("got %d", status)
+		}
+		return nil
+	}))
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/groups"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
+	"github.com/corvane-telemetry/stemma/internal/sys/hangup"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
@@ -219,7 +220,7 @@ func (s *server) post(w http.ResponseWriter, r *http.Request) error {
 		audit.Note(ctx, "group", string(g.Name))
 	}
 	return steps{
-		whole: func() error { return s.ruler.Put(ctx, id.Tenant, id.Namespace, file.Groups, most) },
+		whole: func() error { return s.ruler.Put(hangup.WithOneCall(ctx), id.Tenant, id.Namespace, file.Groups, most) },
 		prepare: func() (groups.Ticket, error) {
 			return s.ruler.PreparePut(ctx, id.Tenant, id.Namespace, file.Groups, most)
 		},
@@ -233,7 +234,7 @@ func (s *server) post(w http.ResponseWriter, r *http.Request) error {
 func (s *server) delete(w http.ResponseWriter, r *http.Request) error {
 	ctx, id := r.Context(), idOf(r)
 	err := steps{
-		whole:   func() error { return s.ruler.Delete(ctx, id) },
+		whole:   func() error { return s.ruler.Delete(hangup.WithOneCall(ctx), id) },
 		prepare: func() (groups.Ticket, error) { return s.ruler.PrepareDelete(ctx, id) },
 		finish:  func(t groups.Ticket) error { return s.ruler.FinishDelete(ctx, id, t) },
 	}.serve(w, r)

@@ -68,8 +68,9 @@ func routeCommand(mux *http.ServeMux, path string, prepare func(context.Context,
 	mux.Handle("POST "+adminapi.Prefix+path, serveJSON(func(ctx context.Context, f *form) (any, error) {
 		basis := adminapi.Basis(optional(f, "basis", func(text string) (uint64, error) { return strconv.ParseUint(text, 10, 64) }))
 		if !f.Form.Has("basis") {
+			awaited := hangup.WithOneCall(ctx)
 			basis, f.err = prepare(ctx, f)
-			f.err = cmp.Or(f.err, hangup.Check(ctx))
+			f.err = cmp.Or(f.err, hangup.Check(awaited))
 		}
 		if f.err != nil {
 			return nil, f.err

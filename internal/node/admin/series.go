@@ -119,10 +119,10 @@ func labelNames(selectors [][]*labels.Matcher) (names []string) {
 
 // tellWhileAwaited makes a change that comes in one call. While its client waits it may take a later basis, so that calls can overlap.
 func (a *Admin) tellWhileAwaited(ctx context.Context, change wire.TenantChange) (*wire.TenantsChanged, error) {
-	rt := a.cfg.Runtime
+	rt, awaited := a.cfg.Runtime, hangup.WithOneCall(ctx)
 	for began := rt.Uptime(); ; {
 		basis, err := a.ControlBasis(ctx)
-		if err = cmp.Or(err, hangup.Check(ctx)); err != nil {
+		if err = cmp.Or(err, hangup.Check(awaited)); err != nil {
 			return nil, err
 		}
 		changed, err := a.tellChange(WithBasis(ctx, basis), change)

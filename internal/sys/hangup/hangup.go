@@ -27,8 +27,11 @@ func Socket(ctx context.Context) net.Conn {
 	return conn
 }
 
-// Check fails if the context has a connection, and the kernel knows that its client has closed it.
+// Check fails if the context has a connection, and the kernel knows that its client has closed it. See also WithOneCall.
 func Check(ctx context.Context) error {
+	if err := checkPauses(ctx); err != nil {
+		return err
+	}
 	socket, ok := Socket(ctx).(syscall.Conn)
 	if !ok {
 		return nil

@@ -3,14 +3,17 @@ package admin
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/control/wire"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 	"github.com/corvane-telemetry/stemma/internal/node/audit"
 	"github.com/corvane-telemetry/stemma/internal/node/backup"
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
 	"github.com/corvane-telemetry/stemma/internal/node/salvage"
 )
 
@@ -23,14 +26,20 @@ func (a *Admin) routeBackup(mux *http.ServeMux) {
 	routePrepare(mux, adminapi.MarkCommand, a.prepareControl)
 }
 
-// mark tells the audit of a step that is a command of its own.
+// mark tells the audit of a step that is a command of its own. One that ends the restore of limits puts those in force, as a change of them does.
 func (a *Admin) mark(ctx context.Context, req *wire.MarkRequest) (*salvage.Marked, error) {
 	if req.Abandon {
 		audit.Note(ctx, "abandon", "true")
 		audit.Note(ctx, "tenant", req.Tenant)
 		audit.Note(ctx, "gaps", strconv.FormatBool(req.Gaps))
 	}
-	return a.Backups.Mark(ctx, req)
+	marked, err := a.Backups.Mark(ctx, req)
+	if err == nil && slices.ContainsFunc(req.Lift, func(done quorum.Restored) bool { return quota.HasSettings(done.Held) }) {
+		if _, err := a.cfg.Quota.Enforce(ctx); err != nil { // as if the backup lacks some, which the restore reports
+			a.cfg.Log.Warn("could not confirm the restored limits", "error", err)
+		}
+	}
+	return marked, err
 }
 
 // outline refuses the commands of release 0.6.0 and earlier. They do not see the place's later histories,

@@ -155,7 +155,7 @@ var ErrUnprepared = errors.New("no limit was changed, since the change was not p
 
 // Set changes limits of some tenants, at a version from Prepare.
 // It returns the nodes that did not confirm the change, and learn of it later.
-func (s *Service) Set(ctx context.Context, version uint64, tenants []string, values map[Limit]Value) (late []quorum.NodeID, _ error) {
+func (s *Service) Set(ctx context.Context, version uint64, tenants []string, values map[Limit]Value) (late []quorum.NodeID, err error) {
 	switch before, err := s.Load(ctx); {
 	case err != nil:
 		return nil, err
@@ -165,6 +165,20 @@ func (s *Service) Set(ctx context.Context, version uint64, tenants []string, val
 	if err := s.save(ctx, version, tenants, values); err != nil {
 		return nil, fmt.Errorf("the change may not be saved, and is safe to repeat: %w", err)
 	}
+	if late, err = s.Enforce(ctx); err != nil {
+		return nil, fmt.Errorf("the change is saved, but may not be in force on every node, and is safe to repeat: %w", err)
+	}
+	return late, nil
+}
+
+// HasSettings reports whether some writes may be changes of the settings.
+func HasSettings(writes extent.ByDay) bool {
+	return !writes.On(extent.LastingDay).Clip(settingKeys).IsEmpty()
+}
+
+// Enforce puts the saved settings in force. It returns the nodes that did not confirm them, which look for changes before their next write.
+// After an error all nodes do, but the trustees may lack the settings.
+func (s *Service) Enforce(ctx context.Context) (late []quorum.NodeID, _ error) {
 	rt := s.cfg.Runtime
 	announcing := sched.NewGroup(rt)
 	announcing.Go(func() { late = s.announce(ctx) })
@@ -173,13 +187,11 @@ func (s *Service) Set(ctx context.Context, version uint64, tenants []string, val
 		err = s.tellTrustees(ctx)
 	}
 	told, outwait := rt.Uptime(), confirmedFor
-	if announcing.Wait(); err != nil {
-		return nil, fmt.Errorf("the change is saved, but may not be in force on every node, and is safe to repeat: %w", err)
-	} else if len(late) > 0 {
+	if announcing.Wait(); err != nil || len(late) > 0 {
 		outwait = leaseFor
 	}
 	sched.Sleep(ctx, rt, max(0, told+outwait-rt.Uptime())) // after which no node, even one that is unknown here, goes by an earlier look
-	return late, nil
+	return late, err
 }
 
 func (s *Service) save(ctx context.Context, version uint64, tenants []string, values map[Limit]Value) error {

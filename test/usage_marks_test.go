@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 	"github.com/corvane-telemetry/stemma/internal/node/adminapi"
 )
@@ -103,14 +102,21 @@ func TestANodeThatServesWithoutControlAndReturnsEmptyMarksTheUsage(t *testing.T)
 	serveWithoutControl(t, func(f *fixture, _ string) error { return f.victim.Wipe(f.ctx) })
 }
 
-func TestKnownANodeThatServesWithoutControlAndIsRolledBackMarksTheUsage(t *testing.T) {
-	known.Fails(t, "usage-of-a-lost-start", `does not contain "may lack what`, func(t *testing.T) {
-		serveWithoutControl(t, func(f *fixture, before string) error { return f.victim.RollBack(before) })
-	})
+func TestANodeThatServesWithoutControlAndIsRolledBackMarksTheUsage(t *testing.T) {
+	serveWithoutControl(t, func(f *fixture, before string) error { return f.victim.RollBack(before) })
 }
 
 // Control gives the start that was lost and the next one the same number.
 func TestANodeThatReturnsEmptyToAnOldControlMarksTheUsage(t *testing.T) {
+	serveAndBeForgottenByControl(t, func(n *harness.Node, _ string) error { return errors.Join(n.Wipe(t.Context()), n.DropSeal()) })
+}
+
+func TestANodeThatIsRolledBackWithControlMarksTheUsage(t *testing.T) {
+	serveAndBeForgottenByControl(t, func(n *harness.Node, before string) error { return errors.Join(n.RollBack(before), n.DropSeal()) })
+}
+
+// serveAndBeForgottenByControl has a node restart, serve and die. It comes back to a control from before, with what change leaves of its disk.
+func serveAndBeForgottenByControl(t *testing.T, change func(n *harness.Node, before string) error) {
 	f := start(t, harness.Config{}, loadgen.Config{})
 	c, n, copies := newCustomers(f), f.victim, t.TempDir()
 	whileControlIsDown := func(change func(dir, backup string) error) {
@@ -126,14 +132,15 @@ func TestANodeThatReturnsEmptyToAnOldControlMarksTheUsage(t *testing.T) {
 	c.settled()
 	whileControlIsDown(func(dir, backup string) error { return os.CopyFS(backup, os.DirFS(dir)) })
 	f.converge()
-	f.restart(n)
+	before := filepath.Join(t.TempDir(), "disk")
+	f.must(errors.Join(n.Stop(f.ctx), n.Backup(before), n.Run(f.ctx)))
 	f.converge()
 	c.send(n)
 	f.must(n.Kill(f.ctx))
 	whileControlIsDown(func(dir, backup string) error {
 		return errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(backup)))
 	})
-	f.must(errors.Join(n.Wipe(f.ctx), n.DropSeal()))
+	f.must(change(n, before))
 	f.must(n.Run(f.ctx))
 	f.converge()
 	require.Contains(t, c.bill().notes(), "may lack what "+n.ID)

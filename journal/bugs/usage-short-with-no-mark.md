@@ -51,4 +51,4 @@ Since news of a node comes late, the day before counts as the present for three 
 - **Cost.** More needless marks: today's while control is away, the day on which a cleanly stopped node gets a new disk, and the day before if a node joins within three minutes of midnight.
 - **Not chosen.** Never calling today complete would put a note on every report of this month so far, and operators would learn to pass over notes. Control's generation beside the start's number shows only a rollback that control has noticed.
 - **Limits.** A process that lives under a minute still leaves no trace if nothing remembers its start: control never counted it and the disk was full or is put back, or control was put back together with that disk, or before any other node had heard of a new one.
-  That is the known issue `usage-of-a-lost-start`.
+  That was the known issue `usage-of-a-lost-start`, which is [now fixed](usage-of-a-lost-start.md).

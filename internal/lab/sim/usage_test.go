@@ -98,7 +98,7 @@ func (s *story) meter(failing *bool) (notes func() (string, error)) {
 		s.NoError(h.Do(func(_ context.Context, n *node.Node) error {
 			n.Admin.Billing = billing.New(billing.Config{
 				Peers: ask.Peers{Runtime: h.Process, Endpoint: n.Endpoint, View: n.View}, Dir: n.Dir, Log: slog.New(slog.DiscardHandler),
-				Overview: n.Session.Overview, DiskLost: n.Session.DiskLost, Rows: books,
+				Overview: n.Session.Overview, DiskLost: n.Session.DiskLost, Rows: books, Routes: n.Session.Routes,
 			})
 			return nil
 		}))

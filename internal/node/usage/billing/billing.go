@@ -21,6 +21,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/ask"
+	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -48,8 +49,10 @@ var (
 // Config is what a Service needs of its node.
 type Config struct {
 	ask.Peers
-	Rows Rows
-	Dir  disk.Dir
+	// Routes name other nodes even while this one has yet to reach control.
+	Routes *member.Routes
+	Rows   Rows
+	Dir    disk.Dir
 	// Sample counts every tenant's active series and stored bytes, and reports whether it has left nothing out.
 	Sample func(context.Context) (_ map[string]Level, whole bool)
 	// Overview asks control, which knows of a new node before the others do.
@@ -66,6 +69,8 @@ type Service struct {
 	turn    atomic.Pointer[turn]
 	sampler sampler
 	served  atomic.Bool
+
+	introduction introduction
 
 	// collecting lets one round run at a time, and guards the rest.
 	collecting *sched.Semaphore
@@ -100,6 +105,7 @@ func New(cfg Config) *Service {
 	s.sampler.wanted = sched.NewSignal()
 	s.follow(cfg.View.Self())
 	takeMethod.Handle(cfg.Endpoint, s.serveTake)
+	sightMethod.Handle(cfg.Endpoint, s.serveSight)
 	roundMethod.Handle(cfg.Endpoint, s.serveRound)
 	settleMethod.Handle(cfg.Endpoint, func(ctx context.Context, _ *struct{}) (*struct{}, error) {
 		_, err := s.collect(ctx, wantOwed)
@@ -122,6 +128,7 @@ func (s *Service) NoteRows(name string, rows int) {
 	if rows > 0 {
 		s.noteUncounted()
 		s.meter.note(s.now(), name, counts{Rows: int64(rows)})
+		s.introduce()
 	}
 }
 
@@ -133,6 +140,7 @@ func (s *Service) NoteQuery(names string, took time.Duration) {
 	for name := range strings.SplitSeq(names, tenant.Separator) {
 		s.meter.note(now, name, counts{Queries: 1, QueryMicros: share})
 	}
+	s.introduce()
 }
 
 func (s *Service) follow(collector quorum.NodeID) {

@@ -32,6 +32,8 @@ type record struct {
 	Nodes []quorum.NodeID `cbor:"5,keyasint,omitempty"`
 	// Cluster is the one that collected the book. A restore brings those of others. Release 0.8.0 names none.
 	Cluster quorum.ClusterID `cbor:"6,keyasint,omitempty"`
+	// Seen has processes that are known to have served on the day.
+	Seen []sighting `cbor:"7,keyasint,omitempty"`
 }
 
 // quality is that of a sample. The numbers are stored.
@@ -100,6 +102,9 @@ func (b *book) enter(s *sheet) {
 		b.all.Columns[colQueries][i] += c.Queries
 		b.all.Columns[colQueryMillis][i] += c.QueryMicros
 	})
+	for _, seen := range s.Seen {
+		b.all.Seen = withSighting(b.all.Seen, seen)
+	}
 	b.unsaved = true
 	for i := range b.all.Spans {
 		if own := &b.all.Spans[i]; own.Node == s.Span.Node && own.Life == s.Span.Life && own.Last+1 == s.Span.First {

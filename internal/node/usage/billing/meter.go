@@ -52,6 +52,8 @@ type sheet struct {
 	Span span       `cbor:"2,keyasint"`
 	// Counts has each tenant's name and then its counts. A collector reads millions, and a CBOR map would cost it seconds.
 	Counts []byte `cbor:"3,keyasint"`
+	// Seen has the other processes that have told of their first count.
+	Seen []sighting `cbor:"4,keyasint,omitempty"`
 }
 
 func pack(tenants map[string]*counts) (packed []byte) {
@@ -206,7 +208,7 @@ func (m *meter) take(now int64, start uint64, req *takeRequest) batch {
 	}
 	if !m.stopped {
 		// An idle process still tells of its start and of each new day, so that its silence is no gap.
-		if m.turnTo(now); req.Want == wantAll || len(m.tenants) > 0 || m.open.Span.Opens {
+		if m.turnTo(now); req.Want == wantAll || len(m.tenants)+len(m.open.Seen) > 0 || m.open.Span.Opens {
 			m.cutAt(now, false)
 		}
 	}

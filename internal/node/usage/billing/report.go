@@ -149,6 +149,7 @@ type dayBooks struct {
 	nodes    []quorum.NodeID
 	clusters []quorum.ClusterID
 	spans    []span
+	seen     []sighting
 	sampled  quality
 	lacks    []string
 	crowded  bool
@@ -158,6 +159,7 @@ func (rs Rows) readDay(ctx context.Context, day extent.Day, wanted func(tenant s
 	d.totals = totals{}
 	d.lacks, err = rs.read(ctx, day, func(r *record) {
 		d.nodes, d.spans, d.sampled = append(d.nodes, r.Nodes...), append(d.spans, r.Spans...), max(d.sampled, r.Sampled)
+		d.seen = append(d.seen, r.Seen...)
 		if r.Cluster != 0 && !slices.Contains(d.clusters, r.Cluster) {
 			d.clusters = append(d.clusters, r.Cluster)
 		}
@@ -201,7 +203,7 @@ func (d *dayBooks) notes(before *dayBooks, present map[quorum.NodeID]mark) []str
 	if len(d.clusters) > 0 && slices.ContainsFunc(before.clusters, func(c quorum.ClusterID) bool { return !slices.Contains(d.clusters, c) }) {
 		notes = append(notes, "it may lack what another cluster served, whose restored usage ends on the day before")
 	}
-	return append(notes, gapsOf(d.nodes, d.spans, before.spans, present)...)
+	return slices.Concat(notes, gapsOf(d.nodes, d.spans, before.spans, present), unheardOf(d.seen, slices.Concat(before.spans, d.spans)))
 }
 
 // fill gives a report its lines and notes, of which some are known already.

@@ -258,8 +258,10 @@ func (s *server) save(q *request) error {
 	batch, histograms := q.collector.Batch()
 	defer q.collector.Clear()
 	// Rows that get no exemption are refused below.
+	var exempting tenant.Scopes
 	if policy := s.Tenant(q.lease.tenant); q.mayBeAbandoned == nil || !q.mayBeAbandoned(policy) {
 		policy.Exempt(batch)
+		exempting = policy.Exempting()
 	}
 	if err := cmp.Or(s.checkRevoked(q.Request), s.checkBlocks(q), s.checkBatch(q, batch)); err != nil {
 		q.quota.ReturnRows(q.Context(), batch.Len())
@@ -279,7 +281,9 @@ func (s *server) save(q *request) error {
 		s.NoteSaved(q.lease.tenant, batch.Len())
 	}
 	if s.Memos != nil {
-		q.exemplars += s.Memos.Add(q.lease.tenant, q.collector.Memos())
+		memos := q.collector.Memos()
+		memos.Exempt(exempting)
+		q.exemplars += s.Memos.Add(q.lease.tenant, memos)
 	}
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/ask"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -58,10 +59,12 @@ type Exemplar struct {
 	Time   int64  `cbor:"3,keyasint"`
 	// Value has the bits of a float.
 	Value uint64 `cbor:"4,keyasint"`
+	// Exemptions names the deletions of series that it was sent after, as a row's extra does.
+	Exemptions string `cbor:"5,keyasint,omitempty"`
 }
 
 // Bytes returns about the memory that it takes.
-func (e Exemplar) Bytes() int { return entryBytes + len(e.Series) + len(e.Labels) }
+func (e Exemplar) Bytes() int { return entryBytes + len(e.Series) + len(e.Labels) + len(e.Exemptions) }
 
 func (e Exemplar) compare(o Exemplar) int {
 	return cmp.Or(strings.Compare(e.Series, o.Series), cmp.Compare(e.Time, o.Time), strings.Compare(e.Labels, o.Labels), cmp.Compare(e.Value, o.Value))
@@ -110,12 +113,29 @@ type found struct {
 	Series tenant.Scopes `cbor:"4,keyasint,omitempty"`
 }
 
-// deletedBy returns a test for the exemplars that some deletions of series cover. None is exempt.
+// deletedBy returns a test for the exemplars that some deletions of series take.
 func deletedBy(scopes tenant.Scopes) func(Exemplar) bool {
 	sieve := &tenant.Sieve{Scopes: scopes}
 	return func(e Exemplar) bool {
-		during := func(d *tenant.Scope) bool { return d.During(e.Time, e.Time) }
+		during := func(d *tenant.Scope) bool { return d.Takes(e.Time, e.Exemptions) }
 		return slices.ContainsFunc(scopes, during) && slices.ContainsFunc(sieve.Selecting(e.Series), during)
+	}
+}
+
+// Exempt has the exemplars name those of some deletions that cover them.
+func (b Batch) Exempt(from tenant.Scopes) {
+	if len(from) == 0 {
+		return
+	}
+	sieve := &tenant.Sieve{Scopes: from}
+	for i, e := range b.Exemplars {
+		var ids []uint64
+		for _, d := range sieve.Selecting(e.Series) {
+			if d.During(e.Time, e.Time) {
+				ids = append(ids, uint64(d.ID))
+			}
+		}
+		b.Exemplars[i].Exemptions = rows.WithExemptions("", ids)
 	}
 }
 
@@ -235,7 +255,7 @@ func (s *Service) Find(ctx context.Context, q Query) (all Batch, warnings []stri
 	all.Exemplars = slices.DeleteFunc(all.Exemplars, deletedBy(deleted))
 	slices.SortFunc(all.Metadata, Metadata.compare)
 	slices.SortFunc(all.Exemplars, Exemplar.compare)
-	return Batch{Metadata: slices.Compact(all.Metadata), Exemplars: slices.Compact(all.Exemplars)}, warnings, nil
+	return Batch{Metadata: slices.Compact(all.Metadata), Exemplars: slices.CompactFunc(all.Exemplars, func(a, b Exemplar) bool { return a.compare(b) == 0 })}, warnings, nil
 }
 
 // presentPolicy asks control for a tenant's policy. A lone holder need not have heard of a deletion.

@@ -81,7 +81,10 @@ func (r *returnee) observe(now, quiet, longest time.Duration, givenUp, back bool
 		r.welcomed, r.stayed = now, time.Nanosecond
 	}
 	if r.stayed > 0 {
-		switch r.stayed = max(r.stayed, now-quiet-r.welcomed); {
+		if !givenUp { // otherwise it has been away, even if it is back by now
+			r.stayed = max(r.stayed, now-quiet-r.welcomed)
+		}
+		switch {
 		case r.stayed >= longest:
 			r.stayed, r.probation = 0, 0
 		case givenUp:

@@ -124,3 +124,13 @@ func TestAnIdleSmallNodeIndexesAllOfItsBacklog(t *testing.T) {
 		require.Equal(t, indexed, s.metric(s.a, "index_bytes"))
 	})
 }
+
+func TestAMemberWhoseHeadIsNotIndexedYetPassesAReadOn(t *testing.T) {
+	play(t, func(s *story) {
+		s.Write(scrape("up", 10_000, noon))
+		s.b.Follow()
+		s.c.Follow()
+		require.Len(t, s.whole(s.a, podOf("up", 7)), 1)
+		require.Equal(t, 1, s.count(s.b, "pages")+s.count(s.c, "pages"))
+	})
+}

@@ -132,7 +132,8 @@ func (sc *scan) filesOf(ctx context.Context, src *source) (files []*labelindex.S
 
 // filesOfHead is filesOf for a head, and also checks the series that those files do not list yet.
 //
-// In a flood of new series that can take all of a node's processors, and leave none to index them. So only one scan at a time checks many.
+// In a flood of new series that can take all of a node's processors, and leave none to index them. So only one scan at a time checks many,
+// and only if no other replica can be read. After a flush every series is new to the head, but seldom on two replicas at once.
 func (sc *scan) filesOfHead(ctx context.Context, src *source) []*labelindex.Stored {
 	listing := sc.index.OfHead(src.head)
 	if sc.abandoned(ctx) || (listing.Cursor == 0 && len(sc.quickMatchers()) == 0) {
@@ -140,11 +141,11 @@ func (sc *scan) filesOfHead(ctx context.Context, src *source) []*labelindex.Stor
 	}
 	unlisted := src.head.CountSince(listing.Cursor, src.keys.Hull())
 	listing.NoteMissed(unlisted)
-	if unlisted > coldSeries && sc.optional {
-		sc.abandon(ErrCold)
-		return nil
-	}
 	if unlisted > fewNewSeries && unlisted*sc.Scans(sc.sel.Tenant) > manyNewSeries {
+		if sc.optional {
+			sc.abandon(ErrCold)
+			return nil
+		}
 		defer sc.index.Hurry()()
 		turn, err := sc.checking.Take(ctx, sc.sel.Tenant)
 		if err != nil {

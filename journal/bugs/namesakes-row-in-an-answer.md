@@ -16,8 +16,9 @@ A maker of parts that says nothing makes them inexact, so a new one is safe by d
 
 - **A wrong guess.** The first form assumed that a listed part only ever loses keys. Seed 9100031 of `TestSeeds` showed a file that could be read again, and was listed for only the writes that had not been repaired. Such a listing has a new id, so the mark counts only under the footer's own.
 - **Tests.** `TestARowBeyondAPartsExtentIsNotTakenForItsTwins` shows it with a forged key, and failed before. The simulator's audit checks every mark against the part's rows, in runs without a restore.
-- **Cost.** Narrow queries of an open day pay the price of the first option in parts that 0.8.0 wrote or that a repair copied, and in those that are merged from them. A heal that ships the log keeps the prints.
-  An offer could say that its part is exact, which would spare the copies that are not sifted. That needs a new form of the packed offers, and is not built.
+- **Cost.** Narrow queries of an open day pay the price of the first option in parts that 0.8.0 wrote or that a repair sifted, and in those that are merged from them. A heal that ships the log keeps the prints.
+  Offers now say which of their parts are exact, in an optional field, so most copies keep the prints too. `TestARefilledNodesPartsAreAsExactAsItsPeers` shows that, and the audit checks those marks like any other.
+  A small part is offered without its footer being read, so its source knows only if it has written the part since its start.
 
 | Option | Why not |
 |---|---|

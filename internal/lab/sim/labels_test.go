@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -225,6 +227,27 @@ func TestARefilledNodeCopiesItsLabelFiles(t *testing.T) {
 		s.ElementsMatch(labelBytes(s.b), labelBytes(s.a))
 		s.lookUpEach(s.a)
 	})
+}
+
+func TestARefilledNodesPartsAreAsExactAsItsPeers(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(2, s.Hosts...)
+		s.a.Kill()
+		s.a.Wipe()
+		s.a.Start()
+		s.unaided()
+		s.NoError(s.a.Do(func(ctx context.Context, n *node.Node) error {
+			snapshot := n.Store.SnapshotParts(extent.All, extent.MinDay, extent.MaxDay)
+			defer snapshot.Close()
+			s.NotEmpty(snapshot.Days)
+			for _, p := range snapshot.Days[len(snapshot.Days)-1].Parts {
+				reader, err := p.Reader(ctx)
+				s.NoError(err)
+				s.True(reader.Footer().ExactAs(p.ID), "a part made by %v", p.Kind)
+			}
+			return nil
+		}))
+	}, idleCompactor, partsOnly)
 }
 
 func TestANodeMakesTheLabelFilesThatItsPeersHaveDamaged(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"encoding"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -36,6 +37,36 @@ func unpackOffers(packed []byte) (offers []store.Offer, err error) {
 		return nil, errors.New("malformed offers")
 	}
 	return offers, nil
+}
+
+// offeredParts yields the parts of all offers, numbered in turn.
+func offeredParts(offers []store.Offer) iter.Seq2[int, *store.OfferedPart] {
+	return func(yield func(int, *store.OfferedPart) bool) {
+		var n int
+		for i := range offers {
+			for j := range offers[i].Parts {
+				if n++; !yield(n-1, &offers[i].Parts[j]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func packExact(offers []store.Offer) (bits []byte) {
+	for i, p := range offeredParts(offers) {
+		if p.Exact {
+			bits = append(bits, make([]byte, i/8+1-len(bits))...)
+			bits[i/8] |= 1 << (i % 8)
+		}
+	}
+	return bits
+}
+
+func unpackExact(bits []byte, offers []store.Offer) {
+	for i, p := range offeredParts(offers) {
+		p.Exact = i/8 < len(bits) && bits[i/8]>>(i%8)&1 == 1
+	}
 }
 
 func (p *packer) offer(o *store.Offer) {

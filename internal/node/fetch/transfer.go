@@ -44,6 +44,8 @@ type (
 		Offers      []store.Offer
 		// Shippable is empty, or has the field of that name for each offer.
 		Shippable []store.Shippable `cbor:",omitempty"`
+		// Exact has the field of that name for each offered part in turn, as a bit.
+		Exact []byte `cbor:",omitempty"`
 	}
 
 	blocksRequest struct {

@@ -56,6 +56,8 @@ type file struct {
 	about *Part
 	// deriving says that a flush or a rewrite is still writing it.
 	deriving bool
+	// exact says that this process has written it, as an exact part. It needs no lock.
+	exact atomic.Bool
 	// cleanOf has the deletions of series of which it was found to have no row. That takes reading it, and stays true.
 	cleanOf []tenant.DeletionID
 

@@ -118,7 +118,7 @@ func (in *Intake) Add(ctx context.Context, slice Slice) error {
 		keys := part.KeysOf(blocks)
 		output := lineage.Output{Part: id, Keys: extent.Ranges{keys}.Intersect(extent.Ranges{within})}
 		claim := s.claim(lineage.Fetch, []lineage.PartID{source.ID}, output)
-		return part.Footer{Info: part.Info{Keys: keys, Extent: e.Clip(keys)}, Claim: claim, Tenants: slice.Source.Tenants}, nil
+		return part.Footer{Info: part.Info{Keys: keys, Extent: e.Clip(keys)}, Claim: claim, Tenants: slice.Source.Tenants, Exact: slice.Source.Exact}, nil
 	})
 	if err != nil {
 		return fmt.Errorf("install: %w", err)

@@ -115,7 +115,9 @@ func (j *job) list(footer *part.Footer) {
 	j.edit.Parts = append(j.edit.Parts, entryOf(footer))
 	s.locked(func() {
 		j.edit.Tenants = append(j.edit.Tenants, s.unlisted(j.edit.Day, footer.Tenants)...)
-		s.fileOf(j.edit.Day, footer.ID).freshTill = s.rt.Uptime() + freshFor
+		f := s.fileOf(j.edit.Day, footer.ID)
+		f.freshTill = s.rt.Uptime() + freshFor
+		f.exact.Store(footer.Exact)
 	})
 }
 

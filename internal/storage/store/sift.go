@@ -46,7 +46,7 @@ func (s *Store) sift(offer *Offer, want extent.Extent, sieves map[lineage.PartID
 			continue // a block is held whole to be sifted
 		}
 		if p.Sieve = sieves[p.Info.ID]; p.Sieve != nil {
-			p.Info.ID, p.Info.Extent = s.newID(), p.Info.Extent.Intersect(want)
+			p.Info.ID, p.Info.Extent, p.Exact = s.newID(), p.Info.Extent.Intersect(want), false
 			offer.Chain = append(offer.Chain, s.rootClaim(lineage.Split, p.Info.ID, p.Info.Extent))
 		} else if len(p.Blocks) <= maxCutBlocks && !want.Hull().Covers(part.KeysOf(p.Blocks)) {
 			p.Sieve = &Sieve{p.Info.ID, want.Hull(), extent.Periods{{MinTime: math.MinInt64, MaxTime: math.MaxInt64}}}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
+	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -77,4 +78,18 @@ func TestLimpingSurvivorsCostOnlyTimeAndWakeNoStandIn(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAMemberThatHasBegunToReplaySinceItAnsweredPassesAReadOn(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(scrape("up", 20, noon))
+		s.a.Store.ParkOn(extent.Ranges{extent.All})
+		s.a.Commit(s.Writes(scrape("up", 20, noon+1)))
+		_, err := s.a.Reader.Scanner.Scan(context.Background(), &scan.Request{
+			Selection: scan.Selection{Tenant: tenant, MinTime: noon, MaxTime: noon},
+			Want:      s.b.Store.Held(extent.All, extent.MinDay, extent.MaxDay), Optional: true,
+		})
+		require.ErrorIs(t, err, scan.ErrCold)
+		require.Positive(t, s.a.Store.Stats().ParkedRows)
+	})
 }

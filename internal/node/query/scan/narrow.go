@@ -25,8 +25,8 @@ const (
 	manyNewSeries, fewNewSeries = 8 << 10, 256
 )
 
-// ErrCold sends a read on to another replica while this one lacks the label index for it.
-var ErrCold = errors.New("the rows have no label index yet")
+// ErrCold sends a read on to another replica while this one has yet to index or to replay the rows.
+var ErrCold = errors.New("the rows are not indexed yet")
 
 // search is a scan's use of one label file, which many of its sources may share.
 type search struct {

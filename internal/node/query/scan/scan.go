@@ -91,6 +91,9 @@ func (r *Scanner) tryPage(ctx context.Context, req *Request) (*Page, error) {
 		want = want.Clip(extent.UpTo(loan.Last))
 	}
 	keys, from, to := bounds(want)
+	if req.Optional && !r.store.Replayed(keys, from, to) { // a peer has shipped it a log since it answered the poll
+		return nil, ErrCold
+	}
 	if req.Long {
 		only, err := r.pool.long.Take(ctx, req.Selection.Tenant)
 		if err != nil {

@@ -136,6 +136,23 @@ func TestARestartedStandInDoesNotIndexItsHeads(t *testing.T) {
 	}, nodes(4), lateFlushes, func(s *sim.Settings) { s.Tenants, s.SeriesPerTenant = 1, 100 })
 }
 
+func TestARoutersOwnStallIsNotTakenForItsMembersSilence(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.c.Isolate()
+		lift := s.delay(time.Minute, calls(s.a, "query."))
+		asked := s.Go(func() {
+			s.NoError(s.Count(s.a, query.Request{Tenant: s.Series[0].Tenant, MaxTime: s.World.Now().UnixMilli(), NoCache: true}))
+		})
+		s.Sleep(500 * time.Millisecond)
+		s.a.Process.Pause()
+		lift()
+		s.Sleep(5 * time.Second)
+		s.a.Process.Resume()
+		asked()
+	})
+}
+
 func TestASurvivorThatAnswersOnlyAfterSecondsFailsNoQuery(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(s.a)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -53,4 +54,18 @@ func TestAFlushIsAnnouncedBeforeItsPartsAreRead(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReadingTheLogBackGivesWayToRequests(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		budget := pace.New(pace.Config{Runtime: crowded{w.main}, Processors: 1})
+		n := w.started(store.Config{Budget: budget})
+		n.write(3)
+		budget.Queried()
+		began, held := w.main.Uptime(), n.Held(extent.All, today, today)
+		intact, err := n.ReadBackLog(ctx, held)
+		require.NoError(t, err)
+		require.Empty(t, held.Subtract(intact))
+		require.GreaterOrEqual(t, w.main.Uptime()-began, time.Second)
+	})
 }

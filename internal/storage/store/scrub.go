@@ -276,7 +276,7 @@ func (s *Store) scrubLog(ctx context.Context, report *ScrubReport) error {
 			}
 		}
 	})
-	scanner := wal.Scanner{Magic: segment.Magic, Runtime: s.rt}
+	scanner := wal.Scanner{Magic: segment.Magic, Runtime: s.rt, Yield: func() { pace.Yield(ctx) }}
 	for _, seg := range segments {
 		intact, err := scanner.Verify(s.logDir, segment.Name(seg.Number), lengths[seg])
 		if err != nil {

@@ -66,6 +66,8 @@ type Scanner struct {
 	NoTail bool
 	// Visit, if set, is given the records one by one, in place of Contents.Records.
 	Visit func(Record)
+	// Yield, if set, is called before each window of a file is read.
+	Yield func()
 }
 
 // ErrUnreadable means that a file is there, but the disk cannot open or read it. It may be intact.
@@ -158,7 +160,7 @@ func (s Scanner) Scan(file disk.File, length int64) (*Contents, error) {
 		stripes := make([]stripe, min(workers, (size-from+stripeBytes-1)/stripeBytes))
 		_ = sched.Each(s.Runtime, len(stripes), len(stripes), func(i int) error {
 			start := from + int64(i)*stripeBytes
-			stripes[i] = stripe{Reader: c.Reader, size: size}
+			stripes[i] = stripe{Reader: c.Reader, size: size, yield: s.Yield}
 			stripes[i].scan(max(start, HeaderBytes), start+stripeBytes)
 			return nil
 		})
@@ -268,6 +270,7 @@ func (s *sorter) finish() error {
 // stripe finds the records that start in one range of a file.
 type stripe struct {
 	*Reader
+	yield         func()
 	size          int64
 	window        []byte // the file's bytes from start on
 	start         int64
@@ -315,6 +318,9 @@ func (s *stripe) recordAt(offset int64) (Record, bool) {
 // Offsets never decrease, and bytes once in the window are not read again.
 func (s *stripe) view(offset, n int64) []byte {
 	if offset+n > s.start+int64(len(s.window)) {
+		if s.yield != nil {
+			s.yield()
+		}
 		kept := copy(s.window, s.window[min(offset-s.start, int64(len(s.window))):])
 		want := int(min(max(n, windowBytes), s.size-offset))
 		s.window, s.start = slices.Grow(s.window[:kept], want-kept)[:want], offset

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
@@ -175,4 +177,27 @@ func TestSeatsThatReturnOneByOneShareTheirPassesOverTheLog(t *testing.T) {
 		s.a.Disk.SetHook(nil)
 		s.InDelta(2, passes, 1)
 	}, manyShards, pacedMoves, func(s *sim.Settings) { s.Tuning.FlushInterval = time.Hour })
+}
+
+// Each write that is refused leaves rows on its coordinator, and here those come faster than they can be fetched.
+func TestAMemberThatWaitsForProofFetchesSavedRowsBeforeRefusedOnes(t *testing.T) {
+	play(t, func(s *story) {
+		byKey := slices.SortedFunc(slices.Values(s.Series), func(a, b *rows.Series) int { return a.Key.Compare(b.Key) })
+		s.saveParts(2, s.a, s.b, s.c)
+		saved := s.a.Node.Store.Held(extent.All, extent.MinDay, extent.MaxDay)
+		s.b.Kill()
+		s.c.Wipe()
+		s.delay(100*time.Millisecond, calls(s.c, "repair.offer"))
+		s.c.AwaitServing()
+		var writes []func()
+		for len(saved.Subtract(s.c.Node.Store.Held(extent.All, extent.MinDay, extent.MaxDay))) > 0 {
+			s.Less(len(writes), 150, "the saved rows have not come")
+			writes = append(writes, s.Go(func() { s.Error(s.Write(s.a, s.NewRows(s.World.Now(), byKey[:6]...))) }))
+			s.Sleep(200 * time.Millisecond)
+		}
+		for _, wait := range writes {
+			wait()
+		}
+		s.b.Start()
+	}, idleCompactor, func(s *sim.Settings) { s.Tuning.RepairCycleBytes, s.Tuning.BlockBytes, s.Tuning.RepairFlushRows = 1, 1, 1 }, partsOnly, noSeals)
 }

@@ -205,6 +205,10 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 			l.pastDays = l.pastDays.With(day, pastDays)
 		}
 		w := fetch.Want{Day: day, Extent: supply.Subtract(pastDays), Within: rec.Keys, Urgency: fetch.TwoCopies, Holders: holders}
+		// While a forgetful member waits for an absent one, writes are refused and pile up on their coordinator. What it knows of goes before those.
+		if seat != nil && seat.Forgetful && !allPresent(rec, copies) && w.Extent.Overlaps(mine.Known.Extent) {
+			w.Extent = w.Extent.Intersect(mine.Known.Extent)
+		}
 		if !atRisk.IsEmpty() {
 			w.Urgency = fetch.OneCopy
 		}

@@ -91,6 +91,15 @@ func (n *Node) openLabels(cfg Config, log *slog.Logger) (keyBytes int64) {
 // IndexedSeries returns how many series of heads the node has indexed since it started.
 func (n *Node) IndexedSeries() int64 { return n.labeller.Followed() }
 
+// flushed gives a flush its label file, unless the node has left those shards. It then flushes only to hand the rows over, or to drop them.
+func (n *Node) flushed(ctx context.Context, f store.Flush) {
+	self := n.View.Self()
+	stays := func(rec *quorum.Record) bool { return rec.Member(self) != nil || rec.Joining(self) || rec.Awaits(self) }
+	if !f.Extent.IsEmpty() && (len(n.View.Table()) == 0 || slices.ContainsFunc(n.View.Shards(f.Extent.Hull()), stays)) {
+		n.labeller.Flushed(ctx, f)
+	}
+}
+
 // readElsewhere reports whether the node only stands in for the keys, or follows them and has yet to heal.
 // After the heal a follower gets ready for its seat.
 func (n *Node) readElsewhere(keys extent.Range) bool {

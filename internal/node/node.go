@@ -209,7 +209,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		MaxHeadBytes: cfg.MaxHeadBytes, MaxPartBytes: cfg.MaxPartBytes, BlockBytes: cfg.BlockBytes,
 		CacheBytes: cfg.CacheBytes, CatalogClaims: cfg.CatalogClaims, Workers: cfg.Workers, Changed: changed.Notify,
 		Budget: n.Budget, ClusterVersion: n.View.ClusterVersion, OpenParts: cfg.OpenParts, OnGiveUp: cfg.OnGiveUp, StakeOf: stakeOf,
-		Flushed: func(ctx context.Context, f store.Flush) { n.labeller.Flushed(ctx, f) },
+		Flushed: n.flushed,
 	})
 	if err != nil {
 		return nil, err

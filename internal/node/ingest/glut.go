@@ -97,12 +97,16 @@ func (r *Router) noteGlut(write rows.Write) {
 	r.gluts.add(write.Batch.Series[0].Tenant(), bytes, r.rt.Uptime())
 }
 
-// isGlutted reports whether a tenant's writes must wait for the node's memory.
+// isGlutted reports whether a tenant's writes must wait for the node's memory, and if so tells the store.
 func (r *Router) isGlutted(tenant string) bool {
 	now := r.rt.Uptime()
 	if r.cfg.Table.Rationed() {
 		r.gluts.shortTill.Store(int64(now + glutTime))
 	}
 	bound, nearlyFull := r.cfg.Store.HeadRoom()
-	return (nearlyFull || int64(now) < r.gluts.shortTill.Load()) && r.gluts.exceeds(tenant, bound/glutShare, now)
+	glutted := (nearlyFull || int64(now) < r.gluts.shortTill.Load()) && r.gluts.exceeds(tenant, bound/glutShare, now)
+	if glutted {
+		r.cfg.Store.WantRoom()
+	}
+	return glutted
 }

@@ -45,6 +45,7 @@ func (s *Store) Append(writes []rows.Write) *Commit {
 		return commit.Refused(ErrPurged)
 	case len(writes) > 0 && s.headsFull():
 		s.metrics.busy.Inc()
+		s.WantRoom()
 		return commit.Refused(ErrBusy)
 	}
 	s.pipeline.Add(c)
@@ -61,6 +62,13 @@ func (s *Store) noteFullness() {
 // HeadRoom returns the bound on unflushed rows, and whether they are near it. It takes no lock.
 func (s *Store) HeadRoom() (bound int64, nearlyFull bool) {
 	return s.cfg.MaxHeadBytes, s.nearlyFull.Load()
+}
+
+// WantRoom says that a write was refused for the heads' memory. The flushes that are under way then wait only for their parts. It takes no lock of the store.
+func (s *Store) WantRoom() {
+	if !s.roomWanted.Swap(true) {
+		s.drained.Notify()
+	}
 }
 
 // HeadsFull reports whether writes are refused until a flush has made room.

@@ -94,7 +94,7 @@ type Config struct {
 	// OnGiveUp, if set, sees the writes whose rows Drop or Release is about to delete. It must not block.
 	OnGiveUp func(extent.ByDay)
 	// Flushed, if set, is called as a part of each flush, before parts take the head's place.
-	// For a head with many series it runs while they are written, so the flush may still fail.
+	// For a head with many series it runs while they are written, so the flush may still fail, and its context ends if writes are refused meanwhile.
 	Flushed func(context.Context, Flush)
 }
 

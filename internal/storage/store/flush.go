@@ -294,12 +294,22 @@ func (s *Store) announce(ctx context.Context, guess Flush, edit *index.Day, writ
 		var err error
 		group := sched.NewGroup(s.rt)
 		announcing.Store(true)
+		s.roomWanted.Store(false)
+		unlessInTheWay, giveUp := context.WithCancel(ctx)
+		defer giveUp()
 		group.Go(func() {
-			s.cfg.Flushed(ctx, guess)
+			s.cfg.Flushed(unlessInTheWay, guess)
 			announcing.Store(false)
 			s.drained.Notify()
 		})
-		group.Join(func() { err = write(announcing.Load) })
+		group.Join(func() {
+			err = write(func() bool { // which is asked once the parts are written
+				if s.roomWanted.Load() {
+					giveUp() // the label file of new series takes four times as long, and can be made from the parts later
+				}
+				return announcing.Load()
+			})
+		})
 		return err
 	}
 	if err := write(announcing.Load); err != nil {

@@ -69,3 +69,21 @@ func TestReadingTheLogBackGivesWayToRequests(t *testing.T) {
 		require.GreaterOrEqual(t, w.main.Uptime()-began, time.Second)
 	})
 }
+
+func TestAFlushDoesNotWaitForItsAnnouncementOnceAWriteIsRefused(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		var givenUp int
+		n := w.started(store.Config{BlockBytes: 8, MaxHeadBytes: 256 << 10, Flushed: func(ctx context.Context, _ store.Flush) {
+			if !sched.Sleep(ctx, w.main, time.Hour) {
+				givenUp++
+			}
+		}})
+		for n.append(w.newWrite(today, extent.All, 40)) == nil {
+			require.Zero(t, givenUp, "nothing has been refused yet")
+		}
+		w.sleep(time.Second)
+		require.Positive(t, givenUp)
+		n.write(1)
+		n.checkWhole()
+	})
+}

@@ -178,6 +178,8 @@ type Store struct {
 	readsWaiting atomic.Int64
 	// nearlyFull says that writes will soon be refused unless a flush ends.
 	nearlyFull atomic.Bool
+	// roomWanted says that one has been, since a flush last began to be announced.
+	roomWanted atomic.Bool
 }
 
 type state uint8

@@ -235,7 +235,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		},
 		Shares: n.Budget.Shares, SpanShards: cfg.SpanShards, RelayBytes: cfg.RelayBytes, LinkRows: cfg.LinkRows, Overloaded: cfg.Overloaded,
 		Processors: cmp.Or(cfg.Workers, store.DefaultWorkers), IntakeBytes: cfg.IntakeBytes, Crowd: cfg.Crowd,
-		Memory: n.Memory, PartnersAreWarm: n.mostPartnersAreWarm,
+		Memory: n.Memory, PartnersAreWarm: n.mostPartnersAreWarm, LagsAlone: n.Vitals.LagsAlone,
 		Missed:  func(peer quorum.NodeID) { n.Repairer.Missed(peer) },
 		Stopped: func(peer quorum.NodeID) { n.Repairer.Stopped(peer) },
 	})

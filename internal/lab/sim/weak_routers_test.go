@@ -3,6 +3,7 @@ package sim_test
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/ingest"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
 // shedWhileAReadWaits sends a host writes that each take as long as a large tenant's, while a read
@@ -64,51 +66,85 @@ func TestAStartHoldsWritesBackForItsReplayOnlyIfItsPartnersAreColdToo(t *testing
 	}, lateFlushes)
 }
 
-// slowToAnswer delays a host's messages, and waits until control has found it slow.
-func (s *story) slowToAnswer(hosts ...*sim.Host) (cure func()) {
-	cure = s.delay(150*time.Millisecond, func(p simnet.Packet) bool {
-		return slices.ContainsFunc(hosts, func(h *sim.Host) bool { return p.From == h.Addr || p.To == h.Addr })
-	})
+// slowDisks returns once control has found the hosts slow.
+func (s *story) slowDisks(hosts ...*sim.Host) (cure func()) {
+	var cures []func()
+	for _, h := range hosts {
+		cures = append(cures, h.SlowDisk())
+	}
 	for _, h := range hosts {
 		s.Await("it is found slow", func() bool { return h.Node.Vitals.State() == health.Slow })
 	}
+	return func() {
+		for _, cure := range cures {
+			cure()
+		}
+	}
+}
+
+// lag delays all calls of some hosts, as a lack of CPU does, and has them write until they have noticed. Control hears nothing of it.
+func (s *story) lag(hosts ...*sim.Host) (cure func()) {
+	s.drop(func(p simnet.Packet) bool { return strings.HasPrefix(p.Method, "control.") })
+	cure = s.delay(100*time.Millisecond, func(p simnet.Packet) bool {
+		return p.Reply && slices.ContainsFunc(hosts, func(h *sim.Host) bool { return p.To == h.Addr })
+	})
+	s.Await("their calls are late", func() bool {
+		for _, h := range hosts {
+			s.save(h)
+		}
+		return !slices.ContainsFunc(hosts, func(h *sim.Host) bool { return h.Node.Endpoint.Congestion() < rpc.ShortOfCPU })
+	})
 	return cure
 }
 
-// keepWaiting has a host take over a second to save a write.
+// keepWaiting has a host take over a second to save a write, and gives it time to act on that.
 func (s *story) keepWaiting(h *sim.Host) {
 	defer s.delay(time.Second, func(p simnet.Packet) bool { return p.Method == "ingest.replicate" && p.Reply })()
 	s.NoError(s.Write(h, s.NewRows(s.World.Now(), s.Series[0])))
+	s.Sleep(5 * time.Second)
 }
 
 func noEvictions(s *sim.Settings) { s.Policy.StandInAfter = time.Hour }
 
-func TestASlowNodeThatKeepsItsClientsWaitingSendsThemToOthers(t *testing.T) {
-	play(t, func(s *story) {
-		s.keepWaiting(s.a)
-		s.NoError(s.a.Node.NotServing(), "any node would have waited for those members")
-		s.Sleep(10 * time.Second)
+func TestAWeakNodeThatKeepsItsClientsWaitingSendsThemToOthers(t *testing.T) {
+	t.Parallel()
+	for name, weaken := range map[string]func(*story, ...*sim.Host) func(){"control finds it slow": (*story).slowDisks, "it lags": (*story).lag} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.keepWaiting(s.a)
+				s.NoError(s.a.Node.NotServing(), "any node would have waited for those members")
 
-		cure := s.slowToAnswer(s.a)
-		s.NoError(s.a.Node.NotServing(), "its clients have not suffered")
-		s.keepWaiting(s.a)
-		s.Sleep(10 * time.Second) // in which it has none
-		s.ErrorContains(s.a.Node.NotServing(), "kept its clients waiting")
-		s.save(s.a)
+				cure := weaken(s, s.a)
+				s.NoError(s.a.Node.NotServing(), "its clients have not suffered")
+				s.keepWaiting(s.a)
+				s.ErrorContains(s.a.Node.NotServing(), "kept its clients waiting")
+				s.save(s.a)
 
-		cure()
-		s.soon(15*time.Second, "it takes clients again", func() bool { return s.a.Node.NotServing() == nil })
-		s.slowToAnswer(s.a)
-		s.NoError(s.a.Node.NotServing())
-	}, nodes(6), settled, noEvictions)
+				cure()
+				s.soon(time.Minute, "it takes clients again", func() bool { return s.a.Node.NotServing() == nil })
+			}, nodes(6), settled, noEvictions)
+		})
+	}
 }
 
 func TestSlowNodesKeepTheirClientsIfTheyAreMany(t *testing.T) {
 	play(t, func(s *story) {
-		s.slowToAnswer(s.a, s.b)
+		defer s.slowDisks(s.a, s.b)()
 		s.Sleep(5 * time.Second) // for each to hear of the other
 		s.keepWaiting(s.a)
 		s.Equal(health.Slow, s.a.Node.Vitals.State())
 		s.NoError(s.a.Node.NotServing())
 	}, nodes(7), settled, noEvictions)
+}
+
+func TestAnOverloadThatSpreadsLeavesNodesForTheClients(t *testing.T) {
+	play(t, func(s *story) {
+		for i := range s.Hosts {
+			s.lag(s.Hosts[i])
+			s.Sleep(5 * time.Second)
+			s.keepWaiting(s.Hosts[i])
+			out := slices.DeleteFunc(slices.Clone(s.Hosts), func(h *sim.Host) bool { return h.Node.NotServing() == nil })
+			s.LessOrEqual(2*len(out), len(s.Hosts))
+		}
+	}, nodes(6), settled, noEvictions)
 }

@@ -15,8 +15,6 @@ const (
 	leastCurb = 2
 	// curbFor is how long a curb lasts once it holds nothing back.
 	curbFor = 10 * time.Second
-	// curbCongestion is the endpoint's Congestion from which the fleet counts as short of CPU.
-	curbCongestion = 4
 )
 
 type curb struct {

@@ -69,6 +69,8 @@ type Config struct {
 	Stopped func(peer quorum.NodeID)
 	// PartnersAreWarm reports whether most reads could go round this node.
 	PartnersAreWarm func() bool
+	// LagsAlone reports whether the node's calls are late for a reason of its own.
+	LagsAlone func() bool
 	// OnCommit, if set, sees each write that this node has queued in its log. It must not block.
 	OnCommit func(rows.Write)
 	// Overloaded, if set, returns an error while peers' shipments must not be decoded, for lack of memory.

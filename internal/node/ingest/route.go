@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -45,7 +46,7 @@ func (r *Router) Write(ctx context.Context, batch *rows.Batch) error {
 		ctx, cancel := r.rt.WithTimeout(ctx, writeTimeout)
 		defer cancel()
 		t.cold = r.endpoint.Healing(r.view.Self())
-		r.admission.window.contended.Store(r.endpoint.Congestion() >= curbCongestion && r.cfg.Shares.Standing(t.tenant) != pace.Alone)
+		r.admission.window.contended.Store(r.endpoint.Congestion() >= rpc.ShortOfCPU && !r.cfg.LagsAlone() && r.cfg.Shares.Standing(t.tenant) != pace.Alone)
 		return r.route(ctx, t, batch)
 	})
 }

@@ -30,12 +30,14 @@ type pong struct {
 	health.Disk
 	// PingsOnly says that most of the nodes that it watches answer it a ping and no echo.
 	PingsOnly bool `cbor:",omitempty"`
+	// Weak says that its own calls are late, or that it has sent its clients away. The last release never says so, and keeps its clients.
+	Weak bool `cbor:",omitempty"`
 }
 
 func (m *Monitor) servePing(context.Context, *struct{}) (*pong, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return &pong{m.disk.found, m.mostWatched(func(p *peer) bool { return p.pingsOnly })}, nil
+	return &pong{m.disk.found, m.mostWatched(func(p *peer) bool { return p.pingsOnly }), m.isWeak()}, nil
 }
 
 // peer is what pings have shown of another node.
@@ -54,11 +56,11 @@ type peer struct {
 	echoesDue, turns int
 	// pingsOnly says that it has answered a ping and no echo, and not both since.
 	pingsOnly bool
-	// othersPingOnly is the PingsOnly of its last pong.
-	othersPingOnly bool
-	roundTrip      samples
-	stalls         stalls
-	disk           health.Disk
+	// othersPingOnly and weak are the PingsOnly and the Weak of its last pong.
+	othersPingOnly, weak bool
+	roundTrip              samples
+	stalls                 stalls
+	disk                   health.Disk
 }
 
 func (p *peer) isSilent() bool { return p.missed >= silentAfter }
@@ -158,7 +160,7 @@ func (m *Monitor) call(ctx context.Context, p *peer) {
 	took := m.rt.Uptime() - began
 	m.mu.Lock()
 	if err == nil {
-		p.othersPingOnly = reply.PingsOnly
+		p.othersPingOnly, p.weak = reply.PingsOnly, reply.Weak
 	}
 	troubled := m.cfg.Endpoint.Healing(p.node.ID) && began > aloneAfter // all are healing when the whole cluster has just started
 	echoes := err == nil && (p.echoesDue > 0 || m.disk.idle && p.watched && troubled)

@@ -33,8 +33,6 @@ const (
 	// detourAbove is the least time, to sync or to answer, for which a node is gone round.
 	// It is below control's limits, since a detour costs next to nothing.
 	detourAbove = 15 * time.Millisecond
-	// Slow nodes send their clients away only while at most one in fewSlowAmong is slow, since the others get those clients.
-	fewSlowAmong = 4
 )
 
 // Config is what a Monitor needs from its node.
@@ -83,8 +81,10 @@ type Monitor struct {
 	toldAt   time.Duration
 	// rejoining is set from when the node is found to be cut off until it is fit for clients again.
 	rejoining bool
-	// overtaxed says that it has kept its clients waiting since control last began to find it slow.
+	// overtaxed says that it has kept its clients waiting since it became one of a few weak nodes.
 	overtaxed bool
+	// laggedTill is the uptime until which it counts as weak by its own evidence.
+	laggedTill time.Duration
 }
 
 // New returns a Monitor that answers other nodes' calls, and finds nothing amiss until it is run.
@@ -175,9 +175,9 @@ func (m *Monitor) Unready() error {
 		return fmt.Errorf("others stand in for the node until it has been well for a while; it was found %v: %s", own.State, own.Reason)
 	case own.State == health.Unreachable && 2*alike < m.nodes:
 		return fmt.Errorf("the node is unreachable: %s", own.Reason)
-	case m.overtaxed && fewSlowAmong*alike <= m.nodes:
-		// Any node can take its clients, while the writes of its shards may have no other member to go to.
-		return fmt.Errorf("the node is slow, and has kept its clients waiting: %s", own.Reason)
+	}
+	if m.overtaxed {
+		return errOvertaxed
 	}
 	if m.rejoining && !m.linksFailAll() && !m.othersAreCold() {
 		return errRejoining
@@ -200,7 +200,7 @@ func (m *Monitor) steer() {
 	waiting := m.cfg.KeepsClientsWaiting != nil && m.cfg.KeepsClientsWaiting()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.overtaxed = m.ownVerdict().State == health.Slow && (m.overtaxed || waiting)
+	m.judgeBurden(waiting)
 	m.cfg.Endpoint.SetSlow(m.slow())
 }
 

@@ -189,6 +189,8 @@ const (
 	promptWithin = 10 * time.Millisecond
 	// maxStretch is the most by which a time is multiplied.
 	maxStretch = 8
+	// ShortOfCPU is the Congestion from which either this node or most others are.
+	ShortOfCPU = 4
 	// Each call moves the usual time towards its own, by 1/risesBy or 1/fallsBy. So it settles where a third of them are quicker.
 	risesBy, fallsBy = 16, 8
 )

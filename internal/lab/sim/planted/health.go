@@ -6,7 +6,10 @@ var healthBugs = []bug{
 		{"control/placement/standins.go", "(!gone && !away.Evicted)", "!gone"},
 	}},
 	{"health: any number of slow nodes send their clients away", "TestSlowNodesKeepTheirClientsIfTheyAreMany", []edit{
-		{"node/vitals/vitals.go", "m.overtaxed && fewSlowAmong*alike <= m.nodes", "m.overtaxed"},
+		{"node/vitals/overtaxed.go", " && fewWeakAmong*slow <= m.nodes", ""},
+	}},
+	{"health: nodes that all lag all send their clients away", "TestAnOverloadThatSpreadsLeavesNodesForTheClients", []edit{
+		{"node/vitals/overtaxed.go", " && fewWeakAmong*weak < nodes", ""},
 	}},
 	{"health: an idle disk is never tried", "TestAnIdleNodeFindsThatItsDiskHasFailed", []edit{
 		{"node/vitals/disk.go", "doubted || now-d.steppedAt >= idleTrialEvery", "doubted"},

@@ -32,10 +32,8 @@ func (u *upkeep) review(s *state, nodes []placement.Node, passed time.Duration) 
 		e := health.Node{ID: n.ID, Zone: n.Zone, Machine: n.Machine, Role: n.Role, Full: float64(n.FreeBytes) < fullBelow*float64(n.TotalBytes)}
 		e.Exhausted = e.Full && n.FreeBytes < exhaustedBelow
 		e.Vacated, e.Seatless = n.Vacated, !slices.ContainsFunc(s.involving[n.ID], func(r *quorum.Record) bool { return r.Member(n.ID) != nil })
-		if n.Live {
-			e.Report, e.Refilling = &u.presence(n.ID).beat.Health, u.refilling(n)
-		} else {
-			e.Refilling = u.keepers.rebuilding && u.keepers.tookPart[n.ID]
+		if e.Refilling = u.refilling(n); n.Live {
+			e.Report = &u.presence(n.ID).beat.Health
 		}
 		evidence = append(evidence, e)
 	}
@@ -67,14 +65,11 @@ func (u *upkeep) doubtAddresses(s *state, nodes []placement.Node) {
 	}
 }
 
-// refilling reports whether a node takes part in a rebuild, or has lagged on some shard ever since it came back empty,
-// for up to refillPatience. Evicting it for being slow would only have stand-ins copy the same rows. The caller holds u.mu.
+// refilling reports whether a node takes part in a rebuild, or is still copying what that or an empty disk left it to copy,
+// for up to refillPatience. Evicting it for being slow would only have others copy the same rows. The caller holds u.mu.
 func (u *upkeep) refilling(n placement.Node) bool {
-	k := &u.keepers
-	if k.rebuilding && k.tookPart[n.ID] {
-		return true
-	}
-	if n.Wiped {
+	k, p := &u.keepers, u.presence(n.ID)
+	if n.Wiped || k.rebuilding && k.tookPart[n.ID] {
 		k.refilling[n.ID] = u.lastRound
 	}
 	since, ok := k.refilling[n.ID]
@@ -82,12 +77,19 @@ func (u *upkeep) refilling(n placement.Node) bool {
 		return false
 	}
 	behind := func(r wire.ShardReport) bool { return r.Lagging || !r.Proven }
-	waited := u.lastRound - since
-	if waited > refillPatience || (waited > u.Policy.Settle && !slices.ContainsFunc(u.presence(n.ID).beat.Shards, behind)) {
+	waited, waiting := u.lastRound-since, false
+	copying := waited <= u.Policy.Settle || p.beat != nil && slices.ContainsFunc(p.beat.Shards, behind)
+	if p.shelves != nil {
+		for _, h := range p.shelves.Holdings {
+			copying, waiting = copying || h.Lagging, waiting || h.Waiting
+		}
+	}
+	// Waiting for a backfill to pause explains no slowness, but the copying that follows does.
+	if waited > refillPatience || !copying && !waiting {
 		delete(k.refilling, n.ID)
 		return false
 	}
-	return true
+	return copying
 }
 
 // announce logs a change of a node's health.

@@ -42,7 +42,7 @@ type keepers struct {
 	reshaping   reshaping
 	// wiped has the time at which each node that is Wiped was first seen to be.
 	wiped map[quorum.NodeID]time.Duration
-	// refilling has the time at which each was last seen to be, until it has its seats' rows again.
+	// refilling has the time at which each was last seen to be, or to take part in a rebuild, until it has its rows.
 	refilling map[quorum.NodeID]time.Duration
 	// calmAt is when shelves may be cut again, after the brake.
 	calmAt time.Duration

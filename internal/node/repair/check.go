@@ -30,7 +30,7 @@ func (r *Repairer) Check(ctx context.Context, t *Terms) Report {
 	for i, rec := range records {
 		report.Shards[i] = ShardStatus{Record: rec, Bytes: r.store.SizeOn(rec.Keys, open, extent.MaxDay)}
 		status := &report.Shards[i]
-		switch last, short := r.shortages.standing(t, rec, r.rt.Uptime()); {
+		switch last, short := r.shortages.standing(t, rec, r.view.PastDays().Shelves, r.rt.Uptime()); {
 		case inOrder[rec.Ref()]:
 			status.Proven, status.Converged, status.Copies = true, true, Shared
 			if hasGuest(rec) {
@@ -59,7 +59,7 @@ func (r *Repairer) Check(ctx context.Context, t *Terms) Report {
 	for i, past := range r.countPast(ctx, t, findings) {
 		sched.Yield(r.rt)
 		r.judge(ctx, t, seats[i], past, due[i])
-		r.shortages.note(t, *seats[i], past.stuck(), !r.sound(&Terms{Zones: t.Zones, Machines: t.Machines}, past.record.Voters()), r.rt.Uptime())
+		r.shortages.note(t, *seats[i], past.pastDays.Shelves, past.stuck(), !r.sound(&Terms{Zones: t.Zones, Machines: t.Machines}, past.record.Voters()), r.rt.Uptime())
 	}
 	r.checkFollowed(ctx, t, report.Shards)
 	report.BytesIn = r.cfg.Fetcher.BytesIn() // last, so that it counts what has come meanwhile

@@ -23,6 +23,8 @@ type shortages struct {
 type shortage struct {
 	status ShardStatus
 	until  time.Duration
+	// shelved is the newest version of the shard's shelves when it was found. A change may have replaced the absent keeper.
+	shelved quorum.Epoch
 	// lasting says that no node's return ends it: the awaited one must also catch up, and then says so.
 	lasting bool
 }
@@ -48,11 +50,18 @@ func (s *shortages) review(t *Terms) {
 }
 
 // standing returns the last status of a shard, if it was a shortage and nothing can have ended that.
-func (s *shortages) standing(t *Terms, rec *quorum.Record, now time.Duration) (ShardStatus, bool) {
+func (s *shortages) standing(t *Terms, rec *quorum.Record, shelves quorum.Shelves, now time.Duration) (ShardStatus, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last, ok := s.shards[rec.Ref()]
-	return last.status, ok && now < last.until && t.routine() && !t.Afresh && s.under(t)
+	return last.status, ok && now < last.until && t.routine() && !t.Afresh && s.under(t) && last.shelved == newestOn(shelves, rec)
+}
+
+func newestOn(shelves quorum.Shelves, rec *quorum.Record) (version quorum.Epoch) {
+	for _, shelf := range shelves.Overlapping(rec.Keys) {
+		version = max(version, shelf.Version)
+	}
+	return version
 }
 
 func (s *shortages) under(t *Terms) bool {
@@ -60,7 +69,7 @@ func (s *shortages) under(t *Terms) bool {
 }
 
 // note remembers a shard's status, if it is such a shortage. crowded says that its members alone cannot keep rows safe.
-func (s *shortages) note(t *Terms, status ShardStatus, stuck, crowded bool, now time.Duration) {
+func (s *shortages) note(t *Terms, status ShardStatus, shelves quorum.Shelves, stuck, crowded bool, now time.Duration) {
 	rec := status.Record
 	// Only the short way tells of a follower that has caught up, and only a shard with one stand-in is checked so.
 	awaitsFollower := crowded && len(lastingMembers(rec)) == 2 && hasGuest(rec)
@@ -85,5 +94,5 @@ func (s *shortages) note(t *Terms, status ShardStatus, stuck, crowded bool, now 
 			delete(s.shards, ref)
 		}
 	}
-	s.shards[rec.Ref()] = shortage{status, now + shortageStands, awaitsFollower && !slices.ContainsFunc(rec.Voters(), t.away)}
+	s.shards[rec.Ref()] = shortage{status, now + shortageStands, newestOn(shelves, rec), awaitsFollower && !slices.ContainsFunc(rec.Voters(), t.away)}
 }

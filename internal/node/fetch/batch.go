@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
 // batchTime is how long a batch goes on making calls, and so about how long a more urgent want can wait for its source.
@@ -29,6 +30,8 @@ type batch struct {
 	// written is how much of it has reached the disk.
 	written atomic.Int64
 	began   time.Duration
+	// hurried says that it is of Bulk, and that urgent rows wait for it to end.
+	hurried atomic.Bool
 	// window is how its calls are made.
 	window window
 	// cancel ends its calls. What has come by then is kept.
@@ -69,11 +72,24 @@ func (b *batch) stop() {
 	b.cancel()
 }
 
+// pacedFor labels the context of a batch's own work.
+func (f *Fetcher) pacedFor(ctx context.Context, b *batch) context.Context {
+	if b.urgency != Bulk {
+		return f.paced(ctx, b.urgency)
+	}
+	return f.cfg.Budget.ForChanging(ctx, func() pace.Class {
+		if b.hurried.Load() {
+			return pace.TwoCopies
+		}
+		return pace.Balance
+	})
+}
+
 // runBatch does a batch's jobs. Its calls end with reading.
 func (f *Fetcher) runBatch(ctx, reading context.Context, b *batch) {
 	defer b.cancel()
 	b.errs = slices.Repeat([]error{errStopped}, len(b.jobs))
-	ctx = disk.Counting(f.paced(ctx, b.urgency), &b.written)
+	ctx = disk.Counting(f.pacedFor(ctx, b), &b.written)
 	var err error
 	switch b.kind {
 	case copying:

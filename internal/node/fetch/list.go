@@ -105,6 +105,18 @@ func byUrgency(a, b *Want) int {
 	return cmp.Compare(a.Urgency, b.Urgency)
 }
 
+// hurry brings the batches of a Bulk cycle to a quick end, because its rows have become urgent and cannot be asked for again until then.
+// Beside a repair, either disk would serve them last. A source that no longer holds the rows may be sending the last copy, and goes on.
+func (q *queue) hurry(c *cycle, holders []quorum.NodeID) {
+	for _, b := range q.batches {
+		if slices.ContainsFunc(b.jobs, func(j job) bool { return j.cycle == c }) {
+			if b.hurried.Store(true); b.state != committing && slices.Contains(holders, b.node) {
+				b.stop()
+			}
+		}
+	}
+}
+
 // setWants replaces the waiting wants, and drops the waiting jobs of any that are no longer listed.
 // Their batches go on: if the holders have just lost the rows, what is on its way is the last copy.
 func (q *queue) setWants(wants []*Want) {
@@ -114,15 +126,18 @@ func (q *queue) setWants(wants []*Want) {
 	}
 	q.waiting = make([]*Want, 0, len(wants))
 	for _, w := range wants {
-		c := unlisted[w.cell()]
-		if c == nil {
+		switch c := unlisted[w.cell()]; {
+		case c == nil:
 			q.waiting = append(q.waiting, w)
-		} else if (w.Urgency == Bulk) == (c.want.Urgency == Bulk) && w.Extent.Overlaps(c.want.Extent) {
+		case !w.Extent.Overlaps(c.want.Extent):
+		case (w.Urgency == Bulk) == (c.want.Urgency == Bulk):
 			c.want.Urgency = w.Urgency
 			if slices.ContainsFunc(w.Holders, func(h quorum.NodeID) bool { return !slices.Contains(c.want.Holders, h) }) {
 				c.outdated, c.jobs = true, nil
 			}
 			delete(unlisted, w.cell())
+		case w.Urgency != Bulk:
+			q.hurry(c, w.Holders)
 		}
 	}
 	for _, c := range q.cycles {

@@ -257,3 +257,23 @@ func TestTheOnlyCopyDoesNotWaitForABusySourceThatLacksIt(t *testing.T) {
 	q.planned(0, OneCopy, 1, sourceOf("only", offered(1, 1, 1)), sourceOf("fast"))
 	require.Contains(t, daysOf(q.start(time.Hour)), extent.Day(0))
 }
+
+func TestRowsThatBecomeUrgentDoNotWaitForTheirBulkBatch(t *testing.T) {
+	for _, c := range []struct {
+		name             string
+		now              Want
+		hurried, stopped bool
+	}{
+		{"still bulk", Want{Urgency: Bulk, Extent: writes(1, 1), Holders: []quorum.NodeID{"b"}}, false, false},
+		{"other rows are urgent", Want{Urgency: TwoCopies, Extent: writes(2, 2), Holders: []quorum.NodeID{"b"}}, false, false},
+		{"urgent", Want{Urgency: TwoCopies, Extent: writes(1, 1), Holders: []quorum.NodeID{"b", "c"}}, true, true},
+		{"the source has lost them", Want{Urgency: OneCopy, Extent: writes(1, 1), Holders: []quorum.NodeID{"c"}}, true, false},
+	} {
+		q := newQueue()
+		q.planned(0, Bulk, 1, sourceOf("b", offered(1, 1, 1)))
+		b := q.start(0)[0]
+		q.setWants([]*Want{&c.now})
+		require.Equal(t, c.hurried, b.hurried.Load(), c.name)
+		require.Equal(t, c.stopped, b.state == stopped, c.name)
+	}
+}

@@ -44,6 +44,7 @@ type keepers struct {
 	wiped map[quorum.NodeID]time.Duration
 	// refilling has the time at which each was last seen to be, or to take part in a rebuild, until it has its rows.
 	refilling map[quorum.NodeID]time.Duration
+	buckets   lostBuckets
 	// calmAt is when shelves may be cut again, after the brake.
 	calmAt time.Duration
 	// These are from the last plan.
@@ -101,7 +102,9 @@ func (u *upkeep) observeShelves(s *state, seats placement.Fleet, copying map[quo
 	}
 	var standings []shelving.Standing
 	var returning bool
+	k.buckets.observe(seats.Nodes, now)
 	for _, plain := range seats.Nodes {
+		plain = k.buckets.asKeeper(plain, now, u.Policy)
 		p := u.presence(plain.ID)
 		n := shelving.Node{Node: plain, Report: p.shelves, SeatBytes: copying[plain.ID]}
 		if p.beat != nil {

@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -42,14 +41,12 @@ func TestAReceiverMayBeSlowUntilItHasAllItsRows(t *testing.T) {
 // Members remember that a shard waits for a dead keeper, so that each status need not count it again.
 func TestStatusSeesTheEndOfARebuildThatItWatchedWaiting(t *testing.T) {
 	playSpread(t, func(s *spread) {
-		zone, _ := s.zoneOf(s.x)
-		zone = slices.DeleteFunc(zone, func(h *sim.Host) bool { return h == s.x })
 		s.x.Kill()
 		for s.keepsShelves(s.x) {
 			s.False(s.Status(s.a).ThreeCopies)
 			s.Sleep(500 * time.Millisecond)
 		}
-		s.Await("the zone has its copy again", func() bool { return s.restoredBy(zone) })
+		s.Await("the zone has its copy again", func() bool { return s.restoredBy(s.zoneMatesOf(s.x)) })
 		s.soon(5*time.Second, "status says so", func() bool { return s.Status(s.a).ThreeCopies })
 		s.x.Start()
 	}, func(s *sim.Settings) { s.Policy.ReplaceLoneAfter = 20 * time.Second })

@@ -30,6 +30,7 @@ These are the slowest requests, in simulated ms, of three seeds.
 | A zone | A write | 121 to 123 | The same |
 | A zone | The count of a tenant's series or rows, which a write with limits waits for | 1,002; 1,108; 1,751 | 385; 297; 404 |
 | The node that counts them | The same | Not measured | 635; 672; 697 |
+| Either | The look at the limits that confirms a refusal, or a relabelling | 1 to 1,002 | 1 to 31 |
 | Either | A query | 12 to 119 | The same |
 
 A write was hedged after six times the usual, if the budget allowed. Otherwise its node was pinged then, and had as long again to answer. So the slower the fleet, the longer a lost node went unnoticed.
@@ -40,7 +41,10 @@ Now the endpoint pings a node once a call has taken twice the usual time. The no
 | Hedge sooner, or without a budget | Not built. A limping fleet would do its work twice. A node that answers a ping is still left only within the budget. |
 | Judge a ping by time alone | Not built. A router that stalls would find all its peers gone at once. |
 | Leave a counter after the same 100 ms | Not built. The next must first read the tenant's series, which costs more than a stall. It is left after 500 ms, or with its zone. |
+| End a write that one replica has refused once the other has gone | Not built. Its rounds would run out in a second, where today the silent one may still answer within three. |
 | Ask a third member sooner in a poll | Not built. It would save a query about a third of its 119 ms, and cost each long scan a call. |
+
+A shard whose seat is moving has only two members that count. If one of those is lost just then, its requests still wait for control to abandon the move.
 
 ## A zone's restart
 

@@ -26,6 +26,12 @@ func (s *story) slowestOfEach(routers []*sim.Host, fault func()) map[string]time
 		"wide write":   func(via *sim.Host, _ *rows.Series) error { return s.Write(via, s.Scrape()) },
 		"narrow write": func(via *sim.Host, one *rows.Series) error { return s.Write(via, s.NewRows(s.World.Now(), one)) },
 		"query":        func(via *sim.Host, _ *rows.Series) error { return s.Count(via, lastSecond(s, tenant)) },
+		"look at limits": func(via *sim.Host, _ *rows.Series) error {
+			return via.Do(func(ctx context.Context, n *node.Node) error {
+				s.True(n.Quota.Confirm(ctx))
+				return nil
+			})
+		},
 		"count of series": func(via *sim.Host, one *rows.Series) error {
 			req := quota.Request{Tenant: tenant, ActiveSeries: 1000}
 			req.Bytes = quota.AppendSeries(nil, one.Key)
@@ -71,6 +77,8 @@ func TestNoRequestWaitsLongForNodesThatHaveJustGone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(s *story) {
 				first := s.spread()
+				s.StartLimits()
+				s.Sleep(time.Second)
 				if fault.counter {
 					first = s.Host(s.a.Node.Quota.Members(s.Series[0].Tenant)[0])
 				}
@@ -82,15 +90,19 @@ func TestNoRequestWaitsLongForNodesThatHaveJustGone(t *testing.T) {
 				s.delay(5*time.Millisecond, func(p simnet.Packet) bool { return strings.HasPrefix(p.Method, "query.") && p.Reply })
 				s.slowestOfEach(routers, func() {})
 				calm := s.slowestOfEach(routers, func() {})
+				var strikes []func()
 				onset := s.slowestOfEach(routers, func() {
 					for _, h := range s.Hosts {
 						if isLost(h) {
-							s.Go(func() { fault.strike(h) })
+							strikes = append(strikes, s.Go(func() { fault.strike(h) }))
 						}
 					}
 				})
+				for _, wait := range strikes {
+					wait()
+				}
 				t.Log(calm, onset)
-				for _, kind := range []string{"wide write", "narrow write", "query"} {
+				for _, kind := range []string{"wide write", "narrow write", "query", "look at limits"} {
 					s.Less(onset[kind], calm[kind]+fault.extra, kind)
 				}
 				s.Less(onset["count of series"], fault.extraCounted)

@@ -249,11 +249,15 @@ func (s *Service) changes(ctx context.Context) (all writes, _ error) {
 	return all, nil
 }
 
-// askTwo returns what the first two members that vouch know.
+// askTwo returns what the first two members that vouch know. One that has gone is left if the rest could make two.
 func (s *Service) askTwo(ctx context.Context, rec *quorum.Record) (known []extent.Extent, err error) {
-	for _, n := range s.hangingLast(ranked(rec.Voters(), rec.Keys.First)) {
+	members := s.hangingLast(ranked(rec.Voters(), rec.Keys.First))
+	for i, n := range members {
 		asking, cancel := s.cfg.Runtime.WithTimeout(ctx, callTimeout)
+		hasSpare := len(known)+len(members[i+1:]) > quorum.Replicas/2
+		asking, leave := s.cfg.Endpoint.UnlessGone(asking, n, func() bool { return hasSpare })
 		reply, failure := changesMethod.Call(asking, s.cfg.Endpoint, s.cfg.View.Addr(n), &struct{}{})
+		leave()
 		if cancel(); failure != nil {
 			err = failure
 		} else if known = append(known, reply.Clip(rec.Keys)); len(known) > quorum.Replicas/2 {

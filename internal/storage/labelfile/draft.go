@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
@@ -25,6 +25,26 @@ type draft struct {
 	ends   []int32
 	// ordinals is spare room for invert.
 	ordinals []ordinal
+	// pageTerms and pagePostings have those of all the pages, one after another.
+	pageTerms, pagePostings []byte
+}
+
+// spareDrafts has empty drafts. Heads and flushes make several files in a second, and growing theirs was much of a node's garbage.
+var spareDrafts sync.Pool
+
+// borrow gives a draft that has no memory that of a spare one.
+func (d *draft) borrow() {
+	if spare, ok := spareDrafts.Get().(*draft); ok {
+		*d = *spare
+	}
+}
+
+// release offers the memory of an empty draft to others.
+func (d *draft) release() {
+	if cap(d.entries) > 0 {
+		spareDrafts.Put(new(*d))
+	}
+	*d = draft{}
 }
 
 // termID is a position in draft.terms.
@@ -58,7 +78,10 @@ func (d *draft) bytes() int { return d.textBytes + termBytes*len(d.terms) + post
 // reset empties the draft, and keeps its memory.
 func (d *draft) reset() {
 	clear(d.terms)
-	*d = draft{entries: d.entries[:0], terms: d.terms[:0], posted: d.posted[:0], ends: d.ends[:0], ordinals: d.ordinals}
+	*d = draft{
+		entries: d.entries[:0], terms: d.terms[:0], posted: d.posted[:0], ends: d.ends[:0], ordinals: d.ordinals,
+		pageTerms: d.pageTerms[:0], pagePostings: d.pagePostings[:0],
+	}
 }
 
 // newTerm adds the term that is prefix and then word. It also returns a copy of the word.
@@ -125,9 +148,9 @@ func (d *draft) endSeries(e Entry) {
 
 // invert gives each term its ordinals, and sorts the terms.
 func (d *draft) invert(yield func()) {
-	const stretch = 1 << 16
+	const step = 1 << 16
 	next := make([]int32, len(d.terms))
-	for posted := range slices.Chunk(d.posted, stretch) {
+	for posted := range slices.Chunk(d.posted, step) {
 		yield()
 		for _, id := range posted {
 			next[id]++
@@ -159,42 +182,41 @@ func (d *draft) invert(yield func()) {
 // draftPage is an encoded page of terms. Its first term is at or after from, and all earlier pages' are before that.
 type draftPage struct {
 	from            string
-	terms, postings []byte
+	terms, postings stretch
 }
 
+// stretch is a page's share of the draft's pageTerms or pagePostings.
+type stretch struct{ from, to int }
+
+func (s stretch) of(all []byte) []byte { return all[s.from:s.to] }
+
 // pages encodes the terms, which ends the draft's use until it is reset.
-func (d *draft) pages(yield func()) (pages []*draftPage) {
+func (d *draft) pages(yield func()) (pages []draftPage) {
 	var (
 		page     *draftPage
 		previous string
-		postings []byte
 	)
 	d.invert(yield)
 	for _, t := range d.terms {
 		yield()
-		postings = appendPostings(postings[:0], slices.Compact(t.ordinals))
+		termsAt, postingsAt := len(d.pageTerms), len(d.pagePostings)
+		d.pagePostings = appendPostings(d.pagePostings, slices.Compact(t.ordinals))
 		shared := commonPrefix(previous, t.text)
-		if page == nil || len(page.terms)+len(page.postings)+len(postings) > pageBytes {
-			page = &draftPage{from: t.text[:shared+1]}
-			pages, shared = append(pages, page), 0
+		if page == nil || termsAt-page.terms.from+len(d.pagePostings)-page.postings.from > pageBytes {
+			pages = append(pages, draftPage{from: t.text[:shared+1], terms: stretch{from: termsAt}, postings: stretch{from: postingsAt}})
+			page, shared = &pages[len(pages)-1], 0
 		}
-		page.terms = fields.AppendSized(fields.AppendCount(page.terms, shared), t.text[shared:])
-		page.terms = fields.AppendCount(page.terms, len(postings))
-		page.postings, previous = append(page.postings, postings...), t.text
+		d.pageTerms = fields.AppendSized(fields.AppendCount(d.pageTerms, shared), t.text[shared:])
+		d.pageTerms = fields.AppendCount(d.pageTerms, len(d.pagePostings)-postingsAt)
+		page.terms.to, page.postings.to, previous = len(d.pageTerms), len(d.pagePostings), t.text
 	}
 	return pages
 }
-
-// spareDraft keeps the memory of one draft. A head makes several segments in a second, and growing theirs was much of a node's garbage.
-var spareDraft atomic.Pointer[draft]
 
 // NewMemoryWriter begins a delta that is only kept in memory, and so says nothing of days or writes.
 func NewMemoryWriter() *Writer {
 	w := NewWriter(Footer{Delta: &Delta{}})
 	w.inMemory = true
-	if spare := spareDraft.Swap(nil); spare != nil {
-		w.draft = *spare
-	}
 	return w
 }
 
@@ -203,10 +225,8 @@ func (w *Writer) Size() int64 { return w.taken + int64(len(w.pending)) }
 
 // File ends what NewMemoryWriter began. The result is searched with a nil reader.
 func (w *Writer) File() *File {
-	w.endSection()
-	spareDraft.Store(new(w.draft))
-	w.draft = draft{}
-	f := &File{Footer: w.Footer, memory: bytes.Clone(w.Take())}
+	w.Rest()
+	f := &File{Footer: w.Footer, memory: bytes.Join(w.sections, nil)}
 	f.Size = int64(len(f.memory))
 	for i, described := range f.Sections {
 		f.Sections[i].decoded = f.open(nil, described).head

@@ -18,6 +18,8 @@ const (
 	pageBytes = 8 << 10
 	// fewSeries are not worth a section of their own.
 	fewSeries = 2048
+	// An entry usually takes under usualEntryBytes, and a page under usualHeadBytes of its section's head.
+	usualEntryBytes, usualHeadBytes = 18, 96
 )
 
 // Writer encodes a file into memory, from which the caller takes it bit by bit.
@@ -34,8 +36,9 @@ type Writer struct {
 	taken   int64
 	// sectionSeries is maxSectionSeries, except in tests.
 	sectionSeries int
-	// inMemory says that nothing is to be compressed.
+	// inMemory says that nothing is to be compressed, and that sections has what would be taken.
 	inMemory bool
+	sections [][]byte
 	// since is that of the last Choice.
 	since int64
 	// last is the last series that AddBlock added to a delta.
@@ -59,7 +62,7 @@ func (w *Writer) Take() []byte {
 
 // Finish ends the file, whose last bytes can then be taken.
 func (w *Writer) Finish() {
-	w.endSection()
+	w.Rest()
 	w.pending = append(w.pending, w.Footer.encode()...)
 }
 
@@ -149,7 +152,7 @@ func (w *Writer) Break() {
 // Rest ends the section, and gives up the memory that it took.
 func (w *Writer) Rest() {
 	w.endSection()
-	w.draft = draft{}
+	w.draft.release()
 }
 
 // makeRoom readies the draft for a series with this key, whose rows lie between two times.
@@ -157,6 +160,9 @@ func (w *Writer) makeRoom(key extent.Key, minTime, maxTime int64) {
 	d := &w.draft
 	if n := len(d.entries); n > 0 && (n == w.sectionSeries || d.bytes() >= w.SectionBytes || key.Less(d.entries[n-1].Key)) {
 		w.endSection()
+	}
+	if cap(d.entries) == 0 {
+		d.borrow()
 	}
 	if len(d.entries) == 0 {
 		d.minTime, d.maxTime = minTime, maxTime
@@ -171,24 +177,27 @@ func (w *Writer) endSection() {
 	if len(d.entries) == 0 {
 		return
 	}
+	pages := d.pages(w.Yield)
+	w.pending = slices.Grow(w.pending, len(d.entries)*usualEntryBytes+len(d.pageTerms)+len(d.pagePostings)+len(pages)*usualHeadBytes)
 	var head []byte
 	for entries := range slices.Chunk(d.entries, keysPerPage) {
 		w.scratch = appendEntries(w.scratch[:0], entries, isDelta)
 		head = w.put(w.scratch, false).append(appendKey(head, entries[0].Key))
 	}
-	pages := d.pages(w.Yield)
 	postings := make([]piece, len(pages))
 	for i, page := range pages {
-		postings[i] = w.put(page.postings, !isDelta)
+		postings[i] = w.put(page.postings.of(d.pagePostings), !isDelta)
 	}
 	for i, page := range pages {
-		head = postings[i].append(w.put(page.terms, !w.inMemory).append(fields.AppendSized(head, page.from)))
+		head = postings[i].append(w.put(page.terms.of(d.pageTerms), !w.inMemory).append(fields.AppendSized(head, page.from)))
 	}
 	w.Footer.Sections = append(w.Footer.Sections, Section{
 		Keys:    extent.Range{First: d.entries[0].Key, Last: d.entries[len(d.entries)-1].Key},
 		MinTime: d.minTime, MaxTime: d.maxTime, Series: len(d.entries), headAt: w.put(head, !w.inMemory), valid: extent.All,
 	})
-	d.reset()
+	if d.reset(); w.inMemory {
+		w.sections = append(w.sections, w.Take())
+	}
 }
 
 func (w *Writer) put(plain []byte, compress bool) piece {

@@ -61,5 +61,43 @@ stemma bench fleet zone-restart --nodes 6 --node-cores 1 --node-flag=--memory-by
 | A write failed with a broken pipe | The server closed idle connections as a client began to use one. | The probes fail first, and the node serves until requests stop coming. It then closes its port, and each connection with an answer. |
 | In the simulator, writes that a stopping node had begun were made again | It halted at once. | It says that it is cold, and waits until its peers have gone elsewhere. That needs no new message. |
 
+RESULTS
+
 [An earlier round](warming-up.md#what-was-not-built) found that clients lose nothing on a cold node. That was one node with cores to spare.
 A load balancer without health checks, such as the shipped nginx, still sends requests to a cold node.
+
+## The collector
+
+**It is not what keeps six dense nodes from a worst p99 of 2.5 times the calm's.** These are the medians of each second's p99, in ms, in the run of [the table](zone-0.9.md), which was 29% busy.
+
+| Seconds | The largest tenant's writes: without a collection, with one | Others' queries |
+|---|---|---|
+| Of the calm: 28, and 2 | 4.9, 5.8 | 3.1, 4.2 |
+| Of the cut: 101, and 19 | 6.5, 13 | 3.4, 4.4 |
+| Of the return: 96, and 14 | 8.3, 13 | 4.1, 6.8 |
+
+A collection doubles a second's p99 on a node that is busy already. But the first two seconds of the flush had 24 and 32 ms without one, and 35 s of the return had commits that took four times as long.
+The calm's one bad second had none either, and its host withheld three times the usual CPU.
+
+Marking took 0.34 CPU-seconds for a heap of 3.1 GB, and up to 0.85 once seats had moved. A dump of a node with 2.5 million series, after a cut, had 760,000 pointers.
+Dictionaries had 29% of them, maps 25%, the caches of blocks about 20% and heads 10%. So no structure is worth rebuilding for them.
+
+| Option | Outcome |
+|---|---|
+| Spans of a dictionary without pointers | Not built. A section has about three spans, and would need as many pointers to its pages. |
+| Have background work wait while the collector marks | **Nothing.** On four cores, through six flushes with it and six without, the median second's p99 was 9.1 ms against 8.6 for writes, and 8.8 for queries in both. The machine was shared. Not kept. |
+| **Reuse the drafts of label files, and grow their buffers once** | Label files were 35% of what a node allocated while it took a million new series and flushed twice, and are now 16%. `BenchmarkDelta/write` allocates 166 MB, from 265. Its effect on a p99 was not measured. |
+
+In the calm, no site has over a twentieth of the time that is spent on allocating.
+A node that has flushed keeps the old head until its label file is written, which took 31 CPU-seconds and most of a minute. Its live heap was then 5.5 GB, so it collected every 10 s and not every 40. That is the next thing to cut.
+
+## What the first fixes of 0.9.0 cost a heal
+
+[Three pairs of runs](round-0.9.md#what-the-fixes-cost-a-heal) had suggested a heal's p99 of up to twice 0.8.0's, and 6% fewer rows for a CPU-second. **No cause was found, and nothing was changed.**
+
+- Three nodes of each build ran side by side on the same two cores, each with 320 small writes and 150 queries a second. In three spans of 10 s, 0.8.0 used 5.76, 5.69 and 5.71 CPU-seconds, and this build 5.55, 5.75 and 5.63.
+- That page's command ran once for each build, with two cores for a node, on a shared machine. 0.8.0's two heals had p99s of 15 and 17 ms for writes, and 11 and 24 for queries. This build's had 28 and 15, and 27 and 17.
+  Its calm of four seconds had 30,300 rows for a CPU-second against 37,700, which the longer runs above contradict.
+- A source's profiles of those heals have no new function of any size, such as one of limits, budgets or reading back. In both builds it is flushing and merging the backlog as the heal begins.
+
+One pair cannot rule out a small cost.

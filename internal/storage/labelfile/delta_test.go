@@ -181,3 +181,12 @@ func TestADeltaOfAPartsBlocksHasPrintsAndSaysWhetherKeysAreShared(t *testing.T) 
 		require.Equal(t, len(all), found)
 	}
 }
+
+func TestAFileDoesNotDependOnWhatItsDraftWasUsedForBefore(t *testing.T) {
+	few, many := sorted(parttest.Workload(300, 0, 1)), sorted(parttest.Workload(5000, 0, 2))
+	first := writeDelta(128, few)
+	for range 3 {
+		writeDelta(1<<16, many)
+		require.Equal(t, first, writeDelta(128, few))
+	}
+}

@@ -61,7 +61,18 @@ stemma bench fleet zone-restart --nodes 6 --node-cores 1 --node-flag=--memory-by
 | A write failed with a broken pipe | The server closed idle connections as a client began to use one. | The probes fail first, and the node serves until requests stop coming. It then closes its port, and each connection with an answer. |
 | In the simulator, writes that a stopping node had begun were made again | It halted at once. | It says that it is cold, and waits until its peers have gone elsewhere. That needs no new message. |
 
-RESULTS
+These are all the runs, in order, on eight cores of a machine whose disk others used. Each cell has the p99 in ms of the calm, and of the worst ten seconds.
+
+| Build | Failed | The largest tenant's writes | Others' | Its queries | Others' | The stop, s |
+|---|---|---|---|---|---|---|
+| 803c04b3 | **1** | 7.6, **754** | 5.0, **497** | 12, **490** | 4.6, **592** | 0.4 |
+| With the changes | 0 | 129, 506 | 87, 532 | 15, 30 | 7.6, 25 | 1.0 |
+| The same, later | 0 | 296, 1,071 | 277, 780 | 14, 33 | 6.9, 19 | 2.2 |
+| 0.8.0 | **1** | 8.5, 16 | 7.6, 9.8 | 12, 13 | 4.6, 9.6 | 0.4 |
+| With the changes | 0 | 15, 22 | 14, 18 | 18, 25 | 13, 11 | 1.9 |
+
+In the second and third, writes were slow in the calm too, and queries were not, which points to the shared disk. **The run of 0.8.0 had no slow start,** and why is not known.
+So the evidence for the wait is one run. The aim of twice the calm was met in one of three, and none of this has run on dense nodes or on many machines.
 
 [An earlier round](warming-up.md#what-was-not-built) found that clients lose nothing on a cold node. That was one node with cores to spare.
 A load balancer without health checks, such as the shipped nginx, still sends requests to a cold node.
@@ -89,7 +100,7 @@ Dictionaries had 29% of them, maps 25%, the caches of blocks about 20% and heads
 | **Reuse the drafts of label files, and grow their buffers once** | Label files were 35% of what a node allocated while it took a million new series and flushed twice, and are now 16%. `BenchmarkDelta/write` allocates 166 MB, from 265. Its effect on a p99 was not measured. |
 
 In the calm, no site has over a twentieth of the time that is spent on allocating.
-A node that has flushed keeps the old head until its label file is written, which took 31 CPU-seconds and most of a minute. Its live heap was then 5.5 GB, so it collected every 10 s and not every 40. That is the next thing to cut.
+A flush keeps its head until its label file is written. With every series new, as in a day's first, that took one task 31 CPU-seconds and most of a minute. Its live heap was then 5.5 GB, so it collected every 10 s and not every 40. That is the next thing to cut.
 
 ## What the first fixes of 0.9.0 cost a heal
 

@@ -52,6 +52,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Healing in 0.8.0: what stands in the way](healing-0.8.md) |
 | | [The target on many machines](the-target.md) |
 | | [A lost zone, before and after the work on 0.9.0](zone-0.9.md) |
+| | [A zone's return, with no timer and no lapse](a-return-without-timers.md) |
 | | [A rebuild among 400 nodes](rebuild-at-400.md) |
 | | [Keepers on 405 nodes](keepers-at-400.md) |
 | | [A backfill that is copied once](backfill.md) |

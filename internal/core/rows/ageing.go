@@ -47,6 +47,7 @@ func (p *header) memory() int64 { return int64(p.bytes.Load()) + slotBytes*int64
 // Age drops the series that were not used since the previous call, but for those that share a page with
 // enough that were. Call it every few minutes, so that series that have ended stop taking memory.
 func (t *SeriesTable) Age() {
+	t.evictions.Store(t.evictions.Load() >> 1)
 	t.drop(func(pages []*header) []*header {
 		return slices.DeleteFunc(pages, func(p *header) bool {
 			few := 0
@@ -58,8 +59,12 @@ func (t *SeriesTable) Age() {
 	})
 }
 
+// Overflows reports whether the table has lately dropped series for want of room. Whoever holds those keeps their pages alive.
+func (t *SeriesTable) Overflows() bool { return t.evictions.Load() != 0 }
+
 // evict drops the pages that were used least recently.
 func (t *SeriesTable) evict() {
+	t.evictions.Store(0b11)
 	t.drop(func(pages []*header) []*header {
 		lastUsed := make(map[*header]uint64, len(pages)) // which must hold still for the sort
 		for _, p := range pages {

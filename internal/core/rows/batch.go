@@ -89,6 +89,15 @@ func (l *Loose) Bytes() int64 {
 	return bytes
 }
 
+// WideBytes returns the memory of the wide series.
+func (l *Loose) WideBytes() int64 {
+	var long longTally
+	for _, h := range l.Series {
+		long.add(h)
+	}
+	return long.bytes
+}
+
 // Visit passes the batch to a caller that neither changes nor keeps it, and frees it.
 func (l *Loose) Visit(visit func(*Batch)) {
 	visit(&l.Batch)

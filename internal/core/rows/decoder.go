@@ -102,10 +102,11 @@ func (d *Decoder) Decode(buf []byte) (*Packed, error) {
 	for len(series) > 0 {
 		first, n := series[0], 1
 		for n < len(series) && series[n].isAfter(first, n) {
+			long.add(series[n])
 			n++
 		}
 		refs.add(first.Ref(), n)
-		long.add(first)         // a long series has no neighbours
+		long.add(first)
 		d.table.touch(first, n) // or the table would drop them, and the next definition would make a copy
 		series = series[n:]
 	}

@@ -34,18 +34,28 @@ type Packed struct {
 	// samples is well formed, and has rowWindowBytes of capacity to spare.
 	samples    []byte
 	minT, maxT int64
-	// longBytes is the memory of its long series.
+	// longBytes is the memory of its wide series.
 	longBytes int64
 }
 
-// longTally adds up the distinct series whose labels are too long for a page. The zero value is empty.
+// wideBytes is the memory of its own from which a series counts in each batch that has it. A table has no room for
+// many such series, so a batch may be all that keeps one alive.
+const wideBytes = 512
+
+// longTally adds up the distinct series that are wide. The zero value is empty.
 type longTally struct {
 	seen  map[*Handle]bool
 	bytes int64
 }
 
 func (t *longTally) add(h *Handle) {
-	if h.count != spelledOut || len(h.spelled().labels) <= maxPagedBytes || t.seen[h] {
+	if h.count == spelledOut || h.added > wideBytes/addedUnit {
+		t.addIfWide(h)
+	}
+}
+
+func (t *longTally) addIfWide(h *Handle) {
+	if h.count == spelledOut && len(h.spelled().labels) <= wideBytes || t.seen[h] {
 		return
 	}
 	if t.seen == nil {
@@ -107,10 +117,13 @@ func (p *Packed) Bounds() (minT, maxT int64) {
 	return p.minT, p.maxT
 }
 
-// Bytes returns the memory that the rows take. Series are shared, and count only if their labels are long.
+// Bytes returns the memory that the rows take. Series are shared, and count only if they are wide.
 func (p *Packed) Bytes() int64 {
 	return int64(8*len(p.Series)+len(p.refs)+len(p.samples)) + p.longBytes
 }
+
+// WideBytes returns the share of that which is for its series.
+func (p *Packed) WideBytes() int64 { return p.longBytes }
 
 // Unpack is the inverse of [Batch.Pack].
 func (p *Packed) Unpack() *Batch {

@@ -47,6 +47,7 @@ type SeriesTable struct {
 	shards        [tableShards]shard
 	bytes         atomic.Int64
 	dropping      atomic.Bool
+	evictions     atomic.Uint32 // is not 0 until the second Age after one
 	eras          eras
 	ration        ration
 

@@ -57,7 +57,7 @@ func (f *Fetcher) commitPaced(ctx context.Context, writes []rows.Write, size int
 		if err != nil {
 			return err
 		}
-		err = f.store.Commit(ctx, writes[:n])
+		err = f.store.CommitSparingly(ctx, writes[:n])
 		if done(); err != nil {
 			return err
 		}
@@ -130,7 +130,7 @@ func (f *Fetcher) CopyLogged(ctx context.Context, wants []Want) error {
 			}
 			writes, _, err := f.readWrites(ctx, holders[i], req)
 			if err == nil {
-				err = f.store.Commit(ctx, writes)
+				err = f.store.CommitSparingly(ctx, writes)
 			}
 			if err != nil {
 				return err

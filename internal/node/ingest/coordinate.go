@@ -272,7 +272,8 @@ func (r *Router) serveReplicate(ctx context.Context, msg *shipment) (*receipt, e
 		if p.record.MayFollow(r.view.Self()) {
 			admit = r.view.AdmitFollowed
 		}
-		errs[i] = admit(p.record, func() { commits[i] = r.cfg.Store.Append([]rows.Write{p.write}) })
+		spared := r.sparedFrom(p.write)
+		errs[i] = admit(p.record, func() { commits[i] = r.cfg.Store.AppendLeaving(spared, []rows.Write{p.write}) })
 		if errs[i] == nil {
 			r.noteCommit(p.write)
 		}

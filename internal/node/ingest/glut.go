@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
 // A node whose heads or memory are full refuses every tenant's rows. So once either is nearly full,
@@ -18,7 +19,8 @@ const (
 	// glutTime is the time constant with which the memory that a tenant's writes took is forgotten.
 	glutTime = 5 * time.Second
 	// glutShare is the part of the heads' bound that a tenant must have taken in that time, by its denominator.
-	glutShare = 8
+	// The last of the heads' room is kept for tenants that have taken less than leastGlutShare.
+	glutShare, leastGlutShare = 8, 256
 	// lateWriteBytes is about what a write on a closed day takes apart from its rows, since it usually begins a head.
 	lateWriteBytes = 8 << 10
 	// writerFor is how long after its last write a tenant counts as present.
@@ -103,10 +105,23 @@ func (r *Router) isGlutted(tenant string) bool {
 	if r.cfg.Table.Rationed() {
 		r.gluts.shortTill.Store(int64(now + glutTime))
 	}
-	bound, nearlyFull := r.cfg.Store.HeadRoom()
-	glutted := (nearlyFull || int64(now) < r.gluts.shortTill.Load()) && r.gluts.exceeds(tenant, bound/glutShare, now)
+	bound, nearlyFull, left := r.cfg.Store.HeadRoom()
+	allowed := bound / glutShare
+	if nearlyFull { // a flush may take long, so the allowance shrinks with the room
+		allowed = min(allowed, max(left-bound/store.SparedShare, bound/leastGlutShare))
+	}
+	glutted := (nearlyFull || int64(now) < r.gluts.shortTill.Load()) && r.gluts.exceeds(tenant, allowed, now)
 	if glutted {
 		r.cfg.Store.WantRoom()
 	}
 	return glutted
+}
+
+// sparedFrom returns how much of a replica's heads a write must leave free. Its coordinator may have more room, and so hold nobody back.
+func (r *Router) sparedFrom(write rows.Write) int64 {
+	bound, nearlyFull, _ := r.cfg.Store.HeadRoom()
+	if nearlyFull && write.Batch.Len() > 0 && r.gluts.exceeds(write.Batch.Series[0].Tenant(), bound/leastGlutShare, r.rt.Uptime()) {
+		return bound / store.SparedShare
+	}
+	return 0
 }

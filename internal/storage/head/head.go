@@ -21,6 +21,8 @@ import (
 type Rows interface {
 	Len() int
 	Bytes() int64
+	// WideBytes is the memory of its wide series.
+	WideBytes() int64
 	Visit(func(*rows.Batch))
 }
 

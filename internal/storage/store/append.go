@@ -27,6 +27,8 @@ const (
 	indexGrowth = 32
 	// leastIndexBytes keeps that rule from waking the indexer for every write.
 	leastIndexBytes = 64 << 10
+	// SparedShare is the part of the heads' bound that is left to small tenants, by its denominator.
+	SparedShare = 8
 )
 
 // Commit is the outcome of an Append. Success means that the writes are in known and held.
@@ -34,7 +36,10 @@ type Commit = commit.Commit
 
 // Append commits writes to the log. It never blocks, and they have their place
 // in the log's order when it returns. A write that is already held succeeds without being logged.
-func (s *Store) Append(writes []rows.Write) *Commit {
+func (s *Store) Append(writes []rows.Write) *Commit { return s.AppendLeaving(0, writes) }
+
+// AppendLeaving is Append for writes that must leave some of the heads' room to others.
+func (s *Store) AppendLeaving(spared int64, writes []rows.Write) *Commit {
 	c := commit.New(writes)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -43,7 +48,7 @@ func (s *Store) Append(writes []rows.Write) *Commit {
 		return commit.Refused(ErrClosed)
 	case slices.ContainsFunc(writes, func(w rows.Write) bool { return w.Day < s.horizon }):
 		return commit.Refused(ErrPurged)
-	case len(writes) > 0 && s.headsFull():
+	case len(writes) > 0 && s.headRoom() <= spared:
 		s.metrics.busy.Inc()
 		s.WantRoom()
 		return commit.Refused(ErrBusy)
@@ -52,16 +57,20 @@ func (s *Store) Append(writes []rows.Write) *Commit {
 	return c
 }
 
-func (s *Store) headsFull() bool { return s.pipeline.Bytes()+s.headBytes >= s.cfg.MaxHeadBytes }
+func (s *Store) headRoom() int64 { return s.cfg.MaxHeadBytes - s.pipeline.Bytes() - s.headBytes }
+func (s *Store) headsFull() bool { return s.headRoom() <= 0 }
 
 // noteFullness follows every change of headBytes.
 func (s *Store) noteFullness() {
 	s.nearlyFull.Store(s.headBytes >= s.cfg.MaxHeadBytes-s.cfg.MaxHeadBytes/4)
 }
 
-// HeadRoom returns the bound on unflushed rows, and whether they are near it. It takes no lock.
-func (s *Store) HeadRoom() (bound int64, nearlyFull bool) {
-	return s.cfg.MaxHeadBytes, s.nearlyFull.Load()
+// HeadRoom returns the bound on unflushed rows, and whether they are near it. Only then does it take a lock, and say how much is left.
+func (s *Store) HeadRoom() (bound int64, nearlyFull bool, left int64) {
+	if nearlyFull = s.nearlyFull.Load(); nearlyFull {
+		s.locked(func() { left = s.headRoom() })
+	}
+	return s.cfg.MaxHeadBytes, nearlyFull, left
 }
 
 // WantRoom says that a write was refused for the heads' memory. The flushes that are under way then wait only for their parts. It takes no lock of the store.
@@ -82,7 +91,15 @@ func (s *Store) Sync(ctx context.Context) error { return s.Commit(ctx, nil) }
 
 // Commit is Append, and waits for the outcome.
 func (s *Store) Commit(ctx context.Context, writes []rows.Write) error {
-	c := s.Append(writes)
+	return s.outcome(ctx, s.Append(writes))
+}
+
+// CommitSparingly is Commit for writes that must leave the SparedShare.
+func (s *Store) CommitSparingly(ctx context.Context, writes []rows.Write) error {
+	return s.outcome(ctx, s.AppendLeaving(s.cfg.MaxHeadBytes/SparedShare, writes))
+}
+
+func (s *Store) outcome(ctx context.Context, c *Commit) error {
 	if !s.rt.Wait(ctx, c.Done(), sched.Forever) {
 		return ctx.Err()
 	}
@@ -191,6 +208,10 @@ func (s *Store) addToHead(seg *logSegment, e *segment.Entry, batch head.Rows) *d
 	}
 	h := d.heads[i]
 	bytes := batch.Bytes()
+	if s.cfg.Table.Overflows() {
+		h.pinned.Add(batch.WideBytes())
+		s.headBytes += batch.WideBytes()
+	}
 	h.Add(batch)
 	h.needs(seg)
 	h.minTime, h.maxTime, h.idle = min(h.minTime, e.MinTime), max(h.maxTime, e.MaxTime), false

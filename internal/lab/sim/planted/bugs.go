@@ -24,7 +24,7 @@ const simDir = "lab/sim"
 
 type edit struct{ file, from, to string }
 
-var bugs = slices.Concat(promiseBugs, joinBugs, diskBugs, timeBugs, repairBugs, regressionBugs, identityBugs, startBugs, recoveryBugs, oldDiskBugs, operationBugs, keeperBugs, copyBugs, queryBugs, labelBugs, healthBugs, shelvingBugs, machineBugs, statusBugs, signalBugs, fetchBugs, pieceBugs, shippingBugs, parkingBugs, remoteBugs, floodBugs, onsetBugs, yieldBugs, replayBugs, tenantBugs, seriesBugs, erasureBugs, upgradeBugs, usageBugs, backupBugs, rulerBugs, drawnBugs, limitBugs)
+var bugs = slices.Concat(promiseBugs, joinBugs, diskBugs, timeBugs, repairBugs, regressionBugs, identityBugs, startBugs, recoveryBugs, oldDiskBugs, operationBugs, keeperBugs, copyBugs, queryBugs, labelBugs, healthBugs, shelvingBugs, machineBugs, statusBugs, signalBugs, fetchBugs, pieceBugs, shippingBugs, parkingBugs, remoteBugs, floodBugs, wideBugs, onsetBugs, yieldBugs, replayBugs, tenantBugs, seriesBugs, erasureBugs, upgradeBugs, usageBugs, backupBugs, rulerBugs, drawnBugs, limitBugs)
 
 // promiseBugs break the rules of docs/guarantees.md, and the durability beneath them.
 var promiseBugs = []bug{

@@ -22,7 +22,7 @@ func withFiles(t *testing.T, test func(t *testing.T, dir Dir, wake chan struct{}
 	for _, name := range []string{"a", "b", "c"} {
 		require.NoError(t, os.WriteFile(filepath.Join(path, name), nil, 0o600))
 	}
-	defer func() { statAt, unlink = unix.Fstatat, os.Remove }()
+	defer func() { statAt, unlink, readNames = unix.Fstatat, os.Remove, (*os.File).Readdirnames }()
 	synctest.Test(t, func(t *testing.T) { test(t, osDir(path), make(chan struct{})) })
 }
 
@@ -52,6 +52,32 @@ func TestAListingGoesAroundALookUpThatHangs(t *testing.T) {
 		entries, err := dir.List()
 		require.NoError(t, err)
 		require.Equal(t, []Entry{{Name: "a"}, {Name: "b"}, {Name: "c"}}, entries)
+	})
+}
+
+func TestAListingThatHangsFailsAndASlowOneDoesNot(t *testing.T) {
+	withFiles(t, func(t *testing.T, dir Dir, wake chan struct{}) {
+		var calls atomic.Int64
+		readNames = func(dir *os.File, _ int) ([]string, error) {
+			if calls.Add(1) == 2 {
+				<-wake
+			} else {
+				time.Sleep(Patience / 2)
+			}
+			return dir.Readdirnames(1)
+		}
+		for range 3 {
+			entries, err := dir.List()
+			require.Empty(t, entries, "some of the names would pass for all")
+			require.True(t, Hung(err) && !Unreadable(err), err)
+		}
+		require.EqualValues(t, 2, calls.Load(), "each keeps a thread")
+
+		close(wake)
+		synctest.Wait()
+		entries, err := dir.List()
+		require.NoError(t, err)
+		require.Len(t, entries, 3)
 	})
 }
 

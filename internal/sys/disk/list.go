@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -15,16 +16,15 @@ import (
 // the whole bucket, and a size costs a system call.
 const namesPerTask = 512
 
+// namesPerStep is how many are read from the directory within one time limit.
+const namesPerStep = 4096
+
 func (d osDir) List() ([]Entry, error) {
-	dir, err := os.Open(string(d))
+	dir, names, err := d.names()
 	if err != nil {
 		return nil, err
 	}
 	defer dir.Close() // the descriptor outlives a look-up that was left behind
-	names, err := dir.Readdirnames(0)
-	if err != nil {
-		return nil, err
-	}
 	slices.Sort(names)
 	batches := slices.Collect(slices.Chunk(names, namesPerTask))
 	found := make([][]Entry, len(batches))
@@ -33,6 +33,35 @@ func (d osDir) List() ([]Entry, error) {
 		return err
 	})
 	return slices.Concat(found...), err
+}
+
+// names opens the directory and reads it. Each step has a time limit of its own, so a large one may take as long as it needs.
+func (d osDir) names() (*os.File, []string, error) {
+	var dir *os.File
+	var names []string
+	var failure error
+	step := func() {
+		if dir == nil {
+			if dir, failure = os.Open(string(d)); failure != nil {
+				return
+			}
+		}
+		var more []string
+		more, failure = readNames(dir, namesPerStep)
+		names = append(names, more...)
+	}
+	closeDir := func() { _ = dir.Close() } // it was only read, and may be nil
+	for {
+		switch err := osCalls.await("list", string(d), step, closeDir); {
+		case err != nil: // closing it now would free the buffer that the call still has
+			return nil, nil, &fs.PathError{Op: "list", Path: string(d), Err: errListHung}
+		case errors.Is(failure, io.EOF):
+			return dir, names, nil
+		case failure != nil:
+			closeDir()
+			return nil, nil, failure
+		}
+	}
 }
 
 // lookUpAll goes around a file whose look-up hangs. It waits for all at once, and only if that fails for each in turn.

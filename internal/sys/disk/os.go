@@ -36,6 +36,7 @@ var osCalls = newWaiter(sched.Real)
 // Tests replace these calls, since only a failing disk makes them hang.
 var (
 	statAt        = unix.Fstatat
+	readNames     = (*os.File).Readdirnames
 	unlink        = os.Remove
 	fdatasync     = unix.Fdatasync
 	syncFileRange = unix.SyncFileRange

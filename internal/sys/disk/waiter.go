@@ -22,13 +22,16 @@ const (
 )
 
 var (
-	// errHung counts as Unreadable, and errAllHung does not, since it says nothing of the file.
-	errHung    = fmt.Errorf("the disk has not answered for %v: %w", Patience, syscall.ETIMEDOUT)
-	errAllHung = fmt.Errorf("the disk has left %d calls unanswered: %w", maxHung, syscall.EAGAIN)
+	// errHung counts as Unreadable, and the others do not, since they say nothing of a file.
+	errHung     = fmt.Errorf("the disk has not answered for %v: %w", Patience, syscall.ETIMEDOUT)
+	errAllHung  = fmt.Errorf("the disk has left %d calls unanswered: %w", maxHung, syscall.EAGAIN)
+	errListHung = fmt.Errorf("the disk does not answer: %w", syscall.EAGAIN)
 )
 
 // Hung reports whether err only means that a call to the disk has yet to return.
-func Hung(err error) bool { return errors.Is(err, errHung) || errors.Is(err, errAllHung) }
+func Hung(err error) bool {
+	return errors.Is(err, errHung) || errors.Is(err, errAllHung) || errors.Is(err, errListHung)
+}
 
 // waiter puts a time limit on calls that nothing can interrupt.
 type waiter struct {

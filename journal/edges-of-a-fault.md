@@ -70,8 +70,9 @@ These are all the runs, in order, on eight cores of a machine whose disk others 
 | The same, later | 0 | 296, 1,071 | 277, 780 | 14, 33 | 6.9, 19 | 2.2 |
 | 0.8.0 | **1** | 8.5, 16 | 7.6, 9.8 | 12, 13 | 4.6, 9.6 | 0.4 |
 | With the changes | 0 | 15, 22 | 14, 18 | 18, 25 | 13, 11 | 1.9 |
+| 0.8.0, with half as many series and rows again | 0 | 9.8, 25 | 7.4, 23 | 13, 30 | 5.2, 31 | 0.7 |
 
-In the second and third, writes were slow in the calm too, and queries were not, which points to the shared disk. **The run of 0.8.0 had no slow start,** and why is not known.
+In the second and third, writes were slow in the calm too, and queries were not, which points to the shared disk. **Neither run of 0.8.0 had the slow start,** and why is not known: it may be chance, or a cost of the fixes since. The last run's pair was cut short.
 So the evidence for the wait is one run. The aim of twice the calm was met in one of three, and none of this has run on dense nodes or on many machines.
 
 [An earlier round](warming-up.md#what-was-not-built) found that clients lose nothing on a cold node. That was one node with cores to spare.

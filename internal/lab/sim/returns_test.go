@@ -199,5 +199,7 @@ func TestAMemberThatWaitsForProofFetchesSavedRowsBeforeRefusedOnes(t *testing.T)
 			wait()
 		}
 		s.b.Start()
-	}, idleCompactor, func(s *sim.Settings) { s.Tuning.RepairCycleBytes, s.Tuning.BlockBytes, s.Tuning.RepairFlushRows = 1, 1, 1 }, partsOnly, noSeals)
+	}, idleCompactor, func(s *sim.Settings) {
+		s.Tuning.RepairCycleBytes, s.Tuning.BlockBytes, s.Tuning.RepairFlushRows = 1, 1, 1
+	}, partsOnly, noSeals)
 }

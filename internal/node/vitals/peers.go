@@ -58,9 +58,9 @@ type peer struct {
 	pingsOnly bool
 	// othersPingOnly and weak are the PingsOnly and the Weak of its last pong.
 	othersPingOnly, weak bool
-	roundTrip              samples
-	stalls                 stalls
-	disk                   health.Disk
+	roundTrip            samples
+	stalls               stalls
+	disk                 health.Disk
 }
 
 func (p *peer) isSilent() bool { return p.missed >= silentAfter }

@@ -121,7 +121,7 @@ func (q *queue) hurry(c *cycle, holders []quorum.NodeID) {
 // Their batches go on: if the holders have just lost the rows, what is on its way is the last copy.
 func (q *queue) setWants(wants []*Want) {
 	unlisted := make(map[cell]*cycle, len(q.cycles))
-	for _, c := range q.cycles {
+	for _, c := range slices.Backward(q.cycles) { // of a cell's two, the Bulk one is withdrawn already
 		unlisted[c.want.cell()] = c
 	}
 	q.waiting = make([]*Want, 0, len(wants))
@@ -130,6 +130,9 @@ func (q *queue) setWants(wants []*Want) {
 		case c == nil:
 			q.waiting = append(q.waiting, w)
 		case !w.Extent.Overlaps(c.want.Extent):
+			if c.want.Urgency == Bulk && w.Urgency != Bulk { // a write that a new member has missed does not wait for its older rows
+				q.waiting = append(q.waiting, w)
+			}
 		case (w.Urgency == Bulk) == (c.want.Urgency == Bulk):
 			c.want.Urgency = w.Urgency
 			if slices.ContainsFunc(w.Holders, func(h quorum.NodeID) bool { return !slices.Contains(c.want.Holders, h) }) {

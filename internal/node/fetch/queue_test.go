@@ -277,3 +277,16 @@ func TestRowsThatBecomeUrgentDoNotWaitForTheirBulkBatch(t *testing.T) {
 		require.Equal(t, c.stopped, b.state == stopped, c.name)
 	}
 }
+
+func TestAnUrgentWriteIsAskedForOnceBesideABulkCopyOfItsCell(t *testing.T) {
+	q := newQueue()
+	q.planned(0, Bulk, 1, sourceOf("b", offered(1, 1, 1)))
+	q.start(0)
+	missed := []*Want{{Urgency: TwoCopies, Extent: writes(2, 2), Holders: []quorum.NodeID{"b"}}}
+	q.setWants(missed)
+	cycles := q.nextAsk(0, Bulk)
+	require.Len(t, cycles, 1)
+	q.setWants(missed)
+	require.Empty(t, q.waiting)
+	require.False(t, cycles[0].withdrawn)
+}

@@ -5,7 +5,7 @@
 On [408 nodes](zone-0.9.md), 0.8.0's last node had its bytes 26 s after a zone's return, and status never said `three_copies`. With the first fixes of 0.9.0 and hosts that withheld little CPU, the bytes had no tail:
 half of the nodes had them after 2.2 s, and the last after 3.2. But three copies still came only after 29 s, and the machines were idle. So the time went to waiting.
 
-Every figure below is from a machine that others were using. The real runs had their data in memory. Their builds were patched to pace seats fully at a light load, as a busy fleet does, and to log why each status said no.
+But for those of 408 nodes, the figures below are from a machine that others were using. Its real runs had their data in memory. Their builds were patched to pace seats fully at a light load, as a busy fleet does, and to log why each status said no.
 
 ## What was found
 
@@ -40,7 +40,7 @@ The first fixes made a stand-in wait until the members have [read their copies b
 On 408 nodes that was 15% of the survivors' CPU, with 9% of their time waiting for the disk. On six dense nodes commits took four times as long.
 
 Remembering which segments had just been read would have made the evidence older. Instead a pass now earns a rest of fifty times its length, up to 45 s, and the shards that come meanwhile share the next.
-The evidence is the same, and only the deletion waits. In a story whose pass takes a second, six passes became at most three. The gain in commits on a real disk was not measured here.
+The evidence is the same, and only the deletion waits. In a story whose pass takes a second, six passes became at most three. [On 408 nodes](#on-408-nodes) the wait for the disk fell from 9% to 2%.
 
 The other costs of those fixes do not show at 408 nodes. Each node stores the whole roster with every change of its records, but all of that storing was under 1% of its CPU while the seats returned. Witnesses are chosen only at a start, and while control takes no counts.
 
@@ -71,6 +71,27 @@ Status is asked again only a second after its last answer, so it shows three cop
 
 In the last, half of the receivers had finished after 1.5 s, 90% after 1.6, and the last after 2.1. Control found limping nodes slow at times, but evicted none, so evictions were tried only in the simulator.
 
+### On 408 nodes
+
+Each column is one return, on machines of their own. The second and third are of dd8e1865, and in the third seven machines were stopped for 57% of the time.
+
+| | The first fixes of 0.9.0 | With these changes | And limping |
+|---|---|---|---|
+| Half, 90% and the last have 90% of their bytes, s | 2.2; 2.2; 3.2 | 2.0; 2.0; 3.0 | 2.0; 3.0; 7.0 |
+| `three_copies`, s | 29 | 4.1 | 7.0 |
+| Lapses while the seats return | None after that | None | None |
+| Survivors' time computing, and waiting for the disk, from 12 to 25 s | 55%; 9% | 42%; 2% | 47%; 2% |
+| Other tenants' write p99 then, and in the calm, ms | 58; 16 | 59; 59 | 180; 90 |
+
+The last receiver of the third run did not limp itself, and was not traced.
+
+A minute after each return, control changed thousands of shelves at once, and in the second run three statuses then said no:
+
+- **The first came as the shelves changed,** and its median report took 3 s. By reading, members remember what they have seen by the keys of each shelf, so all of them counted 89 days again at once. A holder that takes 3 s to answer counts as having no copy. That is not fixed in status.
+- **The other two each caught a new member without one write,** for over five seconds after a move for balance. The first run had one such case too, and each came amid bulk copying.
+  A node fetched each shard's day in one cycle at a time, so an urgent write waited for the bulk copy of the older rows, which has the least share of both disks. It is now asked for beside that.
+  A test of the queue shows the wait and its end. **That it caused those lapses is an inference,** since the logs do not show it and the fleet has not run since.
+
 ## What stands in the way
 
 The limit on 408 nodes is 1.2 s, and the aim was twice that.
@@ -80,10 +101,9 @@ The limit on 408 nodes is 1.2 s, and the aim was twice that.
 - **Clients feel the first two or three seconds.** With 60 to 90 processes on eight cores, the worst ten seconds had three to nine times the calm's p99. The profile is flat: surveys, calls and statuses, with no item over 7%.
 - **A node that stalls for over a second misses the roll call,** unless control knows it to be slow, and its copies then do not count. One status in the calm of 90 nodes said no for that.
 - **A status waits 10 s for a node that is cut off just after the roll call.**
-- On 408 nodes, a new member once lacked one write for over six seconds after a move for balance. That was not traced. By reading, an urgent write waits for any bulk copy of its shard's day that is under way.
 
 ## Wrong guesses
 
-- The tail was taken for slow sources and receivers, whose work should be spread or repeated. With limping nodes, the last receiver was at most 0.8 s behind the 90% once no follower was dropped. Nothing was built for it.
+- The tail was taken for slow sources and receivers, whose work should be spread or repeated. On one machine with limping nodes, the last receiver was at most 0.8 s behind the 90% once no follower was dropped. So nothing was built for it, though one of 408 nodes was later 4 s behind.
 - The 142 wants that sat still on 408 nodes looked like the ten seconds for which a node waits for its seat. They were the survivors that had been found unreachable.
 - The benchmark timed the receivers by statuses, the first of which ends after most of them have finished. It now reads their metrics.

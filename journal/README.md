@@ -90,6 +90,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Holding requests back at the router](overload.md) |
 | | [Fair shares, with no limits configured](fair-shares.md) |
 | | [Pacing a large tenant on a crowded router](pacing-with-a-floor.md) |
+| | [What refused a large tenant's writes in a zone's cut](weak-routers.md) |
 | | [Lending idle cores, and shedding in order](lending-and-shedding.md) |
 | | [A dense zone's queries](a-dense-zones-queries.md) |
 | | [Parts that queries find unindexed](missed-parts.md) |

@@ -94,6 +94,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Lending idle cores, and shedding in order](lending-and-shedding.md) |
 | | [A dense zone's queries](a-dense-zones-queries.md) |
 | | [Parts that queries find unindexed](missed-parts.md) |
+| | [Reads while a zone is away](reads-in-a-cut.md) |
 | | [Starting at full load](starting-at-full-load.md) |
 | | [Cheaper calls for small requests](cheaper-calls.md) |
 | | [Fewer wake-ups, shared shipments and cheaper first meetings](fewer-wake-ups.md) |

@@ -113,7 +113,7 @@ func (d *drawing) lastRound(rolledBack bool) {
 		if d.tell("the last round makes %s, %s: %v", made.ID, made.State, err); err != nil || made.State != place.Whole && !first || made.Unerased > 0 {
 			d.fail("the backup is not whole: %+v", made)
 		}
-		return madeBackup{id: made.ID, horizon: made.Horizon}
+		return d.describe(made, 0)
 	}
 	if rolledBack {
 		_, err := d.restoreAs(d.own, backUp(true), everything, true)

@@ -349,12 +349,18 @@ func (d *drawing) backUp() {
 	})
 	d.tell("  made %s, %s: %v", made.ID, made.State, err)
 	if err == nil {
-		owed := c.owed.where(func(r row) bool { return r.at >= made.Horizon.Start() }).plus(d.lastOf(at)[made.ID.History()].owed)
-		d.backups = append(d.backups, madeBackup{made.ID, at, made.Horizon, c.purges(), owed.where(c.keeps)})
+		d.backups = append(d.backups, d.describe(made, at))
 		d.purgeLines[at] = max(d.purgeLines[at], c.purgeLine)
 		d.behindGaps[made.ID.Gaps()] = c.owed.where(func(r row) bool { return r.tenant != "acme" && r.at >= made.Horizon.Start() })
 		d.checkEndings(d.backups[len(d.backups)-1])
 	}
+}
+
+// describe returns what is known of a backup that has just been made. It also owes what the last one of its history did.
+func (d *drawing) describe(made place.Summary, at int) madeBackup {
+	c := d.own
+	owed := c.owed.where(func(r row) bool { return r.at >= made.Horizon.Start() }).plus(d.lastOf(at)[made.ID.History()].owed)
+	return madeBackup{made.ID, at, made.Horizon, c.purges(), owed.where(c.keeps)}
 }
 
 // checkEndings requires that a backup owes whatever the gaps that it has ended may hide.

@@ -3,6 +3,7 @@ package pattern
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp/syntax"
 	"runtime"
 	"strconv"
 	"strings"
@@ -66,6 +67,23 @@ func TestTermsCoverThePeakOfCompiling(t *testing.T) {
 	allocated, _ := measured(nested, 1)
 	require.Greater(t, allocated, 20<<20)
 	require.Less(t, allocated/2, counted(nested, 1))
+}
+
+// These two are only a part of the peak, but they can be measured exactly.
+func TestTermsCoverAnExpressionsTreeAndProgram(t *testing.T) {
+	var before, after runtime.MemStats
+	expr := strings.Repeat("x.", 20_000)
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	tree, err := syntax.Parse(expr, syntax.Perl)
+	require.NoError(t, err)
+	program, err := syntax.Compile(tree)
+	require.NoError(t, err)
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	runtime.KeepAlive(tree)
+	runtime.KeepAlive(program)
+	require.LessOrEqual(t, int(after.HeapAlloc)-int(before.HeapAlloc), counted(expr, 1))
 }
 
 func TestDrawnExpressionsKeepNoMoreThanIsCounted(t *testing.T) {

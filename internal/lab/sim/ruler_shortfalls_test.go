@@ -42,6 +42,7 @@ func TestAfterALimitARecordingWaitsForItsSourceInAnotherGroup(t *testing.T) {
 		q.onRecord = nil
 		lifted := q.World.Now()
 		q.Sleep(takeover)
+		q.oneAtEverySlot("copied", 5*time.Second) // or a late source would excuse its readers
 		q.mayMissUntilARowOf("copied", lifted)
 		for i := range 8 {
 			own := fmt.Sprintf(`age{of="%d"}`, i)

@@ -159,6 +159,7 @@ func TestARecordingWaitsForANamesakeThatIsOverALimit(t *testing.T) {
 		q.onAnswer = nil
 		lifted := q.World.Now()
 		q.Sleep(takeover)
+		q.oneAtEverySlot(`a{level="pod"}`, 2*time.Second) // or a late source would excuse its reader
 		q.mayMissUntilARowOf(`a{level="pod"}`, lifted)
 		q.oneAtEverySlot(`a{level="all"}`, 2*time.Second)
 		for _, v := range q.valuesOf(`a{level="all"}`) {

@@ -146,7 +146,8 @@ func (d *drawing) check() {
 		}
 	}
 	for _, mark := range d.own.marks() {
-		if u := mark.Unrestored; !d.unsure && u.Writes.IsEmpty() && !strings.Contains(u.Restore.Backup, " in bulk") {
+		u := mark.Unrestored
+		if bulk := d.inBulk && u.Pending && strings.Contains(u.Restore.Backup, " in bulk"); !d.unsure && u.Writes.IsEmpty() && !bulk {
 			d.fail("a site that was never put back is marked: %s", mark.Reason)
 		}
 	}

@@ -60,3 +60,49 @@ The reviewers read the changes, and ran a test only where its row says so. Tests
 - **An admin token** sees labels in the texts of queries. It always did, but [the manual](../docs/security.md) said otherwise.
 - **A series that ends in a long outage** with no stale marker costs its recordings, and the alerts on them, four minutes ([rules in faults](../docs/rule-failures.md)).
 - **A restore into another cluster** brings rule groups only when asked ([backups](../docs/backup.md)).
+
+## The second landing
+
+These are the tests that changed after 6644452c, read by a reviewer who wrote none of those commits. "Since" marks what that reviewer then tightened.
+Tests that only gained cases, or followed a new signature, are again left out.
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| The marked `TestKnownSeriesThatAHeadHoldsAreNotInternedAgain` (ee927ae6) | Removed. A story of the outage and three planted bugs replace it. | The fix counts such series, and does not avoid them. | **Another claim.** The story guards the other tenants' writes, which the old test did not. Series are [still interned again](bugs/wide-labels-stop-all-writes.md), and no marked test says so. |
+| `TestLongRegularExpressionsAreCharged` (9a0907c9) | The engine that must answer has 48 MiB, for 16. | An expression is charged for the peak of compiling it. | **Weaker on what is served:** it allows three times the charge. The refusal at 4 MiB is the same. |
+| Two tests of shedding in `pace/overload_test.go` (e9da53e2) | A tenant's first refusal may take 3 s, for 0.5 s. | A short stall must shed nothing. | **Weaker on delay,** as the rule now is. Stricter on refusing too soon. Once a tenant is shed, 0.5 s is still required. |
+| `TestAfterALimitARecordingReadsWhatThereIsOfItsSource`, its marked twin, and `TestARecordingReadsWhatThereIsOfANamesakeThatIsOverALimit`, now both `...WaitsFor...` (a73ba003) | No old row is allowed. A reader may miss slots while its source is limited, and until the source's next row. | They required the old row. | Stricter on values. They were **weaker on delay,** since nothing bounded that next row. The source must since have every slot after the limit, which passes on 30 seeds. |
+| `TestMarkSeeds` (54642f2f) | It has a third drawing, in bulk. A site that was never put back may have marks in bulk. | Those name no writes. | Stricter by the drawing, but the excuse held in all three. It since holds only in the third, and only for rows that are still to come. |
+| `TestManyShardsAreMarkedInSeveralTransactions` (54642f2f) | It has 400 shards for 600, and requires exact marks. | 600 are now marked in bulk, which has its own test. | The same bound in a **smaller scene.** |
+| The marked test of the peak of compiling, now `TestTermsCoverThePeakOfCompiling` (9a0907c9) | The charge must exceed half of all allocations, for ten expressions. It had to exceed the live tree and program of one. | A peak cannot be measured exactly. | Wider, but the half is an estimate. The exact check is since back, as `TestTermsCoverAnExpressionsTreeAndProgram`. |
+| `TestTermsCoverTheMemoryOfAMatcher` (9a0907c9) | It uses the tally, and has two more cases. The exact charge of one ordinary expression is no longer checked. | The tally is what is charged. | As strict on charging too little. **Slightly weaker** on charging too much, which `TestOrdinaryQueriesAreFree` now bounds. |
+| `TestTheRepetitionsOfALongPatternAreChargedUncounted`, now `...AreCharged` (9a0907c9) | It compares what a real compiling holds. | Repetitions are now counted. | As strict: each must still cost more than 100 bytes of text. |
+| `TestARolloutWaitsForANodeThatIsReplaying` (8a9b23b6) | A replaying node must fail `/-/serving`, where it had to pass. | Clients are sent away until a start is warm. | An intended change. It must pass once it is warm, and nodes that start together must pass while they replay. |
+| `TestWritesThatWaitShareTheirPings` (7c1975d1) | It counts `peer.ping`, for empty writes. | The ping has its own method. | As strict: the same limit, and it still requires some. |
+| `TestTheAuditHasEveryConfirmedChangeOnceThroughFaults` (2d4b726c) | The entry must be in control too. | Control holds it. | Stricter. |
+| The marked test of an intact log (c15dcecc) | It lost its mark, and adds hosts after its assertion. | The story's last check needs a successor for the forgotten node. | As strict. The simulated operator of `awaitErased` **still deletes** the logs that status names, so drawn seeds would not see this bug return. |
+| The marked test of an undone purge (93e2d351) | It passes with the same steps. The mark moved to a narrower test. | A purged last copy still stays gone. | As strict. |
+| The marked test of a restored list (d56e49ed) | It has three restores, each just after every node has read the limits. | The old scene could pass by chance. | Stricter. |
+| The marked tests of exemptions, resent exemplars and repeated deletions (14b20df2, 0edc8f7b, 1a1df9b7) | They lost their marks, and require more. | Their bugs are fixed. | Stricter. |
+| The marked tests of a CPU quota, of a rolled-back node's usage and of a damaged file (e9da53e2, 09603660, a3228c1b), and `TestANodeThatReturnsEmptyToAnOldControlMarksTheUsage` | The first two lost their marks. The others share their steps with new tests. | Two bugs are fixed. | As strict. |
+| `TestARecordingDoesNotReadOneThatALimitHasCutShort` (c4a16093) | An alert that counts a limited recording must wait too. | It gave a wrong answer. | Stricter. |
+| Six planted bugs: of pings, watchers, replay, followers, an erased part and a seat's return | They follow text that moved. | The code changed. | As strict. The reviewer ran them, and all are caught. None removes a second guard. |
+
+### What the benchmarks count
+
+| Benchmark | What changed | Verdict |
+|---|---|---|
+| `load --fail-over` (e3f9405c) | A request that waited in vain for a lost node's port, and was then served, is counted apart. | **Weaker on delay.** Clients do feel those 2 s, and the request's time at the next node goes with them. A node that is too busy for both a connection and its health check counts as lost. A failure at the next node still counts. **Its p99 at the start of a cut cannot be compared with earlier runs.** |
+| `zone-cut`, its receivers (681c7b35) | They are timed by their own counters, four times a second, and not by statuses. | Finer, but **not comparable:** a reading has the time when it was asked for, where it had that of the answer. That favours a slow node. `three_copies_seconds` is still by status. |
+| `zone-cut`, its watch (121ba1b4, 803c04b3) | A survivor flushes during the cut. Status is asked until the end, and three copies must hold for good within the same 15 s. | Stricter. A status that fails is asked again, and is no lapse. |
+| `zone-cut --limping` (121ba1b4) | New. It waits neither for convergence nor for the zone's nodes to be ready. | **Narrower** than a run without the flag, and has no `converge_seconds`. |
+| `zone-restart` (d88eeafa) | New. | Every request counts, and none may fail. |
+
+### A checker that was wrong
+
+Seed 5118 of `TestMarkSeeds` said that a second region silently lacked a row, on 6644452c too. The row was saved before a partial backup, and a rollback then took it. Both regions had marks over it,
+until the story's operator ran `restore --abandon --gaps` in the first. The next backup ended that gap in the second too, as it should.
+
+The checker excuses the rows that the first region owed before such a command, and no longer does. But it took the last round's backup to owe nothing. That left only its rule for other histories, which passes over rows that any history has purged,
+so this row was never owed and never excused. That backup now owes what every other does. The first region must therefore mark the row before it can be given up: with that marking removed, the seed fails there.
+Seeds 1 to 12,000 pass. The reviewer made this change, and nobody else has read it.

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -34,6 +35,8 @@ type keepers struct {
 	rebuilding bool
 	// tookPart has all the sources and receivers of that. One that is relieved of its shelves still has some to write.
 	tookPart map[quorum.NodeID]bool
+	// halving says that it has needed the middles of shelves.
+	halving bool
 	// advanced is when a rebuild was last seen to be getting on.
 	advanced time.Duration
 	// The mean node has had about steadyBytes since the time shifted.
@@ -181,8 +184,13 @@ func (u *upkeep) planShelves(s *state, seats placement.Fleet, steps []placement.
 	if plan.Weighed {
 		u.shelfBytes = plan.Limit
 	}
-	if u.halveAbove = 0; k.rebuilding {
+	switch k.halving = k.rebuilding && (k.halving || plan.NeedsMiddles); {
+	case k.halving:
 		u.halveAbove = plan.HalveAbove
+	case k.rebuilding: // any size tells the nodes of the rebuild
+		u.halveAbove = math.MaxInt64
+	default:
+		u.halveAbove = 0
 	}
 	return fleet, plan
 }

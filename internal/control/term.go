@@ -52,7 +52,7 @@ type term struct {
 	// shelfBytes is the size above which a shelf is split, and shelfReports counts the nodes' reports on them.
 	shelfBytes   int64
 	shelfReports uint64
-	// halveAbove is that of the last plan for shelves while a lost disk is being rebuilt, and otherwise 0.
+	// halveAbove is 0 unless a lost disk is being rebuilt. It is above any shelf until that needs some halved.
 	halveAbove int64
 	// stuck says why something that should leave a node cannot. It is replaced, never changed.
 	stuck map[quorum.NodeID]string

@@ -34,6 +34,8 @@ type rebuild struct {
 	// redealt counts the steps after the first plan, and again the bytes that they leave to be moved once more.
 	redealt int
 	again   float64
+	// halving says that a plan has asked for the middles of shelves.
+	halving bool
 }
 
 // trouble is what makes a rebuild hard.
@@ -161,7 +163,9 @@ func (r *rebuild) replan() {
 		copying.Shelves = append(copying.Shelves, shelving.Short{Keys: keys, Share: float32(r.left[keys] / float64(r.bytes(keys)))})
 		r.weigh(keys)
 	}
-	for _, step := range r.plan().Steps {
+	plan := r.plan()
+	r.halving = r.halving || plan.NeedsMiddles
+	for _, step := range plan.Steps {
 		old := step.Old[0].Keys
 		share, sources, before := r.left[old]/float64(r.bytes(old)), r.sources[old], step.Old[0].Keepers
 		delete(r.left, old)
@@ -174,10 +178,13 @@ func (r *rebuild) replan() {
 	}
 }
 
-// weigh has the sources of a shelf report its size and its middle.
+// weigh has the sources of a shelf report its size, and its middle if that has been asked for.
 func (r *rebuild) weigh(keys extent.Range) {
 	from, to := r.span(keys)
-	h := shelving.Holding{Keys: keys, Closed: r.bytes(keys), Cuts: shelving.CutsFor(slices.Clone(r.spots[from:to]), r.bytes(keys))}
+	h := shelving.Holding{Keys: keys, Closed: r.bytes(keys)}
+	if r.halving {
+		h.Cuts = shelving.CutsFor(slices.Clone(r.spots[from:to]), r.bytes(keys))
+	}
 	for _, id := range r.sources[keys] {
 		report := r.node(id).Report
 		report.Holdings = append(slices.DeleteFunc(report.Holdings, func(o shelving.Holding) bool { return o.Keys.Overlaps(keys) }), h)
@@ -209,6 +216,14 @@ func TestNoShelfIsDealtAgainForItsSlowSources(t *testing.T) {
 	f := settled(t, 60, 5*terabyte)
 	r, _ := f.timeRebuild(f.Nodes[0].ID, trouble{slowPair: 0.15})
 	require.Zero(t, r.redealt)
+}
+
+func TestSourcesAreAskedForMiddlesOnlyOnceAReceiverIsLate(t *testing.T) {
+	f := settled(t, 60, 5*terabyte)
+	for with, needed := range map[trouble]bool{{slowPair: 0.15}: false, {slowReceiver: 0.33}: true} {
+		r, _ := f.clone(t).timeRebuild(f.Nodes[0].ID, with)
+		require.Equal(t, needed, r.halving, "%+v", with)
+	}
 }
 
 // Run it with -v -benchtime 1x.

@@ -78,8 +78,10 @@ type Plan struct {
 	Improved int
 	// Limit is the size above which a shelf is split.
 	Limit int64
-	// HalveAbove is the size above which a rebuild may halve one, and so needs to know its middle.
-	HalveAbove int64
+	// HalveAbove is the size above which a rebuild may halve one. NeedsMiddles says that halving would help now.
+	// To find a middle, the sources may have to read much of the shelf, so they are not asked before then.
+	HalveAbove   int64
+	NeedsMiddles bool
 	// NodeBytes is what the mean node keeps.
 	NodeBytes int64
 	// AnyClosed says that some of that is of closed days.

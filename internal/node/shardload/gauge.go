@@ -94,7 +94,7 @@ func (g *Gauge) Read(layout Layout, seated func(int) bool) []*placement.Load {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	stale := !slices.Equal(shards, g.asked.Shards) || !samePastDays(layout.PastDays, g.asked.PastDays) || heavy.ShelfBytes != g.asked.Heavy.ShelfBytes ||
-		heavy.MovingShelfBytes > 0 && g.asked.Heavy.MovingShelfBytes == 0 ||
+		heavy.MovingShelfBytes > 0 && heavy.MovingShelfBytes != g.asked.Heavy.MovingShelfBytes ||
 		stats.Parts != g.asked.parts || stats.Claims != g.asked.claims || stats.Bytes != g.asked.bytes
 	g.asked = question{layout, stats.Parts, stats.Claims, stats.Bytes}
 

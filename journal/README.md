@@ -66,6 +66,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [How long to wait for a node](waiting-for-a-node.md) |
 | | [Starting a rebuild after a minute](starting-a-rebuild-early.md) |
 | | [A rebuild beside clients](a-rebuild-beside-clients.md) |
+| | [The end of a rebuild among 60 nodes](end-of-a-rebuild.md) |
 | | [What a zone's outage costs](zone-outage.md) |
 | | [Serving through the loss of a zone](zone-cut-at-load.md) |
 | | [What held up a lost zone's clients](a-lost-zones-slowest.md) |

@@ -99,11 +99,7 @@ func giveWay(patience time.Duration, background bool) {
 		// Patience is for each processor, so that many tasks get no more than a few would.
 		patience = scale(patience, max(line.length.Add(1), processors), processors)
 		deadline := time.Now().Add(patience)
-		if background {
-			t.awaitIdleAfterRequests(deadline, processors)
-		} else {
-			t.awaitIdleAsRequest(deadline, processors)
-		}
+		t.awaitIdle(deadline, processors)
 		idle = time.Now().Before(deadline)
 		line.length.Add(-1)
 	}
@@ -154,33 +150,6 @@ var line = struct {
 	first  *Semaphore
 	timer  *os.File
 }{first: NewSemaphore(nil, 1), timer: pollable(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC))}
-
-// requests counts those in the line. They give way to other requests, and background work would otherwise take its turn with them.
-var requests struct {
-	waiting atomic.Int64
-	gone    Broadcast
-}
-
-func (t *turn) awaitIdleAsRequest(deadline time.Time, processors int64) {
-	requests.waiting.Add(1)
-	if t.awaitIdle(deadline, processors); requests.waiting.Add(-1) == 0 {
-		requests.gone.Notify()
-	}
-}
-
-func (t *turn) awaitIdleAfterRequests(deadline time.Time, processors int64) {
-	for {
-		if requests.waiting.Load() == 0 {
-			if t.awaitIdle(deadline, processors); requests.waiting.Load() == 0 {
-				return
-			}
-		}
-		gone, left := requests.gone.Next(), time.Until(deadline)
-		if left <= 0 || requests.waiting.Load() > 0 && !Real.Wait(context.Background(), gone, left) {
-			return
-		}
-	}
-}
 
 // awaitIdle returns once no other task waits for a processor, or at the deadline.
 func (t *turn) awaitIdle(deadline time.Time, processors int64) {

@@ -80,27 +80,3 @@ func TestOnlyBackgroundWorkOnAnIdleProcessorIsSpare(t *testing.T) {
 	require.Zero(t, spare(func() { sched.LetOthersFirst(sched.Real, time.Minute) }))
 	require.Zero(t, spare(func() { sched.Real.GiveWay(0) }), "its patience has run out")
 }
-
-func TestBackgroundWorkGivesWayEvenToARequestThatGivesWayItself(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	const slices = 200
-	var done atomic.Bool
-	var taken atomic.Int64
-	var work sync.WaitGroup
-	for range 2 {
-		work.Go(func() {
-			for ; !done.Load(); taken.Add(1) {
-				useSlice()
-				sched.Real.GiveWay(time.Minute)
-			}
-		})
-	}
-	for range slices {
-		useSlice()
-		sched.LetOthersFirst(sched.Real, time.Minute)
-	}
-	done.Store(true)
-	work.Wait()
-	t.Log(taken.Load())
-	require.Less(t, taken.Load(), int64(slices), "as its equals, the two would take twice as many")
-}

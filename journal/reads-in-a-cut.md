@@ -20,7 +20,7 @@ An execution trace of the flushing node, and stacks taken every 5 s, showed more
 | Reads woke stand-ins, up to 38 times in a run. | A ping of 100 ms, four detours of 60 ms in all, a recount's first answer or a keeper's loan each led there. | A node that is replaying is the last resort (`query/detours.go`). |
 | A flushing node was overloaded in most samples. | All CPU time counted. | Slices that background work gets because a processor is idle do not. Those that it takes when its patience ends still do, so a flood beside a flush is shed. |
 | Refusals followed any stall of half a second. | The backlog fills the cores while it drains. | A tenant's first refusal needs a line of 3 s. After that, half a second is enough as before. |
-| Only the heavy tenant waited, for seconds, on a node that flushed. | Its scans and background work gave way in one line, as equals, while the scan held the only turn. | **Not in.** a002830f has background work wait while a request is in that line: beside 200 slices of a request, two tasks took 2 in place of 400. But it slows a heal beside a flood of long queries, no clean run on real nodes compared it, and no fleet ran it. The last two runs below had it. |
+| Only the heavy tenant waited, for seconds, on a node that flushed. | Its scans and background work gave way in one line, as equals, while the scan held the only turn. | **Not in.** a002830f has background work wait while a request is in that line: beside 200 slices of a request, two tasks took 2 in place of 400. But it slows a heal beside a flood of long queries, no clean run on real nodes compared it, and no fleet ran it. The last two runs of the table below had it. |
 | After a flush, a sixth of a node went on checking series. | All are new to the next head, and a read was passed on only above 16,384 of them. | It is passed on wherever it would queue. |
 | In the return, every request stopped for seconds, with the core half idle. | Reading the log back for a release gave way to nothing, and kept the only processor through each direct read. | It gives way before each window. |
 | Replicas that nobody read had no index when the cut came. | An open day was indexed once it was quiet, or after 15 minutes. | A large part is indexed at the second look. A query that waits tries the other replica again every 2 s. |

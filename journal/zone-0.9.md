@@ -36,7 +36,7 @@ All but 8 MB of 12.4 GB were back 12 s after the zone, and `three_copies` held w
 
 ### Six dense nodes, with a flush in the cut
 
-This is one run of 6644452c, the first landing of 0.9.0, alone on 32 cores. Four nodes were being profiled. No request was refused or failed, and no answer was wrong.
+This is one run of 6644452c, the first landing of 0.9.0, alone on 32 cores. Four nodes were being profiled, and a build shared the machine for ten seconds, 75 s after the return. No request was refused or failed, and no answer was wrong.
 
 ```sh
 stemma bench fleet zone-cut --nodes 6 --node-cores 4 --node-flag=--memory-bytes=16GiB --series 15000000 --live 1600000 --queries 2400 \
@@ -104,3 +104,63 @@ The nodes were read once a second. So the bytes had no tail, and the other 26 s 
 
 Survivors were busiest after the heal, when 15% of their CPU went to [reading back](reading-back.md) their whole logs before stand-ins let go. A minute after the return, control changed 2,400 shelves in one step, and every kind of request had a second with a p99 of 0.7 to 1.7 s.
 The run also showed that [a control process stays out after a cut](bugs/control-stays-out-after-a-cut.md).
+
+## After
+
+### What each change gained
+
+| Page | Its main changes | Shown by |
+|---|---|---|
+| [A return without timers](a-return-without-timers.md) | Slow nodes follow their shards, control ignores a returning zone's stale probes, and status waits only for the writes that it first found short. | On 408 nodes, three copies came after 4 s and not 29. |
+| [Reads in a cut](reads-in-a-cut.md) | Stand-ins are read last, background work is not overload, and a slow survivor is waited for. | Six nodes of one core at 48% busy refused no query in a cut, where they had refused 40 at 32%. |
+| [Weak routers](weak-routers.md) | One read's wait for a replay no longer holds a node's writes back, and a weak node sends its clients away. | In the simulator, refusals fell from 58% to none. Runs of real nodes were mixed. |
+| [The edges of a fault](edges-of-a-fault.md) | A lost peer is left after a ping, and a stop first sends clients and peers away. | In the simulator, the wait for a lost relay fell from up to 1.8 s to 0.4. |
+
+Two of the readings that began this work were wrong. New series did not refuse the largest tenant's writes, since they cost a survivor only a quarter of a core. And **the p99 of 2 s at a cut's start was the load's own limit on a dial** to a lost node.
+The load now counts those requests apart, with the others that were caught on such a node. So the first seconds below are better by a change of measure.
+
+### 408 nodes
+
+This is one run of dd8e1865, which took 113 core-hours. The hosts withheld about 5% of the CPU, and up to 36% from one machine. Zone c was cut off twice, two minutes apart.
+From 40 s before the second cut, the nodes of seven machines were stopped and continued about 19 times a second, and so lost 57% of their time. Two of those were in zone c.
+A status was asked for every second, and every node's metrics too, so the receivers' times are rounded up to a second. [The manual](../docs/performance.md#on-separate-machines) has the clients' times.
+
+| Seconds from the return | Fetched | Half of the nodes | 90% | The last | The last ÷ 90% | `three_copies` | The limit |
+|---|---|---|---|---|---|---|---|
+| Without limping | 2,705 MB | 2.0 | 2.0 | 3.0 | 1.5 | 4.1, with **three lapses** from 61 to 91 | 1.1 |
+| With | 2,785 MB | 2.0 | 3.0 | 7.0 | **2.3** | 7.0, with no lapse in the 100 s after | 1.2 |
+
+| In the return's first 12 s | Computing and sending | On disk | Withheld | Idle |
+|---|---|---|---|---|
+| Sources, without limping and with | 40; 42% | 1; 1% | 5; 4% | 54; 54% |
+| Receivers | 21; 24% | 1; 1% | 6; 3% | 72; 72% |
+
+The last receiver with limping was not on a limping machine, and fetched a usual amount, so it probably waited for a source. That is not traced. About a second of every receiver's time is a dial from the cut that waits to be repeated.
+The lapses came as control changed thousands of shelves in one step, and statuses took 7 to 9 s. By reading, every member then counts its 89 days again, and a holder that takes 3 s counts as no copy.
+
+### 102 dense nodes
+
+This is one run of 71776a45, which took 121 core-hours, with [the earlier runs' load](the-target.md#the-method). No machine was left out, and none was made to limp.
+**Its hosts withheld 0.2 of a core, as in the third run, and the fourth's two to four times that.** So compare it with the third, whose cut failed 5% of the largest tenant's writes and 37% of its queries, and whose restart failed 0.3% and 0.08%.
+
+| Phase | The largest tenant's failures in the worst ten seconds: writes, queries | Others' | Zones a and b: computing and sending, on disk, withheld, idle |
+|---|---|---|---|
+| The start, until 40 s before the cut | **2.6%, 87%** | None | |
+| Those 40 s | None, **1.5%** | None | 37, 2, 4, 56% |
+| The cut | None | None | 49, 2, 4, 45% at its busiest |
+| The return | None | None | 60, 3, 5, 32% |
+| Zone b restarts, after `ok-to-stop` had taken 80 s | None, and none was caught on a node | None | 58, 2, 5, 35% |
+
+| Seconds from the return, of 11.2 GB | Half of the nodes | 90% | The last | `three_copies` | The limit |
+|---|---|---|---|---|---|
+| Until 90% of what a node fetched in 30 s | 3.3 | 12.3 | 26.3 | **32** | 2.3 |
+
+The late nodes' figures include what they fetched for returning seats. Only 16 MB were short after 9 s, and the wants that were left lay on a few survivors for 20 s more. That tail is not traced, and is no better than in earlier runs.
+Later, `three_copies` lapsed three more times for under 20 kB, once for 26 s.
+
+## What stands in the way
+
+- **The largest tenant's start** still fails most of its queries for minutes, with "it cannot keep up with its writes" from single replicas, and with timeouts. When every replica lacks an index, a query has nowhere else to go.
+- **The dense return's last megabytes** take 20 s, and the tail with limping machines is 2.3 times the 90%.
+- **Control evens out past days in one step,** a minute after a return.
+- **A node whose heads pass half of their bound** flushes as blocking work, which sheds its heavy tenant once it is about 55% busy.

@@ -15,4 +15,4 @@
   With a member forgotten, the other's word is enough, since a successor would know no more. A kept file that is deleted by hand is closed.
 - **What lost.** Zeroing the records that were read would also zero the labels that a misread end needs.
 - **Tests.** `TestAnIntactLogOfACrashHoldsUpNoPurge`, `TestALossAfterANodeHasCaughtUpKeepsNoIntactLog` and `TestAKeptLogThatAnOperatorDeletesIsClosed`.
-- **What stays.** A hole or a doubt that is there from the start, over writes that the node never had, still keeps the segment after it is accepted. Its end may really have those.
+- **What stays.** A hole or a doubt that is there from the start, over writes that the node never had, still keeps the segment after it is accepted. Its end may really have those. That is [an open bug](purged-rows-stay-in-a-doubted-log.md).

@@ -114,6 +114,7 @@ The run also showed that [a control process stays out after a cut](bugs/control-
 | [A return without timers](a-return-without-timers.md) | Slow nodes follow their shards, control ignores a returning zone's stale probes, and status waits only for the writes that it first found short. | On 408 nodes, three copies came after 4 s and not 29. |
 | [Reads in a cut](reads-in-a-cut.md) | Stand-ins are read last, background work is not overload, and a slow survivor is waited for. | Six nodes of one core at 48% busy refused no query in a cut, where they had refused 40 at 32%. |
 | [Weak routers](weak-routers.md) | One read's wait for a replay no longer holds a node's writes back, and a weak node sends its clients away. | In the simulator, refusals fell from 58% to none. Runs of real nodes were mixed. |
+| [The end of a rebuild](end-of-a-rebuild.md) | Status forgets an old shortage once shelves change, and sources weigh shelves only when halving would help. | At a third of the size, 9.8 to 13.0 disks' speeds in place of 8.7 to 9.0. |
 | [The edges of a fault](edges-of-a-fault.md) | A lost peer is left after a ping, and a stop first sends clients and peers away. | In the simulator, the wait for a lost relay fell from up to 1.8 s to 0.4. |
 
 Two of the readings that began this work were wrong. New series did not refuse the largest tenant's writes, since they cost a survivor only a quarter of a core. And **the p99 of 2 s at a cut's start was the load's own limit on a dial** to a lost node.

@@ -1,4 +1,4 @@
-# A status lists a member as down, and still says `three_copies` (open)
+# A status lists a member as down, and still says `three_copies`
 
 - **Found by** an independent test.
 - **How it shows.** A node dies while a status is looking again at shards that change seats. The answer has that node as down, with `three_copies` true and no bytes on two copies.
@@ -9,5 +9,5 @@
   It takes a few tries. It did not show with no seats moving, nor on 0.8.0.
 - **Cause.** `awaitMoves` notes in `Census.secured` the keys that any look has found with three copies, and never takes one out.
   If a later look finds a node down, `amend` drops its seats, but `CopiesOf` skips a member with no seat, and `secured` alone gives the verdict.
-- **A possible fix.** Let `secured` count for a shard only while none of its owners is away. That makes the test pass. The keepers of its closed days need the same.
-- **Test.** `TestKnownAStatusThatSeesAMemberDieDoesNotCountItsCopies`.
+- **Fix.** A look that loses any node voids all that the earlier looks had secured, and is the last. That covers keepers too. The bug came with [the work on a return](../a-return-without-timers.md), and was never released.
+- **Test.** `TestAStatusThatSeesAMemberDieDoesNotCountItsCopies`.

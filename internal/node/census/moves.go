@@ -40,6 +40,10 @@ func (t *Taker) awaitMoves(ctx context.Context, c *Census, terms repair.Terms) {
 		t.collect(ctx, witnesses, terms)
 		t.noteLate(witnesses, c.Overview)
 		c.amend(witnesses)
+		if slices.ContainsFunc(witnesses, func(w Witness) bool { return w.Err != nil }) {
+			c.secured = nil // the earlier looks counted that node's copies
+			return
+		}
 		left.note(c, c.exposedIn)
 		c.secured = terms.Keys.Subtract(left.keys())
 		pause += pause / 2

@@ -106,3 +106,6 @@ until the story's operator ran `restore --abandon --gaps` in the first. The next
 The checker excuses the rows that the first region owed before such a command, and no longer does. But it took the last round's backup to owe nothing. That left only its rule for other histories, which passes over rows that any history has purged,
 so this row was never owed and never excused. That backup now owes what every other does. The first region must therefore mark the row before it can be given up: with that marking removed, the seed fails there.
 Seeds 1 to 12,000 pass. The reviewer made this change, and nobody else has read it.
+
+Two stories gained a second case, since the changes for a lost zone had left their planted bugs uncaught. The old cases run as they did.
+`TestAPartialAnswerGoesByAPolicyThatItHearsOfLate` now also has a silence that outlasts the longer poll, and `TestAZoneThatReturnsWithAnEvictedNodeHasItsCopiesAgain` an evicted node that cannot fetch.

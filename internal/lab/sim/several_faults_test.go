@@ -22,6 +22,11 @@ func (s *story) cutOff(hosts ...*sim.Host) (lift func()) {
 }
 
 func TestAZoneThatReturnsWithAnEvictedNodeHasItsCopiesAgain(t *testing.T) {
+	t.Run("that node fetches", func(t *testing.T) { returnWithAnEvictedNode(t, true) })
+	t.Run("it cannot", func(t *testing.T) { returnWithAnEvictedNode(t, false) })
+}
+
+func returnWithAnEvictedNode(t *testing.T, canFetch bool) {
 	play(t, func(s *story) {
 		via, slow := s.Hosts[0], s.Hosts[2]
 		s.save(via)
@@ -30,6 +35,9 @@ func TestAZoneThatReturnsWithAnEvictedNodeHasItsCopiesAgain(t *testing.T) {
 		lift := s.cutOff(slow, s.Hosts[5], s.Hosts[8])
 		s.Sleep(30 * time.Second)
 		s.save(via)
+		if !canFetch {
+			defer s.drop(fetches(slow))()
+		}
 		lift()
 		s.Sleep(40 * time.Second)
 		status := s.Status(via)

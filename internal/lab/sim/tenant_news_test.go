@@ -85,6 +85,11 @@ func TestAPartialAnswerGoesByThePoliciesThatControlHasNow(t *testing.T) {
 
 // The asker's own shard has no quorum, and the other shards' polls answer after that.
 func TestAPartialAnswerGoesByAPolicyThatItHearsOfLate(t *testing.T) {
+	t.Run("within the first poll", func(t *testing.T) { hearOfAPolicyAfter(t, 4*time.Second) })
+	t.Run("after it has ended", func(t *testing.T) { hearOfAPolicyAfter(t, 11*time.Second) })
+}
+
+func hearOfAPolicyAfter(t *testing.T, silence time.Duration) {
 	playTenants(t, func(s *story) {
 		keys := extent.Range{First: slices.MinFunc(s.Series, rows.Compare).Key, Last: slices.MaxFunc(s.Series, rows.Compare).Key}
 		s.Await("the series are in several shards", func() bool {
@@ -97,7 +102,7 @@ func TestAPartialAnswerGoesByAPolicyThatItHearsOfLate(t *testing.T) {
 		s.NoError(s.SetRetention(sim.Doomed, oneDay))
 		s.deafen(asker)
 		s.NoError(s.SetRetention(sim.Doomed, 0))
-		polls, late := calls(asker, "query."), s.World.Elapsed()+4*time.Second // after the first poll has ended
+		polls, late := calls(asker, "query."), s.World.Elapsed()+silence
 		s.drop(func(p simnet.Packet) bool { return polls(p) && s.World.Elapsed() < late })
 		count := func(via *sim.Host) (count int) {
 			s.NoError(via.Do(func(ctx context.Context, n *node.Node) error {

@@ -63,3 +63,16 @@ In the second, the source for which the last receivers waited read 46 MB and ser
 
 A query that reads a megabyte also makes its source's disk seem slower than it is. Counting such reads toward the capacity raised a model source's share from 43 to 58%, and took those queries from 450 to 515 ms.
 The second run had that change and gained nothing, so it was dropped.
+
+## At full size, with every change
+
+Build ba1cfb5f ran three times on 18 cores, while simulations had the machine's other 14. No request failed.
+
+| Seconds: half, 90%, the last | Disks' speeds | Receivers on disk, waiting | Read from disk by receivers; by sources, MB | Write p99, ms: the largest tenant, others |
+|---|---|---|---|---|
+| 10.3, 12.0, 13.1 | 10.1 | 73%, 26% | 107; 607 | 25, 219 |
+| 11.3, 17.1, 17.1 | 7.8 | 67%, 32% | 282; 911 | 309, 271 |
+| 15.1, 22.9, 22.9 | 5.7 | 60%, 34% | 469; 1,270 | 383, 242 |
+
+So the change to the middles did not end it. **The time grows with what the disks read,** which is far more than the 400 MB that a rebuild needs, and receivers need to read nothing.
+The suspect is [reading back](reading-back.md) for seats that move meanwhile, which 0.8.0 did not do, and which shares the capped disks. Nothing has traced those reads yet.

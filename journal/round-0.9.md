@@ -4,7 +4,7 @@ This release only fixes bugs. Each has a page in [bugs](bugs). The kinds below a
 
 ## First landing: lost rows and wrong answers
 
-It begins at 388168da, raises the cluster version to 9, and deletes what served only version 7.
+This section tells how things stood at that landing, and [the second](#second-landing-a-lost-zone) what has changed since. It begins at 388168da, raises the cluster version to 9, and deletes what served only version 7.
 
 ### Found, fixed and open
 
@@ -97,3 +97,52 @@ d797478a has the fixes of copies, logs, placement and limits, but not those of r
 The heal's p99 looks worse, by up to twice in two of the three pairs, and the cause is not traced. Dense nodes were not measured. [Reading back](reading-back.md) has the cost to a node that returns to its rebuild.
 
 The two worst runs of a lost zone on 0.8.0 are lost, but for the summaries that are now in [the manual](../docs/performance.md#on-one-machine).
+
+## Second landing: a lost zone
+
+It begins at 6644452c, and changes one format: from the finish on, control can hold an audit entry. [The page of the zone](zone-0.9.md) has the tables, before and after.
+
+### The targets
+
+| | 388168da | Must | Now | |
+|---|---|---|---|---|
+| 408 nodes: from a return to `three_copies`, without a lapse | Never | 15 s | 4.1 s, but three statuses a minute later denied it. 7.0 s with limping machines, and no lapse | Met in one cut of two |
+| The last node's time ÷ that of 90% | 3.6 | 1.5 | 1.5, and 2.3 with limping machines | **Missed** |
+| Requests that fail in that cut and return | 7.3% of the largest tenant's queries | None | No query, and one write on a connection that closed. The first landing had the same without limping | **Missed by that write** |
+| Six dense nodes at 40% with a flush: refusals | 162; 0; 4,052 | None | None in three runs | Met |
+| Their worst p99 ÷ calm | 61; 44; 338 | 2.5 | 25; 83; 34 | **Missed** |
+| 102 dense nodes: the largest tenant's failures in a cut | 14%; 27%, on worse hosts | 0.1% | None | Met |
+| The same in a zone's restart | 1.8% | None | None | Met |
+| A dead node among 60: disks' speeds | 9.3; 10.3 | 11 | 7.8; 10.1; 5.7 | **Missed, and probably worse** |
+| The calm's rows for a CPU-second, on six dense nodes | 213,000 to 237,000 | No worse | 225,000 to 233,000 | Met |
+| One dense node's heal | 1.5 to 3.2 s | No worse | Not measured before this page was written | |
+
+The fleets took 318 core-hours, of which 84 went to a run before the changes. Each fleet ran once. They lack the last few commits, which change how a status, a new member's fetch and a rebuild's sources behave.
+An independent test tried the proof by wiping on 6 to 9 nodes: at 94 statuses that said `three_copies`, in 19 returns, the returned zone's disks alone had every row that had been confirmed before the question. No fleet ended with that proof.
+
+### Bugs
+
+| | |
+|---|---|
+| Lost data, fixed | `repeated-delete-takes-new-rows`, `audit-entry-on-one-disk` from the finish on, and giving up an unreadable part on a census of indexes |
+| Wrong answers, fixed | `rules-read-a-failed-source`, `usage-of-a-lost-start`, `restored-list-is-not-in-force` and `resent-exemplars-stay-hidden` |
+| Crashes and collapses, fixed | `long-regexp-queries-kill-the-node`, `exemptions-escape-the-memory-budget`, `huge-restore-breaks-control`, `wide-labels-stop-all-writes` and `cpu-limit-hides-overload` |
+| Healing, fixed | `receiver-evicted-after-a-backfill`, a keeper whose bucket stays away, seed 7042, `control-stays-out-after-a-cut`, `absence-counts-as-a-stay` and `intact-log-keeps-a-deleted-tenant` |
+| Caused by this work, and fixed | `three-copies-beside-a-dead-node` |
+| Narrowed, and still marked | `undone-purge-on-an-old-disk` and `abandoned-call-undoes-a-later-one` |
+| Marked, with an argument that no design can tell the cases apart. Nobody has checked the arguments | `rival-takes-over-after-a-long-pause` and `rollbacks-that-an-absent-zone-heard` |
+| Marked, and no fix was built | `purged-rows-stay-in-a-damaged-file`, the new `purged-rows-stay-in-a-doubted-log`, and `large-new-tenant` |
+
+### What is left, with no marked test
+
+- **A damaged log segment can still be given up on a census of indexes,** for shards that its node no longer has. That is from reading. A finished proof for an unreadable file never expires, and a salvage takes an erased part whole.
+- A new deletion after a rollback takes all that it names. An audit entry is on one disk before the finish, and for a restore's steps while control is away.
+- A rule can read a stopped recording before it hears of the stop, and through a range that reaches back into the gap. A process that reaches no other node leaves no trace in the usage.
+- `zone-cut-at-advised-load` held at 48% busy in one run. With the return, three runs at 54 to 59% refused 10, 472 and 9,560 queries. [Its page](reads-in-a-cut.md#runs) has them all.
+- The script for wide labels failed once on two cores. Wide series are still interned again, and the marked test of that was deleted. A huge restore was tried only on a fake fleet.
+- `hangs-that-pass-the-probe` is fixed only for listings of directories. `tenants-list-takes-half-a-minute` was not touched. The hang beside S3 did not recur in 12 runs, and has no known cause.
+- A weak member stalls its shard until a stand-in comes. The shipped nginx has no health checks, so it gains nothing from the new probes.
+- **`TestAnUnconfirmedDeletionOfSeriesRefusesItsRowsAndPurgesNone` fails on a fifth of fresh seeds,** through `purged-rows-stay-in-a-doubted-log`. The gate's three seeds pass, but any change may redraw them.
+- [Several tests and one measure are weaker](changed-tests-0.9.md). No independent test tried the fixes of deletion, rules, memory, stops or reads.
+
+The gate failed one job of 280 on e8091f8b: two planted bugs were no longer caught. An earlier run on dd8e1865 had half of the cores, failed its check of formatting, and was stopped after 20 minutes.

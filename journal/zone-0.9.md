@@ -159,8 +159,29 @@ This is one run of 71776a45, which took 121 core-hours, with [the earlier runs' 
 The late nodes' figures include what they fetched for returning seats. Only 16 MB were short after 9 s, and the wants that were left lay on a few survivors for 20 s more. That tail is not traced, and is no better than in earlier runs.
 Later, `three_copies` lapsed three more times for under 20 kB, once for 26 s.
 
+### Six dense nodes
+
+71776a45 and 388168da ran in turn on an idle machine, at 2.2 million rows and 3,300 queries a second. [The manual](../docs/performance.md#on-one-machine) has the clients' times. The first run of 388168da waited 191 s for the host's CPUs, and the others about 4.
+
+| | 388168da | 71776a45 |
+|---|---|---|
+| Refused | 162; 0; 4,052 | 0; 0; 0 |
+| The worst kind's worst p99 ÷ calm | 61; 44; 338 | **25; 83; 34** |
+| The same for writes | 36; 9.4; 20 | **6.3; 13; 7.3** |
+| The slowest query, s | 4.0; 2.6; 5.0 | 0.3; 0.9; 0.7 |
+| Seconds until the first receiver had its bytes, and the second | 2.3, 16.3; 1.5, 2.3; 1.5, 3.8 | 0.7, 2.0; 1.2, 1.2; 1.2, **9.4** |
+| Fetched, GB. The limit is about 0.6 s for each | 1.9; 1.9; 2.7 | 1.8; 1.6; 1.9 |
+| Receivers: computing, on disk, waiting, % | 70, 24, 25; 67, 30, 33; 74, 46, 23 | 77, 41, 23; 89, 61, 11; 81, 33, 13 |
+| Sources likewise | 97, 33, 1; 99, 32, 1; 98, 29, 0 | 98, 47, 2; 100, 28, 0; 98, 31, 1 |
+| Survivors' worst CPU ÷ calm, in the cut | 1.90; 1.77; 2.15 | 1.66; 1.68; 1.64 |
+| Thousands of rows for a CPU-second in the calm | 237; 232; 213 | 229; 233; 225 |
+
+The new build's worst queries now come in the return, in all three runs. Neither that nor the receiver of 9.4 s is traced.
+
 ## What stands in the way
 
+- **Six dense nodes' p99s** rise 5 to 83 times, where the target is 2.5. Their survivors' CPU rises only 1.7 to 1.9 times, to about three quarters of their cores.
+- **A rebuild among 60** [reads its disks two to four times over](end-of-a-rebuild.md#at-full-size-with-every-change).
 - **The largest tenant's start** still fails most of its queries for minutes, with "it cannot keep up with its writes" from single replicas, and with timeouts. When every replica lacks an index, a query has nowhere else to go.
 - **The dense return's last megabytes** take 20 s, and the tail with limping machines is 2.3 times the 90%.
 - **Control evens out past days in one step,** a minute after a return.
